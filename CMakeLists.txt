@@ -1,0 +1,17 @@
+cmake_minimum_required(VERSION 3.25)
+project(weir VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/Weir.cmake)
+
+# Each folder is a library that may use only those named before it.
+foreach(folder base filter match summary wire ports cluster log route stream session broker client server bench cli)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
+    add_subdirectory(src/${folder})
+  endif()
+endforeach()
+
+foreach(folder sim fuzz examples bench tests)
+  if(WEIR_TESTS AND EXISTS ${PROJECT_SOURCE_DIR}/${folder}/CMakeLists.txt)
+    add_subdirectory(${folder})
+  endif()
+endforeach()

@@ -1,0 +1,146 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+#include <memory>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+namespace weir {
+
+using Bytes = std::string_view;
+
+/// Reads a little-endian number from anywhere in memory.
+template <class T>
+T load(const char* from) {
+  T value;
+  std::memcpy(&value, from, sizeof value);
+  return value;
+}
+
+template <class T>
+void store(char* to, T value) {
+  std::memcpy(to, &value, sizeof value);
+}
+
+inline constexpr std::size_t kMaxVarintBytes = 10;
+
+/// Writes seven bits a byte, low bits first, and returns the end.
+inline char* store_varint(char* to, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *to++ = static_cast<char>(value | 0x80);
+  *to++ = static_cast<char>(value);
+  return to;
+}
+
+/// A queue of bytes: appended at the back, consumed from the front. Unlike a string it never fills with zeros.
+class Buffer {
+ public:
+  Buffer() = default;
+  Buffer(Buffer&& other) noexcept { swap(other); }
+  Buffer& operator=(Buffer&& other) noexcept { return swap(other), *this; }
+
+  char* data() { return memory_.get() + begin_; }
+  std::size_t size() const { return end_ - begin_; }
+  std::size_t capacity() const { return capacity_; }
+  bool empty() const { return begin_ == end_; }
+  Bytes view() const { return {memory_.get() + begin_, size()}; }
+
+  /// Room for `bytes` more at the back. Follow with commit() for as many as were written.
+  char* room(std::size_t bytes) {
+    if (capacity_ - end_ < bytes) grow(bytes);
+    return memory_.get() + end_;
+  }
+  void commit(std::size_t bytes) { end_ += bytes; }
+  void commit_to(const char* end) { end_ = end - memory_.get(); }
+
+  void append(Bytes bytes) {
+    if (bytes.empty()) return;
+    std::memcpy(room(bytes.size()), bytes.data(), bytes.size());
+    commit(bytes.size());
+  }
+  template <class T>
+  void append_fixed(T value) {
+    store(room(sizeof value), value);
+    commit(sizeof value);
+  }
+  void append_varint(std::uint64_t value) { commit_to(store_varint(room(kMaxVarintBytes), value)); }
+
+  void consume(std::size_t bytes) {
+    begin_ += bytes;
+    if (begin_ == end_) clear();
+  }
+  void shrink_to(std::size_t bytes) { end_ = begin_ + bytes; }
+  void clear() { begin_ = end_ = 0; }
+  /// Clears, and gives the memory back.
+  void release() { Buffer().swap(*this); }
+
+  void swap(Buffer& other) noexcept {
+    std::swap(memory_, other.memory_);
+    std::swap(begin_, other.begin_);
+    std::swap(end_, other.end_);
+    std::swap(capacity_, other.capacity_);
+  }
+
+ private:
+  [[gnu::noinline]] void grow(std::size_t bytes) {
+    const std::size_t kept = size();
+    // Sliding down is only worth it if it frees as much as it moves.
+    if (begin_ >= kept && capacity_ - kept >= bytes) {
+      std::memmove(memory_.get(), data(), kept);
+    } else {
+      capacity_ = std::max({std::size_t{256}, 2 * kept, kept + bytes});
+      auto larger = std::make_unique_for_overwrite<char[]>(capacity_);
+      if (kept) std::memcpy(larger.get(), data(), kept);
+      memory_ = std::move(larger);
+    }
+    begin_ = 0;
+    end_ = kept;
+  }
+
+  std::unique_ptr<char[]> memory_;
+  std::size_t begin_ = 0, end_ = 0, capacity_ = 0;
+};
+
+/// Takes untrusted bytes apart. After any overrun every read yields zero or nothing, and ok() is false.
+class Reader {
+ public:
+  explicit Reader(Bytes bytes) : rest_(bytes) {}
+
+  bool ok() const { return ok_; }
+  bool empty() const { return rest_.empty(); }
+  Bytes rest() const { return rest_; }
+  void fail() { ok_ = false, rest_ = {}; }
+
+  Bytes bytes(std::uint64_t count) {
+    if (count > rest_.size()) return fail(), Bytes{};
+    const Bytes taken(rest_.data(), count);
+    rest_.remove_prefix(count);
+    return taken;
+  }
+  Bytes sized_bytes() { return bytes(varint()); }
+
+  template <class T>
+  T fixed() {
+    const Bytes taken = bytes(sizeof(T));
+    return taken.empty() ? T{} : load<T>(taken.data());
+  }
+
+  std::uint64_t varint() {
+    std::uint64_t value = 0;
+    for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(rest_.front());
+      rest_.remove_prefix(1);
+      value |= std::uint64_t{byte & 0x7fu} << shift;
+      if (byte < 0x80) return value;
+    }
+    return fail(), 0;
+  }
+
+ private:
+  Bytes rest_;
+  bool ok_ = true;
+};
+
+}  // namespace weir

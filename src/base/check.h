@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdio>
+#include <cstdlib>
+
+/// States an invariant of our own code, in release builds too. Never for bytes from the network or the disk.
+#define WEIR_CHECK(condition) ((condition) ? void() : ::weir::invariant_broken(#condition, __FILE__, __LINE__))
+
+namespace weir {
+
+[[noreturn]] inline void invariant_broken(const char* condition, const char* file, int line) {
+  std::fprintf(stderr, "%s:%d: invariant broken: %s\n", file, line, condition);
+  std::abort();
+}
+
+}  // namespace weir

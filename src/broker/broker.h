@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cluster/roster.h"
+#include "cluster/settings.h"
+#include "ports/directory.h"
+#include "ports/disk.h"
+#include "ports/network.h"
+
+namespace weir {
+
+struct BrokerOptions {
+  Member self;
+  /// Becomes the cluster's roster if the directory has none yet. A broker that is not in the roster joins it.
+  Roster founders;
+  Settings settings;
+  std::uint64_t seed = 0;  ///< Different for every start of a process.
+  /// Hears of everything rare, such as a takeover or a repaired gap: `what` is a stable snake_case name.
+  std::function<void(std::string_view what, std::string_view detail)> notice;
+};
+
+enum class Port { peer, client };
+
+/// One broker, with every role it holds. It has no sockets, clock or threads: a shell tells it what happened, and it
+/// acts through the three ports. One thread calls it, in turns:
+///
+///     begin_turn(now);  any number of on_...() calls and Directory callbacks;  end_turn();  send all output
+class Broker {
+ public:
+  /// Reads what the disk holds.
+  Broker(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now);
+  ~Broker();
+
+  void begin_turn(Instant now);
+  /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
+  Instant end_turn();
+
+  void on_accepted(ConnectionId connection, Port port);
+  /// One frame without its length (wire/frame.h). The bytes need only last for the call.
+  void on_frame(ConnectionId connection, Bytes frame);
+  void on_closed(ConnectionId connection);
+  void on_flushed(std::uint64_t token);
+
+  /// Answers an operator's question as wire::Ask would, perhaps in a later turn. Call it within a turn.
+  void ask(std::string_view json, std::function<void(std::string json)> reply);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace weir

@@ -1,0 +1,1 @@
+weir_library(cluster USES weir_wire weir_ports)

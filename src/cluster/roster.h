@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace weir {
+
+struct Member {
+  std::string name;
+  std::uint32_t site = 0;
+  std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
+  std::string client_address;  ///< HOST:PORT at which clients reach it.
+  std::string http_address;
+  bool draining = false;  ///< It is given no roles, and hands on those it has.
+  bool retired = false;   ///< Drained and gone for good: it no longer counts as down.
+};
+
+/// Fixed when the cluster is made, so that "all streams" is never in doubt.
+struct Shape {
+  std::uint32_t sites = 1;
+  std::uint32_t streams = 1;  ///< Stream s lives in site s % sites.
+  std::uint32_t lanes = 1;    ///< Stream s travels in lane s % lanes.
+  std::uint32_t groups_per_broker = 4;
+
+  /// What suits a cluster of this size.
+  static Shape suggested(std::uint32_t brokers, std::uint32_t sites);
+};
+
+/// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
+struct Roster {
+  Shape shape;
+  std::vector<Member> members;
+
+  const Member& operator[](BrokerId id) const { return members[raw(id)]; }
+  bool has(BrokerId id) const { return raw(id) < members.size(); }
+  BrokerId find(std::string_view name) const;
+
+  std::uint32_t log_count() const { return shape.streams + members.size() * shape.groups_per_broker; }
+  bool is_stream(LogId log) const { return raw(log) < shape.streams; }
+  /// "stream-3" or "sessions-a1-0".
+  std::string name_of(LogId log) const;
+};
+
+}  // namespace weir

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/time.h"
+
+namespace weir {
+
+/// Shortcuts that each break a promise. The simulator turns them on to prove that its checkers notice.
+/// No configuration file can.
+struct PlantedBugs {
+  bool acknowledge_covered_change_locally = false;
+  bool narrow_before_swap = false;
+  bool answer_fence_without_backup = false;
+  bool acknowledge_with_one_copy = false;
+};
+
+/// What an operator may tune, and the simulator shrinks. No promise depends on any of these.
+struct Settings {
+  Duration heartbeat = 150ms;
+  Duration silence = 700ms;       ///< A peer that says nothing for this long is taken for dead.
+  Duration settle = 3s;           ///< A peer must be up this long before roles move back to it.
+  Duration edge_tick = 4ms;       ///< Least time between an edge's fences.
+  Duration relay_tick = 1ms;      ///< Least time between a relay's fences.
+  Duration flush_tick = 2ms;      ///< Least time between flushes of the disk.
+  Duration checkpoint = 100ms;    ///< Least time between a connection's routine checkpoints.
+  Duration floor_tick = 1s;       ///< How often session groups tell the streams what may be trimmed.
+  Duration session_limit = 5min;  ///< A session absent or behind for longer is ended.
+
+  bool acknowledge_before_flush = false;  ///< Trades safety in a power cut of both copies for latency.
+  std::string summary_policy = "merged";  ///< "merged", "exact" or "flood".
+  std::uint32_t relay_fanout = 40;        ///< A site with more brokers gets a second tier of relays.
+
+  std::uint64_t segment_bytes = 16 << 20;
+  std::uint64_t cache_bytes = 4 << 20;            ///< Of each stream's newest entries, kept in memory.
+  std::uint64_t unsaved_bytes = 16 << 20;         ///< A log with more not yet on both disks pushes back.
+  std::uint64_t chunk_bytes = 512 << 10;          ///< One piece of a replay, a backfill or a snapshot.
+  std::uint64_t link_backlog_bytes = 8 << 20;     ///< A child further behind is skipped, and repairs the gap itself.
+  std::uint64_t client_backlog_bytes = 32 << 20;  ///< A connection further behind catches up from the logs.
+  std::uint64_t edge_backlog_bytes = 512 << 20;   ///< The same, for all of a broker's clients together.
+  std::uint64_t hold_bytes = 1 << 20;             ///< Of one session's deliveries, kept while it waits.
+  std::uint64_t disk_reserve_bytes = 256 << 20;   ///< With less free, publishes are refused.
+
+  PlantedBugs planted;
+};
+
+}  // namespace weir

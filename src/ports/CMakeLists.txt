@@ -1,0 +1,1 @@
+weir_library(ports USES weir_base)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+namespace weir {
+
+/// The cluster's one source of agreement (etcd): a linearizable map with compare-and-swap. Never on the event path.
+/// Callbacks run on the broker's thread, never from inside a call. Keys are text, and values any bytes.
+class Directory {
+ public:
+  /// Rises with every write to any key. Zero means that the key is absent.
+  using Revision = std::uint64_t;
+
+  struct Value {
+    std::string bytes;
+    Revision revision = 0;
+  };
+
+  struct Answer {
+    bool reached = false;  ///< False after a failure or time-out. A swap may then have happened, or may yet happen.
+    bool swapped = false;
+    Value value;  ///< The key's value once the operation was done.
+  };
+  /// Called exactly once, within a second or two.
+  using Done = std::function<void(const Answer&)>;
+
+  virtual ~Directory() = default;
+
+  virtual void get(std::string key, Done done) = 0;
+
+  /// Writes `bytes` if the key's revision is `expected`. Empty bytes delete the key.
+  virtual void swap(std::string key, Revision expected, std::string bytes, Done done) = 0;
+
+  /// Reports every key under `prefix`, now and after each write, for ever. It may lag, repeat itself and skip values
+  /// that were overwritten. Deletions are not reported.
+  virtual void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) = 0;
+};
+
+}  // namespace weir

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/buffer.h"
+#include "base/ids.h"
+
+namespace weir {
+
+/// Ordered byte streams, as the protocol sees them. No method calls back into the protocol.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  /// Starts connecting to HOST:PORT. It may be written to at once; failure is reported later as a close.
+  virtual ConnectionId dial(std::string_view address) = 0;
+
+  /// The connection's unsent bytes, to append frames to. They leave when the turn ends. The reference is good until
+  /// the turn ends or the connection closes. For a closed connection it is a buffer that is thrown away.
+  virtual Buffer& output(ConnectionId connection) = 0;
+
+  /// How many bytes are waiting because the other side has not taken them.
+  virtual std::size_t backlog(ConnectionId connection) const = 0;
+
+  /// Stops or resumes reporting the connection's frames, from the next one on. This is how overload pushes back.
+  virtual void pause_input(ConnectionId connection, bool paused) = 0;
+
+  /// Sends what it can without waiting, and closes. Nothing more is reported of the connection, not even the close.
+  virtual void close(ConnectionId connection) = 0;
+};
+
+}  // namespace weir

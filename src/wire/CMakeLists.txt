@@ -1,0 +1,1 @@
+weir_library(wire USES weir_base)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/buffer.h"
+
+namespace weir::wire {
+
+/// An event with its ID, as it lies in a log and travels to subscribers: one byte for the length of the publisher's
+/// name, the name, eight bytes of number, and the encoded event.
+struct Publication {
+  Bytes publisher;
+  std::uint64_t number = 0;
+  Bytes event;
+
+  std::size_t size() const { return 1 + publisher.size() + sizeof number + event.size(); }
+
+  void write(Buffer& out) const {
+    out.append_fixed(static_cast<std::uint8_t>(publisher.size()));
+    out.append(publisher);
+    out.append_fixed(number);
+    out.append(event);
+  }
+
+  /// Malformed bytes yield an empty publisher.
+  static Publication read(Bytes bytes) {
+    Reader in(bytes);
+    const Bytes publisher = in.bytes(in.fixed<std::uint8_t>());
+    const auto number = in.fixed<std::uint64_t>();
+    return in.ok() ? Publication{publisher, number, in.rest()} : Publication{};
+  }
+};
+
+}  // namespace weir::wire
