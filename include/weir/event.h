@@ -1,0 +1,217 @@
+#pragma once
+
+// An event is a few named, typed attributes and an opaque payload. Encoded, little-endian, it is:
+//
+//   header   4 bytes: the number of attributes in the low 12 bits, the size of the names in the high 20
+//   names    for each attribute: a byte for its type, a byte for the length of its name, and the name
+//   cells    8 bytes for each attribute: the number or boolean, a short string, or where a long string lies
+//   strings  the long strings, in order
+//   payload  the rest
+//
+// Header and names are the event's *shape*. A feed repeats a few shapes, so a reader that recognises one knows where
+// every value is without looking at a name.
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <iterator>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+
+namespace weir {
+
+/// An attribute's value. A string is borrowed, from the event that was read or from the caller of set().
+using Value = std::variant<std::string_view, std::int64_t, double, bool>;
+
+/// The alternatives of Value, in order.
+enum class Type : std::uint8_t { string, integer, real, boolean };
+
+inline Type type_of(const Value& value) { return static_cast<Type>(value.index()); }
+
+struct Attribute {
+  std::string_view name;
+  Value value;
+};
+
+inline constexpr std::size_t kMaxAttributes = 256;
+inline constexpr std::size_t kMaxAttributeNameBytes = 255;
+inline constexpr std::size_t kMaxEventBytes = (1 << 20) + (1 << 17);  ///< A payload of 1 MiB, and room for attributes.
+
+namespace event_format {
+
+static_assert(std::endian::native == std::endian::little);
+
+inline constexpr std::size_t kHeaderBytes = 4, kCellBytes = 8;
+inline constexpr int kCountBits = 12;
+
+/// A string's cell has its length in the top byte and its text below, padded with zeros. If the top byte is
+/// kLongString instead, the rest is a length and, above it, an offset from the first long string.
+inline constexpr std::uint64_t kLongString = 8;
+inline constexpr int kTopByte = 56, kOffsetShift = 28;
+inline constexpr std::uint64_t kSpanMask = (1 << kOffsetShift) - 1;
+
+}  // namespace event_format
+
+/// Reads an encoded event in place. Safe on any bytes: malformed ones read as an event with less in it.
+class EventView {
+ public:
+  class Iterator;
+
+  EventView() = default;
+  EventView(std::string_view bytes) : bytes_(bytes) {
+    using namespace event_format;
+    if (bytes.size() < kHeaderBytes) return;
+    std::uint32_t header;
+    std::memcpy(&header, bytes.data(), sizeof header);
+    const std::uint32_t count = header & ((1 << kCountBits) - 1), cells = kHeaderBytes + (header >> kCountBits);
+    if (cells + count * kCellBytes <= bytes.size()) count_ = count, cells_ = cells;
+  }
+
+  std::string_view bytes() const { return bytes_; }
+  std::size_t size() const { return count_; }
+  Iterator begin() const;
+  std::default_sentinel_t end() const { return {}; }
+  std::optional<Value> find(std::string_view name) const;
+  std::string_view payload() const;
+
+  /// Equal in events that have the same names and types in the same order.
+  std::string_view shape() const { return {bytes_.data(), cells_}; }
+
+  /// For readers that know the shape: the attribute at `index`, which is below size(), undecoded or decoded.
+  std::uint64_t cell(std::size_t index) const {
+    std::uint64_t cell;
+    std::memcpy(&cell, cell_address(index), sizeof cell);
+    return cell;
+  }
+  Value value(std::size_t index, Type type) const {
+    switch (type) {
+      case Type::string:
+        return text(index);
+      case Type::integer:
+        return static_cast<std::int64_t>(cell(index));
+      case Type::real:
+        return std::bit_cast<double>(cell(index));
+      default:
+        return cell(index) != 0;
+    }
+  }
+  std::string_view text(std::size_t index) const {
+    using namespace event_format;
+    const std::uint64_t bits = cell(index);
+    if (bits >> kTopByte < kLongString) return {cell_address(index), bits >> kTopByte};
+    return tail((bits >> kOffsetShift) & kSpanMask).substr(0, bits & kSpanMask);
+  }
+
+ private:
+  const char* cell_address(std::size_t index) const {
+    return bytes_.data() + cells_ + index * event_format::kCellBytes;
+  }
+  std::string_view tail(std::size_t offset) const {
+    return bytes_.substr(std::min(bytes_.size(), cells_ + count_ * event_format::kCellBytes + offset));
+  }
+
+  std::string_view bytes_;
+  std::uint32_t count_ = 0, cells_ = 0;
+};
+
+/// Yields each Attribute in the order in which it was set.
+class EventView::Iterator {
+ public:
+  using value_type = Attribute;
+  using difference_type = std::ptrdiff_t;
+
+  explicit Iterator(const EventView& event) : event_(event) {}
+
+  std::size_t index() const { return index_; }
+  Type type() const { return static_cast<Type>(event_.bytes_[at_]); }
+  std::string_view name() const { return {event_.bytes_.data() + at_ + 2, name_size()}; }
+  Attribute operator*() const { return {name(), event_.value(index_, type())}; }
+
+  Iterator& operator++() { return at_ += 2 + name_size(), ++index_, *this; }
+  void operator++(int) { ++*this; }
+  bool operator==(std::default_sentinel_t) const {
+    return index_ >= event_.count_ || at_ + 2 > event_.cells_ || at_ + 2 + name_size() > event_.cells_;
+  }
+
+ private:
+  std::size_t name_size() const { return static_cast<std::uint8_t>(event_.bytes_[at_ + 1]); }
+
+  EventView event_;
+  std::size_t index_ = 0, at_ = event_format::kHeaderBytes;
+};
+
+inline EventView::Iterator EventView::begin() const { return Iterator(*this); }
+
+inline std::optional<Value> EventView::find(std::string_view name) const {
+  for (Iterator at = begin(); at != end(); ++at)
+    if (at.name() == name) return value(at.index(), at.type());
+  return std::nullopt;
+}
+
+inline std::string_view EventView::payload() const {
+  using namespace event_format;
+  if (cells_ == 0) return {};
+  std::size_t strings = 0;
+  for (Iterator at = begin(); at != end(); ++at)
+    if (at.type() == Type::string && cell(at.index()) >> kTopByte >= kLongString)
+      strings += cell(at.index()) & kSpanMask;
+  return tail(strings);
+}
+
+/// Builds an event, copying all that it is given. Cleared and used again, it stops allocating.
+///
+///     weir::Event event;
+///     event.set("room", "lab").set("celsius", 21.5).set_payload("hello");
+///
+/// Nothing here fails: an event that breaks a limit, repeats a name or holds NaN is refused when it is published.
+class Event {
+ public:
+  Event& set(std::string_view name, Value value) {
+    if (name.size() > kMaxAttributeNameBytes) name = {};  // An empty name is refused; a shortened one would not be.
+    names_.push_back(static_cast<char>(value.index()));
+    names_.push_back(static_cast<char>(name.size()));
+    names_.append(name);
+    const std::uint64_t cell = std::visit([this](auto held) { return make_cell(held); }, value);
+    cells_.append(reinterpret_cast<const char*>(&cell), sizeof cell);
+    return changed();
+  }
+  Event& set_payload(std::string_view payload) { return payload_.assign(payload), changed(); }
+  Event& clear() { return names_.clear(), cells_.clear(), strings_.clear(), payload_.clear(), changed(); }
+
+  /// The encoding, valid until the event next changes. The first call after a change is not thread-safe.
+  std::string_view bytes() const {
+    using namespace event_format;
+    if (!encoded_.empty()) return encoded_;
+    const std::size_t count = std::min<std::size_t>(cells_.size() / kCellBytes, (1 << kCountBits) - 1);
+    const auto header = static_cast<std::uint32_t>(count | names_.size() << kCountBits);
+    encoded_.append(reinterpret_cast<const char*>(&header), sizeof header);
+    return encoded_.append(names_).append(cells_).append(strings_).append(payload_);
+  }
+  EventView view() const { return bytes(); }
+
+ private:
+  Event& changed() { return encoded_.clear(), *this; }
+
+  std::uint64_t make_cell(std::int64_t integer) { return static_cast<std::uint64_t>(integer); }
+  std::uint64_t make_cell(double real) { return std::bit_cast<std::uint64_t>(real); }
+  std::uint64_t make_cell(bool boolean) { return boolean; }
+  std::uint64_t make_cell(std::string_view text) {
+    using namespace event_format;
+    std::uint64_t cell = 0;
+    if (text.size() < kLongString) {
+      for (std::size_t i = 0; i < text.size(); ++i) cell |= std::uint64_t{static_cast<std::uint8_t>(text[i])} << 8 * i;
+      return cell | text.size() << kTopByte;
+    }
+    cell = kLongString << kTopByte | (strings_.size() & kSpanMask) << kOffsetShift | (text.size() & kSpanMask);
+    strings_.append(text);
+    return cell;
+  }
+
+  std::string names_, cells_, strings_, payload_;
+  mutable std::string encoded_;
+};
+
+}  // namespace weir

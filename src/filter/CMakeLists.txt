@@ -1,0 +1,1 @@
+weir_library(filter USES weir_base)

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/buffer.h"
+#include "filter/term.h"
+#include "weir/error.h"
+#include "weir/event.h"
+
+namespace weir {
+
+inline constexpr std::size_t kMaxSelectorBytes = 512 << 10;
+inline constexpr std::size_t kMaxSelectorDepth = 64;
+inline constexpr std::size_t kMaxSelectorComparisons = 1024;
+inline constexpr std::size_t kMaxSelectorMembers = 32'768;  ///< In all of a selector's IN lists together.
+inline constexpr std::size_t kMaxTerms = 32;
+
+/// A compiled selector (docs/selectors.md). Immutable, and cheap to copy: copies share one small block of memory.
+class Filter {
+ public:
+  /// Accepts nothing, and has no terms.
+  Filter() = default;
+
+  /// Fails with Code::invalid_filter, whose message has a caret under the place, or with Code::filter_too_large.
+  static Result<Filter> parse(Bytes selector);
+  static Filter of(const Term& term);
+  static Filter everything() { return of(Term{}); }
+
+  /// Whether the selector is true of the event, as opposed to false or unknown.
+  bool accepts(EventView event) const;
+
+  /// At most kMaxTerms terms, which together accept all that the filter does. The same at every call.
+  std::vector<Term> terms() const;
+  /// The same, reusing the memory of `terms`.
+  void terms(std::vector<Term>& terms) const;
+
+  /// Whether the terms also accept nothing else.
+  bool terms_are_exact() const;
+
+ private:
+  Filter(const std::vector<Term>& terms, Bytes program);
+
+  /// The size and bytes of the encoded terms, then those of the program, which is left out if the terms are exact.
+  std::shared_ptr<const char[]> code_;
+};
+
+}  // namespace weir

@@ -1,0 +1,1 @@
+weir_library(match USES weir_filter)

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/buffer.h"
+#include "filter/filter.h"
+#include "filter/term.h"
+
+namespace weir {
+
+/// Finds the filters that accept an event. Single-threaded. It keeps what it needs of all that it is given, so the
+/// caller need keep nothing alive. The same calls give the same handles, and the same matches in the same order.
+class Index {
+ public:
+  /// Small, and used again after remove().
+  using Handle = std::uint32_t;
+
+  Index();
+  Index(Index&&) noexcept;
+  Index& operator=(Index&&) noexcept;
+  ~Index();
+
+  Handle add(const Filter& filter, std::uint32_t tag);
+  Handle add(const Term& term, std::uint32_t tag);
+
+  /// Keeps the handle and its tag.
+  void replace(Handle handle, const Filter& filter);
+  void replace(Handle handle, const Term& term);
+
+  void remove(Handle handle);
+
+  /// Appends the tag of each handle that accepts the event, once for each such handle. Safe on any bytes.
+  void match(Bytes event, std::vector<std::uint32_t>& tags);
+
+  /// Starts to load what match() will need. Worth calling a few events ahead.
+  void prefetch(Bytes event);
+
+  std::size_t size() const;
+
+ private:
+  class Core;
+  std::unique_ptr<Core> core_;
+};
+
+}  // namespace weir
