@@ -1,0 +1,140 @@
+#pragma once
+
+// The Weir client library. See docs/client.md, and examples/ for a whole program.
+//
+//     weir::Client client({.servers = {"127.0.0.1:7400"}});
+//     weir::Session session = client.session({.name = "desk", .on_event = [](const weir::Delivery& delivery) {...}});
+//     session.subscribe(1, "symbol = 'AAB' AND price > 100");
+//
+// Requests are pipelined: a call queues one and returns, and answers come in order. The library finds another broker
+// when one fails, sends again what was unanswered and drops repeats, all unseen by the application.
+//
+// A client runs in one of two ways. On a thread of its own, which makes all callbacks, it may be called from any
+// thread. On a Loop, which the application polls and any number of clients share, there are no threads and no locks.
+// Either way, a call that would wait does not do so inside a callback: it fails instead.
+
+#include <chrono>
+#include <memory>
+
+#include "weir/client_options.h"
+
+namespace weir {
+
+namespace client {
+class Reactor;
+class Driver;
+class Channel;
+}  // namespace client
+
+using Timeout = std::chrono::nanoseconds;
+inline constexpr Timeout kForever = Timeout::max();
+
+/// Drives clients from the caller's thread. Only that thread may use them. A client with nothing to do costs nothing.
+class Loop {
+ public:
+  Loop();
+  ~Loop();
+  Loop(const Loop&) = delete;
+  Loop& operator=(const Loop&) = delete;
+
+  /// Sends what is queued, waits at most `timeout` for something to happen, and makes the callbacks that are due.
+  void poll(Timeout timeout);
+
+  /// To nest this in another event loop: call poll(0) when fd() is readable, or idle_for() has passed.
+  int fd() const;
+  Timeout idle_for() const;
+
+ private:
+  friend class Client;
+  std::shared_ptr<client::Reactor> reactor_;
+};
+
+/// What a Publisher and a Session have in common. One that was default-constructed or moved from may only be assigned
+/// to or destroyed.
+class Handle {
+ public:
+  Handle(Handle&& other) noexcept;
+  Handle& operator=(Handle&& other) noexcept;
+
+  const std::string& name() const;
+  std::size_t unanswered() const;
+  /// Whether a request would be taken without waiting.
+  bool ready() const;
+
+  /// Sends nothing, and answers with `error` in turn: for a front end that could not make a request of its input.
+  Queued refuse(Error error, Tag tag = 0);
+
+  /// Waits until all is answered. Returns why it is not; or else the first refusal since the last flush; or `ok`.
+  Error flush(Timeout timeout = kForever);
+  /// Takes no more requests, and ends once all are answered. A session goes on delivering until the broker has noted
+  /// how far it got. Waits for that, and returns as flush() does. With a zero timeout only `on_ended` tells.
+  Error close(Timeout timeout = kForever);
+
+ protected:
+  Handle() = default;
+  ~Handle();
+
+  std::shared_ptr<client::Driver> driver_;
+  client::Channel* channel_ = nullptr;
+
+  friend class Client;
+};
+
+/// A named source of events, which every subscriber sees in the order published.
+/// Destroying it abandons whatever is unanswered, and no callback follows: close() it first.
+class Publisher : public Handle {
+ public:
+  /// Copies and queues the event, first waiting for room in the window if need be.
+  Queued publish(EventView event, Tag tag = 0);
+  Queued publish(const Event& event, Tag tag = 0) { return publish(event.view(), tag); }
+  /// Never waits.
+  [[nodiscard]] Queued try_publish(EventView event, Tag tag = 0);
+  [[nodiscard]] Queued try_publish(const Event& event, Tag tag = 0) { return try_publish(event.view(), tag); }
+};
+
+/// A durable subscriber. Destroying it is like a crash: no callback follows, the session stays on the brokers, and the
+/// next process to open it may get the last few events again. close() avoids that.
+class Session : public Handle {
+ public:
+  /// Each of these queues a change, first waiting for room in the window if need be.
+  Queued subscribe(SubscriptionId id, std::string_view filter, Tag tag = 0);
+  Queued modify(SubscriptionId id, std::string_view filter, Tag tag = 0);
+  Queued unsubscribe(SubscriptionId id, Tag tag = 0);
+  /// Never waits.
+  [[nodiscard]] Queued try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag = 0);
+
+  /// Stops delivering at once and deletes the session from the brokers. Waits as close() does.
+  Error erase(Timeout timeout = kForever);
+};
+
+/// Connections to a cluster, one for each broker in use, shared by all the client's publishers and sessions.
+/// They last until the client and all of those are destroyed.
+class Client {
+ public:
+  /// Runs on a thread of its own. Other threads' calls wait while it is in a callback.
+  explicit Client(ClientOptions options);
+  /// Runs when `loop` is polled. Calls that wait poll it meanwhile.
+  Client(Loop& loop, ClientOptions options);
+
+  /// These return at once, and requests may be queued at once.
+  Publisher publisher(PublisherOptions options = {});
+  Session session(SessionOptions options);
+
+  /// Deletes a session, ending any process that has it open.
+  Error delete_session(std::string name, Timeout timeout = kForever);
+
+  /// Puts an operator's question (docs/wire.md) to the first of the given servers that can be reached.
+  void ask(std::string json, Timeout timeout, std::function<void(Result<std::string>)> on_reply);
+  Result<std::string> ask(std::string json, Timeout timeout);
+
+  /// See ClientOptions::on_checkpoint.
+  void confirm(Checkpoint checkpoint);
+
+  /// Stops or resumes reading, answers included. Brokers keep what a session misses, up to the operator's limit.
+  void pause_reading(bool paused);
+
+ private:
+  std::shared_ptr<client::Driver> driver_;
+};
+
+}  // namespace weir

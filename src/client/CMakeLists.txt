@@ -1,0 +1,1 @@
+weir_library(client USES weir_wire weir_ports weir_filter Threads::Threads)

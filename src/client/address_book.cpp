@@ -1,0 +1,70 @@
+#include "client/address_book.h"
+
+#include <algorithm>
+
+namespace weir::client {
+
+constexpr std::size_t kMaxLearned = 16;
+constexpr Duration kFirstDialTimeout = 500ms;
+constexpr int kMaxTimeoutDoublings = 4;
+constexpr int kMaxCountedFailures = 10;
+
+AddressBook::AddressBook(const std::vector<std::string>& given) {
+  for (const std::string& address : given) {
+    if (!address.empty() && index_of(address) == entries_.size()) entries_.push_back({address});
+  }
+  given_ = entries_.size();
+}
+
+std::size_t AddressBook::index_of(std::string_view address) const {
+  return std::ranges::find(entries_, address, &Entry::address) - entries_.begin();
+}
+
+void AddressBook::learn(std::string_view address) {
+  if (address.empty() || index_of(address) < entries_.size()) return;
+  if (entries_.size() - given_ == kMaxLearned) {
+    // Forget the least reliable and, among equals, the last learned: the first are the nearest.
+    const auto worst = std::ranges::max_element(entries_.rbegin(), entries_.rend() - given_, {}, &Entry::failures);
+    entries_.erase(std::prev(worst.base()));
+  }
+  entries_.push_back({std::string(address)});
+}
+
+void AddressBook::note_success(std::string_view address) {
+  const std::size_t index = index_of(address);
+  if (index < entries_.size()) entries_[index].failures = entries_[index].timeouts = 0;
+}
+
+void AddressBook::note_failure(std::string_view address, bool timed_out, Instant now) {
+  const std::size_t index = index_of(address);
+  if (index == entries_.size()) return;
+  Entry& entry = entries_[index];
+  entry.failures = std::min(entry.failures + 1, kMaxCountedFailures);
+  entry.timeouts = std::min(entry.timeouts + timed_out, kMaxTimeoutDoublings);
+  entry.failed_at = now;
+}
+
+Duration AddressBook::dial_timeout(std::string_view address) const {
+  const std::size_t index = index_of(address);
+  return kFirstDialTimeout * (1 << (index < entries_.size() ? entries_[index].timeouts : 0));
+}
+
+bool AddressBook::failed_last_time(std::string_view address) const {
+  const std::size_t index = index_of(address);
+  return index < entries_.size() && entries_[index].failures > 0;
+}
+
+AddressBook::Choice AddressBook::choose(std::size_t skip, Instant now,
+                                        const std::function<bool(std::string_view)>& taken) const {
+  std::vector<const Entry*> sound;
+  const Entry* fallback = nullptr;
+  for (const Entry& entry : entries_) {
+    if (taken(entry.address)) continue;
+    if (!entry.doubtful(now)) sound.push_back(&entry);
+    if (!fallback || entry.failed_at < fallback->failed_at) fallback = &entry;
+  }
+  if (!sound.empty()) return {sound[skip % sound.size()]->address, false};
+  return {fallback ? fallback->address : std::string(), true};
+}
+
+}  // namespace weir::client

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace weir::client {
+
+/// The brokers that a client knows of, those it was given first, and which of them have lately failed it.
+class AddressBook {
+ public:
+  explicit AddressBook(const std::vector<std::string>& given);
+
+  std::size_t given_count() const { return given_; }
+  const std::string& given(std::size_t index) const { return entries_[index].address; }
+
+  void learn(std::string_view address);
+  void note_success(std::string_view address);
+  void note_failure(std::string_view address, bool timed_out, Instant now);
+
+  /// Grows with each time-out, so that a broker which is merely swamped is reached in the end.
+  Duration dial_timeout(std::string_view address) const;
+  bool failed_last_time(std::string_view address) const;
+
+  struct Choice {
+    std::string address;  ///< Empty if there is none.
+    bool doubtful = false;
+  };
+  /// Of the brokers that are not `taken`: the one `skip` places after the first that has not lately failed, or if all
+  /// have, the one that failed longest ago.
+  Choice choose(std::size_t skip, Instant now, const std::function<bool(std::string_view)>& taken) const;
+
+ private:
+  struct Entry {
+    std::string address;
+    std::uint8_t failures = 0, timeouts = 0;
+    Instant failed_at;
+
+    bool doubtful(Instant now) const { return failures > 0 && now < failed_at + failures * 1s; }
+  };
+
+  std::size_t index_of(std::string_view address) const;
+
+  std::vector<Entry> entries_;
+  std::size_t given_;
+};
+
+}  // namespace weir::client

@@ -1,0 +1,80 @@
+#include "client/channel.h"
+
+namespace weir::client {
+
+void Channel::close() { wish_for(Wish::close); }
+
+void Channel::wish_for(Wish wish) {
+  wish_ = std::max(wish_, wish);
+  touch();
+}
+
+Queued Channel::refuse(Error error, Request request) {
+  if (room() != Queued::yes) return room();
+  outbox_.push_refused(request, std::move(error));
+  touch();
+  return Queued::yes;
+}
+
+std::optional<Error> Channel::defect() const {
+  if (name_.size() > wire::kMaxNameBytes) {
+    return Error{Code::invalid_name, "a name has at most " + std::to_string(wire::kMaxNameBytes) + " bytes"};
+  }
+  if (open_message().advertisement.size() > kMaxFilterBytes) {
+    return Error{Code::filter_too_large, "the advertisement is too large"};
+  }
+  return std::nullopt;
+}
+
+wire::Open Channel::open_message() const {
+  return {.name = name_,
+          .instance = identity_.instance,
+          .resuming = search.ever_opened,
+          .log = search.log,
+          .answered = outbox_.answered()};
+}
+
+bool Channel::on_opened(const wire::Opened& opened) {
+  if (opened.taken > outbox_.ever_sent()) return false;
+  outbox_.rewind(opened.taken);
+  touch();
+  return true;
+}
+
+bool Channel::settle(std::uint64_t through, Code code, Bytes message) {
+  if (through > outbox_.ever_sent()) return false;
+  for (settle_refused(); listening() && outbox_.answered() < through; settle_refused()) {
+    const Request request = outbox_.pop();
+    note_outcome(code, message);
+    answer(request, outbox_.answered(), code, message);
+  }
+  touch();
+  return true;
+}
+
+void Channel::settle_refused() {
+  while (listening()) {
+    const auto refusal = outbox_.pop_refused();
+    if (!refusal) return;
+    note_outcome(refusal->error.code, refusal->error.message);
+    answer(refusal->request, 0, refusal->error.code, refusal->error.message);
+  }
+}
+
+void Channel::note_outcome(Code code, Bytes message) {
+  if (code != Code::ok && first_refusal_.code == Code::ok) first_refusal_ = {code, std::string(message)};
+}
+
+void Channel::report(const ConnectionStatus& status) {
+  if (on_status_ && listening()) on_status_(status);
+}
+
+void Channel::end(Error error) {
+  if (ended()) return;
+  ending_ = std::move(error);
+  const Ending ending{ending_, outbox_.size()};
+  outbox_.clear();
+  if (on_ended_ && wish_ != Wish::release) on_ended_(ending);
+}
+
+}  // namespace weir::client

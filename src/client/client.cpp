@@ -1,0 +1,193 @@
+#include "weir/client.h"
+
+#include "client/driver.h"
+
+namespace weir {
+namespace {
+
+using client::Channel;
+using client::Driver;
+using client::PublisherChannel;
+using client::Reactor;
+using client::SessionChannel;
+
+/// Holds the lock for one call from the application.
+class Call {
+ public:
+  explicit Call(const std::shared_ptr<Driver>& driver) : driver_(*driver), lock_(driver_.reactor().lock()) {}
+
+  client::Core& core() { return driver_.core(); }
+  void wake() { driver_.wake(); }
+  bool wait(Timeout timeout, const std::function<bool()>& done) { return driver_.reactor().wait(lock_, timeout, done); }
+
+  void wait_for_room(const Channel& channel) {
+    if (channel.room() == Queued::full) wait(kForever, [&] { return channel.room() != Queued::full; });
+  }
+
+  /// What flush() and the like return, after a wait that came to an end or was `cut_short`.
+  static Error outcome(Channel& channel, bool cut_short) {
+    if (cut_short) return {Code::unavailable, "still waiting for a broker"};
+    if (channel.ended() && channel.ending().code != Code::closed) return channel.ending();
+    return channel.take_first_refusal();
+  }
+
+  Error wait_for_end(Channel& channel, Timeout timeout) {
+    wake();
+    return outcome(channel, !wait(timeout, [&] { return channel.ended(); }));
+  }
+
+ private:
+  Driver& driver_;
+  Reactor::Lock lock_;
+};
+
+Queued publish_on(const std::shared_ptr<Driver>& driver, Channel& channel, bool waiting, EventView event, Tag tag) {
+  Call call(driver);
+  if (waiting) call.wait_for_room(channel);
+  call.wake();
+  return static_cast<PublisherChannel&>(channel).publish(event.bytes(), tag);
+}
+
+Queued change_on(const std::shared_ptr<Driver>& driver, Channel& channel, bool waiting, ChangeOp op, SubscriptionId id,
+                 std::string_view filter, Tag tag) {
+  Call call(driver);
+  if (waiting) call.wait_for_room(channel);
+  call.wake();
+  return static_cast<SessionChannel&>(channel).change(op, id, filter, tag);
+}
+
+}  // namespace
+
+// ---- Loop ----
+
+Loop::Loop() : reactor_(std::make_shared<Reactor>()) {}
+Loop::~Loop() = default;
+
+void Loop::poll(Timeout timeout) { reactor_->poll(timeout); }
+int Loop::fd() const { return reactor_->fd(); }
+Timeout Loop::idle_for() const { return reactor_->idle_for(); }
+
+// ---- Handle ----
+
+Handle::Handle(Handle&& other) noexcept
+    : driver_(std::move(other.driver_)), channel_(std::exchange(other.channel_, nullptr)) {}
+
+Handle& Handle::operator=(Handle&& other) noexcept {
+  Handle replaced(std::move(other));
+  std::swap(driver_, replaced.driver_);
+  std::swap(channel_, replaced.channel_);
+  return *this;
+}
+
+Handle::~Handle() {
+  if (channel_) Call(driver_).core().release(*channel_);
+}
+
+const std::string& Handle::name() const { return channel_->name(); }
+
+std::size_t Handle::unanswered() const {
+  const Call call(driver_);
+  return channel_->unanswered();
+}
+
+bool Handle::ready() const {
+  const Call call(driver_);
+  return channel_->room() == Queued::yes;
+}
+
+Queued Handle::refuse(Error error, Tag tag) {
+  Call call(driver_);
+  call.wait_for_room(*channel_);
+  call.wake();
+  return channel_->refuse(std::move(error), tag);
+}
+
+Error Handle::flush(Timeout timeout) {
+  Call call(driver_);
+  return Call::outcome(*channel_, !call.wait(timeout, [&] { return channel_->unanswered() == 0; }));
+}
+
+Error Handle::close(Timeout timeout) {
+  Call call(driver_);
+  channel_->close();
+  return call.wait_for_end(*channel_, timeout);
+}
+
+// ---- Publisher and Session ----
+
+Queued Publisher::publish(EventView event, Tag tag) { return publish_on(driver_, *channel_, true, event, tag); }
+Queued Publisher::try_publish(EventView event, Tag tag) { return publish_on(driver_, *channel_, false, event, tag); }
+
+Queued Session::subscribe(SubscriptionId id, std::string_view filter, Tag tag) {
+  return change_on(driver_, *channel_, true, ChangeOp::subscribe, id, filter, tag);
+}
+
+Queued Session::modify(SubscriptionId id, std::string_view filter, Tag tag) {
+  return change_on(driver_, *channel_, true, ChangeOp::modify, id, filter, tag);
+}
+
+Queued Session::unsubscribe(SubscriptionId id, Tag tag) {
+  return change_on(driver_, *channel_, true, ChangeOp::unsubscribe, id, {}, tag);
+}
+
+Queued Session::try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag) {
+  return change_on(driver_, *channel_, false, op, id, filter, tag);
+}
+
+Error Session::erase(Timeout timeout) {
+  Call call(driver_);
+  static_cast<SessionChannel&>(*channel_).erase();
+  channel_->take_first_refusal();
+  return call.wait_for_end(*channel_, timeout);
+}
+
+// ---- Client ----
+
+Client::Client(ClientOptions options) {
+  auto reactor = std::make_shared<Reactor>();
+  Reactor::start_thread(reactor);
+  driver_ = Driver::make(std::move(reactor), std::move(options));
+}
+
+Client::Client(Loop& loop, ClientOptions options) : driver_(Driver::make(loop.reactor_, std::move(options))) {}
+
+Publisher Client::publisher(PublisherOptions options) {
+  Publisher publisher;
+  publisher.driver_ = driver_;
+  publisher.channel_ = &Call(driver_).core().open_publisher(std::move(options));
+  return publisher;
+}
+
+Session Client::session(SessionOptions options) {
+  Session session;
+  session.driver_ = driver_;
+  session.channel_ = &Call(driver_).core().open_session(std::move(options));
+  return session;
+}
+
+Error Client::delete_session(std::string name, Timeout timeout) {
+  if (name.empty()) return {Code::invalid_name, "a session's name cannot be empty"};
+  Call call(driver_);
+  SessionChannel& channel = call.core().open_session({.name = std::move(name)});
+  channel.erase();
+  Error outcome = call.wait_for_end(channel, timeout);
+  call.core().release(channel);
+  return outcome;
+}
+
+void Client::ask(std::string json, Timeout timeout, std::function<void(Result<std::string>)> on_reply) {
+  Call(driver_).core().ask(std::move(json), timeout, std::move(on_reply));
+}
+
+Result<std::string> Client::ask(std::string json, Timeout timeout) {
+  Call call(driver_);
+  const auto reply = std::make_shared<std::optional<Result<std::string>>>();
+  call.core().ask(std::move(json), timeout, [reply](Result<std::string> outcome) { *reply = std::move(outcome); });
+  if (call.wait(kForever, [&] { return reply->has_value(); })) return std::move(**reply);
+  return Error{Code::unavailable, "a callback cannot wait for a reply"};
+}
+
+void Client::confirm(Checkpoint checkpoint) { Call(driver_).core().confirm(checkpoint); }
+void Client::pause_reading(bool paused) { Call(driver_).core().pause_reading(paused); }
+
+}  // namespace weir

@@ -1,0 +1,290 @@
+#include "client/core.h"
+
+#include <fmt/format.h>
+
+#include "client/finder.h"
+#include "client/inbox.h"
+#include "client/questions.h"
+
+namespace weir::client {
+
+using Wish = Channel::Wish;
+
+/// Beyond this many, a link's unconfirmed checkpoints are folded together.
+constexpr std::size_t kMaxUnconfirmed = 1024;
+
+struct Core::Parts {
+  Parts(ClientOptions options, Network& network)
+      : book(options.servers),
+        links(network, book, std::move(options.credential)),
+        random(options.seed),
+        on_checkpoint(std::move(options.on_checkpoint)) {}
+
+  Channel::Identity new_identity() { return {++last_serial, random.next() | 1}; }
+  std::string made_up_name(Bytes prefix) { return fmt::format("{}-{:012x}", prefix, random.next() >> 16); }
+
+  template <class Kind>
+  Kind& adopt(std::unique_ptr<Kind> channel) {
+    Kind& adopted = *channel;
+    channels.emplace(adopted.serial(), std::move(channel));
+    adopted.touch();
+    return adopted;
+  }
+
+  // ---- What brokers say. Each returns false if the broker has broken the protocol. ----
+
+  bool on_frame(Link& link, Bytes frame);
+  bool handle(Link& link, const wire::Welcome& welcome);
+  bool handle(Link& link, const wire::Opened& opened);
+  bool handle(Link& link, const wire::Redirect& redirect);
+  bool handle(Link& link, const wire::Answered& answered);
+  bool handle(Link& link, const wire::Refused& refused);
+  bool handle(Link& link, const wire::Checkpoint& checkpoint);
+  bool handle(Link& link, const wire::Ended& ended);
+  bool handle(Link& link, const wire::Reply& reply) { return questions.on_reply(link, reply), true; }
+  bool handle(Link&, const wire::Heartbeat&) { return true; }
+
+  /// Null if the number means nothing to us any more, which is normal after a Close.
+  Channel* channel_at(const Link& link, wire::Channel number) const {
+    const auto found = link.channels.find(number);
+    return found == link.channels.end() ? nullptr : found->second;
+  }
+
+  /// Channels that used the link look for another, unless the `verdict` is something other than `unavailable`.
+  void lose(Link& link, const Error& verdict, bool timed_out = false);
+  void end(Channel& channel, Error error);
+
+  // ---- The end of a turn ----
+
+  void work_through_agenda();
+  void advance(Channel& channel);
+  void finish_closing(Channel& channel);
+  void leave_if_deaf(Channel& channel);
+  void destroy(Channel& channel);
+  void send_confirmations();
+
+  Instant now;
+  AddressBook book;
+  Links links;
+  Random random;
+  Inbox inbox;
+  Finder finder{links, book, random, now};
+  Questions questions{links, book};
+  Agenda agenda, agenda_in_hand;
+  std::map<std::uint64_t, std::unique_ptr<Channel>> channels;
+  std::uint64_t last_serial = 0;
+  bool pause_wanted = false;
+
+  std::function<void(Checkpoint)> on_checkpoint;
+  Checkpoint received{}, announced{}, confirmed{};
+};
+
+bool Core::Parts::on_frame(Link& link, Bytes frame) {
+  if (frame.empty()) return false;
+  link.vigil.heard(now);
+  const auto type = static_cast<wire::ClientType>(frame.front());
+  if (!link.welcomed && type != wire::ClientType::welcome && type != wire::ClientType::ended) return false;
+  if (type == wire::ClientType::deliveries) return inbox.deliver(link, frame.substr(1));
+  bool sound = false;
+  wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
+                 wire::Redirect, wire::Ended, wire::Reply>(frame,
+                                                           [&](const auto& message) { sound = handle(link, message); });
+  return sound;
+}
+
+bool Core::Parts::handle(Link& link, const wire::Welcome& welcome) {
+  if (link.welcomed) return false;
+  links.on_welcome(link, welcome, now);
+  finder.on_welcome(link);
+  return true;
+}
+
+bool Core::Parts::handle(Link& link, const wire::Opened& opened) {
+  Channel* channel = channel_at(link, opened.channel);
+  if (!channel) return true;
+  if (channel->search.current.link == &link) return false;
+  if (!channel->listening()) return !channel->search.erasing;
+  if (!channel->on_opened(opened)) return false;
+  if (auto* session = dynamic_cast<SessionChannel*>(channel)) link.sessions.emplace(opened.channel, session);
+  finder.on_opened(*channel, link, opened);
+  return true;
+}
+
+bool Core::Parts::handle(Link& link, const wire::Redirect& redirect) {
+  if (Channel* channel = channel_at(link, redirect.channel)) finder.on_redirect(*channel, link, redirect);
+  return true;
+}
+
+bool Core::Parts::handle(Link& link, const wire::Answered& answered) {
+  Channel* channel = channel_at(link, answered.channel);
+  if (!channel || !channel->listening()) return true;
+  return channel->search.current.link == &link && channel->settle(answered.through, Code::ok, {});
+}
+
+bool Core::Parts::handle(Link& link, const wire::Refused& refused) {
+  Channel* channel = channel_at(link, refused.channel);
+  if (!channel || !channel->listening()) return true;
+  const bool sound = channel->search.current.link == &link && refused.code != Code::ok && refused.first > 0 &&
+                     refused.first <= refused.last && refused.last <= channel->outbox().ever_sent();
+  return sound && channel->settle(refused.first - 1, Code::ok, {}) &&
+         channel->settle(refused.last, refused.code, refused.message);
+}
+
+bool Core::Parts::handle(Link& link, const wire::Checkpoint& checkpoint) {
+  received = Checkpoint{raw(received) + 1};
+  if (link.unconfirmed.size() == kMaxUnconfirmed) link.unconfirmed.pop_back();
+  link.unconfirmed.push_back({received, checkpoint.number});
+  return true;
+}
+
+bool Core::Parts::handle(Link& link, const wire::Ended& ended) {
+  if (ended.code == Code::ok) return false;
+  const Error error{ended.code, std::string(ended.message)};
+  if (ended.channel == 0) {
+    lose(link, error);
+  } else if (Channel* channel = channel_at(link, ended.channel)) {
+    finder.forget(*channel, link);
+    // An ending of the channel that was is not the answer to a deletion still to be asked for.
+    if (channel->wish() == Wish::erase && !channel->search.erasing) return true;
+    const bool as_wished = channel->search.erasing && error.code == Code::session_deleted;
+    end(*channel, as_wished ? Error{Code::closed, "the session is deleted"} : error);
+  }
+  return true;
+}
+
+void Core::Parts::lose(Link& link, const Error& verdict, bool timed_out) {
+  const std::unique_ptr<Link> lost = links.remove(link);
+  book.note_failure(link.address, timed_out && !link.welcomed, now);
+  questions.on_link_lost(link, verdict, timed_out);
+  const std::map<wire::Channel, Channel*> orphans(link.channels.begin(), link.channels.end());
+  for (const auto& [number, channel] : orphans) {
+    if (verdict.code == Code::unavailable) {
+      finder.on_link_lost(*channel, link, verdict.message);
+    } else {
+      finder.forget(*channel, link);
+      end(*channel, verdict);
+    }
+  }
+}
+
+void Core::Parts::end(Channel& channel, Error error) {
+  finder.stop(channel);
+  channel.end(std::move(error));
+}
+
+void Core::Parts::work_through_agenda() {
+  agenda_in_hand.swap(agenda);
+  for (Channel* channel : agenda_in_hand) {
+    if (channel->wish() != Wish::release) channel->settle_refused();
+    channel->on_agenda = false;
+    advance(*channel);
+  }
+  agenda_in_hand.clear();
+  // Callbacks just made may have dropped sessions, and the next Confirm must not speak for those.
+  for (Channel* channel : agenda) leave_if_deaf(*channel);
+}
+
+void Core::Parts::advance(Channel& channel) {
+  if (channel.wish() == Wish::close && channel.unanswered() == 0) finish_closing(channel);
+  if (channel.on_agenda && channel.wish() == Wish::release) return;  // By a callback just now: it comes up again.
+  leave_if_deaf(channel);
+  if (channel.wish() == Wish::release) return destroy(channel);
+  if (channel.ended()) return;
+
+  if (const Attempt& current = channel.search.current; current.link) {
+    channel.send(links.output(*current.link), current.number);
+    finder.expect_answers(channel);
+  } else if (channel.search.idle()) {
+    if (book.given_count() == 0) return end(channel, {Code::invalid_config, "no server was given"});
+    if (auto defect = channel.defect()) return end(channel, std::move(*defect));
+    finder.start(channel);
+  }
+}
+
+void Core::Parts::finish_closing(Channel& channel) {
+  auto* session = dynamic_cast<SessionChannel*>(&channel);
+  if (!session) return end(channel, {Code::closed, "the publisher is closed"});
+  if (session->temporary()) session->erase();  // Any other says goodbye in send().
+}
+
+void Core::Parts::leave_if_deaf(Channel& channel) {
+  if (channel.listening() || (channel.wish() == Wish::erase && std::exchange(channel.search.erasing, true))) return;
+  finder.stop(channel);
+}
+
+void Core::Parts::destroy(Channel& channel) {
+  if (auto* session = dynamic_cast<SessionChannel*>(&channel)) inbox.remove_column(session->column());
+  channels.extract(channel.serial());  // Its callbacks may own other channels, so it dies outside the map.
+}
+
+void Core::Parts::send_confirmations() {
+  for (const auto& link : links.all()) {
+    auto& waiting = link->unconfirmed;
+    const auto end = std::ranges::upper_bound(waiting, confirmed, {}, &Link::Unconfirmed::checkpoint);
+    if (end == waiting.begin()) continue;
+    links.send(*link, wire::Confirm{std::prev(end)->number});
+    waiting.erase(waiting.begin(), end);
+  }
+}
+
+Core::Core(ClientOptions options, Network& network) : parts_(std::make_unique<Parts>(std::move(options), network)) {}
+
+Core::~Core() = default;
+
+void Core::begin_turn(Instant now) { parts_->now = now; }
+
+Instant Core::end_turn() {
+  Parts& parts = *parts_;
+  const Instant now = parts.now;
+  while (Link* link = parts.links.find_silent(now)) {
+    parts.lose(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"}, /*timed_out=*/true);
+  }
+  if (std::exchange(parts.announced, parts.received) != parts.received) {
+    parts.on_checkpoint ? parts.on_checkpoint(parts.received) : confirm(parts.received);
+  }
+  parts.questions.run(now);
+  parts.work_through_agenda();
+  parts.send_confirmations();
+  parts.links.pause(parts.pause_wanted, now);
+  if (!parts.links.paused()) parts.finder.run();
+
+  const Instant due = std::min(parts.links.tidy(now), parts.questions.due(now));
+  if (!parts.agenda.empty()) return now;
+  return parts.links.paused() ? due : std::min(due, parts.finder.due());
+}
+
+void Core::on_frame(ConnectionId connection, Bytes frame) {
+  Link* link = parts_->links.find(connection);
+  if (link && !parts_->on_frame(*link, frame)) parts_->lose(*link, {Code::unavailable, "the broker talks nonsense"});
+}
+
+void Core::on_closed(ConnectionId connection) {
+  Link* link = parts_->links.find(connection);
+  if (link) parts_->lose(*link, {Code::unavailable, link->welcomed ? "the connection closed" : "cannot connect"});
+}
+
+PublisherChannel& Core::open_publisher(PublisherOptions options) {
+  if (options.name.empty()) options.name = parts_->made_up_name("pub");
+  return parts_->adopt(std::make_unique<PublisherChannel>(std::move(options), parts_->new_identity(), parts_->agenda));
+}
+
+SessionChannel& Core::open_session(SessionOptions options) {
+  const bool temporary = options.name.empty();
+  if (temporary) options.name = parts_->made_up_name("sub");
+  return parts_->adopt(std::make_unique<SessionChannel>(std::move(options), temporary, parts_->inbox.add_column(),
+                                                        parts_->new_identity(), parts_->agenda));
+}
+
+void Core::release(Channel& channel) { channel.wish_for(Wish::release); }
+
+void Core::ask(std::string json, Duration timeout, std::function<void(Result<std::string>)> on_reply) {
+  parts_->questions.add(std::move(json), timeout, std::move(on_reply));
+}
+
+void Core::confirm(Checkpoint checkpoint) {
+  parts_->confirmed = std::clamp(checkpoint, parts_->confirmed, parts_->received);
+}
+
+void Core::pause_reading(bool paused) { parts_->pause_wanted = paused; }
+
+}  // namespace weir::client

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+
+#include "base/time.h"
+#include "client/publisher_channel.h"
+#include "client/session_channel.h"
+#include "ports/network.h"
+
+namespace weir::client {
+
+/// The client's side of the protocol. Like Broker it has no sockets, clock or threads, and is driven in turns:
+///
+///     begin_turn(now);  any number of on_...() calls;  end_turn();  send all output
+///
+/// The application may call it and its channels inside a turn, from a callback, or between turns. Such calls only
+/// queue work: they make no callbacks and leave the network alone, so a turn must follow. Given the same seed and
+/// input it does the same things.
+class Core {
+ public:
+  Core(ClientOptions options, Network& network);
+  ~Core();
+
+  void begin_turn(Instant now);
+  /// Returns when the next turn is due even if nothing happens.
+  Instant end_turn();
+
+  /// One frame without its length (wire/frame.h). The bytes need only last for the call.
+  void on_frame(ConnectionId connection, Bytes frame);
+  void on_closed(ConnectionId connection);
+
+  /// A channel lasts, also after it has ended, until release() or the end of the core.
+  PublisherChannel& open_publisher(PublisherOptions options);
+  SessionChannel& open_session(SessionOptions options);
+  /// Drops the channel abruptly. It makes no more callbacks, and must not be used again.
+  void release(Channel& channel);
+
+  /// Asks the first of the given servers that can be reached.
+  void ask(std::string json, Duration timeout, std::function<void(Result<std::string>)> on_reply);
+  /// See ClientOptions::on_checkpoint.
+  void confirm(Checkpoint checkpoint);
+  void pause_reading(bool paused);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace weir::client

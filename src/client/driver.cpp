@@ -1,0 +1,137 @@
+#include "client/driver.h"
+
+#include <sys/epoll.h>
+
+#include <random>
+
+namespace weir::client {
+namespace {
+
+/// An empty buffer keeps no more memory than this.
+constexpr std::size_t kKeptBytes = 128 << 10;
+
+void trim(Buffer& buffer) {
+  if (buffer.empty() && buffer.capacity() > kKeptBytes) buffer.release();
+}
+
+std::uint64_t fresh_seed() {
+  thread_local std::random_device device("/dev/urandom");
+  return std::uint64_t{device()} << 32 | device();
+}
+
+}  // namespace
+
+std::shared_ptr<Driver> Driver::make(std::shared_ptr<Reactor> reactor, ClientOptions options) {
+  if (options.seed == 0) options.seed = fresh_seed();
+  return {new Driver(*reactor, std::move(options)), [reactor](Driver* driver) {
+            reactor->retire(std::unique_ptr<Driver>(driver));
+            reactor->stop_thread();
+          }};
+}
+
+Driver::Driver(Reactor& reactor, ClientOptions options) : reactor_(reactor), core_(std::move(options), *this) {}
+
+Driver::~Driver() {
+  for (const auto& connection : connections_) watch(*connection, 0);
+}
+
+Instant Driver::turn(Instant now, int readable_fd) {
+  // Before the core judges a broker silent, look: in a swamped process epoll may not have got round to its socket.
+  const bool overdue = now >= due_;
+  core_.begin_turn(now);
+  for (std::size_t index = 0; index < connections_.size(); ++index) {  // The core may dial meanwhile.
+    Connection& connection = *connections_[index];
+    if (connection.closed) continue;
+    if (connection.socket.fd() < 0) {
+      fail(connection);
+    } else if ((overdue || connection.socket.fd() == readable_fd) && !connection.paused) {
+      read(connection);
+    }
+  }
+  due_ = core_.end_turn();
+  for (const auto& connection : connections_) flush(*connection);
+  std::erase_if(connections_, [](const auto& connection) { return connection->closed; });
+  discarded_.release();
+  return due_;
+}
+
+void Driver::read(Connection& connection) {
+  const Socket::Received received = connection.socket.receive(reactor_.scratch());
+  if (received.closed) return fail(connection);
+  const Bytes rest = pass_frames(connection, complete_partial(connection, received.bytes));
+  connection.partial.append(rest);
+  trim(connection.partial);
+}
+
+Bytes Driver::complete_partial(Connection& connection, Bytes fresh) {
+  Buffer& partial = connection.partial;
+  while (!partial.empty() && !fresh.empty() && !connection.closed) {
+    const std::size_t body = partial.size() < wire::kLengthBytes ? 0 : load<std::uint32_t>(partial.data());
+    const Bytes piece = fresh.substr(0, wire::kLengthBytes + body - partial.size());
+    partial.append(piece);
+    fresh.remove_prefix(piece.size());
+    if (pass_frames(connection, partial.view()).empty()) partial.clear();
+  }
+  return fresh;
+}
+
+/// Returns the bytes after the last whole frame. The core pauses input only when a turn ends, so none is held back.
+Bytes Driver::pass_frames(Connection& connection, Bytes input) {
+  for (Bytes frame; !connection.closed;) {
+    const wire::Split split = wire::split_frame(input, frame, wire::kMaxClientFrameBytes);
+    if (split == wire::Split::incomplete) return input;
+    split == wire::Split::frame ? core_.on_frame(connection.id, frame) : fail(connection);
+  }
+  return {};
+}
+
+void Driver::fail(Connection& connection) {
+  connection.closed = true;
+  core_.on_closed(connection.id);
+}
+
+void Driver::flush(Connection& connection) {
+  if (connection.socket.fd() < 0) {
+    if (!connection.closed) wake();  // The next turn reports it.
+    return;
+  }
+  if (!connection.output.empty()) connection.socket.send(connection.output);
+  trim(connection.output);
+  const std::uint32_t in = connection.paused ? 0u : EPOLLIN, out = connection.output.empty() ? 0u : EPOLLOUT;
+  watch(connection, connection.closed ? 0 : in | out);
+}
+
+void Driver::watch(Connection& connection, std::uint32_t events) {
+  reactor_.watch(connection.socket.fd(), *this, std::exchange(connection.watched, events), events);
+}
+
+Driver::Connection* Driver::find(ConnectionId id) const {
+  for (const auto& connection : connections_) {
+    if (connection->id == id && !connection->closed) return connection.get();
+  }
+  return nullptr;
+}
+
+ConnectionId Driver::dial(std::string_view address) {
+  return connections_.emplace_back(std::make_unique<Connection>(ConnectionId{++last_id_}, address))->id;
+}
+
+Buffer& Driver::output(ConnectionId id) {
+  Connection* connection = find(id);
+  return connection ? connection->output : discarded_;
+}
+
+std::size_t Driver::backlog(ConnectionId id) const {
+  const Connection* connection = find(id);
+  return connection ? connection->output.size() : 0;
+}
+
+void Driver::pause_input(ConnectionId id, bool paused) {
+  if (Connection* connection = find(id)) connection->paused = paused;
+}
+
+void Driver::close(ConnectionId id) {
+  if (Connection* connection = find(id)) connection->closed = true;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "client/core.h"
+#include "client/reactor.h"
+#include "client/socket.h"
+
+namespace weir::client {
+
+/// One client's core, joined to real sockets.
+class Driver final : public Reactor::Actor, private Network {
+ public:
+  /// When the last owner lets go the driver is destroyed under the reactor's lock, and the reactor's thread stops.
+  static std::shared_ptr<Driver> make(std::shared_ptr<Reactor> reactor, ClientOptions options);
+  ~Driver() override;
+
+  Reactor& reactor() { return reactor_; }
+  /// For queueing work, under the reactor's lock: a turn will follow.
+  Core& core() { return reactor_.wake(*this), core_; }
+  void wake() { reactor_.wake(*this); }
+
+ private:
+  struct Connection {
+    Connection(ConnectionId id, std::string_view address) : id(id), socket(address) {}
+
+    ConnectionId id;
+    Socket socket;
+    std::uint32_t watched = 0;
+    bool paused = false, closed = false;
+    Buffer output;
+    Buffer partial;  ///< The beginning of a frame.
+  };
+
+  Driver(Reactor& reactor, ClientOptions options);
+
+  Instant turn(Instant now, int readable_fd) override;
+  void read(Connection& connection);
+  Bytes complete_partial(Connection& connection, Bytes fresh);
+  Bytes pass_frames(Connection& connection, Bytes input);
+  void fail(Connection& connection);
+  void flush(Connection& connection);
+  void watch(Connection& connection, std::uint32_t events);
+  Connection* find(ConnectionId id) const;
+
+  ConnectionId dial(std::string_view address) override;
+  Buffer& output(ConnectionId id) override;
+  std::size_t backlog(ConnectionId id) const override;
+  void pause_input(ConnectionId id, bool paused) override;
+  void close(ConnectionId id) override;
+
+  Reactor& reactor_;
+  std::vector<std::unique_ptr<Connection>> connections_;
+  std::uint64_t last_id_ = 0;
+  Instant due_ = kNever;
+  Buffer discarded_;
+  Core core_;
+};
+
+}  // namespace weir::client

@@ -1,0 +1,182 @@
+#include "client/finder.h"
+
+namespace weir::client {
+namespace {
+
+constexpr Duration kShortPause = 20ms, kLongPause = 250ms;
+constexpr Duration kEagerFor = 1s;  ///< Most failovers are over by then.
+/// How long a broker has to say Welcome, or else to answer, before another is asked as well.
+constexpr Duration kWelcomePatience = 100ms, kLeastPatience = 2s, kMostPatience = 8s;
+constexpr int kMaxHops = 3;
+constexpr std::size_t kMaxPending = 4;
+
+/// The broker that first hears a new name takes it on, so until then the order of the servers is honoured.
+bool placed(const Search& search) { return search.ever_opened || search.log != kNoLog; }
+
+const Attempt* attempt_at(const Search& search, std::string_view address) {
+  if (search.open() && search.current.link->address == address) return &search.current;
+  for (const Attempt& attempt : search.pending) {
+    if (attempt.link->address == address) return &attempt;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void Finder::start(Channel& channel) {
+  channel.search.since = now_;
+  ask_around(channel);
+}
+
+void Finder::stop(Channel& channel) {
+  abandon_pending(channel.search);
+  if (channel.search.open()) abandon(std::exchange(channel.search.current, {}));
+  schedule(channel, kNever);
+}
+
+void Finder::expect_answers(Channel& channel) {
+  Search& search = channel.search;
+  if (search.due != kNever || !channel.outbox().awaits_broker()) return;
+  search.since = now_;
+  search.answered_then = channel.outbox().answered();
+  schedule(channel, now_ + kLeastPatience);
+}
+
+void Finder::on_welcome(Link& link) {
+  for (const auto& [number, channel] : link.channels) schedule(*channel, now_ + patience(channel->search));
+}
+
+void Finder::on_opened(Channel& channel, Link& link, const wire::Opened& opened) {
+  Search& search = channel.search;
+  std::erase_if(search.pending, [&](const Attempt& attempt) { return attempt.link == &link; });
+  stop(channel);
+  search.current = {&link, opened.channel};
+  search.log = opened.log;
+  search.ever_opened = true;
+  search.loss_reported = false;
+  channel.report({.connected = true, .broker = link.broker, .address = link.address});
+}
+
+void Finder::on_redirect(Channel& channel, Link& link, const wire::Redirect& redirect) {
+  Search& search = channel.search;
+  const bool was_open = search.current.link == &link;
+  forget(channel, link);
+  if (redirect.log != kNoLog) search.log = redirect.log;
+  if (was_open) search.since = now_, search.hops = 0;
+
+  const Attempt* already = attempt_at(search, redirect.address);
+  if (already && already->link->welcomed) {
+    schedule(channel, now_ + patience(search));
+  } else if (already || redirect.address.empty() || ++search.hops > kMaxHops) {
+    schedule(channel, now_ + pause(search));
+  } else {
+    book_.learn(redirect.address);
+    attempt(channel, std::string(redirect.address), /*directed=*/true);
+  }
+  if (was_open) report_loss(channel, link, "sent elsewhere by the broker");
+}
+
+void Finder::forget(Channel& channel, Link& link) {
+  Search& search = channel.search;
+  const wire::Channel number = attempt_at(search, link.address)->number;
+  link.channels.erase(number);
+  link.sessions.erase(number);
+  if (search.current.link == &link) search.current = {};
+  std::erase_if(search.pending, [&](const Attempt& attempt) { return attempt.link == &link; });
+}
+
+void Finder::on_link_lost(Channel& channel, Link& link, std::string_view reason) {
+  Search& search = channel.search;
+  const bool was_open = search.current.link == &link;
+  const bool directed = attempt_at(search, link.address)->directed;
+  forget(channel, link);
+  if (search.open()) return;
+  if (was_open) search.since = now_;
+  // Whoever named a dead broker would name it again if asked at once.
+  const bool at_once = was_open || (!directed && !whom_to_ask(search).doubtful);
+  schedule(channel, at_once ? now_ : now_ + pause(search));
+  report_loss(channel, link, reason);
+}
+
+void Finder::report_loss(Channel& channel, const Link& link, std::string_view reason) {
+  if (std::exchange(channel.search.loss_reported, true)) return;
+  channel.report({.connected = false, .broker = link.broker, .address = link.address, .reason = reason});
+}
+
+void Finder::run() {
+  while (due() <= now_) {
+    Channel& channel = *timers_.begin()->second;
+    schedule(channel, kNever);
+    channel.search.open() ? check_progress(channel) : ask_around(channel);
+  }
+}
+
+void Finder::check_progress(Channel& channel) {
+  // A broker cut off from its peers still sends heartbeats, and may not know that it has been replaced.
+  const Outbox& outbox = channel.outbox();
+  if (outbox.awaits_broker() && outbox.answered() == channel.search.answered_then) return ask_around(channel);
+  abandon_pending(channel.search);
+  expect_answers(channel);
+}
+
+void Finder::ask_around(Channel& channel) {
+  Search& search = channel.search;
+  search.hops = 0;
+  const std::string address = whom_to_ask(search).address;
+  if (address.empty()) return schedule(channel, now_ + patience(search));
+  attempt(channel, address, /*directed=*/false);
+}
+
+AddressBook::Choice Finder::whom_to_ask(const Search& search) const {
+  // Keep to one broker for a while, which spares connections, but not for ever: it may be the one that is wrong.
+  // Channels that were lost together choose alike, and so stay together.
+  const Duration elapsed = now_ - search.since;
+  const std::size_t skip = placed(search) ? (elapsed + 800ms) / 1s : elapsed / kLeastPatience;
+  return book_.choose(skip, now_, [&](std::string_view address) { return attempt_at(search, address) != nullptr; });
+}
+
+void Finder::attempt(Channel& channel, const std::string& address, bool directed) {
+  Search& search = channel.search;
+  if (search.pending.size() == kMaxPending) {
+    abandon(search.pending.back());  // Not the oldest, which may be a long recovery that is nearly done.
+    search.pending.pop_back();
+  }
+  Link& link = links_.to(address, now_);
+  wire::Open open = channel.open_message();
+  open.channel = ++link.last_channel;
+  links_.send(link, open);
+  link.channels.emplace(open.channel, &channel);
+  search.pending.push_back({&link, open.channel, directed});
+
+  const bool hedge = !link.welcomed && !search.open() && (placed(search) || book_.failed_last_time(address));
+  schedule(channel, now_ + (hedge ? std::max(kWelcomePatience, pause(search)) : patience(search)));
+}
+
+void Finder::abandon(const Attempt& attempt) {
+  links_.send(*attempt.link, wire::Close{.channel = attempt.number, .graceful = false});
+  attempt.link->channels.erase(attempt.number);
+  attempt.link->sessions.erase(attempt.number);
+}
+
+void Finder::abandon_pending(Search& search) {
+  for (const Attempt& attempt : search.pending) abandon(attempt);
+  search.pending.clear();
+}
+
+Duration Finder::pause(const Search& search) {
+  if (search.open()) return patience(search);
+  const Duration mean = std::clamp(kShortPause + (now_ - search.since - kEagerFor) / 5, kShortPause, kLongPause);
+  return mean * 3 / 4 + Duration(random_.next() % (mean / 2).count());
+}
+
+Duration Finder::patience(const Search& search) const {
+  return std::clamp((now_ - search.since) / 4, kLeastPatience, kMostPatience);
+}
+
+void Finder::schedule(Channel& channel, Instant due) {
+  const Instant old = std::exchange(channel.search.due, due);
+  if (old != kNever) timers_.erase({old, channel.serial()});
+  if (due != kNever) timers_.emplace(std::pair(due, channel.serial()), &channel);
+}
+
+}  // namespace weir::client

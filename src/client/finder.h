@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "client/channel.h"
+#include "client/links.h"
+#include "client/random.h"
+
+namespace weir::client {
+
+/// Finds each channel's broker, and finds it again when it is lost.
+///
+/// Any broker can be asked with an Open, and any may be dead, silent, cut off or out of date. So the finder never
+/// stakes everything on one: while an Open is unanswered it goes on asking others, leaving the first in place, and the
+/// first Opened wins. It does the same for an open channel whose requests stop being answered.
+class Finder {
+ public:
+  Finder(Links& links, AddressBook& book, Random& random, const Instant& now)
+      : links_(links), book_(book), random_(random), now_(now) {}
+
+  void start(Channel& channel);
+  /// Leaves every broker, abruptly, and stops searching.
+  void stop(Channel& channel);
+  /// To be called when an open channel has sent requests.
+  void expect_answers(Channel& channel);
+
+  void on_welcome(Link& link);
+  void on_opened(Channel& channel, Link& link, const wire::Opened& opened);
+  void on_redirect(Channel& channel, Link& link, const wire::Redirect& redirect);
+  /// The channel's number on this link is no more: the link is gone, or the broker has ended the channel.
+  void forget(Channel& channel, Link& link);
+  void on_link_lost(Channel& channel, Link& link, std::string_view reason);
+
+  /// Acts on the searches that are due.
+  void run();
+  Instant due() const { return timers_.empty() ? kNever : timers_.begin()->first.first; }
+
+ private:
+  void ask_around(Channel& channel);
+  void check_progress(Channel& channel);
+  void attempt(Channel& channel, const std::string& address, bool directed);
+  void abandon(const Attempt& attempt);
+  void abandon_pending(Search& search);
+  void report_loss(Channel& channel, const Link& link, std::string_view reason);
+
+  AddressBook::Choice whom_to_ask(const Search& search) const;
+  Duration pause(const Search& search);
+  Duration patience(const Search& search) const;
+  void schedule(Channel& channel, Instant due);
+
+  Links& links_;
+  AddressBook& book_;
+  Random& random_;
+  const Instant& now_;
+  std::map<std::pair<Instant, std::uint64_t>, Channel*> timers_;
+};
+
+}  // namespace weir::client

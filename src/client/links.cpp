@@ -1,0 +1,69 @@
+#include "client/links.h"
+
+namespace weir::client {
+
+/// Longer than the pauses of a search, which keeps asking the same broker.
+constexpr Duration kLinger = 1s;
+constexpr Duration kLeastSilence = 10ms;
+
+Link& Links::to(const std::string& address, Instant now) {
+  for (const auto& link : links_) {
+    if (link->address == address) return *link;
+  }
+  Link& link = *links_.emplace_back(std::make_unique<Link>());
+  link.address = address;
+  link.connection = network_.dial(address);
+  link.vigil.restart(now, book_.dial_timeout(address));
+  if (paused_) network_.pause_input(link.connection, true);
+  send(link, wire::Hello{.credential = credential_});
+  return link;
+}
+
+void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
+  link.welcomed = true;
+  link.broker = welcome.broker;
+  link.vigil.restart(now, std::max<Duration>(welcome.silence_ms * 1ms, kLeastSilence));
+  book_.note_success(link.address);
+  for (const Bytes neighbour : welcome.neighbours) book_.learn(neighbour);
+}
+
+std::unique_ptr<Link> Links::remove(Link& link) {
+  network_.close(link.connection);
+  const auto place = std::ranges::find(links_, &link, &std::unique_ptr<Link>::get);
+  std::unique_ptr<Link> removed = std::move(*place);
+  links_.erase(place);
+  return removed;
+}
+
+Link* Links::find_silent(Instant now) {
+  if (paused_) return nullptr;
+  for (const auto& link : links_) {
+    if (link->vigil.expired(now)) return link.get();
+  }
+  return nullptr;
+}
+
+Instant Links::tidy(Instant now) {
+  Instant due = kNever;
+  for (std::size_t index = links_.size(); index-- > 0;) {
+    Link& link = *links_[index];
+    const bool used = !link.channels.empty() || link.questions > 0;
+    link.unused_since = used ? kNever : std::min(link.unused_since, now);
+    if (!used && now >= link.unused_since + kLinger) {
+      remove(link);
+    } else if (!paused_) {
+      due = std::min(due, link.vigil.due());
+    }
+  }
+  return due;
+}
+
+void Links::pause(bool paused, Instant now) {
+  if (std::exchange(paused_, paused) == paused) return;
+  for (const auto& link : links_) {
+    network_.pause_input(link->connection, paused);
+    link->vigil.heard(now);
+  }
+}
+
+}  // namespace weir::client

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <vector>
+
+#include "client/address_book.h"
+#include "ports/network.h"
+#include "weir/client_options.h"
+#include "wire/client_messages.h"
+
+namespace weir::client {
+
+class Channel;
+class SessionChannel;
+
+/// Decides when a broker has been quiet for too long. It takes several looks, each timed from the one before, so
+/// that however long this process is paused or stuck, the broker is charged for one look at most.
+class Vigil {
+ public:
+  void restart(Instant now, Duration limit) { limit_ = limit, heard(now); }
+  void heard(Instant now) { looks_ = 0, due_ = now + limit_ / 2; }
+  Instant due() const { return due_; }
+
+  bool expired(Instant now) {
+    if (now < due_) return false;
+    due_ = now + limit_ / (2 * kLaterLooks);
+    return ++looks_ > kLaterLooks;
+  }
+
+ private:
+  static constexpr int kLaterLooks = 3;
+
+  Duration limit_{};
+  Instant due_;
+  int looks_ = 0;
+};
+
+/// The connection to one broker.
+struct Link {
+  struct Unconfirmed {
+    Checkpoint checkpoint;  ///< What the application calls it.
+    std::uint64_t number;   ///< What the broker calls it.
+  };
+
+  ConnectionId connection{};
+  Vigil vigil;
+  bool welcomed = false;
+  boost::unordered_flat_map<wire::Channel, SessionChannel*> sessions;  ///< Those of `channels` that get deliveries.
+  boost::unordered_flat_map<wire::Channel, Channel*> channels;         ///< Open, or being opened.
+  wire::Channel last_channel = 0;
+  std::size_t questions = 0;
+  std::vector<Unconfirmed> unconfirmed;
+  Instant unused_since = kNever;
+  std::string address, broker;
+};
+
+/// A client's connections: at most one to each address, dialled on demand and closed when unused.
+class Links {
+ public:
+  Links(Network& network, AddressBook& book, std::string credential)
+      : network_(network), book_(book), credential_(std::move(credential)) {}
+
+  const std::vector<std::unique_ptr<Link>>& all() const { return links_; }
+  Link* find(ConnectionId connection) const {
+    for (const auto& link : links_) {
+      if (link->connection == connection) return link.get();
+    }
+    return nullptr;
+  }
+
+  /// Dials if there is no link yet.
+  Link& to(const std::string& address, Instant now);
+  Buffer& output(const Link& link) { return network_.output(link.connection); }
+  template <class Message>
+  void send(const Link& link, const Message& message) {
+    wire::write(output(link), message);
+  }
+
+  void on_welcome(Link& link, const wire::Welcome& welcome, Instant now);
+  /// Closes the link, and hands it over so that whatever used it can be told.
+  std::unique_ptr<Link> remove(Link& link);
+
+  /// A link whose broker has been quiet for too long, if there is one.
+  Link* find_silent(Instant now);
+  /// Closes links that have long been unused, and returns when the links next need a turn.
+  Instant tidy(Instant now);
+
+  bool paused() const { return paused_; }
+  void pause(bool paused, Instant now);
+
+ private:
+  Network& network_;
+  AddressBook& book_;
+  std::string credential_;
+  std::vector<std::unique_ptr<Link>> links_;
+  bool paused_ = false;
+};
+
+}  // namespace weir::client

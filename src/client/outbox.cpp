@@ -1,0 +1,63 @@
+#include "client/outbox.h"
+
+namespace weir::client {
+
+/// An empty outbox keeps no more memory than this after a burst.
+constexpr std::size_t kKeptBytes = 256 << 10;
+
+void Outbox::push(Request request, Bytes body, bool sized) {
+  const std::size_t before = bodies_.size();
+  if (sized) bodies_.append_varint(body.size());
+  bodies_.append(body);
+  request.bytes = static_cast<std::uint32_t>(bodies_.size() - before);
+  requests_.push_back(request);
+}
+
+void Outbox::push_refused(Request request, Error error) {
+  refusals_.push_back({answered_ + requests_.size(), request, std::move(error)});
+}
+
+Outbox::Run Outbox::take(std::uint64_t window, std::size_t max_bytes) {
+  const std::uint64_t first = sent_ + 1;
+  const bool resent = first <= ever_sent_;
+  std::size_t bytes = request(++sent_).bytes;
+  while (can_send(window) && sent_ != ever_sent_ && bytes + request(sent_ + 1).bytes <= max_bytes) {
+    bytes += request(++sent_).bytes;
+  }
+  const Run run{first, bodies_.view().substr(sent_bytes_, bytes), resent};
+  sent_bytes_ += bytes;
+  ever_sent_ = std::max(ever_sent_, sent_);
+  return run;
+}
+
+void Outbox::rewind(std::uint64_t number) {
+  sent_bytes_ = 0;
+  for (sent_ = answered_; sent_ < number;) sent_bytes_ += request(++sent_).bytes;
+}
+
+Request Outbox::pop() {
+  const Request first = requests_.front();
+  requests_.pop_front();
+  bodies_.consume(first.bytes);
+  if (sent_ > answered_) sent_bytes_ -= first.bytes;
+  sent_ = std::max(sent_, ++answered_);
+  if (requests_.empty() && bodies_.capacity() > kKeptBytes) bodies_.release();
+  return first;
+}
+
+std::optional<Outbox::Refusal> Outbox::pop_refused() {
+  if (refusals_.empty() || refusals_.front().after > answered_) return std::nullopt;
+  Refusal first = std::move(refusals_.front());
+  refusals_.pop_front();
+  return first;
+}
+
+void Outbox::clear() {
+  requests_.clear();
+  refusals_.clear();
+  bodies_.release();
+  sent_ = ever_sent_ = answered_;
+  sent_bytes_ = 0;
+}
+
+}  // namespace weir::client

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <optional>
+
+#include "base/buffer.h"
+#include "weir/client_options.h"
+
+namespace weir::client {
+
+/// What is kept of a request besides its bytes.
+struct Request {
+  Tag tag = 0;
+  SubscriptionId id = 0;
+  std::uint32_t bytes = 0;
+  ChangeOp op = ChangeOp::subscribe;
+};
+
+/// One channel's unanswered requests, numbered from 1. Those that the library refused itself have no number, but keep
+/// their place in the line.
+class Outbox {
+ public:
+  struct Refusal {
+    std::uint64_t after = 0;  ///< The number of the request before it.
+    Request request;
+    Error error;
+  };
+
+  /// Requests `first` and on, back to back.
+  struct Run {
+    std::uint64_t first = 0;
+    Bytes bytes;
+    bool resent = false;
+  };
+
+  /// The request's bytes are `body`, after its length as a varint if `sized`.
+  void push(Request request, Bytes body, bool sized);
+  void push_refused(Request request, Error error);
+
+  std::size_t size() const { return requests_.size() + refusals_.size(); }
+  std::size_t bytes() const { return bodies_.size(); }
+  std::uint64_t answered() const { return answered_; }
+  /// The highest number that any broker may have seen.
+  std::uint64_t ever_sent() const { return ever_sent_; }
+  bool awaits_broker() const { return ever_sent_ > answered_; }
+  const Request& request(std::uint64_t number) const { return requests_[number - answered_ - 1]; }
+
+  /// Whether there is a request to send that keeps within `window` unanswered ones.
+  bool can_send(std::uint64_t window) const {
+    return sent_ - answered_ < std::min<std::uint64_t>(window, requests_.size());
+  }
+  /// Marks as sent, and returns, at least one request, and then more while they fit in `max_bytes`.
+  Run take(std::uint64_t window, std::size_t max_bytes);
+  Run take_one() { return take(0, 0); }
+  /// Makes sending go on after `number`, which is at most ever_sent().
+  void rewind(std::uint64_t number);
+
+  /// Removes request answered() + 1.
+  Request pop();
+  /// Removes the first in line if it was refused here.
+  std::optional<Refusal> pop_refused();
+  void clear();
+
+ private:
+  std::deque<Request> requests_;
+  std::list<Refusal> refusals_;
+  Buffer bodies_;
+  std::uint64_t answered_ = 0, sent_ = 0, ever_sent_ = 0;
+  std::size_t sent_bytes_ = 0;
+};
+
+}  // namespace weir::client

@@ -1,0 +1,45 @@
+#include "client/publisher_channel.h"
+
+#include "filter/event.h"
+
+namespace weir::client {
+
+constexpr std::size_t kBatchBytes = 64 << 10;
+
+PublisherChannel::PublisherChannel(PublisherOptions options, Identity identity, Agenda& agenda)
+    : Channel(options, options.window_events, identity, agenda),
+      advertisement_(std::move(options.advertisement)),
+      on_answer_(std::move(options.on_answer)) {}
+
+Queued PublisherChannel::publish(Bytes event, Tag tag) {
+  if (room() != Queued::yes) return room();
+  if (Error error = validate_event(event); error.code != Code::ok) return refuse(std::move(error), tag);
+  outbox_.push({.tag = tag}, event, /*sized=*/true);
+  touch();
+  return Queued::yes;
+}
+
+wire::Open PublisherChannel::open_message() const {
+  wire::Open open = Channel::open_message();
+  open.role = wire::Role::publisher;
+  open.advertisement = advertisement_;
+  return open;
+}
+
+bool PublisherChannel::on_opened(const wire::Opened& opened) {
+  id_base_ = opened.id_base;
+  return Channel::on_opened(opened);
+}
+
+void PublisherChannel::send(Buffer& out, wire::Channel number) {
+  while (outbox_.can_send(wire::kMaxUnansweredEvents)) {
+    const Outbox::Run run = outbox_.take(wire::kMaxUnansweredEvents, kBatchBytes);
+    wire::write(out, wire::Publish{number, run.first, outbox_.answered(), run.resent, run.bytes});
+  }
+}
+
+void PublisherChannel::answer(const Request& request, std::uint64_t number, Code code, Bytes message) {
+  if (on_answer_) on_answer_({request.tag, code, message, code == Code::ok ? id_base_ + number : 0});
+}
+
+}  // namespace weir::client

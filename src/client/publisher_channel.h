@@ -1,0 +1,27 @@
+#pragma once
+
+#include "client/channel.h"
+
+namespace weir::client {
+
+/// A publisher, as the core keeps it.
+class PublisherChannel final : public Channel {
+ public:
+  PublisherChannel(PublisherOptions options, Identity identity, Agenda& agenda);
+
+  /// Copies an encoded event. One that is malformed or too large is answered in its turn without being sent.
+  Queued publish(Bytes event, Tag tag = 0);
+
+  wire::Open open_message() const override;
+  bool on_opened(const wire::Opened& opened) override;
+  void send(Buffer& out, wire::Channel number) override;
+
+ private:
+  void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
+
+  std::string advertisement_;
+  std::uint64_t id_base_ = 0;
+  std::function<void(const PublishAnswer&)> on_answer_;
+};
+
+}  // namespace weir::client

@@ -1,0 +1,172 @@
+#include "client/reactor.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <system_error>
+#include <utility>
+
+namespace weir::client {
+namespace {
+
+/// Few enough that alarms and the caller's own work are not kept waiting.
+constexpr int kEventsPerPoll = 256;
+constexpr Duration kLongestSleep = 1h;
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+int checked(int result, const char* call) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), call);
+  return result;
+}
+
+/// epoll_wait() counts in milliseconds, which is too coarse to pace a feed.
+int wait_for_events(int epoll, std::span<epoll_event> events, Duration timeout) {
+  static std::atomic<bool> has_pwait2 = true;
+  if (timeout > 0s) {
+    const timespec time{timeout / 1s, (timeout % 1s) / 1ns};
+    if (has_pwait2) {
+      const int count = ::epoll_pwait2(epoll, events.data(), events.size(), &time, nullptr);
+      if (count >= 0 || errno == EINTR) return count;
+      has_pwait2 = false;
+    }
+    pollfd readable{epoll, POLLIN};
+    ::ppoll(&readable, 1, &time, nullptr);
+  }
+  return ::epoll_wait(epoll, events.data(), events.size(), 0);
+}
+
+}  // namespace
+
+Reactor::Reactor()
+    : epoll_(checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      scratch_(std::make_unique_for_overwrite<char[]>(kScratchBytes)) {}
+
+Reactor::~Reactor() {
+  if (bell_ >= 0) ::close(bell_);
+  ::close(epoll_);
+}
+
+void Reactor::start_thread(const std::shared_ptr<Reactor>& reactor) {
+  reactor->bell_ = checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
+  epoll_event event{EPOLLIN | EPOLLET, {.fd = reactor->bell_}};  // Each write is an edge, so it need never be read.
+  checked(::epoll_ctl(reactor->epoll_, EPOLL_CTL_ADD, reactor->bell_, &event), "epoll_ctl");
+  reactor->threaded_ = true;
+  reactor->thread_ = std::thread([reactor] {
+    const auto stopping = [&] {
+      const Lock held = reactor->lock();
+      return reactor->stopping_;
+    };
+    while (!stopping()) reactor->poll(kLongestSleep);
+  });
+}
+
+void Reactor::stop_thread() {
+  if (!threaded_) return;
+  Lock held = lock();
+  stopping_ = true;
+  ring();
+  held.unlock();
+  thread_.get_id() == std::this_thread::get_id() ? thread_.detach() : thread_.join();
+}
+
+void Reactor::ring() {
+  asleep_ = false;
+  ::eventfd_write(bell_, 1);
+}
+
+bool Reactor::wait(Lock& lock, Duration timeout, const std::function<bool()>& done) {
+  const Instant start = now();
+  while (!done()) {
+    const Duration left = std::min(timeout - (now() - start), kLongestSleep);
+    if (left <= 0s || in_turn_) return false;
+    threaded_ ? void(progress_.wait_for(lock, left)) : poll(left);
+  }
+  return true;
+}
+
+Duration Reactor::idle_for() const {
+  if (!awake_.empty()) return 0s;
+  if (alarms_.empty()) return kLongestSleep;
+  return std::clamp<Duration>(alarms_.begin()->alarm_ - now(), 0s, kLongestSleep);
+}
+
+void Reactor::poll(Duration timeout) {
+  Lock held = lock();
+  if (in_turn_) return;
+  // Turns may have made the very callback that the caller is waiting for.
+  if (run_awake() && !threaded_) timeout = 0s;
+  if (timeout > 0s) timeout = std::min(timeout, idle_for());
+
+  epoll_event events[kEventsPerPoll];
+  asleep_ = threaded_;
+  if (threaded_) held.unlock();
+  const int count = wait_for_events(epoll_, events, timeout);
+  if (threaded_) held.lock();
+  asleep_ = false;
+
+  for (const epoll_event& event : std::span(events, std::max(count, 0))) {
+    // The socket may have been closed since, and its number even used again: reading it then finds nothing.
+    const std::size_t fd = event.data.fd;
+    Actor* actor = fd < watchers_.size() ? watchers_[fd] : nullptr;
+    if (actor) run(*actor, event.events == EPOLLOUT ? -1 : event.data.fd);
+  }
+  wake_alarmed();
+  run_awake();
+}
+
+void Reactor::wake_alarmed() {
+  for (const Instant time = now(); !alarms_.empty() && alarms_.begin()->alarm_ <= time;) {
+    Actor& actor = *alarms_.begin();
+    actor.set_base_hook::unlink();
+    actor.alarm_ = kNever;
+    wake(actor);
+  }
+}
+
+bool Reactor::run_awake() {
+  ActorList batch;  // Those that wake meanwhile wait, so that sockets are not starved.
+  batch.swap(awake_);
+  const bool any = !batch.empty();
+  while (!batch.empty()) run(batch.front(), -1);
+  finish_turns();
+  return any;
+}
+
+void Reactor::run(Actor& actor, int readable_fd) {
+  actor.list_base_hook::unlink();
+  if (actor.retired_) return;
+  in_turn_ = true;
+  const Instant due = actor.turn(now(), readable_fd);
+  in_turn_ = false;
+  // An alarm that is too early costs one empty turn, which is cheaper than moving it after every frame.
+  if (due >= actor.alarm_) return;
+  actor.set_base_hook::unlink();
+  actor.alarm_ = due;
+  alarms_.insert(actor);
+}
+
+void Reactor::finish_turns() {
+  while (!retired_.empty()) std::exchange(retired_, {});
+  if (threaded_) progress_.notify_all();
+}
+
+void Reactor::retire(std::unique_ptr<Actor> actor) {
+  const Lock held = lock();
+  actor->retired_ = true;
+  in_turn_ ? retired_.push_back(std::move(actor)) : actor.reset();
+}
+
+void Reactor::watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after) {
+  if (before == after) return;
+  if (watchers_.size() <= static_cast<std::size_t>(fd)) watchers_.resize(fd + 1);
+  watchers_[fd] = after ? &actor : nullptr;
+  epoll_event event{after, {.fd = fd}};
+  // If this fails, for want of memory, the broker seems silent and the connection is made afresh.
+  ::epoll_ctl(epoll_, !before ? EPOLL_CTL_ADD : after ? EPOLL_CTL_MOD : EPOLL_CTL_DEL, fd, &event);
+}
+
+}  // namespace weir::client

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "base/time.h"
+
+namespace weir::client {
+
+/// One epoll loop that gives turns to any number of actors. An actor with nothing to do is on no list that is walked.
+class Reactor {
+  using Unlinking = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
+  using Uncounted = boost::intrusive::constant_time_size<false>;
+
+ public:
+  class Actor : public boost::intrusive::list_base_hook<Unlinking>, public boost::intrusive::set_base_hook<Unlinking> {
+   public:
+    virtual ~Actor() = default;
+    /// Runs one turn, first reading `readable_fd` unless that is negative. Returns when the next is due.
+    virtual Instant turn(Instant now, int readable_fd) = 0;
+
+    bool operator<(const Actor& other) const { return alarm_ < other.alarm_; }
+
+   private:
+    friend Reactor;
+    Instant alarm_ = kNever;
+    bool retired_ = false;
+  };
+
+  Reactor();
+  ~Reactor();
+
+  // ---- Threads. Without start_thread() there is no lock, and the caller polls. ----
+
+  /// The thread keeps the reactor alive until stop_thread().
+  static void start_thread(const std::shared_ptr<Reactor>& reactor);
+  void stop_thread();
+
+  using Lock = std::unique_lock<std::recursive_mutex>;
+  /// Needed for all below but poll() and retire().
+  Lock lock() { return threaded_ ? Lock(mutex_) : Lock(); }
+  /// Lets the loop run until `done`, and returns false if time ran out first. Inside a callback it does not wait.
+  bool wait(Lock& lock, Duration timeout, const std::function<bool()>& done);
+
+  // ---- The loop ----
+
+  void poll(Duration timeout);
+  int fd() const { return epoll_; }
+  Duration idle_for() const;
+
+  /// Gives the actor a turn soon.
+  void wake(Actor& actor) {
+    if (actor.list_base_hook::is_linked() || actor.retired_) return;
+    awake_.push_back(actor);
+    if (asleep_) ring();
+  }
+  /// Destroys the actor, once no turn is in progress.
+  void retire(std::unique_ptr<Actor> actor);
+
+  /// Changes the epoll events that a socket is watched for. With none it is not watched.
+  void watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after);
+  /// Where all actors read to, so that an idle connection holds no buffer.
+  std::span<char> scratch() { return {scratch_.get(), kScratchBytes}; }
+
+ private:
+  using ActorList = boost::intrusive::list<Actor, Uncounted>;
+  static constexpr std::size_t kScratchBytes = 256 << 10;
+
+  bool run_awake();
+  void run(Actor& actor, int readable_fd);
+  void wake_alarmed();
+  void ring();
+  void finish_turns();
+
+  int epoll_, bell_ = -1;
+  std::unique_ptr<char[]> scratch_;
+  std::vector<Actor*> watchers_;  ///< By file descriptor.
+  ActorList awake_;
+  boost::intrusive::multiset<Actor, Uncounted> alarms_;
+  std::vector<std::unique_ptr<Actor>> retired_;
+  bool in_turn_ = false;
+
+  bool threaded_ = false, asleep_ = false, stopping_ = false;
+  std::recursive_mutex mutex_;
+  std::condition_variable_any progress_;
+  std::thread thread_;
+};
+
+}  // namespace weir::client

@@ -1,0 +1,56 @@
+#include "client/session_channel.h"
+
+namespace weir::client {
+
+static_assert(raw(ChangeOp::subscribe) == raw(wire::Op::subscribe) && raw(ChangeOp::modify) == raw(wire::Op::modify) &&
+              raw(ChangeOp::unsubscribe) == raw(wire::Op::unsubscribe));
+
+SessionChannel::SessionChannel(SessionOptions options, bool temporary, std::uint32_t column, Identity identity,
+                               Agenda& agenda)
+    : Channel(options, options.window_changes, identity, agenda),
+      on_event_(std::move(options.on_event)),
+      column_(column),
+      temporary_(temporary),
+      on_answer_(std::move(options.on_answer)) {}
+
+Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag) {
+  if (room() != Queued::yes) return room();
+  const Request request{.tag = tag, .id = id, .op = op};
+  if (op == ChangeOp::unsubscribe) filter = {};
+  if (filter.size() > kMaxFilterBytes) {
+    return refuse({Code::filter_too_large, "the filter has " + std::to_string(filter.size()) + " bytes"}, request);
+  }
+  outbox_.push(request, filter, /*sized=*/false);
+  touch();
+  return Queued::yes;
+}
+
+wire::Open SessionChannel::open_message() const {
+  wire::Open open = Channel::open_message();
+  open.role = wire::Role::subscriber;
+  open.erase = search.erasing;
+  return open;
+}
+
+bool SessionChannel::on_opened(const wire::Opened& opened) {
+  close_sent_ = false;
+  return Channel::on_opened(opened);
+}
+
+void SessionChannel::send(Buffer& out, wire::Channel number) {
+  while (outbox_.can_send(wire::kMaxUnansweredChanges)) {
+    const Outbox::Run run = outbox_.take_one();
+    const Request& request = outbox_.request(run.first);
+    wire::write(out,
+                wire::Change{number, run.first, outbox_.answered(), wire::Op{raw(request.op)}, request.id, run.bytes});
+  }
+  if (wish() == Wish::close && unanswered() == 0 && !std::exchange(close_sent_, true)) {
+    wire::write(out, wire::Close{.channel = number, .graceful = true});
+  }
+}
+
+void SessionChannel::answer(const Request& request, std::uint64_t, Code code, Bytes message) {
+  if (on_answer_) on_answer_({request.tag, code, message, request.op, request.id});
+}
+
+}  // namespace weir::client

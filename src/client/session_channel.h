@@ -1,0 +1,41 @@
+#pragma once
+
+#include "client/channel.h"
+
+namespace weir::client {
+
+/// A session, as the core keeps it.
+class SessionChannel final : public Channel {
+ public:
+  /// A `temporary` session is deleted when it is closed.
+  SessionChannel(SessionOptions options, bool temporary, std::uint32_t column, Identity identity, Agenda& agenda);
+
+  /// `filter` is ignored when unsubscribing.
+  Queued change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag = 0);
+  /// Stops delivering, and deletes the session from the brokers. It then ends with Code::closed.
+  void erase() { wish_for(Wish::erase); }
+
+  // ---- For the core ----
+
+  bool temporary() const { return temporary_; }
+  /// Its place in the table of repeats.
+  std::uint32_t column() const { return column_; }
+  void deliver(const Delivery& delivery) const {
+    if (on_event_) on_event_(delivery);
+  }
+
+  wire::Open open_message() const override;
+  bool on_opened(const wire::Opened& opened) override;
+  void send(Buffer& out, wire::Channel number) override;
+
+ private:
+  void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
+
+  std::function<void(const Delivery&)> on_event_;
+  std::uint32_t column_;
+  bool temporary_;
+  bool close_sent_ = false;
+  std::function<void(const ChangeAnswer&)> on_answer_;
+};
+
+}  // namespace weir::client

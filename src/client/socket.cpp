@@ -1,0 +1,70 @@
+#include "client/socket.h"
+
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <memory>
+#include <string>
+
+namespace weir::client {
+namespace {
+
+using Candidates = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
+
+Candidates resolve(std::string_view address) {
+  addrinfo* found = nullptr;
+  if (const std::size_t colon = address.rfind(':'); colon != std::string_view::npos) {
+    std::string host(address.substr(0, colon));
+    const std::string port(address.substr(colon + 1));
+    if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+    const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+    if (getaddrinfo(host.c_str(), port.c_str(), &hints, &found) != 0) found = nullptr;
+  }
+  return {found, freeaddrinfo};
+}
+
+/// "localhost" is often ::1 first, where a broker with the default settings does not listen.
+const addrinfo* prefer_ipv4(const addrinfo* first) {
+  for (const addrinfo* candidate = first; candidate; candidate = candidate->ai_next) {
+    if (candidate->ai_family == AF_INET) return candidate;
+  }
+  return first;
+}
+
+bool try_later() { return errno == EAGAIN || errno == EINTR; }
+
+}  // namespace
+
+Socket::Socket(std::string_view address) {
+  const Candidates candidates = resolve(address);
+  const addrinfo* target = prefer_ipv4(candidates.get());
+  if (!target) return;
+  fd_ = ::socket(target->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (fd_ < 0) return;
+  const int yes = 1;
+  ::setsockopt(fd_, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
+  if (::connect(fd_, target->ai_addr, target->ai_addrlen) != 0 && errno != EINPROGRESS) ::close(std::exchange(fd_, -1));
+}
+
+Socket::~Socket() {
+  if (fd_ >= 0) ::close(fd_);
+}
+
+Socket::Received Socket::receive(std::span<char> into) {
+  const ssize_t count = ::recv(fd_, into.data(), into.size(), 0);
+  if (count > 0) return {Bytes(into.data(), count)};
+  return {.closed = count == 0 || !try_later()};
+}
+
+void Socket::send(Buffer& output) {
+  const ssize_t count = ::send(fd_, output.data(), output.size(), MSG_NOSIGNAL);
+  if (count >= 0) return output.consume(count);
+  if (try_later()) return;
+  output.clear();
+  ::shutdown(fd_, SHUT_RDWR);  // Nothing may follow bytes that were dropped.
+}
+
+}  // namespace weir::client
