@@ -1,0 +1,55 @@
+#include "sim/cast/census.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+namespace weir::sim {
+
+namespace json = boost::json;
+
+void Census::add(const std::string& broker, std::string_view report) {
+  const json::object said = json::parse(report).as_object();
+  if (!said.at("ready").as_bool()) unready.push_back(broker);
+  if (!said.contains("logs")) return;
+  for (const json::value& log : said.at("logs").as_array()) {
+    const auto text = [&](std::string_view key) { return json::value_to<std::string>(log.at(key)); };
+    logs[text("log")].push_back({broker, text("role"), text("partner"), log.at("epoch").to_number<std::uint64_t>(),
+                                 log.at("complete").as_bool(), log.at("settled").as_bool()});
+  }
+  for (const char* kind : {"counters", "gauges"})
+    for (const auto& [name, value] : said.at(kind).as_object()) totals[name] += value.to_number<std::uint64_t>();
+}
+
+const Census::Copy* Census::find(const std::string& log, std::string_view role) const {
+  const Copy* newest = nullptr;
+  if (const auto copies = logs.find(log); copies != logs.end())
+    for (const Copy& copy : copies->second)
+      if (copy.role == role && (!newest || copy.epoch > newest->epoch)) newest = &copy;
+  return newest;
+}
+
+std::size_t Census::roles_of(std::string_view broker) const {
+  std::size_t count = 0;
+  for (const auto& [log, copies] : logs) count += std::ranges::count(copies, broker, &Copy::broker);
+  return count;
+}
+
+std::string Census::why_not_whole() const {
+  if (!unready.empty()) return unready.front() + " is not ready";
+  if (logs.size() != expected_logs) return fmt::format("{} of {} logs are held", logs.size(), expected_logs);
+  for (const auto& [log, copies] : logs) {
+    const Copy *primary = find(log, "primary"), *backup = find(log, "backup");
+    if (primary && backup && primary->epoch == backup->epoch && primary->partner == backup->broker &&
+        primary->complete && backup->complete && primary->settled)
+      continue;
+    std::string why = log + " is held by";
+    for (const Copy& copy : copies)
+      why += fmt::format(" {} ({} with {}, epoch {}{}{})", copy.broker, copy.role, copy.partner, copy.epoch,
+                         copy.complete ? "" : ", incomplete", copy.settled ? "" : ", unsettled");
+    return why;
+  }
+  return {};
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+namespace weir::sim {
+
+/// What the brokers say of themselves, put together.
+struct Census {
+  struct Copy {
+    std::string broker, role, partner;
+    std::uint64_t epoch = 0;
+    bool complete = false, settled = false;
+  };
+
+  std::map<std::string, std::vector<Copy>> logs;  ///< By name.
+  std::vector<std::string> unready;               ///< Brokers that should be serving, and do not say that they are.
+  std::map<std::string, std::uint64_t> totals;    ///< Of each counter and gauge.
+  std::size_t expected_logs = 0;
+
+  void add(const std::string& broker, std::string_view report);
+
+  /// The holder of that role in the newest epoch, or null.
+  const Copy* find(const std::string& log, std::string_view role) const;
+  std::size_t roles_of(std::string_view broker) const;
+
+  /// Empty if every broker is ready and every log has two complete copies, so that any one broker may be lost.
+  std::string why_not_whole() const;
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,101 @@
+#include "sim/cast/cluster.h"
+
+#include "base/check.h"
+
+namespace weir::sim {
+
+Cluster::Cluster(World& world, ClusterPlan plan)
+    : world_(world), plan_(std::move(plan)), fabric_(world, plan_.network), etcd_(fabric_), founders_{plan_.shape} {
+  for (std::uint32_t site = 0; site < plan_.brokers_in_site.size(); ++site)
+    for (std::uint32_t i = 0; i < plan_.brokers_in_site[site]; ++i) founders_.members.push_back(next_member(site));
+  for (const Member& member : founders_.members) add_machine(member);
+  for (Machine& machine : machines_) machine.start();
+}
+
+Member Cluster::next_member(std::uint32_t site) {
+  const std::string name = fmt::format("{}{}", static_cast<char>('a' + site), ++named_in_site_[site]);
+  return {name, site, name + ":7403", name + ":7400", name + ":7402"};
+}
+
+Machine& Cluster::add_machine(const Member& member) {
+  BrokerOptions options{member, founders_, plan_.settings};
+  options.notice = [this, index = machines_.size()](std::string_view what, std::string_view detail) {
+    world_.note(machines_[index].name(), "{} {}", what, detail);
+    world_.count(fmt::format("broker.{}", what));
+    if (on_notice) on_notice(machines_[index], what);
+  };
+  return machines_.emplace_back(fabric_, etcd_, std::move(options), plan_.flush_time);
+}
+
+Machine& Cluster::join(std::uint32_t site) {
+  Machine& machine = add_machine(next_member(site));
+  machine.start();
+  return machine;
+}
+
+std::vector<Machine*> Cluster::machines() {
+  std::vector<Machine*> present;
+  for (Machine& machine : machines_)
+    if (!machine.gone) present.push_back(&machine);
+  return present;
+}
+
+Machine& Cluster::machine(std::string_view name) {
+  const auto found = std::ranges::find(machines_, name, &Machine::name);
+  WEIR_CHECK(found != machines_.end());
+  return *found;
+}
+
+App& Cluster::start_app(Host& host, Machine& first) {
+  std::vector<std::string> servers{first.member().client_address};
+  for (const Member& member : founders_.members)
+    if (member.name != first.name()) servers.push_back(member.client_address);
+  return apps_.emplace_back(fabric_, host, history_, std::move(servers));
+}
+
+std::string Cluster::ask(Machine& machine, std::string json) {
+  const auto reply = std::make_shared<std::string>();
+  machine.process().ask(json, [reply](std::string answer) { *reply = std::move(answer); });
+  world_.run_until([&] { return !reply->empty() || !machine.up(); }, 5s);
+  world_.note(machine.name(), "was asked {} and said {}", json, *reply);
+  return *reply;
+}
+
+Census Cluster::census() {
+  const auto reports = std::make_shared<std::map<std::string, std::string>>();
+  for (Machine* machine : machines())
+    if (machine->process().running())
+      machine->process().ask(R"({"op":"report"})", [=](std::string report) { (*reports)[machine->name()] = report; });
+  world_.run_for(100us);
+
+  Census census{.expected_logs = plan_.shape.streams + machines_.size() * plan_.shape.groups_per_broker};
+  for (Machine* machine : machines()) {
+    const auto report = reports->find(machine->name());
+    if (report == reports->end()) {
+      census.unready.push_back(machine->name());
+    } else {
+      if (world_.tracing(Trace::frames)) world_.note(machine->name(), "reports {}", report->second);
+      census.add(machine->name(), report->second);
+    }
+  }
+  return census;
+}
+
+void Cluster::cut(const std::vector<Host*>& one, const std::vector<Host*>& other) {
+  for (Host* a : one)
+    for (Host* b : other) fabric_.cut(*a, *b), fabric_.cut(*b, *a);
+}
+
+void Cluster::mend(const std::vector<Host*>& one, const std::vector<Host*>& other) {
+  for (Host* a : one)
+    for (Host* b : other) fabric_.mend(*a, *b), fabric_.mend(*b, *a);
+}
+
+std::vector<Host*> Cluster::hosts_other_than(const Host& host) {
+  std::vector<Host*> others;
+  for (Host& other : fabric_.hosts())
+    if (&other != &host) others.push_back(&other);
+  return others;
+}
+
+}  // namespace weir::sim

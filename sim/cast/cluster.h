@@ -1,0 +1,67 @@
+#pragma once
+
+#include "sim/cast/app.h"
+#include "sim/cast/census.h"
+#include "sim/cast/machine.h"
+
+namespace weir::sim {
+
+struct ClusterPlan {
+  std::vector<std::uint32_t> brokers_in_site;
+  Shape shape;
+  Settings settings;
+  Fabric::Conditions network;
+  Duration flush_time = 1ms;
+};
+
+/// Brokers named a1, a2, b1... by site, with their directory, and the applications that use them. All start at once.
+class Cluster {
+ public:
+  Cluster(World& world, ClusterPlan plan);
+
+  World& world() { return world_; }
+  const ClusterPlan& plan() const { return plan_; }
+  Fabric& fabric() { return fabric_; }
+  Etcd& etcd() { return etcd_; }
+  History& history() { return history_; }
+
+  /// Those that are not gone.
+  std::vector<Machine*> machines();
+  Machine& machine(std::string_view name);
+  /// Starts a broker that the roster does not have yet.
+  Machine& join(std::uint32_t site);
+
+  /// Starts an application that knows every founder's address, and tries `first` first.
+  App& start_app(Host& host, Machine& first);
+  SessionLife& new_session(std::string name) { return history_.sessions.emplace_back(SessionLife{std::move(name)}); }
+
+  // ---- These let time pass ----
+
+  /// Empty if the broker does not answer.
+  std::string ask(Machine& machine, std::string json);
+  Census census();
+
+  /// Cuts, or mends, both ways between each of one side and each of the other.
+  void cut(const std::vector<Host*>& one, const std::vector<Host*>& other);
+  void mend(const std::vector<Host*>& one, const std::vector<Host*>& other);
+  std::vector<Host*> hosts_other_than(const Host& host);
+
+  /// Hears each broker's notices, inside its turn.
+  std::function<void(Machine& machine, std::string_view what)> on_notice;
+
+ private:
+  Member next_member(std::uint32_t site);
+  Machine& add_machine(const Member& member);
+
+  World& world_;
+  ClusterPlan plan_;
+  Fabric fabric_;
+  Etcd etcd_;
+  History history_;
+  Roster founders_;
+  std::map<std::uint32_t, int> named_in_site_;
+  std::deque<Machine> machines_;
+  std::deque<App> apps_;
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "broker/broker.h"
+#include "sim/world/drive.h"
+#include "sim/world/etcd.h"
+
+namespace weir::sim {
+
+/// One run of the production broker.
+class BrokerProcess final : public Process {
+ public:
+  BrokerProcess(Fabric& fabric, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options);
+
+  /// `reply` is never called if the process dies first.
+  void ask(std::string json, std::function<void(std::string)> reply);
+
+ private:
+  void begin_turn(Instant now) override { broker_->begin_turn(now); }
+  Instant end_turn() override { return broker_->end_turn(); }
+  void on_accepted(ConnectionId connection, std::string_view address) override;
+  void on_frame(ConnectionId connection, Bytes frame) override { broker_->on_frame(connection, frame); }
+  void on_closed(ConnectionId connection) override { broker_->on_closed(connection); }
+  void on_killed() override { broker_.reset(); }
+
+  std::string peer_address_;
+  std::unique_ptr<Broker> broker_;
+};
+
+enum class Crash {
+  killed,     ///< SIGKILL: its peers hear at once, and the kernel still has what it wrote.
+  power_cut,  ///< Silence, and writes that were not flushed are at risk.
+};
+
+/// A broker's host and disk, and the processes that come and go on it.
+class Machine {
+ public:
+  Machine(Fabric& fabric, Etcd& etcd, BrokerOptions options, Duration flush_time);
+
+  const std::string& name() const { return options_.self.name; }
+  const Member& member() const { return options_.self; }
+  Host& host() { return host_; }
+  Drive& drive() { return drive_; }
+  /// The latest, which may be dead.
+  BrokerProcess& process() { return *processes_.back(); }
+  bool up() const { return !processes_.empty() && processes_.back()->alive(); }
+
+  /// Each does nothing if the machine is already so.
+  void start();
+  void crash(Crash how = Crash::killed);
+
+  bool gone = false;  ///< Dead for good, or retired: nobody should wait for it.
+
+ private:
+  Fabric& fabric_;
+  Etcd& etcd_;
+  BrokerOptions options_;
+  Host& host_;
+  Drive drive_;
+  std::vector<std::unique_ptr<BrokerProcess>> processes_;
+};
+
+}  // namespace weir::sim

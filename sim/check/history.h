@@ -1,0 +1,90 @@
+#pragma once
+
+// All that applications asked and were told. The checkers see this and nothing of the brokers.
+
+#include <deque>
+#include <limits>
+#include <map>
+
+#include "sim/check/predicate.h"
+#include "weir/client_options.h"
+
+namespace weir::sim {
+
+/// A place in the one true order of everything that any application did. No two things share one.
+using Moment = std::uint64_t;
+inline constexpr Moment kNotYet = std::numeric_limits<Moment>::max();
+
+/// One process's use of a publisher's or a session's name.
+struct Tenure {
+  Moment started = 0;
+  Moment opened = kNotYet;  ///< When it first heard that a broker had given it the name.
+  Moment left = kNotYet;    ///< Killed, or told that it had ended.
+  std::optional<Code> ending;
+  bool asked_to_close = false;
+};
+
+struct Request {
+  Moment sent = 0, answered = kNotYet;
+  Code code = Code::ok;
+
+  bool acknowledged() const { return answered != kNotYet && code == Code::ok; }
+  bool refused() const { return answered != kNotYet && code != Code::ok; }
+};
+
+struct Publication : Request {
+  std::uint64_t serial = 0;  ///< Its index in History::events.
+  std::string publisher;
+  std::size_t tenure = 0;
+  Fact fact;
+  Code deserves = Code::ok;  ///< The refusal that it must get, if any.
+  std::uint64_t number = 0;  ///< From its acknowledgement.
+
+  std::string describe() const;
+};
+
+struct Change : Request {
+  ChangeOp op = ChangeOp::subscribe;
+  SubscriptionId id = 0;
+  Predicate filter;
+  bool malformed = false;
+
+  std::string describe() const;
+};
+
+struct Receipt {
+  Moment at = 0;
+  std::string publisher;
+  std::uint64_t number = 0;
+  std::uint64_t serial = 0;
+  bool intact = false;  ///< Its bytes are those of the event with that serial.
+  std::vector<SubscriptionId> subscriptions;
+};
+
+struct SessionTenure : Tenure {
+  std::deque<Change> changes;
+  std::vector<Receipt> receipts;
+};
+
+/// A session from its creation until it is deleted or ended. The same name may then begin another.
+struct SessionLife {
+  std::string name;
+  std::deque<SessionTenure> tenures;
+  /// The story excuses this session ending so. Once it has, it is owed only what an acknowledgement vouched for.
+  std::optional<Code> may_end_with;
+  bool over = false;
+};
+
+struct History {
+  std::deque<Publication> events;
+  std::map<std::string, std::deque<Tenure>> publishers;
+  std::deque<SessionLife> sessions;
+  bool disk_was_full = false;
+  /// Complaints about answers, which are judged as they come.
+  std::vector<std::string> answers_out_of_turn;
+  Moment latest = 0;
+
+  Moment now() { return ++latest; }
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,245 @@
+#include "sim/run/nemesis.h"
+
+namespace weir::sim {
+
+Nemesis::Nemesis(Cluster& cluster, Workload& workload)
+    : cluster_(cluster), workload_(workload), world_(cluster.world()), random_(world_.random().fork()) {
+#define KIND(name, ...) \
+  { #name, &Nemesis::name, __VA_ARGS__ }
+  const Kind all[] = {
+      KIND(crash_broker, 8, true), KIND(power_cut, 2, true), KIND(pause_broker, 5),  KIND(isolate_broker, 4),
+      KIND(cut_pair, 5),           KIND(cut_site, 2),        KIND(cut_client, 2),    KIND(reset_connections, 4),
+      KIND(delay_host, 2),         KIND(jump_clock, 1),      KIND(skew_clock, 1),    KIND(slow_disk, 2),
+      KIND(full_disk, 1),          KIND(etcd_down, 1),       KIND(etcd_flaky, 2),    KIND(etcd_slow, 2),
+      KIND(kill_app, 4),           KIND(pause_app, 2),       KIND(stop_reading, 2),  KIND(reopen_name, 2),
+      KIND(usurp_name, 2),         KIND(erase_session, 1),   KIND(drain_briefly, 1),
+  };
+#undef KIND
+  const unsigned share = random_.one_of({20, 50, 100});
+  while (kinds_.empty())
+    for (const Kind& kind : all)
+      if (random_.percent(share)) kinds_.insert(kinds_.end(), kind.weight, kind);
+  cluster.on_notice = [this](Machine& machine, std::string_view) { ambush(machine); };
+}
+
+void Nemesis::storm(bool crashes) {
+  storming_ = true;
+  crashes_ = crashes;
+  ambushes_ = random_.one_of({0, 1, 3});
+  const Duration silence = cluster_.plan().settings.silence;
+  for (auto strikes = random_.scaled(1, 12); strikes > 0; --strikes) {
+    strike(random_.pick(kinds_));
+    world_.run_for(random_.scaled(silence / 30, 2 * silence));
+  }
+  storming_ = false;
+}
+
+void Nemesis::heal() {
+  world_.note("nemesis", "HEALS ALL");
+  for (Undo& undo : undos_)
+    if (undo) std::exchange(undo, {})();
+}
+
+void Nemesis::strike(const Kind& kind) {
+  if (kind.crashes && !crashes_) return;
+  world_.count(fmt::format("fault.{}", kind.name));
+  world_.note("nemesis", "FAULT {}", kind.name);
+  if (Undo undo = (this->*kind.strike)())
+    undo_later([this, undo, name = kind.name] { world_.note("nemesis", "ENDS {}", name), undo(); });
+}
+
+void Nemesis::undo_later(Undo undo) {
+  const Duration silence = cluster_.plan().settings.silence;
+  const Duration lasts = random_.percent(60) ? random_.between(silence, 4 * silence) : random_.scaled(1ms, silence);
+  world_.after(lasts, [&pending = undos_.emplace_back(std::move(undo))] {
+    if (pending) std::exchange(pending, {})();
+  });
+}
+
+/// A broker has just begun something rare, and the next few milliseconds are where the bugs are.
+void Nemesis::ambush(Machine& machine) {
+  if (!storming_ || ambushes_ == 0 || !random_.percent(10)) return;
+  --ambushes_;
+  world_.after(random_.scaled(10us, 20ms), [this, &machine] {
+    if (!storming_) return;
+    marked_ = &machine;
+    strike(random_.pick(kinds_));
+    marked_ = nullptr;
+  });
+}
+
+Machine& Nemesis::victim() {
+  Machine& machine = marked_ && !marked_->gone ? *marked_ : *random_.pick(cluster_.machines());
+  world_.note("nemesis", "picks {}", machine.name());
+  return machine;
+}
+
+// ---- Processes ----
+
+Nemesis::Undo Nemesis::crash_broker() {
+  Machine& machine = victim();
+  machine.crash(random_.one_of({Crash::killed, Crash::power_cut}));
+  return [&machine] { machine.start(); };
+}
+
+Nemesis::Undo Nemesis::power_cut() {
+  for (Machine* machine : cluster_.machines()) {
+    machine->crash(Crash::power_cut);
+    undo_later([machine] { machine->start(); });
+  }
+  return {};
+}
+
+Nemesis::Undo Nemesis::pause_broker() {
+  Process& process = victim().process();
+  process.pause();
+  return [&process] { process.resume(); };
+}
+
+Nemesis::Undo Nemesis::jump_clock() {
+  (random_.percent(80) ? static_cast<Process&>(victim().process()) : *seat().app).jump_clock(random_.scaled(100ms, 1h));
+  return {};
+}
+
+Nemesis::Undo Nemesis::skew_clock() {
+  Process& process = victim().process();
+  process.set_clock_rate(random_.one_of({20, 50, 200, 500}));
+  return [&process] { process.set_clock_rate(100); };
+}
+
+Nemesis::Undo Nemesis::drain_briefly() {
+  const auto request = [name = victim().name()](std::string_view state) {
+    return fmt::format(R"({{"op":"drain","broker":"{}","state":"{}"}})", name, state);
+  };
+  random_.pick(cluster_.machines())->process().ask(request("draining"), [](std::string) {});
+  return [this, request] { random_.pick(cluster_.machines())->process().ask(request("active"), [](std::string) {}); };
+}
+
+// ---- The network ----
+
+/// Both ways, or either one.
+Nemesis::Undo Nemesis::cut(std::vector<Host*> one, std::vector<Host*> other) {
+  const bool outward = random_.percent(75), inward = !outward || random_.percent(67);
+  world_.note("nemesis", "cuts {}... {}-{} {}...", one[0]->name, inward ? "<" : "", outward ? ">" : "", other[0]->name);
+  const auto apply = [=, this](void (Fabric::*action)(const Host&, const Host&)) {
+    for (const Host* a : one)
+      for (const Host* b : other) {
+        if (outward) (cluster_.fabric().*action)(*a, *b);
+        if (inward) (cluster_.fabric().*action)(*b, *a);
+      }
+  };
+  apply(&Fabric::cut);
+  return [apply] { apply(&Fabric::mend); };
+}
+
+Nemesis::Undo Nemesis::isolate_broker() {
+  Host& host = victim().host();
+  std::vector<Host*> others = cluster_.hosts_other_than(host);
+  if (random_.percent(40)) std::erase(others, &cluster_.etcd().host());
+  if (random_.percent(50))
+    for (const Workload::Seat& spared : workload_.seats()) std::erase(others, spared.host);
+  return cut({&host}, others);
+}
+
+Nemesis::Undo Nemesis::cut_pair() {
+  Host& host = victim().host();
+  std::vector<Host*> others{&cluster_.etcd().host()};
+  for (Machine* machine : cluster_.machines())
+    if (&machine->host() != &host) others.push_back(&machine->host());
+  return cut({&host}, {random_.pick(others)});
+}
+
+Nemesis::Undo Nemesis::cut_site() {
+  const std::uint32_t site = victim().host().site;
+  std::vector<Host*> inside, outside;
+  for (Host& host : cluster_.fabric().hosts())
+    (host.site == site && &host != &cluster_.etcd().host() ? inside : outside).push_back(&host);
+  return cut(inside, outside);
+}
+
+Nemesis::Undo Nemesis::cut_client() {
+  Host& host = *seat().host;
+  return cut({&host}, random_.percent(50) ? cluster_.hosts_other_than(host) : std::vector{&victim().host()});
+}
+
+Nemesis::Undo Nemesis::reset_connections() {
+  const unsigned share = random_.one_of({10, 30, 100});
+  const Host* only = random_.percent(60) ? &victim().host() : nullptr;
+  for (Socket* socket : cluster_.fabric().open_sockets())
+    if ((!only || socket->host == only) && random_.percent(share)) cluster_.fabric().reset(*socket);
+  return {};
+}
+
+Nemesis::Undo Nemesis::delay_host() {
+  Host& host = random_.percent(75) ? victim().host() : *seat().host;
+  host.lag = random_.scaled(10ms, cluster_.plan().settings.silence);
+  return [&host] { host.lag = {}; };
+}
+
+// ---- Disks and the directory ----
+
+Nemesis::Undo Nemesis::slow_disk() {
+  Drive& drive = victim().drive();
+  drive.set_slow(random_.scaled(20ms, 2s));
+  return [&drive] { drive.set_slow({}); };
+}
+
+Nemesis::Undo Nemesis::full_disk() {
+  Drive& drive = victim().drive();
+  drive.set_full(cluster_.history().disk_was_full = true);
+  return [&drive] { drive.set_full(false); };
+}
+
+Nemesis::Undo Nemesis::etcd_down() {
+  cluster_.etcd().set_down(true);
+  return [this] { cluster_.etcd().set_down(false); };
+}
+
+Nemesis::Undo Nemesis::etcd_flaky() {
+  cluster_.etcd().set_flaky(random_.one_of({30, 60, 90}));
+  return [this] { cluster_.etcd().set_flaky(0); };
+}
+
+Nemesis::Undo Nemesis::etcd_slow() {
+  cluster_.etcd().host().lag = random_.scaled(1ms, 500ms);
+  cluster_.etcd().set_watch_lag(random_.scaled(10ms, 2s));
+  return [this] { cluster_.etcd().host().lag = {}, cluster_.etcd().set_watch_lag({}); };
+}
+
+// ---- Clients ----
+
+Nemesis::Undo Nemesis::kill_app() {
+  Workload::Seat& chosen = seat();
+  if (chosen.app->alive()) cluster_.fabric().set_power(*chosen.host, random_.percent(70));
+  chosen.app->kill();
+  return [this] { workload_.revive(); };
+}
+
+Nemesis::Undo Nemesis::pause_app() {
+  App& app = *seat().app;
+  app.pause();
+  return [&app] { app.resume(); };
+}
+
+Nemesis::Undo Nemesis::stop_reading() {
+  App& app = *seat().app;
+  app.pause_reading(true);
+  return [&app] { app.pause_reading(false); };
+}
+
+Nemesis::Undo Nemesis::reopen_name() {
+  workload_.reopen_one();
+  return [this] { workload_.revive(); };
+}
+
+Nemesis::Undo Nemesis::usurp_name() {
+  workload_.usurp_one();
+  return {};
+}
+
+Nemesis::Undo Nemesis::erase_session() {
+  workload_.erase_one();
+  return [this] { workload_.revive(); };
+}
+
+}  // namespace weir::sim

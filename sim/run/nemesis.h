@@ -1,0 +1,69 @@
+#pragma once
+
+#include "sim/run/workload.h"
+
+namespace weir::sim {
+
+/// Faults that lose no saved data, which may therefore overlap in any number. Each passes after a while.
+/// A run draws only some of the kinds, since a fault that is always on hides the bugs that need it off.
+class Nemesis {
+ public:
+  Nemesis(Cluster& cluster, Workload& workload);
+
+  /// Strikes a few times, and lets time pass between. Without `crashes`, no broker's process dies.
+  void storm(bool crashes);
+  /// Ends every fault now.
+  void heal();
+
+ private:
+  using Undo = std::function<void()>;
+  struct Kind {
+    std::string_view name;
+    Undo (Nemesis::*strike)();
+    int weight;
+    bool crashes = false;
+  };
+
+  void strike(const Kind& kind);
+  void undo_later(Undo undo);
+  void ambush(Machine& machine);
+  Machine& victim();
+  Workload::Seat& seat() { return random_.pick(workload_.seats()); }
+  Undo cut(std::vector<Host*> one, std::vector<Host*> other);
+
+  Undo crash_broker();
+  Undo power_cut();
+  Undo pause_broker();
+  Undo isolate_broker();
+  Undo cut_pair();
+  Undo cut_site();
+  Undo cut_client();
+  Undo reset_connections();
+  Undo delay_host();
+  Undo jump_clock();
+  Undo skew_clock();
+  Undo slow_disk();
+  Undo full_disk();
+  Undo etcd_down();
+  Undo etcd_flaky();
+  Undo etcd_slow();
+  Undo kill_app();
+  Undo pause_app();
+  Undo stop_reading();
+  Undo reopen_name();
+  Undo usurp_name();
+  Undo erase_session();
+  Undo drain_briefly();
+
+  Cluster& cluster_;
+  Workload& workload_;
+  World& world_;
+  Random random_;
+  std::vector<Kind> kinds_;  ///< Each as often as its weight.
+  std::deque<Undo> undos_;
+  bool storming_ = false, crashes_ = false;
+  int ambushes_ = 0;
+  Machine* marked_ = nullptr;
+};
+
+}  // namespace weir::sim

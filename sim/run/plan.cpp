@@ -1,0 +1,73 @@
+#include "sim/run/plan.h"
+
+namespace weir::sim {
+namespace {
+
+std::vector<std::uint32_t> draw_sites(Random& random) {
+  const auto brokers = random.percent(85) ? random.between(2, 6) : random.between(7, 12);
+  std::vector<std::uint32_t> sites(random.between(1, std::min<std::int64_t>(3, brokers)), 1);
+  for (auto placed = std::ssize(sites); placed < brokers; ++placed) ++random.pick(sites);
+  return sites;
+}
+
+Shape draw_shape(Random& random, std::uint32_t sites) {
+  const std::uint32_t lanes = sites * random.one_of({1, 1, 1, 2});
+  return {sites, lanes * random.one_of({1, 1, 2}), lanes, random.one_of({1u, 1u, 2u})};
+}
+
+Settings draw_settings(Random& random) {
+  Settings settings;
+  settings.heartbeat = random.between(60ms, Duration(150ms));
+  settings.silence = settings.heartbeat * random.between(3, 5);
+  settings.settle = random.scaled(200ms, 1500ms);
+  settings.edge_tick = random.scaled(100us, 20ms);
+  settings.relay_tick = random.scaled(100us, 10ms);
+  settings.flush_tick = random.scaled(100us, 20ms);
+  settings.checkpoint = random.scaled(10ms, 300ms);
+  settings.floor_tick = random.scaled(100ms, 1s);
+  settings.session_limit = random.percent(10) ? random.scaled(1s, 5s) : kNoSessionLimit;
+
+  settings.summary_policy = random.one_of({"merged", "merged", "exact", "flood"});
+  settings.relay_fanout = random.one_of({2, 3, 40});
+
+  const auto shrink = [&](std::uint64_t& bytes, std::int64_t least) {
+    if (random.percent(70)) bytes = random.scaled(least, 64 * least);
+  };
+  settings.segment_bytes = random.scaled(2 << 10, 64 << 10);
+  shrink(settings.cache_bytes, 128);
+  shrink(settings.unsaved_bytes, 512);
+  shrink(settings.chunk_bytes, 256);
+  shrink(settings.link_backlog_bytes, 512);
+  shrink(settings.client_backlog_bytes, 512);
+  shrink(settings.edge_backlog_bytes, 4096);
+  shrink(settings.hold_bytes, 128);
+  return settings;
+}
+
+}  // namespace
+
+ClusterPlan draw_plan(Random& random) {
+  ClusterPlan plan{draw_sites(random)};
+  plan.shape = draw_shape(random, plan.brokers_in_site.size());
+  plan.settings = draw_settings(random);
+  plan.network.in_site = random.scaled(20us, 1ms);
+  plan.network.between_sites = random.scaled(1ms, 15ms);
+  plan.network.jitter = random.scaled(10us, 5ms);
+  plan.network.window_bytes = random.scaled(2 << 10, 256 << 10);
+  plan.flush_time = random.scaled(200us, 10ms);
+  return plan;
+}
+
+std::string describe(const ClusterPlan& plan) {
+  const Settings& s = plan.settings;
+  return fmt::format(
+      "brokers {}, {} streams, {} lanes, {} groups each, {} summaries, fan-out {}; silence {:.3}s, settle {:.3}s, "
+      "session limit {:.3}s; bytes: segment {}, cache {}, unsaved {}, chunk {}, link {}, client {}, edge {}, hold {}, "
+      "window {}",
+      fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
+      s.summary_policy, s.relay_fanout, seconds(s.silence), seconds(s.settle), seconds(s.session_limit),
+      s.segment_bytes, s.cache_bytes, s.unsaved_bytes, s.chunk_bytes, s.link_backlog_bytes, s.client_backlog_bytes,
+      s.edge_backlog_bytes, s.hold_bytes, plan.network.window_bytes);
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,214 @@
+#include "sim/run/run.h"
+
+#include "sim/run/nemesis.h"
+#include "sim/run/plan.h"
+
+namespace weir::sim {
+namespace {
+
+/// How long anything that is promised to happen may take. Far above any time-out, so that only being stuck exceeds it.
+constexpr Duration kPatience = 30s;
+
+/// Each round begins with the cluster whole. That is what keeps a run within the promise: a round may cost one broker
+/// its disk or its life, and none of the faults that it adds to that loses saved data.
+class Run {
+ public:
+  Run(World& world, ClusterPlan plan)
+      : world_(world),
+        random_(world.random().fork()),
+        cluster_(world, std::move(plan)),
+        silence_(cluster_.plan().settings.silence),
+        workload_(cluster_),
+        nemesis_(cluster_, workload_) {}
+
+  Violations play() {
+    workload_.set_running(true);
+    // Some clusters are struck while they are still forming.
+    if (random_.percent(10)) nemesis_.storm(true), nemesis_.heal();
+    for (auto rounds = random_.between(1, 3); rounds > 0 && recover(); --rounds) {
+      world_.run_for(random_.scaled(10ms, 500ms));
+      if (!recover()) break;
+      play_round();
+      // Half of the runs end in silence, where no later event can reveal a gap that a broker has missed.
+      if (rounds == 1 && random_.percent(50)) workload_.set_running(false);
+      nemesis_.heal();
+    }
+    if (!stuck_ && recover()) finish();
+
+    History& history = cluster_.history();
+    Violations found = check_all(history, !stuck_);
+    if (stuck_) found.push_back(*stuck_);
+    world_.count("checked.events", history.events.size());
+    world_.count("checked.owed_deliveries", found.empty() ? count_owed(history) : 0);
+    world_.count("checked.simulated_ms", world_.now() / 1ms);
+    return found;
+  }
+
+ private:
+  void play_round() {
+    for (Machine* machine : cluster_.machines())
+      if (random_.percent(40)) machine->drive().back_up();
+    const bool spare_broker = cluster_.machines().size() >= 3;
+    const auto draw = random_.below(100);
+    if (draw < 20) return begin("damaged_disk"), damage_disk();
+    if (draw < 30 && spare_broker) return begin("dead_for_good"), kill_for_good();
+    if (draw < 38 && spare_broker) return begin("outage"), outage();
+    if (draw < 43 && spare_broker) return begin("retire"), retire();
+    if (draw < 48) return begin("etcd_outage"), etcd_outage();
+    if (draw < 55) begin("join"), cluster_.join(random_.below(cluster_.plan().shape.sites));
+    nemesis_.storm(true);
+  }
+
+  void begin(std::string_view round) {
+    world_.count(fmt::format("round.{}", round));
+    world_.note("nemesis", "ROUND {}", round);
+  }
+
+  Machine& any_machine() { return *random_.pick(cluster_.machines()); }
+  Crash any_crash() { return random_.one_of({Crash::killed, Crash::power_cut}); }
+
+  void damage_disk() {
+    Machine& machine = any_machine();
+    const auto damage = static_cast<Damage>(random_.below(5));
+    constexpr std::string_view kNames[] = {"emptied", "rolled_back", "truncated", "bits_flipped", "segment_missing"};
+    machine.crash(any_crash());
+    machine.drive().damage(damage);
+    world_.count(fmt::format("fault.disk_{}", kNames[raw(damage)]));
+    world_.note(machine.name(), "DISK {}", kNames[raw(damage)]);
+    const auto restart = [&machine, done = std::make_shared<bool>()] {
+      if (!std::exchange(*done, true)) machine.start();
+    };
+    world_.after(random_.scaled(1ms, 3 * silence_), restart);
+    nemesis_.storm(true);
+    restart();
+  }
+
+  /// Its partners must stay up until they have new ones: a second crash before then needs an operator.
+  void kill_for_good() {
+    Machine& machine = any_machine();
+    machine.crash(any_crash());
+    machine.gone = true;
+    random_.percent(50) ? nemesis_.storm(false) : world_.run_for(silence_);
+  }
+
+  /// One broker is silent for as long as it takes the rest to carry on without it.
+  void outage() {
+    Machine& machine = any_machine();
+    const std::vector<Host*> others = cluster_.hosts_other_than(machine.host());
+    const bool paused = random_.percent(50);
+    world_.note(machine.name(), "{}", paused ? "IS PAUSED" : "IS CUT OFF");
+    paused ? machine.process().pause() : cluster_.cut({&machine.host()}, others);
+    expect_progress("with one broker silent");
+    paused ? machine.process().resume() : cluster_.mend({&machine.host()}, others);
+    world_.run_for(random_.scaled(1ms, silence_));
+  }
+
+  void etcd_outage() {
+    // A move that is under way when the directory goes counts as a failover, and may wait for it.
+    world_.run_for(cluster_.plan().settings.settle + silence_);
+    if (!recover()) return;
+    cluster_.etcd().set_down(true);
+    expect_progress("with only etcd down");
+    cluster_.etcd().set_down(false);
+  }
+
+  void retire() {
+    Machine& machine = any_machine();
+    if (!set_state(machine, "draining")) return;
+    const auto emptied = [&] {
+      const Census census = cluster_.census();
+      return census.roles_of(machine.name()) ? machine.name() + " still holds logs" : census.why_not_whole();
+    };
+    if (!await("drain", emptied) || !set_state(machine, "retired")) return;
+    machine.crash(any_crash());
+    machine.gone = true;
+    nemesis_.storm(true);
+  }
+
+  bool set_state(Machine& machine, std::string_view state) {
+    return await("drain", [&] {
+      const std::string reply = cluster_.ask(
+          any_machine(), fmt::format(R"({{"op":"drain","broker":"{}","state":"{}"}})", machine.name(), state));
+      return reply.empty() || reply.find("error") != std::string::npos ? "drain was answered: " + reply : "";
+    });
+  }
+
+  void expect_progress(std::string_view when) {
+    world_.run_for(random_.between(silence_, 3 * silence_));
+    await("progress", [&, sent_by = cluster_.history().latest] {
+      const Violations late = check_answered(cluster_.history(), sent_by);
+      return late.empty() ? "" : fmt::format("{}, {}", when, late[0].detail);
+    });
+  }
+
+  bool recover() {
+    return await("recovery", [this] {
+      workload_.revive();
+      if (!workload_.all_present()) return std::string("a client has not found its broker");
+      return cluster_.census().why_not_whole();
+    });
+  }
+
+  /// With nothing failing and nothing sent, all debts are paid, and then the cluster lets go of everything.
+  void finish() {
+    workload_.set_running(false);
+    world_.note("nemesis", "FINISHES");
+    const auto settled = [this] {
+      workload_.revive();
+      const Violations found = check_all(cluster_.history(), true);
+      return found.empty() ? "" : found[0].detail;
+    };
+    if (!await("progress", settled)) return stuck_.reset();  // The checkers say it better.
+
+    await("progress", [this] { return workload_.revive(), workload_.unsubscribe_all() ? "subscriptions remain" : ""; });
+    await("summaries_drain", [this] {
+      const std::uint64_t entries = cluster_.census().totals.at("summary_entries");
+      return entries == 0 || cluster_.plan().settings.summary_policy == "flood" ? ""
+                                                                                : fmt::format("{} remain", entries);
+    });
+    await("logs_trimmed", [this] { return untrimmed(); });
+  }
+
+  std::string untrimmed() {
+    // What may remain is the segment being written, and those that hold the newest snapshot of each log.
+    const std::uint64_t allowed = 4 * cluster_.plan().settings.segment_bytes + (32 << 10);
+    for (Machine* machine : cluster_.machines())
+      if (machine->drive().used_bytes() > allowed)
+        return fmt::format("{} keeps {} of the {} bytes that it wrote", machine->name(), machine->drive().used_bytes(),
+                           machine->drive().written_bytes());
+    return {};
+  }
+
+  /// Waits until `obstacle` names none. Returns false if it, or anything before it, never came to that.
+  bool await(std::string_view promise, const std::function<std::string()>& obstacle) {
+    if (stuck_) return false;
+    const Duration deadline = world_.now() + kPatience;
+    for (Duration step = silence_ / 4;; step += step / 8) {
+      std::string why = obstacle();
+      if (why.empty()) return true;
+      if (world_.now() > deadline) return stuck_ = {std::string(promise), std::move(why)}, false;
+      world_.run_for(step);
+    }
+  }
+
+  World& world_;
+  Random random_;
+  Cluster cluster_;
+  Duration silence_;
+  Workload workload_;
+  Nemesis nemesis_;
+  std::optional<Violation> stuck_;
+};
+
+}  // namespace
+
+Outcome run(const RunOptions& options) {
+  World world(options.seed, options.trace);
+  ClusterPlan plan = draw_plan(world.random());
+  plan.settings.planted = options.planted;
+  world.note("plan", "{}", describe(plan));
+  Violations violations = Run(world, std::move(plan)).play();
+  return {std::move(violations), world.counts(), world.digest()};
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,222 @@
+#include "sim/run/workload.h"
+
+#include "sim/run/content.h"
+#include "sim/run/plan.h"
+
+namespace weir::sim {
+namespace {
+
+// Requests pile up during a fault. These limits keep a run short, and keep few the possibilities that the checker must
+// try when a process dies with changes unanswered.
+constexpr std::size_t kMaxUnansweredEvents = 40, kMaxUnansweredChanges = 5;
+constexpr SubscriptionId kStandingIds = 5;
+
+}  // namespace
+
+Workload::Workload(Cluster& cluster)
+    : cluster_(cluster), random_(cluster.world().random().fork()), advertising_percent_(random_.one_of({0, 50, 100})) {
+  for (auto seats = random_.between(2, 4); seats > 0; --seats)
+    seats_.push_back(
+        {&cluster.fabric().add_host(fmt::format("host{}", seats), random_.below(cluster.plan().shape.sites))});
+  for (auto feeds = random_.between(1, 4); feeds > 0; --feeds)
+    feeds_.push_back({fmt::format("feed{}", feeds), &random_.pick(seats_)});
+  for (auto desks = random_.between(1, 6); desks > 0; --desks) add_desk();
+  revive();
+  repeat(random_.scaled(10ms, 200ms), &Workload::publish_some);
+  repeat(random_.scaled(30ms, 500ms), &Workload::change_some);
+  repeat(random_.scaled(100ms, 1s), &Workload::race);
+}
+
+void Workload::repeat(Duration mean_gap, void (Workload::*action)()) {
+  cluster_.world().after(random_.between(0ns, 2 * mean_gap), [=, this] {
+    if (running_) (this->*action)();
+    repeat(mean_gap, action);
+  });
+}
+
+// ---- Who is there ----
+
+void Workload::add_desk() {
+  SessionLife& life = cluster_.new_session(fmt::format("desk{}", desks_.size() + 1));
+  if (cluster_.plan().settings.session_limit != kNoSessionLimit) life.may_end_with = Code::session_expired;
+  desks_.push_back({&life, &random_.pick(seats_)});
+}
+
+void Workload::open(Feed& feed) {
+  const bool advertises = random_.percent(advertising_percent_);
+  feed.publisher =
+      &feed.seat->app->publisher(feed.name, advertises ? std::optional(draw_advertisement(random_)) : std::nullopt);
+}
+
+void Workload::open(Desk& desk) {
+  desk.subscriber = &desk.seat->app->subscriber(*desk.life);
+  if (desk.erasing) desk.subscriber->erase();
+}
+
+void Workload::revive() {
+  for (Seat& seat : seats_) {
+    if (seat.app && seat.app->alive()) continue;
+    cluster_.fabric().set_power(*seat.host, true);
+    seat.app = &cluster_.start_app(*seat.host, *random_.pick(cluster_.machines()));
+    if (random_.percent(30)) seat.app->set_confirm_delay(random_.scaled(1ms, 100ms));
+  }
+  for (Feed& feed : feeds_)
+    if (!feed.publisher || feed.publisher->left()) open(feed);
+  if (std::ranges::all_of(desks_, [](const Desk& desk) { return desk.life->over; })) add_desk();
+  for (Desk& desk : desks_) {
+    if (desk.subscriber && !desk.subscriber->left()) continue;
+    const bool erase_unfinished = desk.erasing && !desk.subscriber->ending();
+    if (!desk.life->over || erase_unfinished) open(desk);
+  }
+}
+
+bool Workload::all_present() const {
+  const auto serves = [](const Actor* actor) { return actor && actor->active() && !actor->broker().empty(); };
+  return std::ranges::all_of(feeds_, serves, &Feed::publisher) && std::ranges::all_of(desks_, [&](const Desk& desk) {
+           return desk.life->over ? desk.subscriber->ending().has_value() : serves(desk.subscriber);
+         });
+}
+
+void Workload::reopen_one() {
+  Actor* actor = random_.pick(feeds_).publisher;
+  if (random_.percent(60)) actor = random_.pick(desks_).subscriber;
+  if (actor && actor->active()) random_.percent(50) ? actor->close() : actor->drop();
+}
+
+void Workload::usurp_one() {
+  Seat& seat = random_.pick(seats_);
+  if (!seat.app->alive()) return;
+  const auto usurp = [&](auto& holder, Actor* first, auto send_from_first) {
+    if (!first || !first->active() || !first->opened()) return;
+    holder.seat = &seat;
+    open(holder);
+    for (int i = 0; i < 3; ++i)
+      cluster_.world().after(random_.scaled(1ms, 500ms), [=, this] {
+        if (running_ && first->active()) send_from_first();
+      });
+  };
+  if (Feed& feed = random_.pick(feeds_); random_.percent(40))
+    return usurp(feed, feed.publisher, [this, first = feed.publisher] { first->publish(draw_fact(random_)); });
+  Desk& desk = random_.pick(desks_);
+  usurp(desk, desk.subscriber, [this, &desk, first = desk.subscriber] {
+    desk.maybe_live.insert(1);
+    first->modify(1, draw_filter(random_));
+  });
+}
+
+void Workload::erase_one() {
+  Desk& desk = random_.pick(desks_);
+  if (!desk.subscriber || !desk.subscriber->active() || desk.life->over) return;
+  // A process that is fenced out, but has not heard so yet, may be told of the deletion instead.
+  if (std::ranges::count(desk.life->tenures, kNotYet, &Tenure::left) > 1) return;
+  desk.erasing = true;
+  desk.subscriber->erase();
+  add_desk();
+}
+
+bool Workload::unsubscribe_all() {
+  bool any = false;
+  for (Desk& desk : desks_) {
+    if (desk.life->over) continue;
+    any |= !desk.maybe_live.empty();
+    if (!desk.subscriber->active() || desk.subscriber->unanswered()) continue;
+    for (const SubscriptionId id : desk.maybe_live)
+      desk.subscriber->unsubscribe(id, [&desk, id] { desk.maybe_live.erase(id); });
+  }
+  return any;
+}
+
+// ---- What they send ----
+
+void Workload::publish(Fact fact, Then then) {
+  Publisher* publisher = random_.pick(feeds_).publisher;
+  if (!running_ || !publisher->active() || publisher->unanswered() >= kMaxUnansweredEvents) return;
+  for (int tries = 0; !then && tries < 3 && publisher->advertisement(); ++tries)
+    if (!publisher->advertisement()->accepts(fact)) fact = draw_fact(random_);
+  publisher->publish(std::move(fact), std::move(then));
+}
+
+void Workload::publish_some() {
+  for (auto count = random_.percent(10) ? random_.between(2, 20) : 1; count > 0; --count) publish(draw_fact(random_));
+}
+
+Workload::Desk* Workload::free_desk() {
+  Desk& desk = random_.pick(desks_);
+  return desk.subscriber && desk.subscriber->active() && desk.subscriber->unanswered() < kMaxUnansweredChanges
+             ? &desk
+             : nullptr;
+}
+
+void Workload::change(Desk& desk, ChangeOp op, SubscriptionId id, Predicate filter, Then then) {
+  if (!running_ || !desk.subscriber->active()) return;
+  desk.maybe_live.insert(id);
+  desk.subscriber->send({{}, op, id, std::move(filter)}, std::move(then));
+}
+
+void Workload::change_some() {
+  Desk* desk = free_desk();
+  if (!desk) return;
+  do {
+    const SubscriptionId id = random_.between(1, kStandingIds);
+    const auto known = desk->believed.find(id);
+    if (random_.percent(4)) {
+      desk->subscriber->send(
+          {{}, known == desk->believed.end() ? ChangeOp::subscribe : ChangeOp::modify, id, {}, true});
+    } else if (known == desk->believed.end() || random_.percent(5)) {
+      change(*desk, ChangeOp::subscribe, id, desk->believed[id] = draw_filter(random_));
+    } else if (random_.percent(20)) {
+      if (random_.percent(90)) desk->believed.erase(known);
+      change(*desk, ChangeOp::unsubscribe, id);
+    } else {
+      change(*desk, ChangeOp::modify, id, known->second = draw_successor(random_, known->second));
+    }
+  } while (random_.percent(30) && desk->subscriber->unanswered() < kMaxUnansweredChanges);
+}
+
+// ---- Races ----
+
+/// A filter, and an event that few others accept, so that only this filter's place in the summaries can bring it.
+std::pair<Predicate, Fact> Workload::private_pair() {
+  const std::int64_t n = next_private_++;
+  const std::string topic = fmt::format("private{}", n);
+  if (random_.percent(50)) return {topic_is(topic), Fact{topic, -1.0 * n}};
+  return {Predicate{{Clause{.at_least = -1.0 * n, .below = 0.5 - n}}}, Fact{"oak", -1.0 * n}};
+}
+
+void Workload::race() {
+  Desk *one = free_desk(), *other = free_desk();
+  if (one && other) random_.percent(70) ? switch_race(*one) : uncover_race(*one, *other);
+}
+
+/// Publishes on the heels of each change's acknowledgement, and changes on the heels of each event's.
+void Workload::switch_race(Desk& desk) {
+  const SubscriptionId id = next_private_;
+  const auto first = private_pair(), second = private_pair();
+  const Then withdraw = [=, this, &desk] {
+    change(desk, ChangeOp::unsubscribe, id, {}, [=, this] { publish(second.second, [] {}); });
+  };
+  const Then modify = [=, this, &desk] {
+    change(desk, ChangeOp::modify, id, second.first, [=, this] {
+      publish(second.second, withdraw);
+      publish(first.second, [] {});
+    });
+  };
+  change(desk, ChangeOp::subscribe, id, first.first, [=, this] { publish(first.second, modify); });
+}
+
+/// Publishes to a narrow filter while the only one that covers it is being withdrawn.
+void Workload::uncover_race(Desk& coverer, Desk& covered) {
+  const SubscriptionId broad_id = next_private_++, narrow_id = next_private_;
+  auto pair = private_pair();
+  Predicate narrow = pair.first;
+  narrow.any_of[0].key = pair.second.key = 7;
+  const Then finish = [=, this, &covered] { change(covered, ChangeOp::unsubscribe, narrow_id); };
+  const Then uncover = [=, this, &coverer] {
+    change(coverer, ChangeOp::unsubscribe, broad_id, {}, [=, this] { publish(pair.second, finish); });
+    publish(pair.second, [] {});
+  };
+  change(coverer, ChangeOp::subscribe, broad_id, pair.first,
+         [=, this, &covered] { change(covered, ChangeOp::subscribe, narrow_id, narrow, uncover); });
+}
+
+}  // namespace weir::sim

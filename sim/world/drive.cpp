@@ -1,0 +1,105 @@
+#include "sim/world/drive.h"
+
+#include <set>
+
+#include "base/check.h"
+
+namespace weir::sim {
+
+void Drive::mount(std::function<void(std::uint64_t)> flushed) {
+  flushed_ = std::move(flushed);
+  found_.clear();
+  for (const auto& [segment, bytes] : files_) found_.push_back(segment);
+  lowest_appendable_ = found_.empty() ? 0 : found_.back() + 1;
+}
+
+void Drive::unmount(bool power_lost) {
+  Random& random = world_.random();
+  ++mounts_;
+  busy_until_ = {};
+  if (!unflushed_.empty()) world_.count("disk.unflushed_writes_at_crash");
+  unflushed_.resize(power_lost && random.percent(50) ? 0 : random.below(unflushed_.size() + 1));
+  for (Write& write : unflushed_) {
+    const bool spoiled = (power_lost || &write == &unflushed_.back()) && random.percent(30);
+    if (spoiled && write.removal) continue;
+    if (spoiled) tear(write);
+    perform(write);
+  }
+  unflushed_.clear();
+  if (!files_.empty() && random.percent(30)) files_.rbegin()->second += leftovers();
+}
+
+// Pages reach the platter in any order, so a later write may survive this one.
+void Drive::tear(Write& write) {
+  const std::size_t size = write.bytes.size();
+  write.bytes.resize(world_.random().below(size + 1));
+  write.bytes.resize(size);
+}
+
+std::string Drive::leftovers() {
+  const std::size_t end = files_.rbegin()->second.size();
+  return world_.random().percent(50) && recycled_.size() > end ? recycled_.substr(end) : std::string(300, '\0');
+}
+
+void Drive::damage(Damage damage) {
+  Random& random = world_.random();
+  if (damage == Damage::rolled_back) files_ = backup_;
+  if (damage == Damage::emptied) files_.clear();
+  if (damage == Damage::rolled_back || files_.empty()) return;
+  for (auto times = random.between(1, 3); times > 0 && !files_.empty(); --times) {
+    auto& [segment, bytes] = random.percent(40) ? *files_.rbegin() : random.pick(files_);
+    if (damage == Damage::segment_missing) {
+      files_.erase(std::uint64_t{segment});
+    } else if (damage == Damage::truncated) {
+      bytes.resize(random.below(bytes.size() + 1));
+    } else if (!bytes.empty()) {
+      random.pick(bytes) ^= static_cast<char>(1 << random.below(8));
+    }
+  }
+}
+
+std::uint64_t Drive::used_bytes() const {
+  std::set<std::uint64_t> removed;
+  for (const Write& write : unflushed_)
+    if (write.removal) removed.insert(write.segment);
+  std::uint64_t used = 0;
+  for (const auto& [segment, bytes] : files_) used += removed.contains(segment) ? 0 : bytes.size();
+  return used;
+}
+
+std::string Drive::read(std::uint64_t segment, std::uint64_t offset, std::size_t length) {
+  const auto file = files_.find(segment);
+  const auto removes_it = [&](const Write& write) { return write.removal && write.segment == segment; };
+  if (file == files_.end() || offset >= file->second.size() || std::ranges::any_of(unflushed_, removes_it)) return {};
+  return file->second.substr(offset, length);
+}
+
+void Drive::append(std::uint64_t segment, Buffer bytes) {
+  WEIR_CHECK(segment >= lowest_appendable_);
+  lowest_appendable_ = segment;
+  written_bytes_ += bytes.size();
+  unflushed_.push_back({segment, false, std::string(bytes.view())});
+}
+
+void Drive::remove(std::uint64_t segment) { unflushed_.push_back({segment, true, {}}); }
+
+void Drive::flush(std::uint64_t token) {
+  const Duration takes = world_.random().between(flush_time_ / 2, flush_time_ + extra_flush_time_);
+  busy_until_ = std::max(busy_until_, world_.now() + takes);
+  const std::uint64_t through = flushed_writes_ + unflushed_.size();
+  world_.after(busy_until_ - world_.now(), [this, token, through, mount = mounts_] {
+    if (mount != mounts_) return;
+    for (; flushed_writes_ < through; ++flushed_writes_, unflushed_.pop_front()) perform(unflushed_.front());
+    flushed_(token);
+  });
+}
+
+void Drive::perform(const Write& write) {
+  if (!write.removal) {
+    files_[write.segment] += write.bytes;
+  } else if (auto file = files_.extract(write.segment)) {
+    recycled_ = std::move(file.mapped());
+  }
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+
+#include "ports/disk.h"
+#include "sim/world/world.h"
+
+namespace weir::sim {
+
+enum class Damage { emptied, rolled_back, truncated, bits_flipped, segment_missing };
+
+/// A broker's disk, which outlives its processes. It does the worst that ports/disk.h allows.
+class Drive : public Disk {
+ public:
+  Drive(World& world, Duration flush_time) : world_(world), flush_time_(flush_time) {}
+
+  /// A process starts, and is to be told of finished flushes.
+  void mount(std::function<void(std::uint64_t token)> flushed);
+  /// It dies, with some of its writes made. Without power, any of those that were not flushed may be undone or torn.
+  void unmount(bool power_lost);
+
+  // ---- Faults ----
+
+  void set_slow(Duration extra_flush_time) { extra_flush_time_ = extra_flush_time; }
+  void set_full(bool full) { full_ = full; }
+  /// Takes the copy that Damage::rolled_back restores.
+  void back_up() { backup_ = files_; }
+  /// Only while unmounted.
+  void damage(Damage damage);
+
+  std::uint64_t used_bytes() const;
+  std::uint64_t written_bytes() const { return written_bytes_; }
+
+  // ---- Disk ----
+
+  std::vector<std::uint64_t> segments() override { return found_; }
+  std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
+  void append(std::uint64_t segment, Buffer bytes) override;
+  void remove(std::uint64_t segment) override;
+  void flush(std::uint64_t token) override;
+  std::uint64_t free_bytes() const override { return full_ ? 0 : std::uint64_t{1} << 40; }
+
+ private:
+  using Files = std::map<std::uint64_t, std::string>;
+  struct Write {
+    std::uint64_t segment;
+    bool removal;
+    std::string bytes;
+  };
+
+  void perform(const Write& write);
+  void tear(Write& write);
+  std::string leftovers();
+
+  World& world_;
+  Duration flush_time_, extra_flush_time_{}, busy_until_{};
+  bool full_ = false;
+  Files files_, backup_;  ///< Only what would survive a power cut.
+  std::deque<Write> unflushed_;
+  std::uint64_t flushed_writes_ = 0, written_bytes_ = 0, mounts_ = 0, lowest_appendable_ = 0;
+  std::vector<std::uint64_t> found_;
+  std::string recycled_;  ///< What the last segment to be removed held.
+  std::function<void(std::uint64_t)> flushed_;
+};
+
+}  // namespace weir::sim

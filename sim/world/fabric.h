@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "base/ids.h"
+#include "sim/world/world.h"
+
+namespace weir::sim {
+
+class Process;
+
+/// A machine, as the network sees it.
+struct Host {
+  std::string name;
+  std::uint32_t site = 0;
+  bool powered = true;  ///< Without power it answers nothing, not even with a reset.
+  Duration lag{};       ///< Up to this much is added to whatever it sends or is sent.
+};
+
+/// One end of a TCP connection.
+struct Socket {
+  struct Packet {
+    enum Kind { open, data, close } kind;
+    Duration arrival;
+    std::string bytes;
+  };
+
+  Host* host = nullptr;
+  Process* owner = nullptr;  ///< Null until accepted, and once closed or dead.
+  ConnectionId id{};
+  std::string address;  ///< What was dialled.
+  Socket* peer = nullptr;
+
+  Buffer unsent;               ///< Written by the owner, and waiting for the peer's window.
+  std::deque<Packet> inbound;  ///< On their way here, or stuck behind a cut.
+  Buffer received;
+  std::size_t window_used = 0;  ///< By inbound and received.
+  bool connected = false, input_paused = false, peer_closed = false, close_sent = false, stuck = false;
+};
+
+/// The network between hosts: ordered byte streams with delay and flow control, which cuts stall but never reorder.
+class Fabric {
+ public:
+  struct Conditions {
+    Duration in_site = 100us, between_sites = 5ms;  ///< One way.
+    Duration jitter = 100us;
+    Duration dial_timeout = 1s;
+    std::size_t window_bytes = 64 << 10;
+  };
+
+  Fabric(World& world, Conditions conditions) : world_(world), conditions_(conditions) {}
+
+  World& world() { return world_; }
+  Host& add_host(std::string name, std::uint32_t site) { return hosts_.emplace_back(Host{std::move(name), site}); }
+  std::deque<Host>& hosts() { return hosts_; }
+  Duration latency(const Host& from, const Host& to);
+
+  // ---- Faults ----
+
+  /// Stops what `from` sends to `to`, until mended as many times as cut.
+  void cut(const Host& from, const Host& to) { ++cuts_[{&from, &to}]; }
+  void mend(const Host& from, const Host& to);
+  void mend_all();
+  void set_power(Host& host, bool on);
+  bool passes(const Host& from, const Host& to) const { return to.powered && !cuts_.contains({&from, &to}); }
+  /// Both ends hear of a close, and some of what was on its way is lost.
+  void reset(Socket& socket);
+  std::vector<Socket*> open_sockets();
+
+  // ---- For Process ----
+
+  void listen(const std::string& address, Host& host, Process* listener) { listeners_[address] = {&host, listener}; }
+  void stop_listening(const Process& listener);
+  Socket& dial(Process& caller, std::string_view address);
+  /// Sends as much of `unsent` as the peer's window allows.
+  void transmit(Socket& socket);
+  void consume(Socket& socket, std::size_t bytes);
+  void close(Socket& socket);
+  /// Its process died, perhaps part of the way through a write. The peer is not told.
+  void abandon(Socket& socket);
+
+ private:
+  struct Listener {
+    Host* host = nullptr;
+    Process* process = nullptr;
+  };
+
+  void send(Socket& from, Socket::Packet::Kind kind, Bytes bytes = {});
+  void arrive(Socket& socket);
+  void accept(Socket& socket);
+  void retransmit();
+
+  World& world_;
+  Conditions conditions_;
+  std::deque<Host> hosts_;
+  std::deque<Socket> sockets_;  ///< Kept for the whole run, so that nothing dangles.
+  std::vector<Socket*> stuck_;
+  std::map<std::pair<const Host*, const Host*>, int> cuts_;
+  std::map<std::string, Listener, std::less<>> listeners_;
+};
+
+}  // namespace weir::sim
