@@ -38,7 +38,7 @@ struct Dimension {
   friend auto operator<=>(const Dimension&, const Dimension&) = default;
 };
 
-inline constexpr std::size_t kMaxPlainKeyBytes = 7;
+inline constexpr std::size_t kMaxPlainKeyBytes = 7, kOrderBytes = 6;
 
 /// Adding zero turns -0 into 0.
 inline Key number_key(double number) { return std::bit_cast<Key>(number + 0.0); }

@@ -12,7 +12,8 @@ namespace weir {
 
 inline constexpr std::size_t kMaxSelectorBytes = 512 << 10;
 inline constexpr std::size_t kMaxSelectorDepth = 64;
-inline constexpr std::size_t kMaxSelectorComparisons = 1024;
+inline constexpr std::size_t kMaxSelectorComparisons = 4096;
+inline constexpr std::size_t kMaxPatternBytes = 1024;
 inline constexpr std::size_t kMaxSelectorMembers = 32'768;  ///< In all of a selector's IN lists together.
 inline constexpr std::size_t kMaxTerms = 32;
 
@@ -41,7 +42,7 @@ class Filter {
  private:
   Filter(const std::vector<Term>& terms, Bytes program);
 
-  /// The size and bytes of the encoded terms, then those of the program, which is left out if the terms are exact.
+  /// Two sizes, the encoded terms, and the program (program.h), which is left out if the terms are exact.
   std::shared_ptr<const char[]> code_;
 };
 

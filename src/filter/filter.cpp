@@ -1,0 +1,73 @@
+#include "filter/filter.h"
+
+#include "filter/constraint_view.h"
+#include "filter/expansion.h"
+#include "filter/parser.h"
+#include "filter/program.h"
+
+namespace weir {
+namespace {
+
+struct Parts {
+  Bytes terms, program;
+};
+
+Parts parts_of(const char* code) {
+  if (!code) return {};
+  const Bytes terms(code + 2 * sizeof(std::uint32_t), load<std::uint32_t>(code));
+  return {terms, Bytes(terms.data() + terms.size(), load<std::uint32_t>(code + sizeof(std::uint32_t)))};
+}
+
+}  // namespace
+
+Filter::Filter(const std::vector<Term>& terms, Bytes program) {
+  Buffer encoded;
+  for (const Term& term : terms) encode_term(encoded, term);
+  const std::uint32_t sizes[] = {static_cast<std::uint32_t>(encoded.size()),
+                                 static_cast<std::uint32_t>(program.size())};
+  encoded.append(program);
+  auto code = std::make_shared_for_overwrite<char[]>(sizeof sizes + encoded.size());
+  std::memcpy(code.get(), sizes, sizeof sizes);
+  std::ranges::copy(encoded.view(), code.get() + sizeof sizes);
+  code_ = std::move(code);
+}
+
+Result<Filter> Filter::parse(Bytes selector) {
+  Buffer program;
+  if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;
+  const auto [terms, exact] = expand(program.view());
+  return Filter(terms, exact ? Bytes{} : program.view());
+}
+
+Filter Filter::of(const Term& term) { return Filter({term}, {}); }
+
+bool Filter::accepts(EventView event) const {
+  const auto [terms, program] = parts_of(code_.get());
+  if (!program.empty()) return run_program(program, event);
+  for (Reader in(terms); !in.empty();) {
+    bool accepted = true;
+    for (std::uint64_t count = in.varint(); count > 0; --count) {
+      const ConstraintView constraint = ConstraintView::read(in);
+      accepted = accepted && constraint.holds(event.find(constraint.attribute));
+    }
+    if (accepted) return true;
+  }
+  return false;
+}
+
+std::vector<Term> Filter::terms() const {
+  std::vector<Term> all;
+  terms(all);
+  return all;
+}
+
+void Filter::terms(std::vector<Term>& terms) const {
+  std::size_t count = 0;
+  for (Reader in(parts_of(code_.get()).terms); !in.empty(); ++count)
+    read_term(in, count < terms.size() ? terms[count] : terms.emplace_back());
+  terms.resize(count);
+}
+
+bool Filter::terms_are_exact() const { return parts_of(code_.get()).program.empty(); }
+
+}  // namespace weir
