@@ -33,7 +33,7 @@ class Summary {
 
   virtual ~Summary() = default;
 
-  /// Adds a subscription's filter, which must stay alive at this address until it is removed.
+  /// Adds a subscription's filter. The summary keeps a copy, which shares the filter's memory.
   virtual Member add(const Filter& filter) = 0;
   /// Adds an entry of a child's summary.
   virtual Member add(Term term) = 0;

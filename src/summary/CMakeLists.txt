@@ -1,0 +1,1 @@
+weir_library(summary USES weir_filter)

@@ -1,0 +1,71 @@
+#include "summary/box.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace weir::summary {
+
+Interval range_of(const Constraint& constraint) {
+  if (!constraint.is_set()) return constraint.interval;
+  Interval range{Interval::kInfinity, -Interval::kInfinity};
+  for (const Key key : constraint.keys)
+    range = {std::min(range.low, number_of(key)), std::max(range.high, number_of(key))};
+  return range;
+}
+
+void Box::insert(AxisId axis, Side side) {
+  int at = kMaxSides - 1;
+  for (; at > 0 && axes[at - 1] > axis; --at) axes[at] = axes[at - 1], sides[at] = sides[at - 1];
+  axes[at] = axis, sides[at] = side;
+}
+
+void Box::erase(AxisId axis) {
+  int at = find(axis);
+  if (at < 0) return;
+  for (; at + 1 < kMaxSides; ++at) axes[at] = axes[at + 1], sides[at] = sides[at + 1];
+  axes[at] = kNoAxis;
+}
+
+Box hull(const Box& a, const Box& b) {
+  Box both;
+  for (int i = 0, count = 0; a.has_side(i); ++i) {
+    const int j = b.find(a.axes[i]);
+    if (j < 0) continue;
+    const Side &x = a.sides[i], &y = b.sides[j];
+    both.axes[count] = a.axes[i];
+    both.sides[count++] = has_choices(a.axes[i])
+                              ? Side{.choices = x.choices | y.choices}
+                              : Side{{std::min(x.range.low, y.range.low), std::max(x.range.high, y.range.high)}};
+  }
+  return both;
+}
+
+Box padded(Box box, Slack slack) {
+  for (int i = 0; box.has_side(i); ++i) {
+    if (has_choices(box.axes[i])) continue;
+    Interval& range = box.sides[i].range;
+    const double width = range.high - range.low;
+    const auto margin = [&](double bound) {
+      const double by_bound = std::abs(bound) * slack.of_bound;
+      return std::isfinite(width) ? std::min(by_bound, width * slack.of_width) : by_bound;
+    };
+    if (std::isfinite(range.low)) range.low -= margin(range.low);
+    if (std::isfinite(range.high)) range.high += margin(range.high);
+  }
+  return box;
+}
+
+Box clipped(Box box, const Box& limit) {
+  for (int j = 0; limit.has_side(j); ++j) {
+    Side& side = box.sides[box.find(limit.axes[j])];
+    const Side& bound = limit.sides[j];
+    if (has_choices(limit.axes[j])) {
+      side.choices &= bound.choices;
+    } else {
+      side.range = {std::max(side.range.low, bound.range.low), std::min(side.range.high, bound.range.high)};
+    }
+  }
+  return box;
+}
+
+}  // namespace weir::summary

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "filter/term.h"
+
+namespace weir::summary {
+
+/// A dimension's number in one summary (see Axes). Odd if its sides are choices, and even if they are ranges.
+using AxisId = std::uint16_t;
+inline constexpr AxisId kNoAxis = 0xffff;
+inline bool has_choices(AxisId axis) { return axis % 2 != 0; }
+
+/// What a box admits on one axis.
+union Side {
+  Interval range = {};
+  std::uint64_t choices;  ///< A bit for each of the values that the axis lists.
+};
+
+/// How far a bound is moved outward: the smaller of two shares. A narrow band is so held in check by its width, and a
+/// wide or one-sided range by the size of its bound.
+struct Slack {
+  double of_width = 0;
+  double of_bound = 0;
+
+  Slack operator*(double times) const { return {of_width * times, of_bound * times}; }
+};
+
+/// A term cut down to a few sides of fixed size, so that comparing and merging touch no other memory.
+/// With no sides it admits everything.
+struct Box {
+  static constexpr int kMaxSides = 4;
+
+  std::array<AxisId, kMaxSides> axes = {kNoAxis, kNoAxis, kNoAxis, kNoAxis};  ///< Ascending.
+  std::array<Side, kMaxSides> sides;
+
+  bool has_side(int index) const { return index < kMaxSides && axes[index] != kNoAxis; }
+  /// The index of the side on `axis`, or -1.
+  int find(AxisId axis) const {
+    for (int i = 0; i < kMaxSides; ++i)
+      if (axes[i] == axis) return i;
+    return -1;
+  }
+
+  /// The box must have room, and no side on this axis.
+  void insert(AxisId axis, Side side);
+  void erase(AxisId axis);
+
+  bool covers(const Box& other) const {
+    for (int i = 0; has_side(i); ++i) {
+      const int j = other.axes[i] == axes[i] ? i : other.find(axes[i]);
+      if (j < 0) return false;
+      const Side &wide = sides[i], &narrow = other.sides[j];
+      if (has_choices(axes[i]) ? (narrow.choices & ~wide.choices) != 0 : !wide.range.contains(narrow.range))
+        return false;
+    }
+    return true;
+  }
+};
+
+/// The smallest range around a constraint on numbers.
+Interval range_of(const Constraint& constraint);
+
+/// The smallest box that covers both.
+Box hull(const Box& a, const Box& b);
+
+Box padded(Box box, Slack slack);
+
+/// The part of `box` inside `limit`. It must have a side wherever `limit` has one.
+Box clipped(Box box, const Box& limit);
+
+}  // namespace weir::summary

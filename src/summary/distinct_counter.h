@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cmath>
+#include <cstdint>
+
+namespace weir::summary {
+
+/// Estimates how many different keys it was shown, to within about 7%, in constant space (HyperLogLog).
+class DistinctCounter {
+ public:
+  /// Whether the estimate changed.
+  bool add(std::uint64_t key) {
+    const std::uint64_t hash = scramble(key);
+    const auto rank = static_cast<std::uint8_t>(std::countl_zero(hash | kRegisters) + 1);
+    std::uint8_t& held = registers_[hash % kRegisters];
+    if (rank <= held) return false;
+    unused_ -= held == 0;
+    sum_ += std::ldexp(1.0, -rank) - std::ldexp(1.0, -held);
+    held = rank;
+    return true;
+  }
+
+  double estimate() const {
+    const double harmonic = 0.718 * kRegisters * kRegisters / sum_;
+    if (harmonic > 2.5 * kRegisters || unused_ == 0) return harmonic;
+    return kRegisters * std::log(double{kRegisters} / unused_);
+  }
+
+ private:
+  static constexpr unsigned kRegisters = 256;
+
+  static std::uint64_t scramble(std::uint64_t bits) {
+    for (int round = 0; round < 2; ++round) bits = (bits ^ bits >> 32) * 0x9e3779b97f4a7c15;
+    return bits ^ bits >> 32;
+  }
+
+  std::array<std::uint8_t, kRegisters> registers_{};
+  unsigned unused_ = kRegisters;
+  double sum_ = kRegisters;
+};
+
+}  // namespace weir::summary

@@ -1,0 +1,164 @@
+#include "summary/merged.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "summary/test_link.h"
+
+namespace weir::summary {
+namespace {
+
+Event reading(std::string_view room, double size) {
+  Event event;
+  event.set("room", room).set("size", size);
+  return event;
+}
+
+TEST(MergedSummary, KeepsSmallMovesOfABoundToItself) {
+  Link link;
+  Instant now;
+  Summary::Member member = link.add("room = 'lab' AND size BETWEEN 1000 AND 1004");
+  link.settle(now);
+  for (const int low : {1001, 1003, 998, 997, 1000}) {
+    const auto moved = link.add(fmt::format("room = 'lab' AND size BETWEEN {} AND {}", low, low + 4));
+    link.summary->remove(std::exchange(member, moved));
+    link.settle(now);
+  }
+  EXPECT_EQ(link.summary->counters().puts, 1u);
+  EXPECT_EQ(link.summary->counters().drops, 0u);
+  EXPECT_FALSE(link.admits(reading("lab", 1020)));
+  EXPECT_FALSE(link.admits(reading("hall", 1002)));
+}
+
+TEST(MergedSummary, NarrowsInPlaceAndOnlyWhenAskedToWork) {
+  Link link;
+  Instant now;
+  const auto wide = link.add("room = 'lab' AND size > 10");
+  link.add("room = 'lab' AND size > 500");
+  link.settle(now);
+  link.summary->remove(wide);
+  EXPECT_EQ(link.send(), 0u);
+  link.settle(now);
+  EXPECT_FALSE(link.admits(reading("lab", 400)));
+  EXPECT_EQ(link.summary->counters().puts, 2u);
+  EXPECT_EQ(link.summary->counters().drops, 0u);
+}
+
+TEST(MergedSummary, OpensTheGapsThatABroadFilterHadFilled) {
+  Link link;
+  Instant now;
+  const auto wide = link.add("room = 'lab'");
+  for (const int low : {100, 200, 300}) link.add(fmt::format("room = 'lab' AND size BETWEEN {} AND {}", low, low + 1));
+  link.settle(now);
+  link.summary->remove(wide);
+  link.settle(now);
+  for (const double size : {50, 150, 250, 350}) EXPECT_FALSE(link.admits(reading("lab", size))) << size;
+}
+
+TEST(MergedSummary, KeysOnTheAttributeWithMostValuesWhateverItIsCalled) {
+  for (const char* weak : {"a", "z"}) {
+    Link link;
+    Instant now;
+    for (int i = 0; i < 500; ++i) link.add(fmt::format("{} = 'side{}' AND m = 'item{}'", weak, i % 2, i));
+    link.settle(now);
+    EXPECT_EQ(link.received.size(), 500u);
+    EXPECT_TRUE(link.admits(Event().set(weak, "side1").set("m", "item301")));
+    EXPECT_FALSE(link.admits(Event().set(weak, "side0").set("m", "item301")));
+    EXPECT_FALSE(link.admits(Event().set(weak, "side0").set("m", "item600")));
+  }
+}
+
+TEST(MergedSummary, LetsAFilterOnAWeakAttributeCoverMembersUnderAnyKey) {
+  Link link;
+  Instant now;
+  link.add("side = 'left'");
+  for (int i = 0; i < 500; ++i) link.add(fmt::format("side = 'left' AND item = 'item{}'", i));
+  link.settle(now);
+  EXPECT_EQ(link.received.size(), 1u);
+  EXPECT_FALSE(link.admits(Event().set("side", "right").set("item", "item1")));
+}
+
+TEST(MergedSummary, StaysWithinItsBoundWhenEveryFilterHasItsOwnKeyOrNone) {
+  const Tuning tuning{.max_keyed_entries = 2000, .max_keys = 1000};
+  for (const char* form : {"id = {0}", "name = 'n{0}'", "size BETWEEN {0} AND {0}.5", "f{0} = 1"}) {
+    Link link(std::make_unique<MergedSummary>(tuning));
+    for (int i = 0; i < 20'000; ++i) {
+      link.add(fmt::format(fmt::runtime(form), 1000 + 3 * i));
+      link.summary->work(Instant(i * 1ms));
+      link.send();
+      ASSERT_LE(link.received.size(), tuning.max_keyed_entries + 2 * tuning.max_boxes) << form;
+    }
+  }
+}
+
+TEST(MergedSummary, MergesTooManyNumericKeysIntoRangesAndListsThemAgainOnceFewRemain) {
+  Link link(std::make_unique<MergedSummary>(Tuning{.max_keyed_entries = 2000, .max_keys = 1000}));
+  Instant now;
+  const auto order = [](std::int64_t id) { return Event().set("id", id); };
+  std::vector<Summary::Member> members;
+  for (int i = 0; i < 20'000; ++i) members.push_back(link.add(fmt::format("id = {}", 100'000 + i)));
+  link.settle(now);
+  EXPECT_LE(link.received.size(), Tuning{}.max_boxes);
+  EXPECT_TRUE(link.admits(order(100'001)));
+  EXPECT_FALSE(link.admits(order(200'000)));
+
+  for (int i = 0; i < 20'000; ++i)
+    if (i % 100 != 0) link.summary->remove(members[i]);
+  link.settle(now);
+  EXPECT_EQ(link.received.size(), 200u);
+  EXPECT_FALSE(link.admits(order(100'001)));
+}
+
+TEST(MergedSummary, CoversAMemberThatArrivesAtAnyPointOfASweep) {
+  Link link;
+  const auto room = [](int i) { return fmt::format("r{}", i % 2000); };
+  for (int i = 0; i < 2000; ++i) link.add(fmt::format("room = '{}' AND size > 900", room(i)));
+  std::vector<Summary::Member> leaving;
+  for (int i = 0; i < 2000; ++i) leaving.push_back(link.add(fmt::format("room = '{}' AND size > 10", room(i))));
+  link.send();
+  for (const auto member : leaving) link.summary->remove(member);
+
+  // Each arrival is under an entry that the sweep is about to narrow, or just has.
+  std::vector<int> arrivals;
+  Instant next = link.summary->work(Instant());
+  for (; next < Instant(1s); next = link.summary->work(next)) {
+    for (int i = 0; i < 3; ++i) {
+      arrivals.push_back(arrivals.size() * 619);
+      link.add(fmt::format("room = '{}' AND size > 100", room(arrivals.back())));
+    }
+  }
+  link.send();
+  ASSERT_GT(arrivals.size(), 100u);
+  for (const int arrival : arrivals) EXPECT_TRUE(link.admits(reading(room(arrival), 101))) << arrival;
+}
+
+class Uncovering : public testing::TestWithParam<const char*> {};
+INSTANTIATE_TEST_SUITE_P(, Uncovering, testing::Values("size > 0", "room = 'r7'"));
+
+TEST_P(Uncovering, IsPacedAndTightThroughTwoLevelsWithinTenSeconds) {
+  const bool one_room = std::string_view(GetParam()).starts_with("room");
+  Link edge, relay;
+  edge.feed(relay);
+  const auto broad = edge.add(GetParam());
+  for (int i = 0; i < 50'000; ++i) {
+    const int low = 1000 + i * 7919 % 997;
+    edge.add(fmt::format("room = 'r{}' AND size BETWEEN {} AND {}", one_room ? 7 : i % 10'000, low, low + 5));
+  }
+  edge.send(), relay.send();
+  ASSERT_EQ(relay.received.size(), 1u);
+
+  // The worst moment: a sweep has only just counted the broad filter in.
+  edge.summary->work(Instant());
+  edge.summary->remove(broad);
+  for (Instant now; now < Instant(10s); now += 1ms) {
+    for (Link* link : {&edge, &relay}) {
+      link->summary->work(now);
+      ASSERT_LE(link->send(), 2 * Tuning{}.max_boxes);
+    }
+  }
+  EXPECT_FALSE(relay.admits(reading("r7", 500)));
+  EXPECT_TRUE(relay.admits(reading("r7", 1000 + 7 * 7919 % 997)));
+}
+
+}  // namespace
+}  // namespace weir::summary
