@@ -5,7 +5,7 @@ add_executable(weir_program ${sources})
 set_target_properties(weir_program PROPERTIES OUTPUT_NAME weir RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set_source_files_properties(command.cpp PROPERTIES COMPILE_OPTIONS -O0 COMPILE_DEFINITIONS WEIR_VERSION="${PROJECT_VERSION}")
 
-foreach(library base filter client server deploy bench)
+foreach(library base filter client jsonl admin server deploy bench)
   if(TARGET weir_${library})
     target_link_libraries(weir_program PRIVATE weir_${library})
   endif()

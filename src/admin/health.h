@@ -1,0 +1,64 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <string>
+#include <vector>
+
+#include "weir/error.h"
+
+namespace weir::admin {
+
+/// One broker's part in one log, in its own words.
+struct LogCopy {
+  std::string log, role, partner, state;
+  std::uint64_t epoch = 0;
+  bool complete = false, settled = false;
+
+  bool holds_role() const { return role == "primary" || role == "backup"; }
+};
+
+/// A member of the roster, and what it had to say.
+struct BrokerHealth {
+  std::string name, client, http;
+  std::uint64_t site = 0;
+  bool draining = false, retired = false;
+
+  bool up = false, ready = false;
+  std::string trouble;  ///< Why it is not up.
+  std::vector<LogCopy> copies;
+  boost::json::value report;  ///< Whole, with its links, counters and gauges. Null unless it is up.
+
+  std::size_t count(std::string_view role) const;
+  /// Takes the reply to {"op":"report"}.
+  void take_report(const Result<boost::json::value>& reply);
+};
+
+struct Problem {
+  enum class About { roster, broker, log } about;
+  std::string subject;  ///< The broker or log, if it has a name.
+  std::string text;
+};
+
+/// One look at a whole cluster.
+struct Health {
+  std::uint64_t logs = 0;  ///< How many there should be.
+  std::uint64_t sound_logs = 0;
+  std::vector<BrokerHealth> brokers;
+  std::vector<Problem> problems;
+
+  /// Every broker is up and every log has two complete copies, so any one broker may now be killed.
+  bool healthy() const { return problems.empty(); }
+  const BrokerHealth* find(std::string_view name) const;
+
+  /// Takes the reply to {"op":"roster"}. If that is of no use there is a problem, and there are no brokers.
+  static Health from_roster(const Result<boost::json::value>& reply);
+  /// Finds the problems, once every broker that is not retired has had take_report().
+  void judge();
+
+  /// The cluster is whole without this broker, which holds no role or is down.
+  bool can_spare(std::string_view broker) const;
+
+  boost::json::value to_json() const;
+};
+
+}  // namespace weir::admin

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cli/command.h"
+#include "weir/client.h"
+
+namespace weir::cli {
+
+/// The options of every command that talks to a cluster.
+struct ClientFlags {
+  std::vector<std::string> servers;
+  bool json = false;
+
+  void declare(Command& command) {
+    command.option("-s,--server", servers, "Brokers to try, best first (default: a cluster on this machine)")
+        .comma_separated()
+        .value_name("HOST:PORT,...")
+        .environment("WEIR_SERVER");
+    command.flag("--json", json, "Print JSON, for scripts");
+  }
+
+  ClientOptions options() const {
+    // The first broker of `weir up`, and a `weir broker` with the default settings.
+    static const std::vector<std::string> kLocal{"127.1.0.1:7400", "127.0.0.1:7400"};
+    return {.servers = servers.empty() ? kLocal : servers};
+  }
+};
+
+inline Timeout seconds(double count) {
+  return std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(count));
+}
+
+}  // namespace weir::cli

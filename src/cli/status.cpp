@@ -1,0 +1,56 @@
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "admin/survey.h"
+#include "cli/client_flags.h"
+
+namespace weir::cli {
+namespace {
+
+struct StatusFlags : ClientFlags {
+  double timeout_s = 2;
+};
+
+std::string state_of(const admin::BrokerHealth& broker) {
+  if (broker.retired) return "retired";
+  if (!broker.up) return "DOWN";
+  if (!broker.ready) return "NOT READY";
+  return broker.draining ? "draining" : "up";
+}
+
+void print_for_people(const admin::Health& health) {
+  std::size_t width = 6, serving = 0;
+  for (const auto& broker : health.brokers) width = std::max(width, broker.name.size()), serving += !broker.retired;
+  const auto print_row = [&](const auto&... cells) {
+    fmt::print("{1:<{0}}  {2:>4}  {3:<9}  {4:>7}  {5:>6}  {6}\n", width, cells...);
+  };
+  if (!health.brokers.empty()) print_row("broker", "site", "state", "primary", "backup", "address");
+  for (const auto& broker : health.brokers) {
+    print_row(broker.name, broker.site, state_of(broker), broker.count("primary"), broker.count("backup"),
+              broker.client);
+  }
+  if (!health.brokers.empty()) fmt::print("\n");
+  if (health.healthy()) {
+    return fmt::print("Healthy: {} brokers are up, and all {} logs have two complete copies.\n", serving, health.logs);
+  }
+  fmt::print("Not healthy:\n");
+  for (const admin::Problem& problem : health.problems) fmt::print("  {}\n", problem.text);
+}
+
+const Registration status("status", "Exit 0 if every broker is up and every log has two copies", [](Command& command) {
+  auto& flags = command.state<StatusFlags>();
+  flags.declare(command);
+  command.option("--timeout", flags.timeout_s, "Seconds that each broker has to answer").range(0.01, 3600);
+  command.examples(R"(weir status
+weir status --server 10.0.0.1:7400 --json | jq '.brokers[].report.counters'
+until weir status > /dev/null; do sleep 1; done    # then the next broker may be restarted)");
+  command.run([&] {
+    const admin::Health health = admin::survey(flags.options(), seconds(flags.timeout_s));
+    flags.json ? fmt::print("{}\n", boost::json::serialize(health.to_json())) : print_for_people(health);
+    return health.healthy() ? 0 : 1;
+  });
+});
+
+}  // namespace
+}  // namespace weir::cli

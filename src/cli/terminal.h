@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/buffer.h"
+#include "weir/client.h"
+
+namespace weir::cli {
+
+/// Standard input, standard output and signals, for a command that must keep its connections served meanwhile.
+class Terminal {
+ public:
+  struct Line {
+    std::string_view text;  ///< Lasts until the next wait().
+    bool too_long = false;  ///< Its text was thrown away.
+  };
+
+  /// A line that has already been read, if there is one.
+  std::optional<Line> next_line();
+  bool input_finished() const { return at_end_ && input_.empty() && !too_long_; }
+
+  /// What is waiting to be printed.
+  std::string& output() { return output_; }
+  /// Prints it. Once this has failed it always does.
+  bool flush();
+
+  /// Makes SIGINT and SIGTERM set interrupted(). A second signal, or a few seconds, end the process regardless.
+  void catch_signals();
+  bool interrupted() const;
+
+  /// Sleeps until `loop` has work, a signal has come, or, if `for_input`, there is input, which it reads.
+  void wait(const Loop& loop, bool for_input, Timeout timeout = kForever);
+
+ private:
+  void read_input();
+
+  Buffer input_;
+  std::size_t searched_ = 0;  ///< So many bytes of input are known to hold no newline.
+  bool at_end_ = false, too_long_ = false;
+  std::string output_;
+  bool output_broken_ = false;
+};
+
+/// Prints a line for people on stderr.
+void remark(std::string_view text);
+/// Tells of a connection lost, and of the one that replaces it.
+void remark(const ConnectionStatus& status, bool& was_lost);
+
+}  // namespace weir::cli

@@ -1,0 +1,193 @@
+// The public API, over real sockets.
+
+#include "weir/client.h"
+
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <thread>
+
+#include "client/stage.h"
+
+namespace weir {
+namespace {
+
+/// Stands in for a broker: it accepts every request, and hands each event to the sessions on the same connection.
+class EchoBroker {
+ public:
+  EchoBroker() {
+    sockaddr_in local{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof local;
+    auto* generic = reinterpret_cast<sockaddr*>(&local);
+    WEIR_CHECK(::bind(listener_, generic, size) == 0 && ::listen(listener_, 1024) == 0);
+    ::getsockname(listener_, generic, &size);
+    address = fmt::format("127.0.0.1:{}", ntohs(local.sin_port));
+    thread_ = std::thread([this] {
+      while (!stopping_) serve();
+    });
+  }
+
+  ~EchoBroker() {
+    stopping_ = true;
+    thread_.join();
+    for (const auto& [fd, peer] : peers_) ::close(fd);
+    ::close(listener_);
+  }
+
+  std::string address;
+  std::atomic<std::size_t> bytes_per_write = -1;
+
+ private:
+  struct Peer {
+    Buffer in, out;
+    std::vector<client::Recipient> sessions;
+  };
+
+  void serve() {
+    std::vector<pollfd> fds{{listener_, POLLIN}};
+    for (const auto& [fd, peer] : peers_) fds.push_back({fd, short(POLLIN | (peer.out.empty() ? 0 : POLLOUT))});
+    ::poll(fds.data(), fds.size(), 5);
+    for (const pollfd& ready : fds) {
+      if (ready.revents) ready.fd == listener_ ? void(peers_[::accept(listener_, nullptr, nullptr)]) : serve(ready.fd);
+    }
+  }
+
+  void serve(int fd) {
+    Peer& peer = peers_[fd];
+    const ssize_t count = ::recv(fd, peer.in.room(1 << 16), 1 << 16, MSG_DONTWAIT);
+    if (count == 0 || (count < 0 && errno != EAGAIN)) return ::close(fd), void(peers_.erase(fd));
+    peer.in.commit(std::max<ssize_t>(count, 0));
+    Bytes input = peer.in.view();
+    for (Bytes frame; wire::split_frame(input, frame, wire::kMaxClientFrameBytes) == wire::Split::frame;) {
+      wire::dispatch<wire::Hello, wire::Open, wire::Publish, wire::Change, wire::Close, wire::Ask>(
+          frame, [&](const auto& message) { handle(peer, message); });
+    }
+    peer.in.consume(peer.in.size() - input.size());
+    const std::size_t size = std::min(peer.out.size(), bytes_per_write.load());
+    peer.out.consume(std::max<ssize_t>(::send(fd, peer.out.data(), size, MSG_DONTWAIT | MSG_NOSIGNAL), 0));
+  }
+
+  void handle(Peer& peer, const wire::Hello&) { write(peer.out, wire::Welcome{"echo", 0, 600'000}); }
+  void handle(Peer& peer, const wire::Ask& ask) { write(peer.out, wire::Reply{ask.id, ask.json}); }
+  void handle(Peer& peer, const wire::Change& change) {
+    write(peer.out, wire::Answered{change.channel, change.number});
+  }
+  void handle(Peer& peer, const wire::Close& close) {
+    if (close.graceful) write(peer.out, wire::Ended{close.channel, Code::closed});
+  }
+  void handle(Peer& peer, const wire::Open& open) {
+    if (open.erase) return write(peer.out, wire::Ended{open.channel, Code::session_deleted});
+    if (open.role == wire::Role::subscriber) peer.sessions.push_back({open.channel, {1}});
+    write(peer.out, wire::Opened{open.channel});
+  }
+  void handle(Peer& peer, const wire::Publish& publish) {
+    std::uint64_t number = publish.first;
+    for (Reader in(publish.events); !in.empty(); ++number) {
+      client::write_deliveries(peer.out, {"p", number, in.sized_bytes()}, peer.sessions);
+    }
+    write(peer.out, wire::Answered{publish.channel, number - 1});
+  }
+
+  int listener_ = ::socket(AF_INET, SOCK_STREAM, 0);
+  std::map<int, Peer> peers_;
+  std::atomic<bool> stopping_ = false;
+  std::thread thread_;
+};
+
+class Api : public testing::Test {
+ protected:
+  EchoBroker broker;
+  ClientOptions options{.servers = {broker.address}};
+  Loop loop;
+};
+
+TEST_F(Api, ManyThreadsPublishThroughASmallWindow) {
+  constexpr std::int64_t kThreads = 4, kEach = 2000;
+  std::vector<std::int64_t> next(kThreads);
+  Client client(options);
+  Session session = client.session({.name = "s", .on_event = [&](const Delivery& delivery) {
+                                      const auto thread = std::get<std::int64_t>(*delivery.event.find("thread"));
+                                      EXPECT_EQ(delivery.event.find("n"), Value(next[thread]++));
+                                    }});
+  Publisher publisher = client.publisher({.window_events = 64});
+  std::vector<std::jthread> threads;
+  for (std::int64_t thread = 0; thread < kThreads; ++thread) {
+    threads.emplace_back([&, thread] {
+      for (std::int64_t n = 0; n < kEach; ++n)
+        EXPECT_EQ(publisher.publish(Event().set("thread", thread).set("n", n)), Queued::yes);
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(publisher.close().code, Code::ok);
+  EXPECT_EQ(session.close().code, Code::ok);
+  EXPECT_EQ(next, std::vector(kThreads, kEach));
+}
+
+TEST_F(Api, OneLoopDrivesManyClients) {
+  constexpr std::size_t kClients = 200;
+  std::size_t answers = 0;
+  std::vector<Session> sessions;
+  for (std::size_t count = 0; count < kClients; ++count) {
+    sessions.push_back(Client(loop, options).session({.on_answer = [&](const ChangeAnswer&) { ++answers; }}));
+    sessions.back().subscribe(1, "x > 1");
+  }
+  while (answers < kClients) loop.poll(kForever);
+  for (Session& session : sessions) EXPECT_EQ(session.close().code, Code::ok);
+}
+
+TEST_F(Api, FramesSurviveBeingCutAnywhere) {
+  Client client(loop, options);
+  std::vector<std::string> sent, received;
+  Session session =
+      client.session({.on_event = [&](const Delivery& got) { received.emplace_back(got.event.payload()); }});
+  Publisher publisher = client.publisher();
+  for (const auto& [bytes_per_write, size] : {std::pair{1, 9}, {3, 40}, {1000, 700}, {1 << 30, 1 << 20}}) {
+    broker.bytes_per_write = bytes_per_write;
+    for (char letter = 'a'; letter < 'k'; ++letter)
+      publisher.publish(Event().set_payload(sent.emplace_back(size, letter)));
+    ASSERT_EQ(publisher.flush().code, Code::ok);
+  }
+  EXPECT_TRUE(received == sent);
+}
+
+TEST_F(Api, FlushReportsTheFirstRefusalOnce) {
+  Publisher publisher = Client(loop, options).publisher();
+  publisher.publish(Event().set("x", std::nan("")));
+  publisher.publish(Event().set("x", 1.0));
+  EXPECT_EQ(publisher.flush().code, Code::invalid_event);
+  EXPECT_EQ(publisher.flush().code, Code::ok);
+}
+
+TEST_F(Api, SkipsServersThatCannotBeReached) {
+  Client client(loop, {.servers = {"no port", "127.0.0.1:1", broker.address}});
+  EXPECT_EQ(*client.ask("{}", kForever), "{}");
+  EXPECT_EQ(client.delete_session("s").code, Code::ok);
+  EXPECT_EQ(Client(loop, {.servers = {"127.0.0.1:1"}}).ask("{}", kForever).error().code, Code::unavailable);
+}
+
+TEST_F(Api, HearsNothingWhileReadingIsPaused) {
+  Client client(loop, options);
+  Session session = client.session({});
+  client.pause_reading(true);
+  session.subscribe(1, "x > 1");
+  EXPECT_EQ(session.flush(100ms).code, Code::unavailable);
+  client.pause_reading(false);
+  EXPECT_EQ(session.flush().code, Code::ok);
+}
+
+TEST_F(Api, ACallbackMayDestroyItsOwnClientButCannotWait) {
+  std::optional<Session> session;
+  session = Client(loop, options).session({.on_answer = [&](const ChangeAnswer&) {
+    session->unsubscribe(1);
+    EXPECT_EQ(session->flush().code, Code::unavailable);
+    session.reset();
+  }});
+  session->subscribe(1, "x > 1");
+  while (session) loop.poll(kForever);
+}
+
+}  // namespace
+}  // namespace weir

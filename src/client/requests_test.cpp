@@ -1,0 +1,211 @@
+#include "client/core_fixture.h"
+
+namespace weir::client {
+namespace {
+
+using Publishing = CoreFixture;
+using Subscribing = CoreFixture;
+
+TEST_F(Publishing, WaitsForOpenedAndThenSendsOneBatch) {
+  auto& feed = publisher();
+  for (Tag tag : {1, 2, 3}) feed.publish(event.bytes(), tag);
+  EXPECT_EQ(stage.heard("a"), Lines{"open 1 p"});
+  stage.say("a", welcome("a"), wire::Opened{1, kLog, 0, 100});
+  EXPECT_EQ(stage.heard("a"), Lines{"publish 1 #1-3"});
+  stage.say("a", wire::Refused{1, 2, 2, Code::outside_advertisement}, wire::Answered{1, 3});
+  EXPECT_EQ(told(), (Lines{"1 ok 101", "2 outside_advertisement 0", "3 ok 103"}));
+}
+
+TEST_F(Publishing, SplitsLongRunsIntoFrames) {
+  auto& feed = publisher();
+  open_at_a();
+  event.set_payload(std::string(30'000, 'x'));
+  for (int count = 0; count < 5; ++count) feed.publish(event.bytes());
+  EXPECT_EQ(stage.heard("a"), (Lines{"publish 1 #1-2", "publish 1 #3-4", "publish 1 #5-5"}));
+}
+
+TEST_F(Publishing, AnswersItsOwnRefusalsInTurnWithoutUsingANumber) {
+  auto& feed = publisher();
+  open_at_a();
+  feed.refuse({Code::invalid_request}, 1);
+  feed.publish(event.bytes(), 2);
+  feed.publish(Event().set("x", std::nan("")).bytes(), 3);
+  feed.publish(event.bytes(), 4);
+  EXPECT_EQ(stage.heard("a"), Lines{"publish 1 #1-2"});
+  EXPECT_EQ(told(), Lines{"1 invalid_request 0"});
+  stage.say("a", wire::Answered{1, 2});
+  EXPECT_EQ(told(), (Lines{"2 ok 1", "3 invalid_event 0", "4 ok 2"}));
+}
+
+TEST_F(Publishing, ResendsOnlyWhatTheNextBrokerLacks) {
+  auto& feed = publisher();
+  open_at_a();
+  for (Tag tag : {1, 2, 3, 4}) feed.publish(event.bytes(), tag);
+  stage.turn();
+  stage.say("a", wire::Answered{1, 1});
+  stage.hang_up("a");
+  feed.publish(event.bytes(), 5);
+  EXPECT_EQ(stage.heard("b"), Lines{"open 1 p resuming after 1"});
+  stage.say("b", welcome("b"), wire::Opened{1, kLog, 2}, wire::Refused{1, 1, 2, Code::disk_full});
+  EXPECT_EQ(stage.heard("b"), (Lines{"publish 1 #3-4 resent", "publish 1 #5-5"}));
+  stage.say("b", wire::Answered{1, 5});
+  EXPECT_EQ(told(), (Lines{"1 ok 1", "2 disk_full 0", "3 ok 3", "4 ok 4", "5 ok 5"}));
+}
+
+TEST_F(Publishing, PushesBackWhenTheWindowIsFull) {
+  auto& feed = publisher({.name = "p", .window_events = 2});
+  open_at_a();
+  EXPECT_EQ(feed.publish(event.bytes()), Queued::yes);
+  EXPECT_EQ(feed.publish(event.bytes()), Queued::yes);
+  EXPECT_EQ(feed.publish(event.bytes()), Queued::full);
+  stage.turn();
+  stage.say("a", wire::Answered{1, 1});
+  EXPECT_EQ(feed.publish(event.bytes()), Queued::yes);
+}
+
+TEST_F(Publishing, GivesNoAnswerWhereTheOutcomeIsUnknown) {
+  auto& feed = publisher();
+  open_at_a();
+  feed.publish(event.bytes());
+  stage.turn();
+  stage.say("a", wire::Ended{1, Code::fenced});
+  EXPECT_EQ(told(), Lines{"ended fenced with 1 unanswered"});
+  EXPECT_EQ(feed.publish(event.bytes()), Queued::ended);
+  stage.pass(10s);
+  EXPECT_EQ(stage.dialled.size(), 1u) << "it must not take its name back";
+}
+
+TEST_F(Publishing, ClosesOnlyOnceAllIsAnswered) {
+  auto& feed = publisher();
+  open_at_a();
+  feed.publish(event.bytes());
+  feed.close();
+  EXPECT_EQ(stage.heard("a"), Lines{"publish 1 #1-1"});
+  stage.say("a", wire::Answered{1, 1});
+  EXPECT_EQ(stage.heard("a"), Lines{"close 1"});
+  EXPECT_EQ(told(), (Lines{"0 ok 1", "ended closed with 0 unanswered"}));
+}
+
+TEST_F(Publishing, LeavesABrokerThatAnswersWhatWasNeverSent) {
+  publisher();
+  open_at_a();
+  stage.say("a", wire::Answered{1, 1});
+  EXPECT_FALSE(stage.connected("a"));
+  EXPECT_EQ(told(), Lines{});
+}
+
+TEST_F(Publishing, RefusesAnOverlongNameWithoutAskingAnyone) {
+  publisher({.name = std::string(wire::kMaxNameBytes + 1, 'p')});
+  EXPECT_EQ(told(), Lines{"ended invalid_name with 0 unanswered"});
+  EXPECT_TRUE(stage.dialled.empty());
+}
+
+TEST_F(Subscribing, AnswersFallExactlyAmongTheEvents) {
+  auto& desk = session();
+  open_at_a();
+  desk.change(ChangeOp::subscribe, -7, "x > 1");
+  desk.change(ChangeOp::unsubscribe, -7, "ignored");
+  EXPECT_EQ(stage.heard("a"), (Lines{"change 1 #1 -7 [x > 1]", "change 1 #2 -7 []"}));
+  Buffer frames;
+  wire::write(frames, wire::Answered{1, 1});
+  write_deliveries(frames, {"p", 1, event.bytes()}, {{1, {-7}}});
+  wire::write(frames, wire::Answered{1, 2});
+  stage.feed("a", frames.view());
+  EXPECT_EQ(told(), (Lines{"-7 ok", "s gets p:1 for -7", "-7 ok"}));
+}
+
+TEST_F(Subscribing, KeepsWithinTheProtocolsWindow) {
+  auto& desk = session();
+  open_at_a();
+  for (std::uint64_t id = 0; id < wire::kMaxUnansweredChanges + 5; ++id) desk.change(ChangeOp::subscribe, id, "x > 1");
+  EXPECT_EQ(stage.heard("a").size(), wire::kMaxUnansweredChanges);
+  stage.say("a", wire::Answered{1, 3});
+  EXPECT_EQ(stage.heard("a").size(), 3u);
+}
+
+TEST_F(Subscribing, DropsRepeatsForEachSessionAndPublisherApart) {
+  session("s"), session("t");
+  open_at_a(2);
+  deliver("a", "p", 5, {{1, {1, 2}}});
+  stage.hang_up("a");
+  stage.say("b", welcome("b"), wire::Opened{1, kLog}, wire::Opened{2, kLog});
+  deliver("b", "p", 5, {{1, {1, 2}}, {2, {3}}});
+  deliver("b", "q", 4, {{1, {1}}});
+  deliver("b", "p", 6, {{1, {2}}});
+  EXPECT_EQ(told(), (Lines{"s gets p:5 for 1,2", "t gets p:5 for 3", "s gets q:4 for 1", "s gets p:6 for 2"}));
+}
+
+TEST_F(Subscribing, ANewSessionDoesNotInheritWhatAnOldOneHasHad) {
+  auto& old = session("s");
+  session("t");
+  open_at_a(2);
+  deliver("a", "p", 5, {{1, {1}}});
+  stage.core.release(old);
+  told();
+  session("u");
+  stage.turn();
+  stage.say("a", wire::Opened{3, kLog});
+  deliver("a", "p", 5, {{1, {1}}, {3, {1}}});
+  EXPECT_EQ(told(), Lines{"u gets p:5 for 1"});
+}
+
+TEST_F(Subscribing, ClosesADroppedSessionBeforeConfirmingAnything) {
+  auto& dropped = session("s");
+  session("t");
+  open_at_a(2);
+  after_event = [&] { stage.core.release(dropped); };
+  Buffer frames;
+  write_deliveries(frames, {"p", 1, event.bytes()}, {{1, {1}}});
+  write_deliveries(frames, {"p", 2, event.bytes()}, {{1, {1}}});
+  wire::write(frames, wire::Checkpoint{9});
+  stage.feed("a", frames.view());
+  EXPECT_EQ(told(), Lines{"s gets p:1 for 1"});
+  EXPECT_EQ(stage.heard("a"), (Lines{"close 1", "confirm 9"}));
+}
+
+TEST_F(Subscribing, GoesOnDeliveringAndConfirmingThroughAGoodbyeAndAFailover) {
+  auto& desk = session();
+  open_at_a();
+  desk.close();
+  EXPECT_EQ(stage.heard("a"), Lines{"goodbye 1"});
+  stage.hang_up("a");
+  stage.say("b", welcome("b"), wire::Opened{1, kLog});
+  deliver("b", "p", 1, {{1, {1}}});
+  stage.say("b", wire::Checkpoint{1});
+  EXPECT_EQ(stage.heard("b"), (Lines{"open 1 s resuming", "goodbye 1", "confirm 1"}));
+  stage.say("b", wire::Ended{1, Code::closed});
+  EXPECT_EQ(told(), (Lines{"s gets p:1 for 1", "ended closed with 0 unanswered"}));
+}
+
+TEST_F(Subscribing, AnUnnamedSessionDeletesItselfWhenClosed) {
+  auto& desk = session("");
+  open_at_a();
+  desk.close();
+  EXPECT_EQ(stage.heard("a"), (Lines{"close 1", "open 2 " + desk.name() + " resuming erase"}));
+  stage.say("a", wire::Ended{2, Code::session_deleted});
+  EXPECT_EQ(told(), Lines{"ended closed with 0 unanswered"});
+}
+
+class BufferingApplication : public CoreFixture {
+ protected:
+  BufferingApplication()
+      : CoreFixture({.servers = {"a"}, .on_checkpoint = [this](Checkpoint next) { checkpoints.push_back(next); }}) {}
+
+  std::vector<Checkpoint> checkpoints;
+};
+
+TEST_F(BufferingApplication, NothingIsConfirmedBeyondWhatItHasFinished) {
+  session();
+  open_at_a();
+  stage.say("a", wire::Checkpoint{10}, wire::Checkpoint{11});
+  stage.say("a", wire::Checkpoint{12});
+  EXPECT_EQ(stage.heard("a"), Lines{});
+  ASSERT_EQ(checkpoints.size(), 2u);
+  stage.core.confirm(checkpoints[0]);
+  EXPECT_EQ(stage.heard("a"), Lines{"confirm 11"});
+  stage.core.confirm(checkpoints[1]);
+  EXPECT_EQ(stage.heard("a"), Lines{"confirm 12"});
+}
+
+}  // namespace
+}  // namespace weir::client

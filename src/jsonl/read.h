@@ -1,0 +1,42 @@
+#pragma once
+
+// The lines that `weir pub` and `weir sub` read.
+
+#include <memory>
+#include <optional>
+
+#include "weir/client_options.h"
+
+namespace weir::jsonl {
+
+/// In JSON an event's payload goes by this name among the attributes.
+inline constexpr std::string_view kPayloadKey = "$payload";
+
+/// Makes events of flat JSON objects. No number is altered: it becomes the nearest double if it is written with a
+/// point or an exponent, and otherwise an exact 64-bit integer or an error.
+class EventReader {
+ public:
+  EventReader();
+  ~EventReader();
+
+  /// The view lasts until the next call.
+  Result<EventView> read(std::string_view line);
+
+ private:
+  struct Parser;
+  std::unique_ptr<Parser> parser_;
+};
+
+/// As much of a change as could be made out, so that even an error can say which change it is about.
+struct ChangeLine {
+  std::optional<ChangeOp> op;
+  std::optional<SubscriptionId> id;
+  std::string filter;
+  Error error;
+};
+
+ChangeLine read_change(std::string_view line);
+
+std::string_view name_of(ChangeOp op);
+
+}  // namespace weir::jsonl
