@@ -39,6 +39,12 @@ class Filter {
   /// Whether the terms also accept nothing else.
   bool terms_are_exact() const;
 
+  /// Starts to load what accepts() will need.
+  void prefetch() const {
+    for (std::uintptr_t ahead = 0; code_ && ahead < 256; ahead += 64)
+      __builtin_prefetch(reinterpret_cast<const char*>(reinterpret_cast<std::uintptr_t>(code_.get()) + ahead));
+  }
+
  private:
   Filter(const std::vector<Term>& terms, Bytes program);
 

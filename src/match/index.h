@@ -10,6 +10,10 @@
 
 namespace weir {
 
+namespace match {
+struct Kernels;
+}
+
 /// Finds the filters that accept an event. Single-threaded. It keeps what it needs of all that it is given, so the
 /// caller need keep nothing alive. The same calls give the same handles, and the same matches in the same order.
 class Index {
@@ -18,6 +22,8 @@ class Index {
   using Handle = std::uint32_t;
 
   Index();
+  /// For tests and benchmarks, which try every instruction set.
+  explicit Index(const match::Kernels& kernels);
   Index(Index&&) noexcept;
   Index& operator=(Index&&) noexcept;
   ~Index();
@@ -38,6 +44,8 @@ class Index {
   void prefetch(Bytes event);
 
   std::size_t size() const;
+  /// Of trees, tables and records. Filters themselves are not counted.
+  std::size_t memory_bytes() const;
 
  private:
   class Core;

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "filter/dimension.h"
+#include "match/key_table.h"
+#include "match/odds.h"
+
+namespace weir::match {
+
+/// Estimates how many different keys it has been shown, from the smallest hashes among them.
+class Variety {
+ public:
+  Variety() { least_.fill(UINT32_MAX); }
+  void observe(Key key);
+  double estimate() const;
+
+ private:
+  std::array<std::uint32_t, 16> least_;
+};
+
+/// A dimension that some filter in the index uses.
+struct Axis {
+  Axis(Dimension dimension, Pool& pool) : dimension(std::move(dimension)), keyed(pool) {}
+  ~Axis() { unkeyed.destroy(); }
+
+  /// Where the event being matched lies, and the negative of that. NaN, which passes no bound, if it has no value here.
+  std::array<double, 2> position;
+  Dimension dimension;
+  KeyTable keyed;  ///< Rows anchored at one key of this axis.
+  Bucket unkeyed;  ///< Rows that have no set to anchor them, but need some value on this axis.
+  Variety variety;
+  std::size_t layouts = 0;
+
+  void clear_position() {
+    const double absent = dimension.facet == Facet::presence ? 0 : std::numeric_limits<double>::quiet_NaN();
+    position = {absent, -absent};
+  }
+};
+
+/// How one constraint of a term is held.
+enum class Role : std::uint8_t {
+  key,       ///< Its keys choose the buckets.
+  band,      ///< Two columns.
+  floor,     ///< One column.
+  ceiling,   ///< One column, negated.
+  required,  ///< One column that any value passes.
+  unheld,    ///< Left to the filter's own check.
+};
+
+struct Use {
+  const Dimension* dimension;
+  Role role;
+};
+
+/// A way of laying rows out, shared by all terms that put the same dimensions to the same uses.
+struct Layout {
+  std::array<const double*, kMaxColumns> positions;  ///< For each column, the event's value.
+  Geometry geometry;
+  LayoutId id = 0;
+  Axis* anchor = nullptr;  ///< Null if an event with no attributes at all could match.
+  bool keyed = false;
+  std::size_t trees = 0;
+
+  std::vector<Axis*> axes;                  ///< For each Use.
+  std::vector<std::uint8_t> first_columns;  ///< Likewise.
+  std::string signature;
+};
+
+/// The axes and layouts in use. Names come from clients, so each is forgotten with the last row that needs it.
+class Catalog {
+ public:
+  explicit Catalog(Pool& pool) : pool_(pool) {}
+
+  Layout& layout(std::span<const Use> uses);
+  Layout& operator[](LayoutId id) const { return *layouts_[id]; }
+  /// For a layout that has no trees left.
+  void forget(Layout& layout);
+
+  std::span<const std::unique_ptr<Axis>> axes_of(Bytes attribute) const;
+  Axis* find(const Dimension& dimension) const;
+
+  /// Changes whenever an axis comes or goes.
+  std::uint64_t version() const { return version_; }
+  bool empty() const { return axes_.empty() && by_signature_.empty(); }
+
+ private:
+  struct Hash {
+    using is_transparent = void;
+    std::size_t operator()(Bytes text) const { return text_key(text); }
+  };
+  template <class T>
+  using ByName = boost::unordered_flat_map<std::string, T, Hash, std::equal_to<>>;
+
+  Layout& add_layout(std::span<const Use> uses);
+  Axis& acquire(const Dimension& dimension);
+  void release(Axis& axis);
+
+  Pool& pool_;
+  ByName<std::vector<std::unique_ptr<Axis>>> axes_;
+  ByName<Layout*> by_signature_;
+  std::vector<std::unique_ptr<Layout>> layouts_;
+  std::vector<LayoutId> free_ids_;
+  Buffer signature_;
+  std::uint64_t version_ = 1;
+};
+
+/// Where a key lies when a set is held in columns. Numbers are themselves, and strings are scattered.
+inline double position_of(Facet facet, Key key) {
+  constexpr std::uint64_t kHalf = std::uint64_t{1} << 51, kOdd = 0x9e3779b97f4a7c15;
+  if (facet == Facet::number || facet == Facet::order) return number_of(key);
+  if (facet == Facet::boolean || facet == Facet::presence) return static_cast<std::int64_t>(key);
+  const std::uint64_t length = key >> event_format::kTopByte;
+  return static_cast<std::int64_t>(length < 7 ? (key | length << 48) * kOdd % kHalf : kHalf + scramble(key) % kHalf);
+}
+
+/// Whether no other key has the same position. A double has no room for a string of seven bytes.
+inline bool has_own_position(Facet facet, Key key) {
+  return facet == Facet::number || key >> event_format::kTopByte < 7;
+}
+
+}  // namespace weir::match

@@ -1,0 +1,191 @@
+#include "match/index.h"
+
+#include <gmock/gmock.h>
+
+#include "filter/random_selectors.h"
+#include "match/kernels.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Tags = std::vector<std::uint32_t>;
+
+Tags matches(Index& index, Bytes event) {
+  Tags tags;
+  index.prefetch(event);
+  index.match(event, tags);
+  return tags;
+}
+
+/// Puts an index for each instruction set, and a linear scan, through the same changes.
+class Twins {
+ public:
+  explicit Twins(std::uint64_t seed) : random(seed) {
+    for (const match::Kernels& kernels : match::usable_kernels()) indexes_.emplace_back(kernels);
+  }
+
+  /// Grows to `peak` filters, churns, and shrinks to nothing, matching events all the way.
+  void run(std::size_t peak, std::function<std::string()> next_selector, std::function<Event()> next_event) {
+    for (std::size_t step = 0; step < 4 * peak || !held_.empty(); ++step) {
+      const std::size_t adds_in_ten = step < peak ? 10 : step < 4 * peak ? 4 : 0, draw = random.below(10);
+      if (held_.empty() || draw < adds_in_ten)
+        put(std::nullopt, next_selector());
+      else if (draw < adds_in_ten + 2)
+        put(random.below(held_.size()), next_selector());
+      else
+        remove(random.below(held_.size()));
+      if (step % (1 + peak / 300) == 0) compare(next_event());
+      if (testing::Test::HasFailure()) return;
+    }
+    EXPECT_GT(matched_, 1000u);
+  }
+
+  RandomSelectors random;
+
+ private:
+  struct Held {
+    Index::Handle handle;
+    std::uint32_t tag;
+    Filter filter;
+  };
+
+  void put(std::optional<std::size_t> replaced, const std::string& selector) {
+    const Filter filter = *Filter::parse(selector);
+    const std::vector<Term> terms = filter.terms();
+    const bool as_term = !terms.empty() && random.below(4) == 0;
+    Held& held = replaced ? held_[*replaced] : held_.emplace_back(Held{.tag = next_tag_++});
+    held.filter = as_term ? Filter::of(terms[0]) : filter;
+    for (Index& index : indexes_) {
+      if (replaced)
+        as_term ? index.replace(held.handle, terms[0]) : index.replace(held.handle, filter);
+      else
+        held.handle = as_term ? index.add(terms[0], held.tag) : index.add(filter, held.tag);
+    }
+  }
+
+  void remove(std::size_t place) {
+    for (Index& index : indexes_) index.remove(held_[place].handle);
+    held_[place] = held_.back();
+    held_.pop_back();
+  }
+
+  void compare(const Event& event) {
+    Tags expected;
+    for (const Held& held : held_)
+      if (held.filter.accepts(event.view())) expected.push_back(held.tag);
+    matched_ += expected.size();
+    Tags found = matches(indexes_[0], event.bytes());
+    for (Index& index : indexes_) {
+      ASSERT_EQ(index.size(), held_.size());
+      ASSERT_EQ(matches(index, event.bytes()), found) << "the order must not depend on the processor";
+    }
+    std::ranges::sort(found), std::ranges::sort(expected);
+    ASSERT_EQ(found, expected);
+  }
+
+  std::vector<Index> indexes_;
+  std::vector<Held> held_;
+  std::uint32_t next_tag_ = 0;
+  std::size_t matched_ = 0;
+};
+
+TEST(Index, AgreesWithALinearScanOnEveryShapeOfFilter) {
+  Twins twins(1);
+  auto& random = twins.random;
+  twins.run(
+      1500, [&] { return random.selector(random.below(4)).text; }, [&] { return random.event(); });
+}
+
+TEST(Index, AgreesWithALinearScanWhenTreesAreDeep) {
+  Twins twins(2);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
+  twins.run(
+      8000,
+      [&] {
+        const auto low = any(200) - 100;
+        return fmt::format("k IN ({}, {}) AND v IN ('{}', '{}') AND x BETWEEN {} AND {} AND y {} {}", any(2), any(3),
+                           any(2), any(2), low, low + any(10), any(8) ? ">" : "<=", any(50));
+      },
+      [&] {
+        return Event().set("k", any(3)).set("v", any(2) ? "0" : "1").set("x", any(400) / 2.0 - 100).set("y", any(50));
+      });
+}
+
+TEST(Index, AgreesWithALinearScanWhenKeysAreMany) {
+  Twins twins(3);
+  const auto key = [&] { return fmt::format("key-{}", twins.random.below(4000)); };
+  twins.run(
+      4000, [&] { return fmt::format("k IN ('{}', '{}'){}", key(), key(), twins.random.below(3) ? "" : " AND x > 0"); },
+      [&] { return Event().set("k", key()).set("x", 1); });
+}
+
+TEST(Index, AgreesWithALinearScanOnHugeBoundsAndManyAttributes) {
+  Twins twins(4);
+  const double values[] = {-1.7e308, -1e39, -1e-320, 0, 1e-46, 16777217, 1e39, 1.7e308, INFINITY, -INFINITY};
+  twins.run(
+      1000,
+      [&] {
+        std::string selector = "TRUE";
+        for (std::size_t i = 0, count = twins.random.below(4) ? 2 : 20; i < count; ++i)
+          selector += fmt::format(" AND x{} >= {}", i, values[twins.random.below(i < 2 ? 8 : 1)]);
+        return selector + (twins.random.below(2) ? "" : " AND x0 <= 1.7e308");
+      },
+      [&] {
+        Event event;
+        for (int i = 0; i < 20; ++i) event.set(fmt::format("x{}", i), values[twins.random.below(10)]);
+        return event;
+      });
+}
+
+TEST(Index, ReportsEachHandleOnceHoweverManyWaysItMatches) {
+  Index index;
+  index.add(*Filter::parse("x > 1 OR k = 'abab'"), 7);
+  index.add(*Filter::parse("k LIKE '%ab%' OR k LIKE '%ba%'"), 7);
+  EXPECT_THAT(matches(index, Event().set("x", 2).set("k", "abab").bytes()), ElementsAre(7, 7));
+}
+
+TEST(Index, HoldsFiltersThatAcceptEverythingOrNothing) {
+  Index index;
+  const Index::Handle all = index.add(Filter::everything(), 1), none = index.add(Filter(), 2);
+  EXPECT_THAT(matches(index, Event().bytes()), ElementsAre(1));
+  index.remove(all), index.remove(none);
+  EXPECT_THAT(matches(index, Event().bytes()), IsEmpty());
+}
+
+TEST(Index, HoldsASetOfTenThousand) {
+  std::string selector = "x IN (0";
+  for (int member = 1; member < 10'000; ++member) selector += fmt::format(",{}", member);
+  Index index;
+  const Index::Handle handle = index.add(*Filter::parse(selector + ")"), 1);
+  for (int x = 0; x <= 10'000; ++x) ASSERT_EQ(matches(index, Event().set("x", x).bytes()).size(), x < 10'000);
+  index.remove(handle);
+  EXPECT_THAT(matches(index, Event().set("x", 5).bytes()), IsEmpty());
+}
+
+TEST(Index, ForgetsAttributesThatNoFilterUses) {
+  Index index;
+  index.remove(index.add(Filter::everything(), 0));
+  const std::size_t idle = index.memory_bytes();
+  for (int i = 0; i < 1000; ++i) index.remove(index.add(*Filter::parse(fmt::format("a{0} = 1 AND b{0} > 1", i)), 0));
+  EXPECT_EQ(index.memory_bytes(), idle);
+}
+
+TEST(Index, SurvivesDamagedEvents) {
+  RandomSelectors random(5);
+  Index index;
+  for (std::uint32_t tag = 0; tag < 300; ++tag) index.add(*Filter::parse(random.selector(2).text), tag);
+  const Event sound = random.event();
+  const Tags before = matches(index, sound.bytes());
+  for (int round = 0; round < 5000; ++round) {
+    std::string bytes(random.event().bytes());
+    bytes[random.below(bytes.size())] = static_cast<char>(random.below(256));
+    const std::vector<char> exact(bytes.begin(), bytes.end() - (round % 2 ? 0 : random.below(bytes.size() + 1)));
+    matches(index, Bytes(exact.data(), exact.size()));
+  }
+  EXPECT_EQ(matches(index, sound.bytes()), before);
+}
+
+}  // namespace
+}  // namespace weir

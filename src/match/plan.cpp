@@ -1,0 +1,98 @@
+#include "match/plan.h"
+
+#include <algorithm>
+
+namespace weir::match {
+namespace {
+
+/// A second set is multiplied out into rows only while the term stays this small.
+constexpr std::size_t kMostEntries = 32;
+/// Constraints beyond these are not even listed in a layout.
+constexpr std::size_t kMostUses = 16;
+constexpr Key kNoKey[] = {0};
+
+bool can_anchor(const Constraint& constraint) {
+  return constraint.is_set() && constraint.dimension.facet != Facet::presence;
+}
+
+/// The set that names the smallest share of the keys seen on its dimension.
+const Constraint* choose_anchor(const Term& term, const Catalog& catalog) {
+  const auto share = [&](const Constraint& set) {
+    const Axis* axis = catalog.find(set.dimension);
+    return set.keys.size() / (axis ? axis->variety.estimate() : 1.0);
+  };
+  const Constraint* best = nullptr;
+  for (const Constraint& constraint : term.constraints)
+    if (can_anchor(constraint) && (!best || share(constraint) < share(*best))) best = &constraint;
+  return best;
+}
+
+Role role_of(const Constraint& constraint) {
+  if (constraint.dimension.facet == Facet::infix) return Role::unheld;
+  const bool has_low = constraint.interval.low != Interval{}.low,
+             has_high = constraint.interval.high != Interval{}.high;
+  if (constraint.is_set() || (has_low && has_high)) return Role::band;
+  return has_low ? Role::floor : has_high ? Role::ceiling : Role::required;
+}
+
+}  // namespace
+
+void Plan::make(const Term& term, Catalog& catalog) {
+  const Constraint* anchor = choose_anchor(term, catalog);
+  keys = anchor ? std::span<const Key>(anchor->keys.data(), anchor->keys.size()) : kNoKey;
+  may_repeat = anchor && anchor->dimension.facet == Facet::infix;
+  assign_roles(term, anchor);
+  layout = &catalog.layout(uses_);
+  rows.assign(1, Row{});
+  for (std::size_t i = 0; i < used_.size(); ++i) {
+    for (const Key key : used_[i]->keys) layout->axes[i]->variety.observe(key);
+    fill_columns(*used_[i], uses_[i].role, layout->first_columns[i]);
+  }
+}
+
+void Plan::assign_roles(const Term& term, const Constraint* anchor) {
+  uses_.clear(), used_.clear();
+  exact = true;
+  std::size_t columns = 0;
+  for (const Constraint& constraint : term.constraints) {
+    Role role = &constraint == anchor ? Role::key : role_of(constraint);
+    const std::size_t needed = role == Role::band ? 2 : role != Role::key && role != Role::unheld;
+    if (columns + needed > kMaxColumns)
+      role = Role::unheld;
+    else
+      columns += needed;
+    exact &= role != Role::unheld;
+    if (role == Role::unheld && uses_.size() >= kMostUses) continue;
+    uses_.push_back({&constraint.dimension, role});
+    used_.push_back(&constraint);
+  }
+}
+
+void Plan::fill_columns(const Constraint& constraint, Role role, std::size_t column) {
+  if (role == Role::key || role == Role::unheld) return;
+  const auto fill = [&](std::span<Row> part, Interval interval) {
+    for (Row& row : part) {
+      row[column] = role == Role::ceiling ? -interval.high : interval.low;
+      if (role == Role::band) row[column + 1] = -interval.high;
+    }
+  };
+  if (!constraint.is_set()) return fill(rows, constraint.interval);
+
+  const Facet facet = constraint.dimension.facet;
+  const auto position = [facet](Key key) { return position_of(facet, key); };
+  const std::size_t members = constraint.keys.size(), before = rows.size();
+  if (members > 1 && members * before * keys.size() > kMostEntries) {
+    exact = false;
+    const auto [least, most] = std::ranges::minmax(constraint.keys, {}, position);
+    return fill(rows, {position(least), position(most)});
+  }
+  rows.resize(members * before);
+  for (std::size_t i = 0; i < members; ++i) {
+    const Key key = constraint.keys[i];
+    if (i > 0) std::copy_n(rows.begin(), before, rows.begin() + i * before);
+    fill(std::span(rows).subspan(i * before, before), {position(key), position(key)});
+    exact &= has_own_position(facet, key);
+  }
+}
+
+}  // namespace weir::match

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "filter/term.h"
+#include "match/catalog.h"
+
+namespace weir::match {
+
+/// How a term is held: each of its rows goes under each of its keys.
+struct Plan {
+  Layout* layout = nullptr;
+  std::span<const Key> keys;  ///< In the term itself. One dummy if the layout is not keyed.
+  std::vector<Row> rows;
+  bool exact = true;        ///< Whether the rows accept no more than the term does.
+  bool may_repeat = false;  ///< Whether one event can find more than one of them.
+
+  /// Replaces this plan. The caller must then give the layout at least one tree.
+  void make(const Term& term, Catalog& catalog);
+
+ private:
+  void assign_roles(const Term& term, const Constraint* anchor);
+  void fill_columns(const Constraint& constraint, Role role, std::size_t column);
+
+  std::vector<Use> uses_;
+  std::vector<const Constraint*> used_;
+};
+
+}  // namespace weir::match
