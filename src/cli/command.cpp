@@ -70,7 +70,10 @@ Command Command::subcommand(const std::string& name, const std::string& summary)
 }
 
 void Command::run(std::function<int()> action) {
-  app_.callback([&program = program_, action = std::move(action)] { program.chosen = action; });
+  app_.require_subcommand(0, 1);
+  app_.callback([&program = program_, action = std::move(action)] {
+    if (!program.chosen) program.chosen = action;  // A subcommand's callback comes before its parent's.
+  });
 }
 
 void Command::keep(std::shared_ptr<void> state) { program_.states.push_back(std::move(state)); }

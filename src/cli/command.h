@@ -77,6 +77,7 @@ class Command {
   Command subcommand(const std::string& name, const std::string& summary);
 
   /// What to do once the arguments are parsed. It returns the exit status.
+  /// Called after subcommand(), it is what a group does when none of its subcommands is named.
   void run(std::function<int()> action);
 
  private:

@@ -1,0 +1,1 @@
+weir_library(bench_drive USES weir_bench_measure weir_bench_shards weir_client)

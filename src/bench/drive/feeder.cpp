@@ -1,0 +1,88 @@
+#include "bench/drive/feeder.h"
+
+#include "bench/verify/stamp.h"
+
+namespace weir::bench {
+namespace {
+
+constexpr int kMostEventsInOneTurn = 2'000;  // Catching up must not stop the thread from reading.
+
+Value to_value(const Datum& datum) {
+  switch (datum.kind) {
+    case Datum::Kind::text:
+      return datum.text();
+    case Datum::Kind::integer:
+      return datum.integer();
+    case Datum::Kind::real:
+      return datum.real();
+    default:
+      return datum.bits != 0;
+  }
+}
+
+}  // namespace
+
+Feeder::Feeder(Stage& stage, Tally& tally, Client& client, std::uint32_t index)
+    : stage_(stage),
+      tally_(tally),
+      index_(index),
+      source_(stage.workload.publishers[index].events()),
+      row_(stage.workload.columns.size()) {
+  const auto& advertisement = stage.workload.publishers[index].advertisement;
+  publisher_ = client.publisher({
+      .name = stage.publisher_name(index),
+      .advertisement = stage.advertise && advertisement ? advertisement() : "",
+      .on_answer = [this](const PublishAnswer& answer) { on_answer(answer); },
+      .on_status =
+          [this](const ConnectionStatus& status) {
+            if (status.connected) tally_.reconnections += std::exchange(opened_, true);
+          },
+      .on_ended =
+          [this](const Ending& ending) {
+            ended_ = true;
+            if (stage_.phase >= Phase::closing) return;
+            tally_.findings.note(Wrong::failed, "{} ended: {}: {}", stage_.publisher_name(index_),
+                                 name_of(ending.error.code), ending.error.message);
+          },
+  });
+}
+
+void Feeder::send_due(Micros now) {
+  for (int count = 0; count < kMostEventsInOneTurn && due() <= now && publisher_.ready(); ++count) {
+    const Micros due = source_->due();
+    build_next();
+    tally_.lateness.record(now - due);
+    if (publisher_.try_publish(event_.view(), due) != Queued::yes) {
+      ended_ = true;
+      tally_.findings.note(Wrong::failed, "{} would not take an event", publisher_.name());
+    }
+  }
+}
+
+void Feeder::build_next() {
+  Stamp stamp{static_cast<std::uint64_t>(source_->due()), index_, ++sent_};
+  payload_.resize(std::max<std::size_t>(source_->take(row_), sizeof stamp));
+  stamp.checksum = stamp.checksum_with(row_, payload_.size());
+  store(payload_.data(), stamp);
+  event_.clear().set_payload(payload_);
+  for (std::size_t column = 0; column < row_.size(); ++column)
+    if (row_[column].kind != Datum::Kind::absent) event_.set(stage_.workload.columns[column], to_value(row_[column]));
+}
+
+void Feeder::on_answer(const PublishAnswer& answer) {
+  ++answered_;
+  if (answer.code != Code::ok) {
+    if (tally_.refused++ == 0)
+      tally_.findings.examples.push_back(fmt::format("refused: an event of {}: {}", publisher_.name(), answer.message));
+    return;
+  }
+  ++tally_.events_acked;
+  tally_.publish_ack.record(stage_.clock.now() - static_cast<Micros>(answer.tag));
+  if (saved_ + 1 == answered_) ++saved_;
+}
+
+void Feeder::note_answers(Micros now) {
+  if (std::exchange(noted_, saved_) != saved_) stage_.ack_logs[index_].record({saved_, now});
+}
+
+}  // namespace weir::bench

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "bench/drive/stage.h"
+#include "weir/client.h"
+
+namespace weir::bench {
+
+/// Plays one publisher.
+class Feeder {
+ public:
+  Feeder(Stage& stage, Tally& tally, Client& client, std::uint32_t index);
+
+  /// When it next has something to send, or kEndOfTime.
+  Micros due() const { return !ended_ && source_->due() < stage_.end ? source_->due() : kEndOfTime; }
+  void send_due(Micros now);
+  /// Writes down the answers since the last call, as of `now`.
+  void note_answers(Micros now);
+  void close() { publisher_.close(Timeout::zero()); }
+
+  bool opened() const { return opened_ || ended_; }
+  bool ended() const { return ended_; }
+  std::size_t unanswered() const { return ended_ ? 0 : sent_ - answered_; }
+
+ private:
+  void build_next();
+  void on_answer(const PublishAnswer& answer);
+
+  Stage& stage_;
+  Tally& tally_;
+  std::uint32_t index_;
+  std::unique_ptr<EventSource> source_;
+  std::vector<Datum> row_;
+  std::string payload_;
+  Event event_;
+  std::uint32_t sent_ = 0, answered_ = 0;
+  std::uint32_t saved_ = 0;  ///< All up to here were accepted.
+  std::uint32_t noted_ = 0;
+  bool opened_ = false, ended_ = false;
+  Publisher publisher_;
+};
+
+}  // namespace weir::bench

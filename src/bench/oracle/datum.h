@@ -1,0 +1,52 @@
+#pragma once
+
+#include <xxhash.h>
+
+#include <bit>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace weir::bench {
+
+/// One attribute of one event. It does not own its text.
+struct Datum {
+  enum class Kind : std::uint8_t { absent, integer, real, boolean, text };
+
+  static Datum of_integer(std::int64_t number) { return {static_cast<std::uint64_t>(number), "", 0, Kind::integer}; }
+  static Datum of_real(double number) { return {std::bit_cast<std::uint64_t>(number), "", 0, Kind::real}; }
+  static Datum of_boolean(bool truth) { return {truth, "", 0, Kind::boolean}; }
+  static Datum of_text(std::string_view text) {
+    return {XXH3_64bits(text.data(), text.size()), text.data(), static_cast<std::uint32_t>(text.size()), Kind::text};
+  }
+
+  bool is_number() const { return kind == Kind::integer || kind == Kind::real; }
+  std::int64_t integer() const { return static_cast<std::int64_t>(bits); }
+  double real() const { return std::bit_cast<double>(bits); }
+  std::string_view text() const { return {characters, length}; }
+  /// A long double holds every 64-bit integer and every double exactly.
+  long double exact() const { return kind == Kind::integer ? static_cast<long double>(integer()) : real(); }
+  /// Rounding never swaps two numbers, so closed ranges of these lose nothing.
+  double rounded() const { return kind == Kind::integer ? static_cast<double>(integer()) : real(); }
+
+  std::uint64_t bits = 0;  ///< The number, or the text's hash. Texts with equal hashes are taken to be equal.
+  const char* characters = "";
+  std::uint32_t length = 0;
+  Kind kind = Kind::absent;
+};
+
+/// An event's attributes, in the order of the workload's columns.
+using Row = std::span<const Datum>;
+using Column = std::uint16_t;
+using ColumnNames = std::vector<std::string>;
+
+inline std::optional<Column> find_column(const ColumnNames& columns, std::string_view name) {
+  for (std::size_t i = 0; i < columns.size(); ++i)
+    if (columns[i] == name) return static_cast<Column>(i);
+  return std::nullopt;
+}
+
+}  // namespace weir::bench

@@ -1,0 +1,1 @@
+weir_library(bench_shards USES weir_bench_verify)

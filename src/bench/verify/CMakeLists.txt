@@ -1,0 +1,1 @@
+weir_library(bench_verify USES weir_bench_workload)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+
+#include "bench/verify/findings.h"
+#include "bench/verify/ledger.h"
+#include "bench/verify/stamp.h"
+
+namespace weir::bench {
+
+/// Follows one session's stream as it arrives, and checks each delivery for order, repetition and the filters in force.
+/// What should have come and did not is the audit's question: a checked session keeps a ledger for it.
+class SessionCheck {
+ public:
+  struct Pending {
+    std::int64_t id;
+    Predicate filter;  ///< Empty for an unsubscribe.
+    Micros due, sent;
+  };
+
+  /// `ledger` is null unless the session is to be audited.
+  SessionCheck(std::string name, std::size_t publishers, Ledger* ledger)
+      : latest_(publishers), ledger_(ledger), name_(std::move(name)) {}
+
+  const std::string& name() const { return name_; }
+  bool audited() const { return ledger_ != nullptr; }
+  std::size_t unanswered() const { return pending_.size(); }
+
+  void sent(Pending change) { pending_.push_back(std::move(change)); }
+  /// The oldest unanswered change has its answer, at this point in the stream. Returns when that change was due.
+  Micros answered(bool accepted, Micros now);
+  void delivered(const Stamp& stamp, Row event, std::span<const std::int64_t> subscriptions, Findings& findings);
+
+ private:
+  bool all_accept(std::span<const std::int64_t> subscriptions, Row event) const;
+
+  std::vector<std::uint32_t> latest_;  ///< By publisher.
+  boost::unordered_flat_map<std::int64_t, Predicate> in_force_;
+  Ledger* ledger_;
+  std::uint32_t acks_ = 0;
+  std::deque<Pending> pending_;
+  std::string name_;
+};
+
+}  // namespace weir::bench

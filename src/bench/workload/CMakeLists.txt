@@ -1,0 +1,1 @@
+weir_library(bench_workload USES weir_bench_oracle Threads::Threads)
