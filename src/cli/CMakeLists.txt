@@ -16,3 +16,7 @@ if(NOT WEIR_SANITIZE)
 endif()
 
 install(TARGETS weir_program)
+
+if(WEIR_TESTS)
+  add_test(NAME client_commands COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/client_commands_test.py $<TARGET_FILE:weir_program>)
+endif()

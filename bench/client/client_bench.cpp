@@ -1,0 +1,118 @@
+// What the client library costs, apart from the kernel. Run: build/bench/client/bench_client
+
+#include <benchmark/benchmark.h>
+#include <malloc.h>
+
+#include <random>
+
+#include "client/stage.h"
+#include "weir/client.h"
+
+namespace weir::client {
+namespace {
+
+constexpr std::size_t kPublishers = 48;
+
+Event sample_event() {
+  return Event()
+      .set("key", "AAB")
+      .set("level", 101.25)
+      .set("size", 300)
+      .set("venue", "X")
+      .set_payload(std::string(32, 'x'));
+}
+
+std::unique_ptr<Stage> stage_with_sessions(wire::Channel sessions, std::uint64_t& sum) {
+  auto stage = std::make_unique<Stage>(ClientOptions{.servers = {"a"}});
+  for (wire::Channel count = 0; count < sessions; ++count) {
+    stage->core.open_session({.on_event = [&sum](const Delivery& delivery) { sum += delivery.subscriptions[0]; }});
+  }
+  stage->turn();
+  stage->say("a", wire::Welcome{.broker = "a", .silence_ms = 700});
+  for (wire::Channel channel = 1; channel <= sessions; ++channel) stage->say("a", wire::Opened{channel});
+  stage->heard("a");
+  return stage;
+}
+
+/// Each client in turn reads a few frames, as under epoll, so a large population is out of cache as it would be.
+void deliver(benchmark::State& state) {
+  const std::size_t clients = state.range(0), sessions = state.range(1), fan_out = state.range(2);
+  const std::size_t frames_per_turn = state.range(3);
+  std::uint64_t sum = 0, number = 0, delivered = 0;
+  std::vector<std::unique_ptr<Stage>> stages;
+  while (stages.size() < clients) stages.push_back(stage_with_sessions(sessions, sum));
+
+  std::mt19937 random(1);
+  std::vector<std::string> frames;
+  while (frames.size() < 1009) {
+    std::vector<Recipient> recipients;
+    for (std::size_t first = random(), count = 0; count < fan_out; ++count) {
+      recipients.push_back({wire::Channel((first + count * 7) % sessions + 1), {1}});
+      if (random() % 4 == 0) recipients.back().subscriptions.push_back(random() % 2'000'000);
+    }
+    Buffer frame;
+    write_deliveries(frame, {fmt::format("feed-{:02}", random() % kPublishers), 0, sample_event().bytes()}, recipients);
+    frames.emplace_back(frame.view().substr(wire::kLengthBytes));
+  }
+  const std::size_t number_at = frames[0].find("feed-") + 7;
+
+  for (auto _ : state) {
+    Stage& stage = *stages[random() % clients];
+    stage.turn([&] {
+      for (std::size_t count = 0; count < frames_per_turn; ++count) {
+        std::string& frame = frames[++number % frames.size()];
+        store(frame.data() + number_at, number);
+        stage.core.on_frame(ConnectionId{1}, frame);
+      }
+    });
+    delivered += frames_per_turn * fan_out;
+  }
+  WEIR_CHECK(sum == delivered);
+  state.counters["per_delivery"] = {double(delivered), benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
+}
+BENCHMARK(deliver)
+    ->ArgNames({"clients", "sessions", "fan_out", "frames"})
+    ->Args({25, 75, 8, 32})
+    ->Args({25, 75, 2, 32})
+    ->Args({400, 75, 8, 32})
+    ->Args({400, 75, 2, 32})
+    ->Args({400, 75, 1, 32})
+    ->Args({15'000, 1, 1, 2});
+
+void publish(benchmark::State& state) {
+  constexpr std::size_t kPerTurn = 50;
+  Stage stage({.servers = {"a"}});
+  std::uint64_t answers = 0;
+  PublisherChannel& feed = stage.core.open_publisher({.on_answer = [&](const PublishAnswer&) { ++answers; }});
+  stage.turn();
+  stage.say("a", wire::Welcome{.broker = "a", .silence_ms = 700}, wire::Opened{1});
+  const Event event = sample_event();
+  for (auto _ : state) {
+    for (std::size_t count = 0; count < kPerTurn; ++count) feed.publish(event.bytes());
+    stage.turn();
+    stage.output(ConnectionId{1}).clear();
+    stage.say("a", wire::Answered{1, answers + kPerTurn});
+  }
+  state.counters["per_event"] = {double(answers), benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
+}
+BENCHMARK(publish);
+
+/// The heap that a client with one open session takes, once it has heard from every publisher.
+void footprint(benchmark::State& state) {
+  constexpr std::size_t kClients = 1000;
+  std::uint64_t sum = 0;
+  Buffer frames;
+  for (std::size_t publisher = 0; publisher < kPublishers; ++publisher) {
+    write_deliveries(frames, {fmt::format("feed-{:02}", publisher), 1, sample_event().bytes()}, {{1, {1}}});
+  }
+  for (auto _ : state) {
+    const std::size_t before = mallinfo2().uordblks;
+    std::vector<std::unique_ptr<Stage>> stages;
+    while (stages.size() < kClients) stages.emplace_back(stage_with_sessions(1, sum))->feed("a", frames.view());
+    state.counters["bytes_per_client"] = (mallinfo2().uordblks - before) / kClients;
+  }
+}
+BENCHMARK(footprint)->Iterations(1);
+
+}  // namespace
+}  // namespace weir::client

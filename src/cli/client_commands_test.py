@@ -1,0 +1,246 @@
+"""Runs the real `weir` program against a broker that each test plays by hand, frame by frame (docs/wire.md)."""
+import json
+import os
+import signal
+import socket
+import struct
+import subprocess
+import sys
+import unittest
+
+HELLO, OPEN, PUBLISH, CHANGE, CONFIRM, CLOSE, ASK = range(1, 8)
+WELCOME, OPENED, REDIRECT, ANSWERED, REFUSED, DELIVERIES, CHECKPOINT, ENDED, REPLY = range(32, 41)
+INVALID_FILTER, DUPLICATE_SUBSCRIPTION, FENCED, SESSION_EXPIRED, SESSION_DELETED, CLOSED = 1, 7, 11, 12, 13, 16
+PATIENCE = 60  # Only so that a hang ends.
+
+
+def encode(field):
+    if isinstance(field, int):
+        return bytes([field]) if field < 128 else bytes([field & 127 | 128]) + encode(field >> 7)
+    data = field.encode() if isinstance(field, str) else field
+    return encode(len(data)) + data
+
+
+class Broker:
+    def __init__(self, test):
+        self.listener = test.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.listener.settimeout(PATIENCE)
+        self.address, self.test = "127.0.0.1:%d" % self.listener.getsockname()[1], test
+
+    def accept(self):
+        self.connection = self.test.enterContext(self.listener.accept()[0])
+        self.connection.settimeout(PATIENCE)
+        self.input = self.test.enterContext(self.connection.makefile("rb"))
+        self.expect(HELLO)
+        self.say(WELCOME, "a1", 0, PATIENCE * 1000, 0)
+
+    def open(self):
+        self.accept()
+        self.expect(OPEN)
+        self.say(OPENED, 1, 0, 0, 100)
+
+    def say(self, kind, *fields):
+        body = bytes([kind]) + b"".join(map(encode, fields))
+        self.connection.sendall(struct.pack("<I", len(body)) + body)
+
+    def deliver(self, number, payload=b""):
+        event = struct.pack("<I", 1 | 3 << 12) + b"\x01\x01n" + struct.pack("<q", number) + payload
+        self.say(DELIVERIES, b"\x01p" + struct.pack("<Q", number) + event, 1, 1, 2)
+
+    def next(self):
+        """The next frame, or nothing once the client has hung up."""
+        try:
+            length = self.input.read(4)
+            return length and self.input.read(struct.unpack("<I", length)[0])
+        except ConnectionResetError:
+            return b""
+
+    def expect(self, kind):
+        frame = self.next()
+        self.test.assertEqual(frame[:1], bytes([kind]), frame)
+        return frame[1:]
+
+    def reply(self, answer):
+        self.accept()
+        question = json.loads(self.expect(ASK)[2:])
+        self.say(REPLY, 1, json.dumps(answer))
+        return question
+
+
+class Case(unittest.TestCase):
+    def setUp(self):
+        signal.alarm(PATIENCE)
+        self.broker = Broker(self)
+
+    def start(self, *arguments):
+        self.weir = self.enterContext(subprocess.Popen(
+            [WEIR, *arguments], env=os.environ | {"WEIR_SERVER": self.broker.address},
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+        self.addCleanup(self.weir.kill)
+
+    def write(self, text):
+        self.weir.stdin.write(text.encode())
+        self.weir.stdin.flush()
+
+    def expect(self, **fields):
+        line = json.loads(self.weir.stdout.readline())
+        self.assertEqual({key: line.get(key) for key in fields}, fields)
+
+    def expect_exit(self, status):
+        self.assertEqual(self.weir.stdout.read(), b"")
+        self.assertEqual(self.weir.wait(), status)
+
+
+class Pub(Case):
+    def setUp(self):
+        super().setUp()
+        self.start("pub", "--name", "p", "--json")
+        self.broker.open()
+
+    def test_answers_while_a_line_is_half_written_and_takes_a_last_line_without_newline(self):
+        self.write('{"a": 1}\n{"a"')
+        self.broker.expect(PUBLISH)
+        self.broker.say(ANSWERED, 1, 1)
+        self.expect(type="ack", id="p:101")
+        self.write(": 2}")
+        self.weir.stdin.close()
+        self.broker.expect(PUBLISH)
+        self.broker.say(ANSWERED, 1, 2)
+        self.expect(type="ack", id="p:102")
+        self.expect_exit(0)
+
+    def test_bad_lines_are_answered_in_turn(self):
+        self.write('{"a": 1}\nnonsense\n\n' + "x" * (9 << 20) + "\n")
+        self.weir.stdin.close()
+        self.broker.expect(PUBLISH)
+        self.broker.say(ANSWERED, 1, 1)
+        self.expect(type="ack")
+        for code in "invalid_event", "invalid_event", "event_too_large":
+            self.expect(type="error", code=code)
+        self.expect_exit(1)
+
+    def test_an_unknown_outcome_is_not_called_an_error(self):
+        self.write('{"a": 1}\n')
+        self.broker.expect(PUBLISH)
+        self.broker.say(ENDED, 1, FENCED, "taken over")
+        self.expect(type="fatal", code="fenced", unanswered=1)
+        self.expect_exit(1)
+
+
+class Sub(Case):
+    def open(self, *arguments):
+        self.start("sub", "--json", *arguments)
+        self.broker.open()
+        self.expect(type="status", state="connected", broker="a1")
+
+    def test_one_ordered_stream_that_outlives_its_input(self):
+        self.open("--session", "s", "--stdin")
+        self.write('{"op": "subscribe", "id": 1, "filter": "n >"}\n{"op": "modify", "id": 2}\n')
+        self.weir.stdin.close()
+        self.broker.expect(CHANGE)
+        self.broker.say(REFUSED, 1, 1, 1, INVALID_FILTER, "no")
+        self.broker.deliver(5, b"hello")
+        self.broker.say(ENDED, 1, SESSION_EXPIRED, "too slow")
+        self.expect(type="error", op="subscribe", id=1, code="invalid_filter")
+        self.expect(type="error", op="modify", id=2, code="invalid_request")
+        self.expect(type="event", id="p:5", subscriptions=[1], attributes={"n": 5, "$payload": "hello"})
+        self.expect(type="fatal", code="session_expired")
+        self.expect_exit(1)
+
+    def test_confirms_what_it_has_printed_and_says_goodbye_when_signalled(self):
+        self.open("--session", "s")
+        self.broker.deliver(1)
+        self.broker.say(CHECKPOINT, 7)
+        self.assertEqual(self.broker.expect(CONFIRM), encode(7))
+        self.expect(type="event")
+        self.weir.terminate()
+        self.assertEqual(self.broker.expect(CLOSE), b"\x01\x01")
+        self.broker.say(ENDED, 1, CLOSED, "")
+        self.expect_exit(0)
+
+    def test_never_confirms_what_it_could_not_print(self):
+        self.open("--session", "s")
+        self.weir.stdout.close()
+        self.weir.send_signal(signal.SIGSTOP)  # So that both frames are read in one turn.
+        self.broker.deliver(1)
+        self.broker.say(CHECKPOINT, 7)
+        self.weir.send_signal(signal.SIGCONT)
+        self.assertNotIn(CONFIRM, [frame[0] for frame in iter(self.broker.next, b"")])
+        self.assertEqual(self.weir.wait(), 1)
+
+    def test_never_confirms_events_beyond_the_count(self):
+        self.open("--session", "s", "--count", "1")
+        self.weir.send_signal(signal.SIGSTOP)
+        self.broker.deliver(1)
+        self.broker.deliver(2)
+        self.broker.say(CHECKPOINT, 7)
+        self.weir.send_signal(signal.SIGCONT)
+        self.assertNotIn(CONFIRM, [frame[0] for frame in iter(self.broker.next, b"")])
+        self.expect(id="p:1")
+        self.expect_exit(0)
+
+    def test_an_unnamed_session_deletes_itself(self):
+        self.open("--stdin", "--count", "1")
+        self.broker.deliver(1)
+        self.broker.expect(CLOSE)
+        self.assertEqual(self.broker.expect(OPEN)[-1], 1)
+        self.broker.say(ENDED, 2, SESSION_DELETED, "")
+        self.expect(type="event")
+        self.expect_exit(0)
+
+    def test_for_people_a_filter_argument_replaces_the_one_from_last_time(self):
+        self.start("sub", "--session", "s", "n > 1")
+        self.broker.open()
+        self.broker.expect(CHANGE)
+        self.broker.say(REFUSED, 1, 1, 1, DUPLICATE_SUBSCRIPTION, "")
+        self.assertEqual(self.broker.expect(CHANGE), b"".join(map(encode, [1, 2, 1, 1, 2, "n > 1"])))
+        self.broker.deliver(5, b"hello")
+        self.assertEqual(self.weir.stdout.readline(), b'p:5 [1] n=5 "hello"\n')
+
+
+class Operating(Case):
+    def setUp(self):
+        super().setUp()
+        self.members = {name: Broker(self) for name in "abc"}
+        self.roster = {"logs": 1, "members": [{"name": name, "client": it.address} for name, it in self.members.items()]}
+
+    def answer_survey(self, primary, backup):
+        self.broker.reply(self.roster)
+        roles = {primary: {"role": "primary", "partner": backup}, backup: {"role": "backup", "partner": primary}}
+        for name, member in self.members.items():
+            logs = [roles[name] | {"log": "x", "epoch": 1, "complete": True, "settled": True}] if name in roles else []
+            member.reply({"broker": name, "ready": True, "logs": logs})
+
+    def test_status_asks_every_broker(self):
+        self.start("status", "--json", "--timeout", str(PATIENCE))
+        self.answer_survey("a", "b")
+        self.expect(healthy=True, problems=[])
+        self.expect_exit(0)
+
+    def test_status_fails_without_etcd(self):
+        self.start("status", "--json", "--timeout", str(PATIENCE))
+        self.broker.reply({"error": {"code": "unavailable", "message": "no quorum"}})
+        self.expect(healthy=False, problems=["no roster: no quorum"])
+        self.expect_exit(1)
+
+    def test_a_broker_is_retired_only_once_its_logs_have_moved(self):
+        self.start("drain", "b", "--retire", "--json")
+        self.assertEqual(self.broker.reply({}), {"op": "drain", "broker": "b", "state": "draining"})
+        self.answer_survey("a", "b")
+        self.answer_survey("a", "c")
+        self.assertEqual(self.broker.reply({})["state"], "retired")
+        self.expect(type="ack")
+        self.expect_exit(0)
+
+    def test_recover_goes_to_the_broker_that_is_to_lead(self):
+        self.start("recover", "x", "--on", "c", "--empty", "--json")
+        self.broker.reply(self.roster)
+        question = self.members["c"].reply({"error": {"code": "invalid_request", "message": "x is well"}})
+        self.assertEqual(question, {"op": "recover", "log": "x", "empty": True})
+        self.expect(type="error", code="invalid_request", message="x is well")
+        self.expect_exit(1)
+
+
+if __name__ == "__main__":
+    WEIR = sys.argv.pop(1)
+    unittest.main()
