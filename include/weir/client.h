@@ -104,6 +104,7 @@ class Session : public Handle {
   [[nodiscard]] Queued try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag = 0);
 
   /// Stops delivering at once and deletes the session from the brokers. Waits as close() does.
+  /// If the session had already ended it does nothing, and returns why it ended.
   Error erase(Timeout timeout = kForever);
 };
 

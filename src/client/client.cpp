@@ -136,6 +136,7 @@ Queued Session::try_change(ChangeOp op, SubscriptionId id, std::string_view filt
 
 Error Session::erase(Timeout timeout) {
   Call call(driver_);
+  if (channel_->ended()) return channel_->ending();
   static_cast<SessionChannel&>(*channel_).erase();
   channel_->take_first_refusal();
   return call.wait_for_end(*channel_, timeout);

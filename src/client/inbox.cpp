@@ -49,7 +49,11 @@ bool Inbox::deliver(const Link& link, Bytes body) {
     decode(in, number);
     if (!read_subscriptions(in, delivery.subscriptions)) return false;
     const auto found = link.sessions.find(number);
-    if (found == link.sessions.end()) continue;  // The broker has not yet seen our Close.
+    if (found == link.sessions.end()) {
+      // Normally the broker has not yet seen our Close. An event ahead of its Opened must not be dropped and confirmed.
+      if (const auto early = link.channels.find(number); early != link.channels.end() && early->second->listening()) return false;
+      continue;
+    }
     const SessionChannel& session = *found->second;
     if (publication.number <= highest[session.column()] || !session.listening()) continue;
     highest[session.column()] = publication.number;

@@ -149,6 +149,14 @@ TEST_F(Subscribing, ANewSessionDoesNotInheritWhatAnOldOneHasHad) {
   EXPECT_EQ(told(), Lines{"u gets p:5 for 1"});
 }
 
+TEST_F(Subscribing, NeverConfirmsAnEventThatCameBeforeOpened) {
+  session();
+  stage.turn();
+  stage.say("a", welcome("a"));
+  deliver("a", "p", 1, {{1, {1}}});
+  EXPECT_FALSE(stage.connected("a"));
+}
+
 TEST_F(Subscribing, ClosesADroppedSessionBeforeConfirmingAnything) {
   auto& dropped = session("s");
   session("t");
