@@ -1,0 +1,47 @@
+# The client library
+
+## Finding a broker: several Opens at once
+
+A failover must cost under 500 ms after a crash and under 1.5 s after silence, and the 700 ms to notice silence is
+already spent. The obvious client follows a Redirect and waits. But just after a broker goes silent its peers still name
+it, so that client sits out a dial time-out (500 ms, and growing) at a broker that will never answer. Shorter time-outs
+would drop brokers that are merely swamped by 30,000 reconnections, or busy recovering a session group.
+
+So an Open is never given up because it is slow. The client asks elsewhere as well, and the first Opened wins
+(`finder.cpp`). One rule then covers a silent target, a broker cut off from its peers, and a primary that has been
+replaced without knowing it. The cost falls on brokers: one instance's Opens can arrive in any order, so a displaced
+channel must be told. This is reasoned and tested against scripted brokers; only this design was built.
+
+A new name is the exception. The first broker to hear it takes it on, so hedging after 100 ms would scatter sessions
+across brokers, or sites, whenever the preferred one was busy.
+
+## Silence is counted in looks
+
+A process that was stopped for a minute must not blame its broker. Subtracting how late a turn was does not work: the
+turn was due at the very deadline, so the deadline has still been reached. Instead the client looks four times, each
+look timed from the one before, and the shell reads the socket before each. Any pause costs one look at most.
+
+## Dropping repeats
+
+The table has a row for each publisher and a column for each session, so that a frame needs one look-up by name. The aim
+was 20 ns a delivery. `bench/client` measured, in ns a delivery and without the kernel, on a busy shared machine (raw
+runs in `bench/results/client.txt`):
+
+| Clients in the thread, sessions each, sessions a frame | Kept (5 runs) | Read the list and prefetch first (2) | Check only after a reopening (2) |
+|---|---|---|---|
+| 25, 75, 8 | 23-43 | 41-42 | 22-39 |
+| 25, 75, 2 | 32-35 | 67-78 | 31-61 |
+| 400, 75, 8 | 45-76 | 59-81 | 37-106 |
+| 400, 75, 1 | 265-327 | 335-383 | 256-359 |
+| 15,000, 1, 1 | 890-1,120 | 1,060-1,440 | 1,190-1,660 |
+
+The aim is nearly met while a thread's clients fit in cache, and missed by far when they do not: perf put two thirds of
+the time in the delivery loop on the loads of the session and of its table entry. The guess that prefetching would hide
+those was not borne out, and skipping the check showed no gain above the noise while removing a safeguard. Both are in
+`experiments/`. A load generator does better to spread its clients over threads. Publishing costs about 60 ns an event,
+and a client with one session that has heard 48 publishers takes 8.8 kB of heap, not counting its socket.
+
+## Numbers in JSON
+
+Boost.JSON 1.81 has no correctly rounded mode, and an event on a filter's bound must stay on it. `weir pub` uses its
+parser for the structure and `std::from_chars` for each number.
