@@ -1,0 +1,34 @@
+#include "cli/command.h"
+#include "deploy/broker_file.h"
+#include "server/serve.h"
+
+namespace weir::cli {
+namespace {
+
+struct Arguments {
+  std::string config, data;
+  std::vector<std::string> settings;
+  bool check = false;
+};
+
+int run(const Arguments& arguments) {
+  auto config = deploy::read_broker_file(arguments.config, arguments.settings);
+  if (!config) return fail(config.error());
+  if (arguments.check) return 0;
+  if (!arguments.data.empty()) config->data = arguments.data;
+  const auto error = server::serve(*config);
+  return error ? fail(*error) : 0;
+}
+
+const Registration registration("broker", "Run one broker", [](Command& command) {
+  auto& arguments = command.state<Arguments>();
+  command.option("--config", arguments.config, "Its configuration, in TOML").required().value_name("FILE");
+  command.option("--data", arguments.data, "Keep its data here, whatever the file says").value_name("DIR");
+  command.option("--set", arguments.settings, "Override a setting; may be repeated").value_name("NAME=VALUE");
+  command.flag("--check", arguments.check, "Only check the configuration");
+  command.examples("weir broker --config /etc/weir/brokers/a1.toml");
+  command.run([&] { return run(arguments); });
+});
+
+}  // namespace
+}  // namespace weir::cli

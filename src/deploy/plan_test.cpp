@@ -1,0 +1,75 @@
+#include "deploy/plan.h"
+
+#include <gmock/gmock.h>
+
+#include "deploy/broker_file.h"
+#include "os/scratch_folder.h"
+
+namespace weir::deploy {
+namespace {
+
+using testing::HasSubstr;
+
+Result<Inventory> inventory_of(const std::string& text) { return read_inventory(Table::parse(text, "sites.toml")); }
+
+std::string three_sites(const std::string& west) {
+  return "site = [{name = 'east', brokers = ['10.1.0.{1..3}']}, {name = 'west', brokers = [" + west +
+         "]}, {name = 'c', brokers = ['10.3.0.1', '10.3.0.1']}]\nsettings.silence = '2s'";
+}
+
+TEST(Plan, EachBrokerReadsItsPlaceAndHasItsOwnSitesEtcdFirst) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'rack{09..10}.example'")), folder.path()).write());
+  const auto west = read_broker_file(folder / "brokers/west-2.toml");
+  ASSERT_TRUE(west) << west.error().message;
+  EXPECT_EQ(west->place.address.text(), "rack10.example:7400");
+  EXPECT_EQ(west->place.site, 1);
+  EXPECT_EQ(west->listen_host, "0.0.0.0");
+  EXPECT_EQ(west->etcd, (std::vector<os::Address>{{"rack09.example", 7404}, {"10.1.0.1", 7404}, {"10.3.0.1", 7404}}));
+  EXPECT_EQ(west->founders.members.size(), 7);
+  EXPECT_EQ(west->tuning.silence, 2s);
+  EXPECT_EQ(read_broker_file(folder / "brokers/c2.toml")->place.address.text(), "10.3.0.1:7410");
+}
+
+TEST(Plan, ABrokerAddedLaterIsNoFounder) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1'")), folder.path()).write());
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1', 'w2'")), folder.path()).write());
+  const auto added = read_broker_file(folder / "brokers/west-2.toml");
+  ASSERT_TRUE(added);
+  EXPECT_EQ(added->founders.members.size(), 6);
+  EXPECT_EQ(added->founders.find("west-2"), kNoBroker);
+}
+
+TEST(Plan, RefusesAChangeThatWouldRenameABrokerOrMoveEtcd) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1', 'w2'")), folder.path()).write());
+  EXPECT_THAT(Plan(*inventory_of(three_sites("'w1', 'new', 'w2'")), folder.path()).write().value().message,
+              HasSubstr("w2:7400 would be west-3"));
+  EXPECT_THAT(Plan(*inventory_of(three_sites("'new', 'w2'")), folder.path()).write().value().message,
+              HasSubstr("etcd"));
+}
+
+TEST(Inventory, OneSiteGetsThreeEtcdMembersOnlyIfItHasThreeMachines) {
+  EXPECT_EQ(inventory_of("site = [{name = 'a', brokers = ['h{1..5}']}]")->etcd.size(), 3);
+  EXPECT_EQ(inventory_of("site = [{name = 'a', brokers = ['h1', 'h2', 'h2']}]")->etcd.size(), 1);
+}
+
+TEST(Inventory, MistakesAreNamed) {
+  EXPECT_THAT(inventory_of("").error().message, HasSubstr("at least two brokers"));
+  EXPECT_THAT(inventory_of(three_sites("'w{3..1}'")).error().message, HasSubstr("has 'w{3..1}'"));
+  EXPECT_THAT(inventory_of(three_sites("'w:7400', 'w:7402'")).error().message, HasSubstr("w:7402 to two processes"));
+}
+
+TEST(Inventory, ALocalOneOfAnySizeHasAHostForEachProcessAndSurvivesBeingSaved) {
+  for (const auto& [brokers, sites] : {std::pair(2u, 3u), {2u, 1u}, {7u, 3u}, {700u, 1u}, {700u, 5u}}) {
+    const Inventory inventory = local_inventory(brokers, sites, 7400);
+    std::set<std::string> hosts;
+    for (const Job& job : Plan(inventory, ".").jobs()) hosts.insert(job.host);
+    EXPECT_EQ(hosts.size(), brokers + inventory.etcd.size());
+    EXPECT_EQ(to_toml(*inventory_of(to_toml(inventory))), to_toml(inventory));
+  }
+}
+
+}  // namespace
+}  // namespace weir::deploy

@@ -1,0 +1,154 @@
+#include "deploy/tuning.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <cmath>
+#include <functional>
+#include <span>
+
+namespace weir::deploy {
+namespace {
+
+using server::Tuning;
+/// What is wrong with a value, or nothing if it was taken.
+using Complaint = std::optional<std::string>;
+using Setter = std::function<Complaint(Tuning&, std::string_view value)>;
+
+struct Unit {
+  std::string_view name;
+  double size;
+};
+constexpr Unit kTimeUnits[] = {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"min", 60e9}, {"h", 3600e9}};
+constexpr Unit kSizeUnits[] = {{"", 1}, {"KiB", 1 << 10}, {"MiB", 1 << 20}, {"GiB", 1 << 30}};
+constexpr Unit kNoUnit[] = {{"", 1}};
+
+std::optional<std::uint64_t> quantity(std::string_view text, std::span<const Unit> units, double least, double most) {
+  double number = 0;
+  const auto [end, failure] = std::from_chars(text.begin(), text.end(), number);
+  const auto unit = std::ranges::find(units, std::string_view(end, text.end()), &Unit::name);
+  if (failure != std::errc() || unit == units.end()) return std::nullopt;
+  if (unit->name.empty() && number != std::floor(number)) return std::nullopt;
+  number = std::round(number * unit->size);
+  return number >= least && number <= most ? std::optional<std::uint64_t>(number) : std::nullopt;
+}
+
+Setter time(Duration Tuning::*field, Duration least = 0s) {
+  return [=](Tuning& tuning, std::string_view text) -> Complaint {
+    const auto nanoseconds = quantity(text, kTimeUnits, least / 1ns, 10'000h / 1ns);
+    if (nanoseconds) return tuning.*field = 1ns * *nanoseconds, std::nullopt;
+    return fmt::format(R"(must be a time such as "150ms" (us, ms, s, min or h), from {}ms to 10000h)", least / 1ms);
+  };
+}
+
+Setter size(std::uint64_t Tuning::*field, std::uint64_t least = 1024) {
+  return [=](Tuning& tuning, std::string_view text) -> Complaint {
+    if (const auto bytes = quantity(text, kSizeUnits, least, 1e15)) return tuning.*field = *bytes, std::nullopt;
+    return fmt::format(R"(must be a size such as "16MiB" (bytes, KiB, MiB or GiB), of {} bytes or more)", least);
+  };
+}
+
+Setter count(std::uint32_t Tuning::*field, std::uint32_t least, std::uint32_t most) {
+  return [=](Tuning& tuning, std::string_view text) -> Complaint {
+    if (const auto number = quantity(text, kNoUnit, least, most)) return tuning.*field = *number, std::nullopt;
+    return fmt::format("must be a whole number from {} to {}", least, most);
+  };
+}
+
+Setter yes_or_no(bool Tuning::*field) {
+  return [=](Tuning& tuning, std::string_view text) -> Complaint {
+    if (text == "true" || text == "false") return tuning.*field = text == "true", std::nullopt;
+    return "must be true or false";
+  };
+}
+
+Setter one_of(std::string Tuning::*field, std::vector<std::string_view> choices) {
+  return [=](Tuning& tuning, std::string_view text) -> Complaint {
+    if (std::ranges::count(choices, text)) return tuning.*field = text, std::nullopt;
+    return fmt::format("must be one of: {}", fmt::join(choices, ", "));
+  };
+}
+
+const std::map<std::string_view, Setter>& setters() {
+  static const std::map<std::string_view, Setter> kSetters{
+      {"heartbeat", time(&Tuning::heartbeat, 1ms)},
+      {"silence", time(&Tuning::silence, 1ms)},
+      {"settle", time(&Tuning::settle)},
+      {"edge_tick", time(&Tuning::edge_tick)},
+      {"relay_tick", time(&Tuning::relay_tick)},
+      {"flush_tick", time(&Tuning::flush_tick)},
+      {"checkpoint", time(&Tuning::checkpoint, 1ms)},
+      {"floor_tick", time(&Tuning::floor_tick, 1ms)},
+      {"session_limit", time(&Tuning::session_limit, 1ms)},
+      {"acknowledge_before_flush", yes_or_no(&Tuning::acknowledge_before_flush)},
+      {"summary_policy", one_of(&Tuning::summary_policy, {"merged", "exact", "flood"})},
+      {"relay_fanout", count(&Tuning::relay_fanout, 2, 100'000)},
+      {"segment_bytes", size(&Tuning::segment_bytes)},
+      {"cache_bytes", size(&Tuning::cache_bytes, 0)},
+      {"unsaved_bytes", size(&Tuning::unsaved_bytes)},
+      {"chunk_bytes", size(&Tuning::chunk_bytes)},
+      {"link_backlog_bytes", size(&Tuning::link_backlog_bytes)},
+      {"client_backlog_bytes", size(&Tuning::client_backlog_bytes)},
+      {"edge_backlog_bytes", size(&Tuning::edge_backlog_bytes)},
+      {"hold_bytes", size(&Tuning::hold_bytes)},
+      {"disk_reserve_bytes", size(&Tuning::disk_reserve_bytes, 0)},
+      {"turn_pace_us", count(&Tuning::turn_pace_us, 0, 100'000)},
+  };
+  return kSetters;
+}
+
+Complaint set(Tuning& tuning, std::string_view name, std::string_view value) {
+  const auto setter = setters().find(name);
+  if (setter == setters().end())
+    return fmt::format("is not a setting; these are: {}", fmt::join(setting_names(), ", "));
+  return setter->second(tuning, value);
+}
+
+}  // namespace
+
+std::vector<std::string_view> setting_names() {
+  std::vector<std::string_view> names;
+  for (const auto& [name, setter] : setters()) names.push_back(name);
+  return names;
+}
+
+Overrides read_overrides(Table& parent) {
+  Table table = parent.table("settings");
+  const Overrides overrides = table.scalars();
+  for (Tuning trial; const auto& [name, value] : overrides) {
+    if (const Complaint complaint = set(trial, name, value)) table.complain(name, *complaint);
+  }
+  return overrides;
+}
+
+std::optional<Error> add_overrides(Overrides& overrides, const std::vector<std::string>& assignments) {
+  for (const std::string& assignment : assignments) {
+    const std::size_t sign = assignment.find('=');
+    if (sign == assignment.npos) return Error{Code::invalid_config, "'" + assignment + "' must be NAME=VALUE"};
+    overrides[assignment.substr(0, sign)] = assignment.substr(sign + 1);
+  }
+  const auto tuning = tuning_with(overrides);
+  return tuning ? std::nullopt : std::optional(tuning.error());
+}
+
+std::string to_toml(const Overrides& overrides) {
+  std::string text = overrides.empty() ? "" : "\n[settings]\n";
+  for (const auto& [name, value] : overrides) text += fmt::format("{} = {}\n", name, quote(value));
+  return text;
+}
+
+Result<Tuning> tuning_with(const Overrides& overrides) {
+  Tuning tuning;
+  for (const auto& [name, value] : overrides) {
+    if (const Complaint complaint = set(tuning, name, value)) {
+      return Error{Code::invalid_config, fmt::format("'{}' {}", name, *complaint)};
+    }
+  }
+  if (tuning.silence < 2 * tuning.heartbeat) {
+    return Error{Code::invalid_config,
+                 "'silence' must be at least twice 'heartbeat', or healthy brokers will seem dead"};
+  }
+  return tuning;
+}
+
+}  // namespace weir::deploy

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <list>
+
+#include "etcd/transactions.h"
+#include "etcd/watch.h"
+
+namespace weir::etcd {
+
+/// The Directory, kept in etcd and reached through its JSON gateway on a thread of its own.
+class EtcdDirectory final : public Directory {
+ public:
+  struct Options {
+    std::vector<os::Address> members;  ///< Nearest first.
+    std::string prefix;                ///< Put before every key, so that clusters can share an etcd. Not empty.
+    std::optional<os::Endpoint> source;
+    /// Has a task run on the caller's thread. It is called from another.
+    std::function<void(std::function<void()>)> post;
+    Members::Notice notice;  ///< Also called from another thread.
+  };
+
+  explicit EtcdDirectory(Options options);
+  ~EtcdDirectory() override { http_.stop(); }
+
+  void get(std::string key, Done done) override;
+  void swap(std::string key, Revision expected, std::string bytes, Done done) override;
+  void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) override;
+
+ private:
+  void submit(Operation operation);
+  void on_finished(std::vector<Operation> operations, std::vector<Answer> answers);
+  void on_moved();
+
+  const Options options_;
+  http::Client http_;
+  Members members_;
+  Transactions transactions_;
+  std::list<Watch> watches_;
+};
+
+}  // namespace weir::etcd

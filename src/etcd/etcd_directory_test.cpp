@@ -1,0 +1,212 @@
+// These run against real etcd processes.
+
+#include "etcd/etcd_directory.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <future>
+
+#include "os/scratch_folder.h"
+
+namespace weir::etcd {
+namespace {
+
+using Answer = Directory::Answer;
+
+class EtcdDirectoryTest : public testing::Test {
+ protected:
+  ~EtcdDirectoryTest() override {
+    directory.reset();
+    for (const pid_t pid : pids) kill(pid, SIGKILL), waitpid(pid, nullptr, 0);
+  }
+
+  void start(int count) {
+    std::string everyone;
+    for (int n = 0; n < count; ++n) {
+      // Hosts made from the process id keep runs on one machine apart.
+      members.push_back({fmt::format("127.{}.{}.{}", 100 + getpid() / 256 % 100, getpid() % 256, n + 1), 23790});
+      everyone += fmt::format("{}m{}=http://{}:23800", n ? "," : "", n, members[n].host);
+    }
+    for (int n = 0; n < count; ++n) {
+      spawn(fmt::format(
+          "exec etcd --name m{0} --data-dir '{1}/m{0}' --initial-cluster {2} --pre-vote --heartbeat-interval 50 "
+          "--election-timeout 400 --listen-client-urls http://{3} --advertise-client-urls http://{3} "
+          "--listen-peer-urls http://{4}:23800 --initial-advertise-peer-urls http://{4}:23800 2>/dev/null",
+          n, folder.path().string(), everyone, members[n].text(), members[n].host));
+    }
+    connect();
+    write("started", "yes");
+  }
+
+  void spawn(const std::string& command) {
+    pids.push_back(fork());
+    if (pids.back() != 0) return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    execlp("sh", "sh", "-c", command.c_str(), nullptr);
+    _exit(127);
+  }
+
+  void connect() {
+    const auto post = [this](std::function<void()> task) {
+      const std::lock_guard lock(mutex);
+      tasks.push_back(std::move(task));
+      posted.notify_one();
+    };
+    directory.emplace(EtcdDirectory::Options{members, "/test/", std::nullopt, post, [](auto, auto) {}});
+  }
+
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition) {
+    for (const Instant end = Instant::clock::now() + 60s; !condition();) {
+      std::unique_lock lock(mutex);
+      if (!posted.wait_until(lock, end, [&] { return !tasks.empty(); }) || Instant::clock::now() > end) return false;
+      const auto taken = std::exchange(tasks, {});
+      lock.unlock();
+      for (const auto& task : taken) task();
+    }
+    return true;
+  }
+
+  /// Does an operation again until etcd is reached, as callers do.
+  Answer persist(const std::function<void(Directory::Done)>& operation) {
+    Answer last;
+    const Directory::Done done = [&](const Answer& answer) { (last = answer).reached ? void() : operation(done); };
+    operation(done);
+    if (!run_until([&] { return last.reached; })) throw std::runtime_error("etcd was not reached; is it installed?");
+    return last;
+  }
+
+  Answer get(const std::string& key) {
+    return persist([&](auto done) { directory->get(key, done); });
+  }
+  Answer swap(const std::string& key, Directory::Revision expected, const std::string& bytes) {
+    return persist([&](auto done) { directory->swap(key, expected, bytes, done); });
+  }
+  void write(const std::string& key, const std::string& bytes) {
+    EXPECT_EQ(swap(key, get(key).value.revision, bytes).value.bytes, bytes);
+  }
+
+  void watch(const std::string& prefix) {
+    directory->watch(prefix,
+                     [this](const std::string& key, const Directory::Value& value) { seen[key] = value.bytes; });
+  }
+
+  os::ScratchFolder folder;
+  std::vector<os::Address> members;
+  std::vector<pid_t> pids;
+  std::mutex mutex;
+  std::condition_variable posted;
+  std::vector<std::function<void()>> tasks;
+  std::map<std::string, std::string> seen;
+  std::optional<EtcdDirectory> directory;
+};
+
+TEST_F(EtcdDirectoryTest, SwapsOnlyTheExpectedRevisionAndAlwaysTellsTheValue) {
+  start(1);
+  const std::string binary("\0\xff\"\n", 4);
+  EXPECT_EQ(get("k").value.revision, 0);
+  EXPECT_FALSE(swap("k", 7, "no").swapped);
+
+  const Answer made = swap("k", 0, binary);
+  EXPECT_EQ(made.value.bytes, binary);
+  EXPECT_EQ(made.value.revision, get("k").value.revision);
+
+  const Answer lost = swap("k", 0, "rival");
+  EXPECT_FALSE(lost.swapped);
+  EXPECT_EQ(lost.value.bytes, binary);
+  EXPECT_EQ(lost.value.revision, made.value.revision);
+
+  EXPECT_EQ(swap("k", made.value.revision, "").value.revision, 0);
+  EXPECT_EQ(get("k").value.revision, 0);
+}
+
+TEST_F(EtcdDirectoryTest, ManyOperationsShareTransactionsAndKeepTheirOrderOnEachKey) {
+  start(1);
+  constexpr int kKeys = 300;
+  const Directory::Revision before = get("started").value.revision;
+  int answered = 0, reached = 0, swapped = 0;
+  for (int n = 0; n < kKeys; ++n) {
+    const std::string key = "name/" + std::to_string(n);
+    const auto first_was_sent = std::make_shared<bool>(false);
+    directory->swap(key, 0, "first", [&, first_was_sent](const Answer& answer) {
+      *first_was_sent = answer.reached;
+      ++answered, reached += answer.reached, swapped += answer.swapped;
+    });
+    const auto expect_first = [&, first_was_sent](const Answer& answer) {
+      ++answered;
+      EXPECT_TRUE(!answer.reached || !*first_was_sent || (!answer.swapped && answer.value.bytes == "first"));
+    };
+    directory->swap(key, 0, "second", expect_first);
+    directory->get(key, expect_first);
+  }
+  ASSERT_TRUE(run_until([&] { return answered == 3 * kKeys; }));
+  EXPECT_GT(swapped, 0);
+  EXPECT_LT(swap("ended", 0, "yes").value.revision - before, reached / 4);
+}
+
+TEST_F(EtcdDirectoryTest, AWatchReportsWhatIsThereAndWhatComesUnderItsPrefixOnly) {
+  start(1);
+  write("log/1", "old");
+  watch("log/");
+  ASSERT_TRUE(run_until([&] { return seen.contains("log/1"); }));
+  write("log0", "outside");
+  write("log/1", "");
+  write("log/2", std::string(100'000, 'n'));
+  ASSERT_TRUE(run_until([&] { return seen.contains("log/2"); }));
+  EXPECT_TRUE(seen == (std::map<std::string, std::string>{{"log/1", "old"}, {"log/2", std::string(100'000, 'n')}}));
+}
+
+TEST_F(EtcdDirectoryTest, CarriesOnWhileEachMemberInTurnIsFrozenAndThenOneIsKilled) {
+  start(3);
+  watch("log/");
+  for (const auto& [victim, signal] : {std::pair(0, SIGSTOP), {1, SIGSTOP}, {2, SIGSTOP}, {0, SIGKILL}}) {
+    const std::string key = fmt::format("log/{}-{}", victim, signal);
+    kill(pids[victim], signal);
+    write(key, "written");
+    EXPECT_TRUE(run_until([&] { return seen.contains(key); })) << key;
+    kill(pids[victim], SIGCONT);
+  }
+}
+
+TEST_F(EtcdDirectoryTest, AWatchMissesNothingThatWasCompactedWhileItsMemberWasFrozen) {
+  start(3);
+  watch("log/");
+  write("log/1", "before");
+  ASSERT_TRUE(run_until([&] { return seen.contains("log/1"); }));
+  kill(pids[0], SIGSTOP);
+  write("log/1", "after");
+  const auto revision = swap("other", 0, "x").value.revision;
+  std::promise<int> compacted;
+  http::Client http;
+  http.run([&] {
+    http.send({members[1], "/v3/kv/compaction", fmt::format(R"({{"revision":{}}})", revision)},
+              [&](int status, auto) { compacted.set_value(status); });
+  });
+  EXPECT_EQ(compacted.get_future().get(), 200);
+  EXPECT_TRUE(run_until([&] { return seen["log/1"] == "after"; }));
+}
+
+TEST_F(EtcdDirectoryTest, EveryOperationIsAnsweredOnceWhenThereIsNoEtcd) {
+  const auto mute = os::listen_on({"127.0.0.1", 0});
+  members = {{"127.0.0.1", 1}, os::local_address(*mute)};
+  connect();
+  int unreached = 0;
+  for (int n = 0; n < 5000; ++n) {
+    directory->swap(std::to_string(n % 1000), 0, "x", [&](const Answer& answer) { unreached += !answer.reached; });
+  }
+  EXPECT_TRUE(run_until([&] { return unreached == 5000; }));
+}
+
+TEST(Messages, AWatchEndsOnCompactionAnErrorOrNonsense) {
+  EXPECT_TRUE(read_watch_line(R"({"result":{"header":{"revision":"9"},"created":true}})"));
+  EXPECT_FALSE(read_watch_line(R"({"result":{"header":{},"canceled":true,"compact_revision":"7"}})"));
+  EXPECT_FALSE(read_watch_line(R"({"error":{"grpc_code":14,"message":"transport is closing"}})"));
+  EXPECT_FALSE(read_watch_line("<html>"));
+}
+
+}  // namespace
+}  // namespace weir::etcd

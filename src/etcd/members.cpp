@@ -1,0 +1,57 @@
+#include "etcd/members.h"
+
+#include "etcd/messages.h"
+
+namespace weir::etcd {
+namespace {
+
+constexpr Duration kCheckEvery = 1s;
+constexpr Duration kProbePatience = 800ms;
+constexpr std::size_t kRoundsBetweenReturns = 5;
+
+}  // namespace
+
+Members::Members(http::Client& http, std::vector<os::Address> addresses, Notice notice, std::function<void()> moved)
+    : http_(http), addresses_(std::move(addresses)), notice_(std::move(notice)), moved_(std::move(moved)) {}
+
+void Members::keep_checking() {
+  check();
+  if (++rounds_ % kRoundsBetweenReturns == 0 && current_ != 0 && failures_in_a_row_ == 0) try_nearest();
+  http_.after(kCheckEvery, [this] { keep_checking(); });
+}
+
+void Members::check() {
+  if (std::exchange(checking_, true)) return;
+  probe(current_, [this, checked = current_](bool works) {
+    checking_ = false;
+    if (checked == current_) on_checked(works);
+  });
+}
+
+void Members::probe(std::size_t index, std::function<void(bool works)> done) {
+  // The read is linearizable, so a member that has lost the majority fails it too.
+  http_.send({addresses_[index], "/v3/kv/range", range_request("/weir-probe/", 0), kProbePatience},
+             [done = std::move(done)](int status, std::string_view) { done(status == 200); });
+}
+
+void Members::on_checked(bool works) {
+  if (works) {
+    if (std::exchange(failures_in_a_row_, 0) > 0) notice_("etcd_reached", addresses_[current_].text());
+    return;
+  }
+  if (++failures_in_a_row_ == size()) notice_("etcd_unreachable", "failover and new names wait until it is back");
+  current_ = (current_ + 1) % size();
+  moved_();
+  if (failures_in_a_row_ < size()) check();
+}
+
+void Members::try_nearest() {
+  probe(0, [this](bool works) {
+    if (!works || current_ == 0) return;
+    current_ = 0;
+    notice_("etcd_reached", addresses_[current_].text());
+    moved_();
+  });
+}
+
+}  // namespace weir::etcd

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "http/client.h"
+
+namespace weir::etcd {
+
+/// Keeps track of the nearest etcd member that works, by asking it a question every second. A watch is silent both
+/// when nothing happens and when its member is frozen or cut off, and this is how the two are told apart.
+/// Lives on the HTTP client's thread.
+class Members {
+ public:
+  using Notice = std::function<void(std::string_view what, std::string_view detail)>;
+
+  /// `addresses` are nearest first. `moved` is called when current() has changed, or has just failed.
+  Members(http::Client& http, std::vector<os::Address> addresses, Notice notice, std::function<void()> moved);
+
+  std::size_t size() const { return addresses_.size(); }
+  const os::Address& operator[](std::size_t index) const { return addresses_[index % size()]; }
+  std::size_t current() const { return current_; }
+
+  /// Starts the regular checks.
+  void keep_checking();
+  /// Checks the current member without waiting for its turn.
+  void check();
+
+ private:
+  void probe(std::size_t index, std::function<void(bool works)> done);
+  void on_checked(bool works);
+  void try_nearest();
+
+  http::Client& http_;
+  std::vector<os::Address> addresses_;
+  Notice notice_;
+  std::function<void()> moved_;
+  std::size_t current_ = 0, failures_in_a_row_ = 0, rounds_ = 0;
+  bool checking_ = false;
+};
+
+}  // namespace weir::etcd

@@ -1,0 +1,150 @@
+#include "etcd/messages.h"
+
+#include <fmt/core.h>
+
+#include <boost/beast/core/detail/base64.hpp>
+#include <boost/json.hpp>
+
+namespace weir::etcd {
+namespace {
+
+namespace json = boost::json;
+namespace base64 = boost::beast::detail::base64;
+
+std::string to_base64(std::string_view bytes) {
+  std::string text(base64::encoded_size(bytes.size()), '\0');
+  text.resize(base64::encode(text.data(), bytes.data(), bytes.size()));
+  return text;
+}
+
+std::string from_base64(std::string_view text) {
+  std::string bytes(text.size(), '\0');
+  bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
+  return bytes;
+}
+
+// The gateway leaves out whatever is zero, false or empty, so a missing field reads as that.
+
+const json::value& field(const json::value& object, std::string_view name) {
+  static const json::value kMissing;
+  const json::value* found = object.is_object() ? object.get_object().if_contains(name) : nullptr;
+  return found ? *found : kMissing;
+}
+
+const json::array& list(const json::value& value) {
+  static const json::array kEmpty;
+  return value.is_array() ? value.get_array() : kEmpty;
+}
+
+std::string_view text(const json::value& value) {
+  return value.is_string() ? std::string_view(value.get_string()) : "";
+}
+bool is_true(const json::value& value) { return value.is_bool() && value.get_bool(); }
+std::uint64_t number(const json::value& value) { return std::strtoull(std::string(text(value)).c_str(), nullptr, 10); }
+
+json::value parse(std::string_view response) {
+  json::error_code failure;
+  return json::parse(response, failure);
+}
+
+Directory::Revision revision_of(const json::value& response) {
+  return number(field(field(response, "header"), "revision"));
+}
+
+Directory::Value value_of(const json::value& pair) {
+  return {from_base64(text(field(pair, "value"))), number(field(pair, "mod_revision"))};
+}
+
+void add(Changes& changes, const json::value& pair) {
+  changes.values.emplace_back(from_base64(text(field(pair, "key"))), value_of(pair));
+  changes.through = std::max(changes.through, changes.values.back().second.revision);
+}
+
+std::string keys_under(const std::string& prefix) {
+  std::string end = prefix;
+  ++end.back();  // Keys are text, so the last byte is below 0xff.
+  return fmt::format(R"("key":"{}","range_end":"{}")", to_base64(prefix), to_base64(end));
+}
+
+std::string request_for(const Operation& operation) {
+  const std::string key = fmt::format(R"("key":"{}")", to_base64(operation.key));
+  const std::string get = fmt::format(R"({{"request_range":{{{}}}}})", key);
+  if (!operation.is_swap) return get;
+  const std::string write = operation.bytes.empty() ? fmt::format(R"({{"request_delete_range":{{{}}}}})", key)
+                                                    : fmt::format(R"({{"request_put":{{{},"value":"{}"}}}})", key,
+                                                                  to_base64(operation.bytes));
+  return fmt::format(
+      R"({{"request_txn":{{"compare":[{{{},"target":"MOD","mod_revision":"{}"}}],"success":[{}],"failure":[{}]}}}})",
+      key, operation.expected, write, get);
+}
+
+std::optional<Directory::Answer> answer_to_get(const json::value& response) {
+  const json::value& range = field(response, "response_range");
+  if (!range.is_object()) return std::nullopt;
+  const json::array& pairs = list(field(range, "kvs"));
+  return Directory::Answer{.reached = true, .value = pairs.empty() ? Directory::Value{} : value_of(pairs.front())};
+}
+
+std::optional<Directory::Answer> answer_to_swap(const json::value& response, const Operation& swap,
+                                                Directory::Revision revision) {
+  const json::value& nested = field(response, "response_txn");
+  if (is_true(field(nested, "succeeded"))) {
+    return Directory::Answer{
+        .reached = true, .swapped = true, .value = {swap.bytes, swap.bytes.empty() ? 0 : revision}};
+  }
+  const json::array& responses = list(field(nested, "responses"));
+  return responses.empty() ? std::nullopt : answer_to_get(responses.front());
+}
+
+}  // namespace
+
+std::string transaction_request(const std::vector<Operation>& operations) {
+  std::string requests;
+  for (const Operation& operation : operations) requests += (requests.empty() ? "" : ",") + request_for(operation);
+  return fmt::format(R"({{"success":[{}]}})", requests);
+}
+
+std::optional<std::vector<Directory::Answer>> read_transaction(std::string_view response,
+                                                               const std::vector<Operation>& operations) {
+  const json::value whole = parse(response);
+  const json::array& responses = list(field(whole, "responses"));
+  const Directory::Revision revision = revision_of(whole);
+  if (responses.size() != operations.size() || revision == 0) return std::nullopt;
+  std::vector<Directory::Answer> answers;
+  for (const Operation& operation : operations) {
+    const json::value& part = responses[answers.size()];
+    auto answer = operation.is_swap ? answer_to_swap(part, operation, revision) : answer_to_get(part);
+    if (!answer) return std::nullopt;
+    answers.push_back(std::move(*answer));
+  }
+  return answers;
+}
+
+std::string range_request(const std::string& prefix, Directory::Revision after) {
+  return fmt::format(R"({{{},"min_mod_revision":"{}"}})", keys_under(prefix), after + 1);
+}
+
+std::optional<Changes> read_range(std::string_view response) {
+  const json::value whole = parse(response);
+  Changes changes{.through = revision_of(whole)};
+  if (changes.through == 0) return std::nullopt;
+  for (const json::value& pair : list(field(whole, "kvs"))) add(changes, pair);
+  return changes;
+}
+
+std::string watch_request(const std::string& prefix, Directory::Revision after) {
+  return fmt::format(R"({{"create_request":{{{},"start_revision":"{}","filters":["NODELETE"]}}}})", keys_under(prefix),
+                     after + 1);
+}
+
+std::optional<Changes> read_watch_line(std::string_view line) {
+  const json::value whole = parse(line);
+  const json::value& result = field(whole, "result");
+  if (!result.is_object() || is_true(field(result, "canceled"))) return std::nullopt;
+  // The header's revision may be ahead of what this watch has been sent, so only the events count.
+  Changes changes;
+  for (const json::value& event : list(field(result, "events"))) add(changes, field(event, "kv"));
+  return changes;
+}
+
+}  // namespace weir::etcd

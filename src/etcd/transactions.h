@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+#include <unordered_set>
+
+#include "etcd/members.h"
+#include "etcd/messages.h"
+
+namespace weir::etcd {
+
+/// Gathers gets and swaps into transactions, and sends each to one member after another until one answers, without
+/// giving up on the earlier ones. Operations on one key are done one at a time, in order.
+/// Lives on the HTTP client's thread.
+class Transactions {
+ public:
+  /// Is given operations with their answers, side by side.
+  using Finished = std::function<void(std::vector<Operation>, std::vector<Directory::Answer>)>;
+
+  Transactions(http::Client& http, const Members& members, Finished finished)
+      : http_(http), members_(members), finished_(std::move(finished)) {}
+
+  void add(Operation operation);
+  /// Makes transactions start again at the member that Members has found to work.
+  void forget_winner() { winner_.reset(); }
+
+ private:
+  struct Waiting {
+    Operation operation;
+    Instant since;
+  };
+  struct Batch;
+  using Shared = std::shared_ptr<Batch>;
+
+  void launch_soon();
+  void launch();
+  void expire_waiting();
+  std::vector<Operation> take_batch();
+  void hedge(const Shared& batch, Duration delay);
+  void attempt(const Shared& batch);
+  void finish(Batch& batch, std::vector<Directory::Answer> answers);
+
+  http::Client& http_;
+  const Members& members_;
+  Finished finished_;
+  std::list<Waiting> waiting_;
+  std::unordered_set<std::string> keys_in_flight_;
+  std::size_t batches_in_flight_ = 0;
+  bool launch_due_ = false;
+  std::optional<std::size_t> winner_;
+  Duration usual_latency_{};
+};
+
+}  // namespace weir::etcd

@@ -1,0 +1,1 @@
+weir_library(os USES weir_base Threads::Threads)

@@ -1,0 +1,58 @@
+#include "os/process.h"
+
+#include <fmt/core.h>
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <sstream>
+
+namespace weir::os {
+
+Error last_error(std::string_view doing) {
+  const int number = errno;
+  const Code code = number == EADDRINUSE ? Code::address_in_use : number == ENOSPC ? Code::disk_full : Code::io_error;
+  return {code, fmt::format("{}: {}", doing, std::generic_category().message(number))};
+}
+
+void log(std::string_view what, std::string_view detail) {
+  timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  std::tm calendar;
+  char seconds[32];
+  std::strftime(seconds, sizeof seconds, "%FT%T", gmtime_r(&now.tv_sec, &calendar));
+  std::string line = fmt::format("{}.{:06}Z {} {}\n", seconds, now.tv_nsec / 1000, what, detail);
+  // Details quote names that clients chose, which must not be able to forge lines.
+  for (std::size_t at = 0; at + 1 < line.size(); ++at) {
+    if (static_cast<unsigned char>(line[at]) < ' ') line[at] = ' ';
+  }
+  std::fwrite(line.data(), 1, line.size(), stderr);
+}
+
+std::size_t raise_open_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit raised{limit.rlim_max, limit.rlim_max};
+  return setrlimit(RLIMIT_NOFILE, &raised) == 0 ? raised.rlim_cur : limit.rlim_cur;
+}
+
+void name_this_thread(const char* name) { pthread_setname_np(pthread_self(), name); }
+
+std::filesystem::path own_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+std::optional<std::filesystem::path> find_program(const std::string& name) {
+  const auto runnable = [](const std::filesystem::path& path) {
+    return access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path);
+  };
+  if (name.find('/') != name.npos)
+    return runnable(name) ? std::optional(std::filesystem::absolute(name)) : std::nullopt;
+  const char* variable = std::getenv("PATH");
+  std::istringstream folders(variable ? variable : "/usr/local/bin:/usr/bin");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    if (const auto path = std::filesystem::path(folder) / name; runnable(path)) return std::filesystem::absolute(path);
+  }
+  return std::nullopt;
+}
+
+}  // namespace weir::os

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string_view>
+
+#include "weir/error.h"
+
+namespace weir::os {
+
+/// What errno says, after `doing`, such as "cannot open x".
+Error last_error(std::string_view doing);
+
+/// Writes one line to stderr, after the time in UTC. Any thread may call it.
+void log(std::string_view what, std::string_view detail);
+
+/// Raises the limit on open files as far as is allowed, and returns it.
+std::size_t raise_open_file_limit();
+
+/// The name that top and perf show for the calling thread.
+void name_this_thread(const char* name);
+
+std::filesystem::path own_program();
+
+/// Looks through PATH unless `name` has a slash.
+std::optional<std::filesystem::path> find_program(const std::string& name);
+
+}  // namespace weir::os

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+
+#include "cluster/roster.h"
+#include "cluster/settings.h"
+#include "os/socket.h"
+
+namespace weir::server {
+
+inline constexpr std::uint16_t kDefaultPort = 7400;
+
+/// A broker's ports follow one another from the one that is configured.
+enum class Service : std::uint16_t { client, stomp, http, peer };
+
+inline os::Address address_of(Service service, const os::Address& base) {
+  return {base.host, static_cast<std::uint16_t>(base.port + raw(service))};
+}
+
+/// A broker as an operator names it.
+struct Place {
+  std::string name;
+  std::uint32_t site = 0;
+  os::Address address{"127.0.0.1", kDefaultPort};  ///< Where clients reach it.
+
+  Member member() const {
+    return {name, site, address_of(Service::peer, address).text(), address.text(),
+            address_of(Service::http, address).text()};
+  }
+};
+
+/// The protocol's settings, and those that only the shell has.
+struct Tuning : Settings {
+  std::uint32_t turn_pace_us = 500;  ///< Least time between the turns of a busy event loop.
+};
+
+/// All that one broker's process is told.
+struct Config {
+  Place place;
+  std::string listen_host;
+  std::filesystem::path data;
+  std::string cluster = "weir";   ///< Sets this cluster's keys apart from others' in the same etcd.
+  std::vector<os::Address> etcd;  ///< Nearest first.
+  Roster founders;                ///< No members if the broker may only join a cluster that exists.
+  Tuning tuning;
+};
+
+}  // namespace weir::server

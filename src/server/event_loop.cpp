@@ -1,0 +1,55 @@
+#include "server/event_loop.h"
+
+#include <thread>
+
+#include "os/process.h"
+
+namespace weir::server {
+namespace {
+
+constexpr std::uint64_t kInboxTag = 0;
+static_assert(kInboxTag < TcpNetwork::kFirstTag);
+
+/// Long enough that peers may come to doubt this broker, so the log should say why.
+constexpr Duration kStall = 200ms;
+
+}  // namespace
+
+EventLoop::EventLoop(TcpNetwork::Options network, Duration pace) : network_(poller_, inbox_, network), pacer_(pace) {
+  WEIR_CHECK(poller_.add(inbox_.bell(), EPOLLIN, kInboxTag));
+}
+
+void EventLoop::stop() {
+  stopping_ = true;
+  inbox_.ring();
+}
+
+void EventLoop::run(Protocol& protocol) {
+  for (Instant due; !stopping_;) due = turn(protocol, due);
+}
+
+Instant EventLoop::turn(Protocol& protocol, Instant due) {
+  due = std::min(due, network_.due());
+  // Work that is already waiting, such as the next slice of a long job, gains nothing from a pause.
+  if (due > Instant::clock::now()) std::this_thread::sleep_until(pacer_.next_turn());
+
+  bool has_mail = false;
+  for (const epoll_event& event : poller_.wait(due)) {
+    event.data.u64 == kInboxTag ? void(has_mail = true) : network_.note(event);
+  }
+  const Instant start = Instant::clock::now();
+  pacer_.on_turn(start);
+
+  protocol.begin_turn(start);
+  if (has_mail) inbox_.run_all();
+  network_.report_input(protocol, start);
+  const Instant next = protocol.end_turn();
+  network_.send_output();
+
+  const Duration taken = Instant::clock::now() - start;
+  turns_.record(taken);
+  if (taken > kStall) os::log("long_turn", std::to_string(taken / 1ms) + " ms");
+  return next;
+}
+
+}  // namespace weir::server

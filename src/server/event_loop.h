@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+
+#include "server/durations.h"
+#include "server/pacer.h"
+#include "server/tcp_network.h"
+
+namespace weir::server {
+
+/// What the loop drives. The calls mean what Broker's do.
+class Protocol : public Receiver {
+ public:
+  virtual void begin_turn(Instant now) = 0;
+  virtual Instant end_turn() = 0;
+};
+
+/// The one thread that owns a broker's state: wait, take in all that has happened, write once to each connection.
+class EventLoop {
+ public:
+  EventLoop(TcpNetwork::Options network, Duration pace);
+
+  TcpNetwork& network() { return network_; }
+  const TcpNetwork& network() const { return network_; }
+  const Durations& turns() const { return turns_; }
+
+  /// From any thread. The task runs within a turn.
+  void post(Inbox::Task task) { inbox_.post(std::move(task)); }
+  /// From any thread, or a signal handler.
+  void stop();
+
+  void run(Protocol& protocol);
+  /// Waits for something to do, but not past `due`, and does it. Returns when the protocol's next turn is due.
+  Instant turn(Protocol& protocol, Instant due);
+
+ private:
+  Poller poller_;
+  Inbox inbox_;
+  TcpNetwork network_;
+  Pacer pacer_;
+  Durations turns_;
+  std::atomic<bool> stopping_ = false;
+};
+
+}  // namespace weir::server

@@ -1,0 +1,222 @@
+#include "server/event_loop.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+
+#include <map>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "wire/frame.h"
+
+namespace weir::server {
+namespace {
+
+std::string framed(Bytes body) {
+  Buffer out;
+  out.append_fixed(static_cast<std::uint32_t>(body.size()));
+  out.append(body);
+  return std::string(out.view());
+}
+
+/// One loop that dials itself, and notes all that it is told.
+class EventLoopTest : public testing::Test, public Protocol {
+ protected:
+  void start(TcpNetwork::Options options = {}) {
+    loop.emplace(options, 0us);
+    auto listener = os::listen_on({"127.0.0.1", 0});
+    address = os::local_address(*listener);
+    network().listen(std::move(*listener), Port::client);
+  }
+
+  TcpNetwork& network() { return loop->network(); }
+  void turn() { loop->turn(*this, Instant::clock::now() + 1ms); }
+  void settle() {
+    for (int n = 0; n < 20; ++n) turn();
+  }
+
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition) {
+    for (const Instant end = Instant::clock::now() + 30s; !condition() && Instant::clock::now() < end;) turn();
+    return condition();
+  }
+
+  /// Returns the dialling end and the accepted one.
+  std::pair<ConnectionId, ConnectionId> connect() {
+    const std::size_t before = accepted.size();
+    const ConnectionId dialled = network().dial(address.text());
+    WEIR_CHECK(run_until([&] { return accepted.size() > before; }));
+    return {dialled, accepted.back()};
+  }
+
+  void begin_turn(Instant) override {}
+  Instant end_turn() override { return kNever; }
+  void on_accepted(ConnectionId id, Port) override { accepted.push_back(id); }
+  void on_closed(ConnectionId id) override { EXPECT_TRUE(closed.insert(id).second); }
+  void on_frame(ConnectionId id, Bytes frame) override {
+    if (react) react(id, frame);
+    frames[id].emplace_back(frame);
+  }
+
+  std::optional<EventLoop> loop;
+  os::Address address;
+  std::function<void(ConnectionId, Bytes)> react;
+  std::vector<ConnectionId> accepted;
+  std::set<ConnectionId> closed;
+  std::map<ConnectionId, std::vector<std::string>> frames;
+};
+
+TEST_F(EventLoopTest, FramesOfAnySizeArriveWholeAndInOrderThroughPauses) {
+  start();
+  const ConnectionId out = network().dial(address.text());
+  std::mt19937 random(1);
+  std::vector<std::string> sent;
+  for (int n = 0; n < 600; ++n) {
+    sent.emplace_back(1 + random() % (2 << random() % 21), 'a' + n % 26);
+    network().output(out).append(framed(sent.back()));
+  }
+  react = [&](ConnectionId id, Bytes) { network().pause_input(id, random() % 4 == 0); };
+  ASSERT_TRUE(run_until([&] {
+    if (!accepted.empty()) network().pause_input(accepted[0], false);
+    return !accepted.empty() && frames[accepted[0]].size() == sent.size();
+  }));
+  EXPECT_TRUE(frames[accepted[0]] == sent);
+  EXPECT_EQ(network().backlog(out), 0);
+}
+
+TEST_F(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {
+  start();
+  const auto [out, in] = connect();
+  react = [&](ConnectionId id, Bytes) { network().pause_input(id, true); };
+  for (int n = 0; n < 64'000; ++n) network().output(out).append(framed(std::string(1000, 'x')));
+  ASSERT_TRUE(run_until([&] { return !frames[in].empty(); }));
+  settle();
+  EXPECT_EQ(frames[in].size(), 1);
+  EXPECT_GT(network().backlog(out), 0);
+  EXPECT_GT(network().due(), Instant::clock::now());  // It does not spin meanwhile.
+}
+
+TEST_F(EventLoopTest, LastWordsArriveBeforeTheCloseOfWhichOnlyTheOtherSideIsTold) {
+  start();
+  const auto [out, in] = connect();
+  network().output(out).append(framed("goodbye"));
+  network().close(out);
+  network().output(out).append(framed("too late"));
+  ASSERT_TRUE(run_until([&] { return !closed.empty(); }));
+  EXPECT_EQ(frames[in], std::vector<std::string>{"goodbye"});
+  EXPECT_EQ(closed, std::set{in});
+  EXPECT_EQ(network().connections(), 0);
+  EXPECT_NE(connect().first, out);
+}
+
+TEST_F(EventLoopTest, NothingIsReportedAfterClosingFromWithinAFrame) {
+  start();
+  const auto [out, in] = connect();
+  react = [&](ConnectionId id, Bytes) { network().close(id); };
+  network().output(out).append(framed("one") + framed("two"));
+  ASSERT_TRUE(run_until([&] { return closed.contains(out); }));
+  EXPECT_EQ(frames[in], std::vector<std::string>{"one"});
+  EXPECT_FALSE(closed.contains(in));
+}
+
+TEST_F(EventLoopTest, AFailedDialIsReportedLaterAsAClose) {
+  start();
+  for (const char* text : {"127.0.0.1:1", "nonsense", "bad..name:80"}) {
+    const ConnectionId id = network().dial(text);
+    network().output(id).append(framed("hello"));
+    EXPECT_FALSE(closed.contains(id));
+    EXPECT_TRUE(run_until([&] { return closed.contains(id); })) << text;
+  }
+}
+
+TEST_F(EventLoopTest, DialsAHostByNameFromItsOwnAddress) {
+  start({.source = os::Endpoint::numeric({"127.9.9.9", 0})});
+  const auto listener = os::listen_on({"127.0.0.1", 0});
+  network().dial("localhost:" + std::to_string(os::local_address(*listener).port));
+  os::Endpoint caller{.length = sizeof caller.storage};
+  os::Descriptor socket;
+  ASSERT_TRUE(run_until([&] {
+    if (!socket) socket = os::Descriptor(accept(**listener, reinterpret_cast<sockaddr*>(&caller), &caller.length));
+    return bool(socket);
+  }));
+  EXPECT_EQ(caller.address().host, "127.9.9.9");
+}
+
+TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAQuietSpeakerIsNot) {
+  start({.first_frame_patience = 1s});
+  const auto [speaker, speaker_in] = connect();
+  network().output(speaker).append(framed("hello"));
+  const auto [vandal, vandal_in] = connect();
+  network().output(vandal).append("GET / HTTP/1.1\r\n\r\n");
+  const auto [mute, mute_in] = connect();
+  ASSERT_TRUE(run_until([&] { return closed.contains(vandal_in) && closed.contains(mute_in); }));
+  EXPECT_FALSE(closed.contains(speaker_in));
+  EXPECT_EQ(network().counters().dropped_for_garbage, 1);
+  EXPECT_EQ(network().counters().dropped_for_silence, 1);
+}
+
+TEST_F(EventLoopTest, AFloodingClientDoesNotStarveAnother) {
+  start({.client_read_budget = 0us});
+  const auto [flood, flood_in] = connect();
+  const auto [modest, modest_in] = connect();
+  for (int n = 0; n < 20'000; ++n) network().output(flood).append(framed(std::string(1000, 'x')));
+  ASSERT_TRUE(run_until([&] { return !frames[flood_in].empty(); }));
+  network().output(modest).append(framed("me too"));
+  ASSERT_TRUE(run_until([&] { return !frames[modest_in].empty(); }));
+  EXPECT_LT(frames[flood_in].size(), 10'000);
+}
+
+TEST_F(EventLoopTest, ClientsBeyondTheLimitAreTurnedAway) {
+  start({.most_connections = 2});
+  connect();
+  const ConnectionId extra = network().dial(address.text());
+  ASSERT_TRUE(run_until([&] { return closed.contains(extra); }));
+  EXPECT_EQ(accepted.size(), 1);
+}
+
+TEST_F(EventLoopTest, AcceptingResumesAfterDescriptorsRanOut) {
+  start();
+  settle();
+  network().dial(address.text());
+  rlimit usual;
+  getrlimit(RLIMIT_NOFILE, &usual);
+  // The undefined-behaviour sanitizer needs descriptors too, so they run out only for the one call.
+  const auto report_input_with_no_descriptors = [&] {
+    const rlimit none{0, usual.rlim_max};
+    network().note({.events = EPOLLIN, .data = {.u64 = TcpNetwork::kFirstTag}});
+    setrlimit(RLIMIT_NOFILE, &none);
+    network().report_input(*this, Instant::clock::now());
+    setrlimit(RLIMIT_NOFILE, &usual);
+  };
+  report_input_with_no_descriptors();
+  EXPECT_EQ(network().counters().accept_failures, 1);
+  EXPECT_NE(network().due(), kNever);
+  EXPECT_TRUE(run_until([&] { return !accepted.empty(); }));
+}
+
+TEST_F(EventLoopTest, RunsEveryTaskThatOtherThreadsPost) {
+  start();
+  int done = 0;
+  const auto post_many = [&] {
+    for (int n = 0; n < 20'000; ++n) loop->post([&] { ++done == 40'000 ? loop->stop() : void(); });
+  };
+  const std::jthread one(post_many), other(post_many);
+  loop->run(*this);
+  EXPECT_EQ(done, 40'000);
+}
+
+TEST(Pacer, LetsAFewTurnsThroughAfterARestAndThenKeepsThePace) {
+  Pacer pacer(500us);
+  const Instant rested = Instant() + 1h;
+  Instant now = rested;
+  for (int turn = 0; turn < 1000; ++turn) {
+    now = std::max(now, pacer.next_turn());
+    EXPECT_TRUE(turn > 5 || now == rested);
+    pacer.on_turn(now);
+  }
+  EXPECT_NEAR((now - rested) / 500us, 1000, 10);
+}
+
+}  // namespace
+}  // namespace weir::server

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace weir::server {
+
+/// Spaces out the turns of a busy loop, so that each write carries more. A loop that has been idle has a few turns in
+/// hand, enough for one request's whole exchange to run undelayed.
+class Pacer {
+ public:
+  explicit Pacer(Duration pace) : pace_(pace) {}
+
+  void on_turn(Instant start) { next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) + pace_; }
+  Instant next_turn() const { return next_; }
+
+ private:
+  static constexpr int kTurnsInHand = 6;
+
+  Duration pace_;
+  Instant next_;
+};
+
+}  // namespace weir::server

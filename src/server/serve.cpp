@@ -1,0 +1,112 @@
+#include "server/serve.h"
+
+#include <fmt/core.h>
+
+#include <csignal>
+#include <random>
+
+#include "etcd/etcd_directory.h"
+#include "os/files.h"
+#include "os/process.h"
+#include "server/endpoints.h"
+#include "server/file_disk.h"
+
+namespace weir::server {
+namespace {
+
+/// What can be refused to a broker, and so is got before anything starts.
+struct Claims {
+  os::Descriptor folder, client, peer, http;
+};
+
+Result<Claims> claim(const Config& config) {
+  auto folder = os::lock_folder(config.data);
+  if (!folder) return folder.error();
+  Claims claims{std::move(*folder)};
+  for (const auto& [service, socket] :
+       {std::pair(Service::client, &claims.client), {Service::peer, &claims.peer}, {Service::http, &claims.http}}) {
+    auto listener = os::listen_on(address_of(service, {config.listen_host, config.place.address.port}));
+    if (!listener) return listener.error();
+    *socket = std::move(*listener);
+  }
+  return claims;
+}
+
+TcpNetwork::Options network_options(const os::Descriptor& listener) {
+  const std::size_t files = os::raise_open_file_limit(), reserve = std::min<std::size_t>(files / 2, 640);
+  return {.source = os::Endpoint::numeric({os::local_address(listener).host, 0}),
+          .most_connections = files - reserve,
+          .more_for_peers = reserve / 2};
+}
+
+BrokerOptions broker_options(const Config& config) {
+  std::random_device random;
+  return {.self = config.place.member(),
+          .founders = config.founders,
+          .settings = config.tuning,
+          .seed = std::uint64_t{random()} << 32 | random(),
+          .notice = os::log};
+}
+
+/// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
+class Shell final : public Protocol {
+ public:
+  Shell(const Config& config, Claims claims, const TcpNetwork::Options& network)
+      : loop_(network, 1us * config.tuning.turn_pace_us),
+        disk_(std::move(claims.folder),
+              [this](std::uint64_t token) { loop_.post([this, token] { broker_.on_flushed(token); }); }),
+        directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
+                    std::bind_front(&EventLoop::post, &loop_), os::log}),
+        broker_(broker_options(config), loop_.network(), disk_, directory_, Instant::clock::now()),
+        endpoints_(loop_, std::bind_front(&Broker::ask, &broker_)),
+        http_(std::move(claims.http), [this](http::Server::Request request, http::Server::Respond respond) {
+          loop_.post([=, this] { endpoints_.answer(request, respond); });
+        }) {
+    loop_.network().listen(std::move(claims.peer), Port::peer);
+    loop_.network().listen(std::move(claims.client), Port::client);
+  }
+
+  EventLoop& loop() { return loop_; }
+
+  void begin_turn(Instant now) override { broker_.begin_turn(now); }
+  Instant end_turn() override { return broker_.end_turn(); }
+  void on_accepted(ConnectionId connection, Port port) override { broker_.on_accepted(connection, port); }
+  void on_frame(ConnectionId connection, Bytes frame) override { broker_.on_frame(connection, frame); }
+  void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }
+
+ private:
+  EventLoop loop_;
+  FileDisk disk_;
+  etcd::EtcdDirectory directory_;
+  Broker broker_;
+  Endpoints endpoints_;
+  http::Server http_;
+};
+
+std::atomic<EventLoop*> running_loop;
+
+/// A broker recovers from any kind of exit, so stopping in good order is a courtesy that gets only a short time.
+void on_stop_signal(int) {
+  EventLoop* loop = running_loop.exchange(nullptr);
+  if (!loop) _exit(0);
+  loop->stop();
+  alarm(2);
+}
+
+}  // namespace
+
+std::optional<Error> serve(const Config& config) {
+  for (const int number : {SIGINT, SIGTERM, SIGALRM}) std::signal(number, on_stop_signal);
+  auto claims = claim(config);
+  if (!claims) return claims.error();
+  const TcpNetwork::Options network = network_options(claims->peer);
+  Shell shell(config, std::move(*claims), network);
+  os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
+                                 network.most_connections, config.place.address.text()));
+  running_loop = &shell.loop();
+  shell.loop().run(shell);
+  os::log("stopped", config.place.name);
+  return std::nullopt;
+}
+
+}  // namespace weir::server

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "os/resolver.h"
+#include "ports/network.h"
+#include "server/buffer_pool.h"
+#include "server/connection.h"
+#include "server/inbox.h"
+#include "server/poller.h"
+
+namespace weir::server {
+
+/// Who is told what arrives. The calls mean what Broker's do.
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+  virtual void on_accepted(ConnectionId connection, Port port) = 0;
+  virtual void on_frame(ConnectionId connection, Bytes frame) = 0;
+  virtual void on_closed(ConnectionId connection) = 0;
+};
+
+/// The Network over TCP. In a turn each connection is read at most once and written at most once, peers first.
+class TcpNetwork final : public Network {
+ public:
+  struct Options {
+    std::optional<os::Endpoint> source;  ///< Where outgoing connections come from.
+    /// Clients are turned away beyond this, and peers a little later, so that the disk and etcd still get descriptors.
+    std::size_t most_connections = 1000, more_for_peers = 0;
+    Duration first_frame_patience = 10s;
+    /// Once a turn has spent this long on clients' input, the rest of them go first in the next.
+    Duration client_read_budget = 2ms;
+  };
+
+  struct Counters {
+    std::uint64_t reads = 0, writes = 0, bytes_read = 0, bytes_written = 0;
+    std::uint64_t accepted = 0, turned_away = 0, accept_failures = 0, dropped_for_garbage = 0, dropped_for_silence = 0;
+  };
+
+  /// Poller tags below this are free for others.
+  static constexpr std::uint64_t kFirstTag = 1;
+
+  TcpNetwork(Poller& poller, Inbox& inbox, Options options) : poller_(poller), inbox_(inbox), options_(options) {}
+
+  void listen(os::Descriptor listener, Port port);
+
+  // A turn calls these three in this order.
+  void note(const epoll_event& event);
+  void report_input(Receiver& receiver, Instant now);
+  void send_output();
+
+  /// When a turn is needed even if the poller says nothing. In the past if there is input left over.
+  Instant due() const;
+
+  const Counters& counters() const { return counters_; }
+  std::size_t connections() const { return slots_.size() - free_slots_.size(); }
+
+  ConnectionId dial(std::string_view address) override;
+  Buffer& output(ConnectionId connection) override;
+  std::size_t backlog(ConnectionId connection) const override;
+  void pause_input(ConnectionId connection, bool paused) override;
+  void close(ConnectionId connection) override;
+
+ private:
+  struct Listener {
+    os::Descriptor socket;
+    Port port;
+    Instant due = kNever;
+  };
+  struct Newcomer {
+    ConnectionId id;
+    Instant deadline;
+  };
+
+  /// Null once it is closed.
+  Connection* find(ConnectionId id) const;
+  Connection& add(Port port);
+  void attach(Connection& connection, os::Descriptor socket);
+  void connect(Connection& connection, const std::optional<os::Endpoint>& target);
+  void accept_from(Listener& listener, Receiver& receiver, Instant now);
+  void drop_silent(Receiver& receiver, Instant now);
+
+  void queue_to_read(Connection& connection);
+  void queue_to_write(Connection& connection);
+  void read_queued(Port port, Receiver& receiver, Instant stop);
+  void read(Connection& connection, Receiver& receiver);
+  bool report_frames(Connection& connection, Buffer& bytes, Receiver& receiver);
+  void drop(Connection& connection, Receiver& receiver);
+  void write(Connection& connection);
+
+  Poller& poller_;
+  Inbox& inbox_;
+  const Options options_;
+  os::Resolver resolver_;
+  std::vector<Listener> listeners_;
+
+  /// An id is a serial number above the index of its slot, so finding a connection takes no hashing.
+  std::vector<std::unique_ptr<Connection>> slots_;
+  std::vector<std::uint32_t> free_slots_;
+  std::uint64_t serial_ = 0;
+
+  std::array<std::deque<ConnectionId>, 2> to_read_;   ///< By port.
+  std::array<std::vector<Connection*>, 2> to_write_;  ///< By port.
+  std::deque<Newcomer> newcomers_;
+  Buffer shared_input_, discarded_;
+  BufferPool pool_;
+  Counters counters_;
+};
+
+}  // namespace weir::server
