@@ -29,29 +29,31 @@ void Members::check() {
 }
 
 void Members::probe(std::size_t index, std::function<void(bool works)> done) {
-  // The read is linearizable, so a member that has lost the majority fails it too.
-  http_.send({addresses_[index], "/v3/kv/range", range_request("/weir-probe/", 0), kProbePatience},
-             [done = std::move(done)](int status, std::string_view) { done(status == 200); });
+  // This does not queue behind writes, so a busy member is not taken for a dead one.
+  http_.send({addresses_[index], "/v3/maintenance/status", "{}", kProbePatience},
+             [done = std::move(done)](int status, std::string_view body) { done(status == 200 && has_leader(body)); });
 }
 
 void Members::on_checked(bool works) {
   if (works) {
-    if (std::exchange(failures_in_a_row_, 0) > 0) notice_("etcd_reached", addresses_[current_].text());
+    if (std::exchange(failures_in_a_row_, 0) > 0) move_to(current_);
     return;
   }
   if (++failures_in_a_row_ == size()) notice_("etcd_unreachable", "failover and new names wait until it is back");
   current_ = (current_ + 1) % size();
-  moved_();
   if (failures_in_a_row_ < size()) check();
 }
 
 void Members::try_nearest() {
   probe(0, [this](bool works) {
-    if (!works || current_ == 0) return;
-    current_ = 0;
-    notice_("etcd_reached", addresses_[current_].text());
-    moved_();
+    if (works && current_ != 0) move_to(0);
   });
+}
+
+void Members::move_to(std::size_t index) {
+  current_ = index;
+  notice_("etcd_reached", addresses_[index].text());
+  moved_();
 }
 
 }  // namespace weir::etcd

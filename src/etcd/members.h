@@ -13,7 +13,7 @@ class Members {
  public:
   using Notice = std::function<void(std::string_view what, std::string_view detail)>;
 
-  /// `addresses` are nearest first. `moved` is called when current() has changed, or has just failed.
+  /// `addresses` are nearest first. `moved` is called when current() is found to work, after a failure or a change.
   Members(http::Client& http, std::vector<os::Address> addresses, Notice notice, std::function<void()> moved);
 
   std::size_t size() const { return addresses_.size(); }
@@ -29,6 +29,7 @@ class Members {
   void probe(std::size_t index, std::function<void(bool works)> done);
   void on_checked(bool works);
   void try_nearest();
+  void move_to(std::size_t index);
 
   http::Client& http_;
   std::vector<os::Address> addresses_;

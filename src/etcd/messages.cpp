@@ -120,6 +120,8 @@ std::optional<std::vector<Directory::Answer>> read_transaction(std::string_view 
   return answers;
 }
 
+bool has_leader(std::string_view response) { return number(field(parse(response), "leader")) != 0; }
+
 std::string range_request(const std::string& prefix, Directory::Revision after) {
   return fmt::format(R"({{{},"min_mod_revision":"{}"}})", keys_under(prefix), after + 1);
 }

@@ -22,6 +22,9 @@ std::string transaction_request(const std::vector<Operation>& operations);
 std::optional<std::vector<Directory::Answer>> read_transaction(std::string_view response,
                                                                const std::vector<Operation>& operations);
 
+/// Reads the response to /v3/maintenance/status.
+bool has_leader(std::string_view response);
+
 struct Changes {
   std::vector<std::pair<std::string, Directory::Value>> values;
   Directory::Revision through = 0;  ///< Nothing up to this revision is left to report.

@@ -8,8 +8,7 @@
 
 namespace weir::etcd {
 
-/// Gathers gets and swaps into transactions, and sends each to one member after another until one answers, without
-/// giving up on the earlier ones. Operations on one key are done one at a time, in order.
+/// Gathers gets and swaps into transactions. Operations on one key are done one at a time, in order.
 /// Lives on the HTTP client's thread.
 class Transactions {
  public:
@@ -29,14 +28,12 @@ class Transactions {
     Instant since;
   };
   struct Batch;
-  using Shared = std::shared_ptr<Batch>;
 
   void launch_soon();
   void launch();
   void expire_waiting();
   std::vector<Operation> take_batch();
-  void hedge(const Shared& batch, Duration delay);
-  void attempt(const Shared& batch);
+  void deliver(std::vector<Operation> operations);
   void finish(Batch& batch, std::vector<Directory::Answer> answers);
 
   http::Client& http_;
@@ -47,7 +44,8 @@ class Transactions {
   std::size_t batches_in_flight_ = 0;
   bool launch_due_ = false;
   std::optional<std::size_t> winner_;
-  Duration usual_latency_{};
+  /// Shrinks when etcd is slow, so that all brokers together never queue more than it can do within our patience.
+  std::size_t batch_limit_ = 8;
 };
 
 }  // namespace weir::etcd

@@ -23,7 +23,7 @@ class Directory {
     bool swapped = false;
     Value value;  ///< The key's value once the operation was done.
   };
-  /// Called exactly once, within a second or two.
+  /// Called exactly once, within ten seconds or so.
   using Done = std::function<void(const Answer&)>;
 
   virtual ~Directory() = default;
