@@ -9,6 +9,7 @@
 #include <numeric>
 #include <sstream>
 
+#include "admin/survey.h"
 #include "bench/measure/plain_json.h"
 
 namespace weir::bench {
@@ -18,7 +19,6 @@ namespace json = boost::json;
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMostLinksListed = 400;
-constexpr const char* kReportRequest = R"({"op":"report"})";
 
 json::value parse(std::string_view text) {
   json::error_code unreadable;
@@ -42,18 +42,6 @@ std::span<const json::value> elements(const json::value& value) {
 
 std::string contents_of(const std::string& path) { return (std::ostringstream() << std::ifstream(path).rdbuf()).str(); }
 
-/// Calls back with the index and the text of each report that comes within `timeout`.
-template <class OnReport>
-void ask_all(Loop& loop, std::vector<Client>& clients, Timeout timeout, OnReport on_report) {
-  std::size_t waiting = clients.size();
-  for (std::size_t i = 0; i < clients.size(); ++i)
-    clients[i].ask(kReportRequest, timeout, [&, i](Result<std::string> report) {
-      if (report) on_report(i, *report);
-      --waiting;
-    });
-  while (waiting > 0) loop.poll(50ms);
-}
-
 }  // namespace
 
 Result<std::vector<BrokerAddress>> brokers_in_file(const std::string& path) {
@@ -67,17 +55,14 @@ Result<std::vector<BrokerAddress>> brokers_in_file(const std::string& path) {
   return brokers;
 }
 
-Result<std::vector<BrokerAddress>> brokers_at(const std::vector<std::string>& servers) {
-  Loop loop;
-  std::vector<Client> clients;
-  for (const std::string& server : servers) clients.emplace_back(loop, ClientOptions{{server}});
-  std::vector<BrokerAddress> brokers(servers.size());
-  ask_all(loop, clients, 20s, [&](std::size_t i, const std::string& report) {
-    const json::value fields = parse(report);
-    brokers[i] = {text(member(fields, "name")), servers[i], static_cast<int>(number(member(fields, "site")))};
-  });
-  for (std::size_t i = 0; i < servers.size(); ++i)
-    if (brokers[i].client.empty()) return Error{Code::unavailable, "no answer from " + servers[i]};
+Result<std::vector<BrokerAddress>> brokers_known_to(const std::vector<std::string>& servers) {
+  const auto roster = admin::Health::from_roster(admin::ask({servers}, {{"op", "roster"}}, 20s));
+  if (!roster.problems.empty()) return Error{Code::unavailable, roster.problems.front().text};
+  std::vector<BrokerAddress> brokers;
+  for (const admin::BrokerHealth& member : roster.brokers)
+    if (!member.draining && !member.retired)
+      brokers.push_back({member.name, member.client, static_cast<int>(member.site)});
+  if (brokers.empty()) return Error{Code::unavailable, "every broker is draining or retired"};
   return brokers;
 }
 
@@ -97,8 +82,13 @@ BrokerWatch::BrokerWatch(std::vector<BrokerAddress> brokers) {
 void BrokerWatch::sample(Micros now) {
   Counters moment{{"at_seconds", static_cast<double>(std::max<Micros>(now, 0)) / kSecond}};
   for (Broker& broker : brokers_) take_process(broker, moment);
-  ask_all(loop_, clients_, 1s,
-          [&](std::size_t i, const std::string& report) { take_report(brokers_[i], report, moment); });
+  std::size_t waiting = clients_.size();
+  for (std::size_t i = 0; i < clients_.size(); ++i)
+    clients_[i].ask(R"({"op":"report"})", 1s, [&, i](Result<std::string> report) {
+      if (report) take_report(brokers_[i], *report, moment);
+      --waiting;
+    });
+  while (waiting > 0) loop_.poll(50ms);
   series_.push_back(std::move(moment));
 }
 

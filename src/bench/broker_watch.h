@@ -9,8 +9,8 @@ namespace weir::bench {
 
 /// Reads a cluster.json, as `weir up` and `weir plan` write it.
 Result<std::vector<BrokerAddress>> brokers_in_file(const std::string& path);
-/// Asks each of these brokers for its name and site.
-Result<std::vector<BrokerAddress>> brokers_at(const std::vector<std::string>& servers);
+/// Asks one of these for the roster.
+Result<std::vector<BrokerAddress>> brokers_known_to(const std::vector<std::string>& servers);
 
 /// Follows what the brokers do and cost: from their own reports, and from /proc for those on this machine.
 class BrokerWatch {

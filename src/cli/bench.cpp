@@ -52,8 +52,8 @@ int run_bench(Arguments& arguments) {
       (std::sscanf(arguments.shard.c_str(), "%d/%d", &options.shard, &options.shard_count) != 2 || options.shard < 0 ||
        options.shard >= options.shard_count))
     return fail({Code::invalid_request, "--shard takes I/N, with I from 0 to N-1"});
-  auto brokers =
-      arguments.cluster.empty() ? bench::brokers_at(arguments.servers) : bench::brokers_in_file(arguments.cluster);
+  auto brokers = arguments.cluster.empty() ? bench::brokers_known_to(arguments.servers)
+                                           : bench::brokers_in_file(arguments.cluster);
   if (!brokers) return fail(brokers.error());
 
   options.brokers = std::move(*brokers);
@@ -119,7 +119,7 @@ const Registration registration("bench", "Load a cluster, verify what arrives, a
   auto& arguments = command.state<Arguments>();
   bench::Options& options = arguments.options;
   command.option("--cluster", arguments.cluster, "The cluster.json that `weir up` wrote").value_name("FILE");
-  command.option("--server", arguments.servers, "Or else, all the brokers to use")
+  command.option("--server", arguments.servers, "Or else any brokers, from which the others are learned")
       .comma_separated()
       .value_name("HOST:PORT");
   command.option("--connections", arguments.connections, "One for each firm, or for each session")
