@@ -1,1 +1,1 @@
-weir_library(wire USES weir_base)
+weir_library(wire USES weir_base weir_ports)

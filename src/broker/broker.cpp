@@ -1,0 +1,110 @@
+#include "broker/broker.h"
+
+#include "broker/admin.h"
+
+namespace weir {
+
+struct Broker::Parts {
+  Parts(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now)
+      : context{.settings = options.settings,
+                .now = now,
+                .random = std::mt19937_64(options.seed),
+                .listener = std::move(options.notice)},
+        network(network),
+        directory(directory),
+        membership(context, directory, std::move(options.self), std::move(options.founders)),
+        peers(context, network),
+        placements(context, directory),
+        journal(context, disk),
+        next_chores(now) {}
+
+  Context context;
+  Network& network;
+  Directory& directory;
+  Membership membership;
+  Peers peers;
+  Placements placements;
+  Journal journal;
+  Host host{context, peers, placements, journal};
+
+  Logs::Found found;
+  std::optional<Roles> roles;  ///< Once enrolled.
+  Instant next_chores;
+  Buffer loopback;
+};
+
+Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now)
+    : parts_(std::make_unique<Parts>(std::move(options), network, disk, directory, now)) {
+  parts_->journal.load([&](const Record& record, Location location) {
+    std::unique_ptr<Chain>& chain = parts_->found[record.log];
+    if (!chain) chain = std::make_unique<Chain>(parts_->journal, record.log);
+    chain->restore(record, location);
+  });
+}
+
+Broker::~Broker() = default;
+
+void Broker::begin_turn(Instant now) {
+  Context& context = parts_->context;
+  if (now - parts_->next_chores > context.settings.heartbeat) parts_->peers.excuse_silence();
+  context.now = now;
+  context.next_turn = kNever;
+  if (parts_->roles) parts_->roles->board.replay_budget = context.settings.chunk_bytes;
+}
+
+Instant Broker::end_turn() {
+  Parts& parts = *parts_;
+  Context& context = parts.context;
+  if (!parts.roles && parts.membership.enrolled()) {
+    parts.roles.emplace(parts.host, parts.network, parts.directory, parts.membership, std::move(parts.found),
+                        [this](std::string_view json, auto reply) { ask(json, std::move(reply)); });
+  }
+  context.chores = context.now >= parts.next_chores;
+  if (context.chores) parts.next_chores = context.now + context.settings.heartbeat;
+  parts.membership.work();
+  parts.peers.work();
+
+  // What one role here tells another need not wait for the next turn.
+  for (int pass = 0; parts.roles; ++pass) {
+    parts.roles->work();
+    context.chores = false;
+    parts.loopback.clear();
+    parts.peers.take_loopback(parts.loopback);
+    Bytes frames = parts.loopback.view();
+    if (frames.empty()) break;
+    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
+      parts.roles->on_peer_frame(parts.peers.self(), frame);
+    if (pass == 3) {
+      context.wake_at(context.now);
+      break;
+    }
+  }
+  context.chores = false;
+  if (parts.roles) parts.roles->edge.end_turn();
+  parts.journal.work();
+  return std::min(context.next_turn, parts.next_chores);
+}
+
+void Broker::on_accepted(ConnectionId connection, Port port) {
+  if (!parts_->roles) return parts_->network.close(connection);
+  port == Port::peer ? parts_->peers.on_accepted(connection) : parts_->roles->door.on_accepted(connection);
+}
+
+void Broker::on_frame(ConnectionId connection, Bytes frame) {
+  if (!parts_->roles) return;
+  if (!parts_->peers.owns(connection)) return parts_->roles->door.on_frame(connection, frame);
+  if (const Link link = parts_->peers.on_frame(connection, frame)) parts_->roles->on_peer_frame(link, frame);
+}
+
+void Broker::on_closed(ConnectionId connection) {
+  if (!parts_->roles) return;
+  parts_->peers.owns(connection) ? parts_->peers.on_closed(connection) : parts_->roles->door.on_closed(connection);
+}
+
+void Broker::on_flushed(std::uint64_t token) { parts_->journal.on_flushed(token); }
+
+void Broker::ask(std::string_view json, std::function<void(std::string)> reply) {
+  answer_operator(json, parts_->membership, parts_->roles ? &*parts_->roles : nullptr, std::move(reply));
+}
+
+}  // namespace weir

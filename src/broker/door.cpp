@@ -1,0 +1,208 @@
+#include "broker/door.h"
+
+namespace weir {
+namespace {
+
+constexpr std::size_t kMostResolving = 65'536, kMostQuestions = 64;
+
+std::string key_of(wire::Role role, std::string_view name) {
+  return (role == wire::Role::publisher ? "publishers/" : "sessions/") + std::string(name);
+}
+
+bool is_valid_name(std::string_view name) {
+  const auto is_printable = [](char letter) { return letter > ' ' && letter < 0x7f; };
+  return !name.empty() && name.size() <= wire::kMaxNameBytes && std::ranges::all_of(name, is_printable);
+}
+
+}  // namespace
+
+Door::Door(Host& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask)
+    : context_(host.context),
+      placements_(host.placements),
+      network_(network),
+      directory_(directory),
+      logs_(logs),
+      edge_(edge),
+      ask_(std::move(ask)) {}
+
+wire::Open Door::Request::get() const {
+  wire::Open whole = open;
+  whole.name = name;
+  whole.advertisement = advertisement;
+  return whole;
+}
+
+void Door::untie(Directory& directory, const std::string& name, std::uint64_t revision) {
+  if (revision) directory.swap(key_of(wire::Role::subscriber, name), revision, {}, [](const Directory::Answer&) {});
+}
+
+void Door::on_frame(ConnectionId connection, Bytes frame) {
+  const auto found = visitors_.find(connection);
+  if (found == visitors_.end()) return;
+  Visitor& visitor = found->second;
+  const auto handle = [&](const auto& message) { on(connection, visitor, message); };
+  using namespace wire;
+  const bool understood = visitor.has_greeted
+                              ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::Ask>(frame, handle)
+                              : dispatch<Hello>(frame, handle);
+  if (!understood) expel(connection, "that was not a frame of Weir's client protocol");
+}
+
+void Door::on_closed(ConnectionId connection) {
+  visitors_.erase(connection);
+  edge_.disconnect(connection);
+  for (auto& [log, stream] : logs_.streams()) stream.inlet.disconnect(connection);
+}
+
+void Door::expel(ConnectionId connection, std::string_view why) {
+  context_.notice("client_expelled", why);
+  wire::write(network_.output(connection), wire::Ended{0, Code::protocol_error, why});
+  on_closed(connection);
+  network_.close(connection);
+}
+
+void Door::on(ConnectionId connection, Visitor& visitor, const wire::Hello& hello) {
+  if (hello.magic != wire::kClientMagic || hello.version != wire::kVersion)
+    return expel(connection, "this broker speaks version 1 of Weir's client protocol");
+  visitor.has_greeted = true;
+  const Member& self = context_.roster[context_.self];
+  wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.silence / 1ms)};
+  for (const BrokerId neighbour : context_.layout.neighbours(context_.self))
+    welcome.neighbours.push_back(context_.roster[neighbour].client_address);
+  wire::write(network_.output(connection), welcome);
+}
+
+void Door::on(ConnectionId connection, Visitor&, const wire::Publish& publish) {
+  for (auto& [log, stream] : logs_.streams())
+    if (stream.inlet.publish({connection, publish.channel}, publish)) return;
+}
+
+void Door::on(ConnectionId connection, Visitor&, const wire::Change& change) {
+  edge_.change({connection, change.channel}, change);
+}
+
+void Door::on(ConnectionId connection, Visitor&, const wire::Confirm& confirm) {
+  edge_.confirm(connection, confirm.checkpoint);
+}
+
+void Door::on(ConnectionId connection, Visitor& visitor, const wire::Close& close) {
+  const Seat seat{connection, close.channel};
+  if (visitor.resolving.erase(close.channel) && close.graceful)
+    wire::write(network_.output(connection), wire::Ended{close.channel, Code::closed, "closed"});
+  edge_.close(seat, close);
+  for (auto& [log, stream] : logs_.streams()) stream.inlet.close(seat, close);
+}
+
+void Door::on(ConnectionId connection, Visitor& visitor, const wire::Ask& ask) {
+  if (++visitor.questions > kMostQuestions) return expel(connection, "too many questions are unanswered");
+  ask_(ask.json, [this, connection, id = ask.id](const std::string& json) {
+    const auto found = visitors_.find(connection);
+    if (found == visitors_.end()) return;
+    --found->second.questions;
+    wire::write(network_.output(connection), wire::Reply{id, json});
+  });
+}
+
+bool Door::is_log_for(wire::Role role, LogId log) const {
+  return raw(log) < context_.roster.log_count() && context_.roster.is_stream(log) == (role == wire::Role::publisher);
+}
+
+bool Door::leads(LogId log) const { return logs_.streams().contains(log) || edge_.groups().contains(log); }
+
+bool Door::knows(LogId log, std::string_view name) const {
+  if (context_.roster.is_stream(log)) return logs_.streams().at(log).inlet.knows(name);
+  return edge_.groups().at(log).registry().find(name);
+}
+
+LogId Door::find_locally(const wire::Open& open) const {
+  const auto search = [&](const auto& led) {
+    for (const auto& [log, role] : led)
+      if (knows(log, open.name)) return log;
+    return kNoLog;
+  };
+  return open.role == wire::Role::publisher ? search(logs_.streams()) : search(edge_.groups());
+}
+
+void Door::on(ConnectionId connection, Visitor& visitor, const wire::Open& open) {
+  const Seat seat{connection, open.channel};
+  if (open.channel <= visitor.last_channel || open.role > wire::Role::subscriber || open.instance == 0 ||
+      (open.erase && open.role == wire::Role::publisher) || visitor.resolving.size() >= kMostResolving)
+    return expel(connection, "that channel cannot be opened");
+  visitor.last_channel = open.channel;
+  if (!is_valid_name(open.name)) {
+    const Bytes why = "a name is 1 to 128 printable ASCII characters, without spaces";
+    return wire::write(network_.output(connection), wire::Ended{open.channel, Code::invalid_name, why});
+  }
+  // The directory is asked only as a last resort, so that known names can come and go while it is down.
+  const LogId log = is_log_for(open.role, open.log) ? open.log : find_locally(open);
+  if (log != kNoLog && (!leads(log) || open.resuming || knows(log, open.name))) return admit(seat, open, log, {});
+  if (log != kNoLog && open.role == wire::Role::subscriber) visitor.group = log;
+  resolve(visitor, {seat, open, std::string(open.name), std::string(open.advertisement)});
+}
+
+LogId Door::choose_log(Visitor& visitor, wire::Role role) {
+  if (role == wire::Role::publisher) return context_.layout.stream_for(context_.self, new_publishers_++);
+  if (leads(visitor.group)) return visitor.group;
+  // Groups that we hold for another broker will go back to it, and take their sessions along.
+  std::vector<LogId> own, held;
+  for (const auto& [log, group] : edge_.groups())
+    (context_.layout.home_of(log) == context_.self ? own : held).push_back(log);
+  const std::vector<LogId>& choices = own.empty() ? held : own;
+  return visitor.group = choices.empty() ? kNoLog : choices[new_visitors_++ % choices.size()];
+}
+
+void Door::resolve(Visitor& visitor, Request request) {
+  visitor.resolving.insert(request.seat.channel);
+  const LogId choice = choose_log(visitor, request.open.role);
+  std::string key = key_of(request.open.role, request.name);
+  auto done = [this, request = std::move(request)](const Directory::Answer& answer) {
+    on_tie(request, answer, answer.swapped);
+  };
+  if (choice == kNoLog) return directory_.get(std::move(key), std::move(done));
+  directory_.swap(std::move(key), 0, encoded(Tie{choice, placements_.of(choice).era}), std::move(done));
+}
+
+void Door::on_tie(const Request& request, const Directory::Answer& answer, bool is_fresh) {
+  const auto visitor = visitors_.find(request.seat.connection);
+  if (visitor == visitors_.end() || !visitor->second.resolving.erase(request.seat.channel)) return;
+  const wire::Open open = request.get();
+  const auto tie = answer.reached ? decoded<Tie>(answer.value.bytes) : std::nullopt;
+  if (!tie || !is_log_for(open.role, tie->log)) return redirect(request.seat, kNoLog);
+  const LogId log = tie->log;
+  if (is_fresh || open.role == wire::Role::publisher || !leads(log) || knows(log, open.name))
+    return admit(request.seat, open, log, {answer.value.revision, tie->era < placements_.of(log).era});
+
+  // The tie may be that of a deleted session, and about to be cut. Writing it again makes that cut miss.
+  visitor->second.resolving.insert(request.seat.channel);
+  directory_.swap(key_of(open.role, open.name), answer.value.revision, answer.value.bytes,
+                  [this, request](const Directory::Answer& again) { on_tie(request, again, again.swapped); });
+}
+
+void Door::admit(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie) {
+  if (const auto stream = logs_.streams().find(log);
+      stream != logs_.streams().end() && stream->second.inlet.is_accepting())
+    return stream->second.inlet.open(seat, open);
+  if (const auto group = edge_.groups().find(log); group != edge_.groups().end() && group->second.is_accepting())
+    return edge_.open(log, seat, open, tie);
+  redirect(seat, log);
+}
+
+void Door::redirect(Seat seat, LogId log) {
+  Bytes address;
+  if (log != kNoLog) {
+    placements_.refresh(log);
+    const BrokerId primary = placements_.of(log).primary;
+    if (context_.roster.has(primary) && primary != context_.self) address = context_.roster[primary].client_address;
+  }
+  wire::write(network_.output(seat.connection), wire::Redirect{seat.channel, log, address});
+}
+
+void Door::work() {
+  if (!context_.chores) return;
+  for (const auto& [connection, visitor] : visitors_) {
+    if (!visitor.has_greeted || edge_.was_recently_written(connection)) continue;
+    if (Buffer& out = network_.output(connection); out.empty()) wire::write(out, wire::Heartbeat{});
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "broker/logs.h"
+
+namespace weir {
+
+/// Where clients come in. It checks what they send, finds the log that each name is tied to, and either hands the
+/// channel to the role that leads that log here, or says where to go.
+class Door {
+ public:
+  using Ask = std::function<void(std::string_view json, std::function<void(std::string)> reply)>;
+
+  Door(Host& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask);
+
+  void on_accepted(ConnectionId connection) { visitors_[connection] = {}; }
+  void on_frame(ConnectionId connection, Bytes frame);
+  void on_closed(ConnectionId connection);
+  void work();
+  std::size_t connections() const { return visitors_.size(); }
+
+  /// Cuts the tie of a session that has been deleted, unless the name has been claimed again since.
+  static void untie(Directory& directory, const std::string& name, std::uint64_t revision);
+
+ private:
+  struct Visitor {
+    bool has_greeted = false;
+    wire::Channel last_channel = 0;
+    LogId group = kNoLog;  ///< Its new sessions all go to one group, so that they also fail over together.
+    std::set<wire::Channel> resolving;
+    std::uint32_t questions = 0;
+  };
+  /// An Open that has outlived its frame.
+  struct Request {
+    Seat seat;
+    wire::Open open;
+    std::string name, advertisement;
+    wire::Open get() const;
+  };
+  /// The directory's record of where a name lives.
+  struct Tie {
+    LogId log;
+    std::uint32_t era;
+  };
+
+  void on(ConnectionId connection, Visitor& visitor, const wire::Hello& hello);
+  void on(ConnectionId connection, Visitor& visitor, const wire::Open& open);
+  void on(ConnectionId connection, Visitor& visitor, const wire::Publish& publish);
+  void on(ConnectionId connection, Visitor& visitor, const wire::Change& change);
+  void on(ConnectionId connection, Visitor& visitor, const wire::Confirm& confirm);
+  void on(ConnectionId connection, Visitor& visitor, const wire::Close& close);
+  void on(ConnectionId connection, Visitor& visitor, const wire::Ask& ask);
+
+  bool is_log_for(wire::Role role, LogId log) const;
+  bool leads(LogId log) const;
+  bool knows(LogId log, std::string_view name) const;
+  LogId find_locally(const wire::Open& open) const;
+  LogId choose_log(Visitor& visitor, wire::Role role);
+  void resolve(Visitor& visitor, Request request);
+  void on_tie(const Request& request, const Directory::Answer& answer, bool is_fresh);
+  void admit(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie);
+  void redirect(Seat seat, LogId log);
+  void expel(ConnectionId connection, std::string_view why);
+
+  Context& context_;
+  Placements& placements_;
+  Network& network_;
+  Directory& directory_;
+  Logs& logs_;
+  Edge& edge_;
+  const Ask ask_;
+  boost::unordered_flat_map<ConnectionId, Visitor> visitors_;
+  std::uint32_t new_publishers_ = 0, new_visitors_ = 0;
+};
+
+}  // namespace weir

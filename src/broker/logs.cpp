@@ -1,0 +1,53 @@
+#include "broker/logs.h"
+
+namespace weir {
+
+Logs::Logs(Host& host, Network& network, Membership& membership, Edge& edge, Found found)
+    : host_(host), network_(network), membership_(membership), edge_(edge), found_(std::move(found)) {}
+
+Replica* Logs::replica(LogId log) {
+  const Roster& roster = host_.context.roster;
+  if (raw(log) >= roster.log_count()) return nullptr;
+  std::unique_ptr<Replica>& replica = replicas_[log];
+  if (replica) return replica.get();
+  std::unique_ptr<Machine> machine;
+  if (roster.is_stream(log))
+    machine = std::make_unique<Ledger>();
+  else
+    machine = std::make_unique<Registry>();
+  auto chain = found_.extract(log);
+  replica = std::make_unique<Replica>(host_, log, chain ? std::move(chain.mapped()) : nullptr, std::move(machine),
+                                      [this, log](bool leading) { on_leading(log, leading); });
+  return replica.get();
+}
+
+/// Those on our disk, and those that we may have to found. Any other that involves us, its holders tell us of.
+void Logs::take_up_ours() {
+  constexpr std::size_t kPossibleFounders = 3;
+  const Context& context = host_.context;
+  for (; logs_considered_ < context.roster.log_count(); ++logs_considered_) {
+    const LogId log{logs_considered_};
+    std::vector<BrokerId> founders = context.layout.holders(log);
+    founders.resize(std::min(founders.size(), kPossibleFounders));
+    if (found_.contains(log) || std::ranges::count(founders, context.self)) replica(log);
+  }
+}
+
+void Logs::on_leading(LogId log, bool leading) {
+  Replica& replica = *replicas_.at(log);
+  if (!host_.context.roster.is_stream(log)) return leading ? edge_.lead(replica) : edge_.stop_leading(log);
+  if (leading)
+    streams_.try_emplace(log, host_, network_, membership_, replica);
+  else
+    streams_.erase(log);
+}
+
+void Logs::work() {
+  take_up_ours();
+  for (auto& [log, stream] : streams_) stream.inlet.work();
+  for (const auto& [log, replica] : replicas_) replica->work();
+  for (auto& [log, stream] : streams_) stream.outlet.work();
+  if (host_.context.chores) std::erase_if(replicas_, [](const auto& held) { return held.second->is_finished(); });
+}
+
+}  // namespace weir

@@ -1,0 +1,126 @@
+#include "broker/report.h"
+
+#include <boost/json.hpp>
+
+namespace weir {
+namespace {
+
+namespace json = boost::json;
+
+json::array logs_of(Roles& roles) {
+  const Context& context = roles.host.context;
+  json::array logs;
+  for (const auto& [log, replica] : roles.logs.replicas()) {
+    if (replica->is_finished()) continue;
+    const Replica::Standing standing = replica->standing();
+    const Chain& chain = replica->chain();
+    logs.push_back({{"log", context.roster.name_of(log)},
+                    {"role", standing.role},
+                    {"epoch", replica->placement().epoch},
+                    {"partner", context.name_of(standing.partner)},
+                    {"complete", standing.complete},
+                    {"settled", standing.settled},
+                    {"state", standing.state},
+                    {"head", chain.head()},
+                    {"trimmed", chain.trimmed()},
+                    {"entries_kept", chain.end() - chain.after(chain.trimmed())}});
+  }
+  return logs;
+}
+
+json::array links_of(Roles& roles) {
+  const Context& context = roles.host.context;
+  json::array links;
+  const auto add = [&](Audience& audience, std::string_view role, std::uint32_t lane) {
+    for (const auto& child : audience.children()) {
+      if (!child) continue;
+      links.push_back({{"peer", context.name_of(child->link.peer)},
+                       {"role", role},
+                       {"lane", lane},
+                       {"forwarded", child->forwarded},
+                       {"withheld", child->offered - child->forwarded},
+                       {"entries", child->entry_count}});
+    }
+  };
+  for (auto& [log, stream] : roles.logs.streams())
+    add(stream.outlet.audience(), "stream", raw(log) % context.roster.shape.lanes);
+  for (auto& [place, relay] : roles.relays) add(relay.audience(), "relay", place.second);
+  return links;
+}
+
+json::object counters_of(const Context& context) {
+  const Counters& counters = context.counters;
+  json::object all{{"events_published", counters.events_published},
+                   {"events_refused", counters.events_refused},
+                   {"events_pulled", counters.events_pulled},
+                   {"events_wanted", counters.events_wanted},
+                   {"events_replayed", counters.events_replayed},
+                   {"deliveries", counters.deliveries},
+                   {"deliveries_held", counters.deliveries_held},
+                   {"changes", counters.changes},
+                   {"fences", counters.fences},
+                   {"edge_summary_updates", counters.edge_summary_updates},
+                   {"relay_summary_updates", counters.relay_summary_updates},
+                   {"bytes_between_sites", counters.bytes_between_sites}};
+  for (const auto& [what, count] : context.noticed) all[what] = count;
+  return all;
+}
+
+json::object gauges_of(Roles& roles) {
+  std::size_t sessions = 0, publishers = 0, entries = roles.edge.intake().summary().entries();
+  for (const auto& [log, group] : roles.edge.groups()) sessions += group.registry().sessions().size();
+  for (const auto& [log, stream] : roles.logs.streams()) publishers += stream.inlet.publishers();
+  for (const auto& [place, relay] : roles.relays) entries += relay.intake().summary().entries();
+  return {{"sessions", sessions},
+          {"publishers", publishers},
+          {"subscriptions", roles.edge.filters()},
+          {"summary_entries", entries},
+          {"edge_summary_entries", roles.edge.intake().summary().entries()},
+          {"relays", roles.relays.size()},
+          {"client_connections", roles.door.connections()},
+          {"client_backlog_bytes", roles.edge.backlog_bytes()},
+          {"peer_links", roles.host.peers.count()},
+          {"journal_segments", roles.host.journal.segment_count()},
+          {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
+}
+
+std::string_view state_of(const Session* session) {
+  static constexpr std::array kNames{"opening", "joining", "behind", "catching up", "live", "ending", "gone"};
+  return session ? kNames[raw(session->state)] : "away";
+}
+
+json::array slowest_of(const Edge& edge) {
+  constexpr std::size_t kShown = 5;
+  std::vector<std::tuple<Duration, std::string_view, std::string_view>> lagging;
+  for (const auto& [log, group] : edge.groups())
+    for (const auto& [number, record] : group.registry().sessions())
+      if (const Duration lag = edge.lag_of(record.cursor); lag > Duration{})
+        lagging.emplace_back(lag, record.name, state_of(group.attached(number)));
+  std::ranges::sort(lagging, std::greater<>{});
+  json::array slowest;
+  for (const auto& [lag, name, state] : lagging)
+    if (slowest.size() < kShown) slowest.push_back({{"session", name}, {"lag_ms", lag / 1ms}, {"state", state}});
+  return slowest;
+}
+
+}  // namespace
+
+json::object report_of(Roles& roles) {
+  const Context& context = roles.host.context;
+  const Member& self = context.roster[context.self];
+  const bool logs_are_settled = std::ranges::all_of(roles.logs.replicas(), [](const auto& held) {
+    const Replica::Standing standing = held.second->standing();
+    return standing.settled || (standing.role == "spare" && held.second->placement().revision != 0);
+  });
+  return {{"broker", self.name},
+          {"site", self.site},
+          {"ready", logs_are_settled && roles.edge.intake().is_attached()},
+          {"draining", self.draining},
+          {"logs", logs_of(roles)},
+          {"links", links_of(roles)},
+          {"counters", counters_of(context)},
+          {"gauges", gauges_of(roles)},
+          {"slowest", slowest_of(roles.edge)}};
+}
+
+}  // namespace weir

@@ -1,0 +1,58 @@
+#include "broker/roles.h"
+
+namespace weir {
+
+Roles::Roles(Host& host, Network& network, Directory& directory, Membership& membership, Logs::Found found,
+             Door::Ask ask)
+    : host(host),
+      board{host.context, host.peers, host.placements},
+      edge(board, network,
+           [&directory](const std::string& name, std::uint64_t tie) { Door::untie(directory, name, tie); }),
+      logs(host, network, membership, edge, std::move(found)),
+      door(host, network, directory, logs, edge, std::move(ask)) {
+  host.placements.watch_streams();
+}
+
+void Roles::on_peer_frame(Link from, Bytes frame) {
+  using namespace flow;
+  const auto to_child = [&](const auto& message) { board.receive(from, message); };
+  const auto to_parent = [&](const auto& message) { pass_to_parent(from, message); };
+  const auto to_replica = [&](const auto& message) {
+    if (Replica* replica = logs.replica(message.log)) return replica->receive(from, message);
+    host.peers.cut(from, "it spoke of a log that is not in our roster yet");
+  };
+  const bool understood = wire::dispatch<Batch, Advertisement, Dismiss>(frame, to_child) ||
+                          wire::dispatch<Fence, Entries, Steered, More, Floors, Detach>(frame, to_parent) ||
+                          replication::dispatch(frame, to_replica) ||
+                          wire::dispatch<Attach>(frame, [&](const Attach& message) { attach(from, message); });
+  if (!understood) host.peers.cut(from, "it sent a malformed frame");
+}
+
+void Roles::attach(Link from, const flow::Attach& attach) {
+  if (attach.tier == 0) {
+    const auto stream = logs.streams().find(LogId{attach.number});
+    if (stream != logs.streams().end()) return stream->second.outlet.on(from, attach);
+  } else if (attach.tier <= 2 && attach.number < host.context.roster.shape.lanes) {
+    Relay& relay = relays.try_emplace({attach.tier, attach.number}, board, attach.number, attach.tier).first->second;
+    return relay.on(from, attach);
+  }
+  host.peers.send(from, flow::Dismiss{attach.flow});
+}
+
+template <class Message>
+void Roles::pass_to_parent(Link from, const Message& message) {
+  for (auto& [place, relay] : relays)
+    if (relay.receive(from, message)) return;
+  for (auto& [log, stream] : logs.streams())
+    if (stream.outlet.receive(from, message)) return;
+}
+
+void Roles::work() {
+  logs.work();
+  for (auto& [place, relay] : relays) relay.work();
+  if (host.context.chores) std::erase_if(relays, [](auto& relay) { return relay.second.is_idle(); });
+  edge.work();
+  door.work();
+}
+
+}  // namespace weir

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "broker/door.h"
+#include "route/relay.h"
+
+namespace weir {
+
+/// Everything that a broker does once it knows the roster, and the routing of peers' messages to it.
+struct Roles {
+  Roles(Host& host, Network& network, Directory& directory, Membership& membership, Logs::Found found, Door::Ask ask);
+
+  void on_peer_frame(Link from, Bytes frame);
+  void work();
+
+  Host& host;
+  Switchboard board;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Relay> relays;  ///< By tier and lane.
+  Edge edge;
+  Logs logs;
+  Door door;
+
+ private:
+  void attach(Link from, const flow::Attach& attach);
+  template <class Message>
+  void pass_to_parent(Link from, const Message& message);
+};
+
+}  // namespace weir

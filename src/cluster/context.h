@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <random>
+
+#include "cluster/layout.h"
+#include "cluster/settings.h"
+
+namespace weir {
+
+/// Counts of what happens all the time. Rare things are counted by Context::notice().
+struct Counters {
+  std::uint64_t events_published = 0;
+  std::uint64_t events_refused = 0;
+  std::uint64_t events_pulled = 0;  ///< Arrived at this edge.
+  std::uint64_t events_wanted = 0;  ///< Of those, the ones that some filter here accepted.
+  std::uint64_t events_replayed = 0;
+  std::uint64_t deliveries = 0;
+  std::uint64_t deliveries_held = 0;
+  std::uint64_t changes = 0;
+  std::uint64_t fences = 0;
+  std::uint64_t edge_summary_updates = 0;
+  std::uint64_t relay_summary_updates = 0;  ///< Summed over this broker's relays, so once for each lane.
+  std::uint64_t bytes_between_sites = 0;    ///< Received from brokers in other sites.
+};
+
+/// What every part of one broker shares: who it is, what time it is, and when it next needs a turn.
+struct Context {
+  Settings settings;
+  BrokerId self = kNoBroker;
+  Roster roster;
+  Layout layout;
+  std::uint64_t roster_revision = 0;
+
+  Instant now;
+  Instant next_turn = kNever;
+  bool chores = false;  ///< True once in each heartbeat: the time for work that is never urgent.
+
+  std::mt19937_64 random;
+  Counters counters;
+  std::map<std::string, std::uint64_t, std::less<>> noticed;
+  std::function<void(std::string_view what, std::string_view detail)> listener;
+
+  void wake_at(Instant when) { next_turn = std::min(next_turn, when); }
+
+  /// Whether `when` has come. If not, there will be a turn when it does.
+  bool due(Instant when) {
+    if (when > now) wake_at(when);
+    return when <= now;
+  }
+
+  void notice(std::string_view what, std::string_view detail = {}) {
+    ++noticed[std::string(what)];
+    if (listener) listener(what, detail);
+  }
+
+  std::string name_of(BrokerId broker) const { return roster.has(broker) ? roster[broker].name : ""; }
+};
+
+}  // namespace weir

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/roster.h"
+
+namespace weir {
+
+/// Which brokers should hold each role, best first. A pure function of the roster, so brokers agree without talking:
+/// a role belongs with the first broker on its list that is up.
+class Layout {
+ public:
+  Layout() = default;
+  Layout(Roster roster, std::uint32_t relay_fanout);
+
+  /// The primary, the backup, and then stand-ins: the log's own site before the others.
+  std::vector<BrokerId> holders(LogId log) const;
+
+  /// Relays form tiers below the streams, which are tier 0. This is the tier that `broker`, as an edge, attaches to.
+  std::uint32_t relay_tiers(BrokerId broker) const;
+  /// Where `child` finds the lane's relay of that tier. It ends with `child`, which can always stand in for itself.
+  std::vector<BrokerId> relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const;
+
+  /// The stream for the nth new publisher that comes to `broker`: near it, and spread evenly however clients arrive.
+  LogId stream_for(BrokerId broker, std::uint32_t nth) const;
+  BrokerId home_of(LogId group) const;
+  /// A few others for a client to fall back on, nearest first.
+  std::vector<BrokerId> neighbours(BrokerId broker) const;
+
+ private:
+  const std::vector<BrokerId>& site_of(BrokerId broker) const { return sites_[roster_[broker].site % sites_.size()]; }
+  std::size_t rank_in_site(BrokerId broker) const;
+  std::uint32_t streams_in_site() const;
+  void extend(std::vector<BrokerId>& list, const std::vector<BrokerId>& ring, std::size_t start,
+              std::size_t count) const;
+  void add_other_sites(std::vector<BrokerId>& list, std::uint32_t site, std::size_t start) const;
+
+  Roster roster_;
+  std::uint32_t relay_fanout_ = 1;
+  std::vector<std::vector<BrokerId>> sites_;
+};
+
+}  // namespace weir

@@ -1,0 +1,174 @@
+#include "cluster/peers.h"
+
+#include "wire/peer_type.h"
+
+namespace weir {
+namespace {
+
+constexpr Bytes kMagic = "weir-peer";
+constexpr Duration kLinger = 5s, kFirstRedial = 10ms, kLastRedial = 320ms;
+
+struct Heartbeat {
+  static constexpr auto kType = wire::PeerType::heartbeat;
+  bool wanted = false;
+};
+
+}  // namespace
+
+struct Peers::Greeting {
+  static constexpr auto kType = wire::PeerType::greeting;
+  Bytes magic;
+  std::uint32_t version = 0;
+  BrokerId from = kNoBroker, to = kNoBroker;
+  std::uint64_t incarnation = 0;
+};
+
+Peers::Peers(Context& context, Network& network)
+    : context_(context), network_(network), incarnation_(context.random()) {}
+
+Peers::Slot& Peers::slot(BrokerId peer) {
+  if (slots_.size() < context_.roster.members.size()) {
+    slots_.resize(context_.roster.members.size());
+    slots_[raw(context_.self)].established = kLoopback;
+  }
+  return slots_[raw(peer)];
+}
+
+Link Peers::reach(BrokerId peer) {
+  if (!context_.roster.has(peer)) return {};
+  Slot& state = slot(peer);
+  state.wanted_at = context_.now;
+  if (raw(state.established)) return {peer, state.established};
+  if (!raw(state.dialling) && context_.due(state.redial_at)) dial(peer, state);
+  return {};
+}
+
+bool Peers::is_down(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].down; }
+
+bool Peers::is_steady(BrokerId peer) const {
+  if (peer == context_.self) return true;
+  if (raw(peer) >= slots_.size()) return false;
+  const Slot& state = slots_[raw(peer)];
+  return raw(state.established) && context_.now - state.since >= context_.settings.settle;
+}
+
+std::size_t Peers::count() const { return connections_.size(); }
+
+Buffer& Peers::output(Link link) {
+  if (!is_alive(link)) return discarded_.clear(), discarded_;
+  return link.connection == kLoopback ? loopback_ : network_.output(link.connection);
+}
+
+std::size_t Peers::backlog(Link link) const {
+  return is_alive(link) && link.connection != kLoopback ? network_.backlog(link.connection) : 0;
+}
+
+void Peers::cut(Link link, std::string_view why) {
+  if (is_alive(link) && link.connection != kLoopback) fail(link.peer, link.connection, why);
+}
+
+void Peers::dial(BrokerId peer, Slot& state) {
+  state.dialling = network_.dial(context_.roster[peer].peer_address);
+  state.dialled_at = context_.now;
+  connections_[state.dialling] = peer;
+  greet(state.dialling, peer);
+}
+
+void Peers::greet(ConnectionId connection, BrokerId peer) {
+  wire::write(network_.output(connection), Greeting{kMagic, wire::kVersion, context_.self, peer, incarnation_});
+}
+
+void Peers::on_accepted(ConnectionId connection) { connections_[connection] = kNoBroker; }
+
+Link Peers::on_frame(ConnectionId connection, Bytes frame) {
+  const BrokerId peer = connections_.at(connection);
+  if (peer == kNoBroker || slot(peer).established != connection) {
+    if (!wire::dispatch<Greeting>(frame, [&](const Greeting& greeting) { on_greeting(connection, greeting); }))
+      fail(peer, connection, "it did not greet us");
+    return {};
+  }
+  Slot& state = slot(peer);
+  state.heard_at = context_.now;
+  if (context_.roster[peer].site != context_.roster[context_.self].site)
+    context_.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
+  const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
+    if (heartbeat.wanted) state.wanted_by_peer_at = context_.now;
+  });
+  return was_heartbeat ? Link{} : Link{peer, connection};
+}
+
+void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
+  const BrokerId expected = connections_.at(connection), peer = greeting.from;
+  const bool is_caller = expected == kNoBroker;
+  if (greeting.magic != kMagic || greeting.version != wire::kVersion || greeting.to != context_.self ||
+      !context_.roster.has(peer) || !context_.roster.has(context_.self) || peer == context_.self ||
+      (!is_caller && peer != expected))
+    return fail(expected, connection, "it is not who we expected");
+
+  Slot& state = slot(peer);
+  if (is_caller) {
+    // When both dial at once, the call from the lower id stands, even if the other one's greeting comes in late.
+    const bool just_answered = raw(state.established) && state.dialled_by_us &&
+                               state.incarnation == greeting.incarnation &&
+                               context_.now - state.since < context_.settings.silence;
+    const bool just_dialled = raw(state.dialling) && context_.now - state.dialled_at < context_.settings.heartbeat;
+    if (context_.self < peer && (just_dialled || just_answered)) return hang_up(connection);
+    hang_up(state.dialling);
+    greet(connection, peer);
+  }
+  hang_up(state.established);
+  connections_[connection] = peer;
+  if (state.down) context_.notice("peer_up", context_.name_of(peer));
+  state = {.established = connection,
+           .incarnation = greeting.incarnation,
+           .dialled_by_us = !is_caller,
+           .since = context_.now,
+           .heard_at = context_.now,
+           .wanted_at = state.wanted_at,
+           .wanted_by_peer_at = context_.now};
+}
+
+void Peers::on_closed(ConnectionId connection) { fail(connections_.at(connection), connection, "connection closed"); }
+
+void Peers::fail(BrokerId peer, ConnectionId connection, std::string_view why) {
+  if (peer == kNoBroker) return hang_up(connection);
+  Slot& state = slot(peer);
+  const bool was_established = connection == state.established;
+  hang_up(was_established ? state.established : state.dialling);
+  if (context_.now - state.wanted_at > kLinger / 2) return;  // Nobody here was relying on it.
+  if (was_established) context_.notice("peer_down", context_.name_of(peer) + ": " + std::string(why));
+  state.down = true;
+  state.redial_at = context_.now + std::min(kLastRedial, kFirstRedial * (1 << std::min(state.failures++, 8)));
+}
+
+void Peers::hang_up(ConnectionId& connection) {
+  if (!raw(connection)) return;
+  network_.close(connection);
+  connections_.erase(connection);
+  connection = {};
+}
+
+void Peers::excuse_silence() {
+  for (Slot& state : slots_) state.heard_at = context_.now;
+}
+
+void Peers::work() {
+  if (!context_.chores) return;
+  for (std::uint32_t id = 0; id < slots_.size(); ++id)
+    if (BrokerId{id} != context_.self) tend(BrokerId{id}, slots_[id]);
+}
+
+void Peers::tend(BrokerId peer, Slot& state) {
+  const Instant now = context_.now;
+  const Duration silence = context_.settings.silence;
+  if (raw(state.dialling) && now - state.dialled_at > silence) fail(peer, state.dialling, "no answer");
+  if (!raw(state.established)) {
+    if (now - state.wanted_at > kLinger) state.down = false;  // What we knew is too old to act on.
+    return;
+  }
+  if (now - state.heard_at > silence) return fail(peer, state.established, "silent");
+  if (now - std::max(state.wanted_at, state.wanted_by_peer_at) > kLinger) return hang_up(state.established);
+  wire::write(network_.output(state.established), Heartbeat{now - state.wanted_at < kLinger / 2});
+}
+
+}  // namespace weir

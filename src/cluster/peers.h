@@ -1,0 +1,87 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "cluster/context.h"
+#include "ports/network.h"
+#include "wire/frame.h"
+
+namespace weir {
+
+/// One unbroken, ordered conversation with a broker. Once it is dead it stays dead, and both sides forget whatever
+/// they had agreed on it.
+struct Link {
+  BrokerId peer = kNoBroker;
+  ConnectionId connection{};
+
+  explicit operator bool() const { return peer != kNoBroker; }
+  friend bool operator==(const Link&, const Link&) = default;
+};
+
+/// The links to other brokers: made on demand, one for each pair, watched by heartbeats, and closed when unused.
+/// A broker also has a link to itself, so that no role needs to care where another runs.
+class Peers {
+ public:
+  Peers(Context& context, Network& network);
+
+  /// The link to `peer` if it is up. Either way one is kept, or sought, for the next few seconds.
+  Link reach(BrokerId peer);
+  /// Whether the last link, or the last attempt at one, failed. A peer that is being dialled anew is neither.
+  bool is_down(BrokerId peer) const;
+  /// Whether its link has lasted long enough to move roles to it.
+  bool is_steady(BrokerId peer) const;
+  bool is_alive(Link link) const { return link && link.connection == slots_[raw(link.peer)].established; }
+  std::size_t count() const;
+
+  Buffer& output(Link link);
+  std::size_t backlog(Link link) const;
+  template <class Message>
+  void send(Link link, const Message& message) {
+    wire::write(output(link), message);
+  }
+  /// For a peer that broke the protocol.
+  void cut(Link link, std::string_view why);
+
+  bool owns(ConnectionId connection) const { return connections_.contains(connection); }
+  void on_accepted(ConnectionId connection);
+  /// Returns the link that the frame came on, unless the frame was only about the link itself.
+  Link on_frame(ConnectionId connection, Bytes frame);
+  void on_closed(ConnectionId connection);
+  /// This process did not run for a while, so its peers' silence means nothing.
+  void excuse_silence();
+  void work();
+
+  Link self() const { return {context_.self, kLoopback}; }
+  /// Swaps `frames` with what this broker has sent to itself.
+  void take_loopback(Buffer& frames) { frames.swap(loopback_); }
+
+ private:
+  static constexpr ConnectionId kLoopback{~0ull};
+
+  struct Slot {
+    ConnectionId established{}, dialling{};
+    std::uint64_t incarnation = 0;
+    bool down = false, dialled_by_us = false;
+    Instant since, heard_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
+    int failures = 0;
+  };
+  struct Greeting;
+
+  Slot& slot(BrokerId peer);
+  void dial(BrokerId peer, Slot& slot);
+  void greet(ConnectionId connection, BrokerId peer);
+  void on_greeting(ConnectionId connection, const Greeting& greeting);
+  void tend(BrokerId peer, Slot& slot);
+  void fail(BrokerId peer, ConnectionId connection, std::string_view why);
+  void hang_up(ConnectionId& connection);
+
+  Context& context_;
+  Network& network_;
+  const std::uint64_t incarnation_;
+  std::vector<Slot> slots_;
+  boost::unordered_flat_map<ConnectionId, BrokerId> connections_;  ///< kNoBroker until a caller has said who it is.
+  Buffer loopback_, discarded_;
+};
+
+}  // namespace weir

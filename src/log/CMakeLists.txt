@@ -1,0 +1,1 @@
+weir_library(log USES weir_cluster)

@@ -1,0 +1,58 @@
+#include "log/backfill.h"
+
+#include <algorithm>
+
+namespace weir {
+
+using namespace replication;
+
+void Backfill::work(std::initializer_list<BrokerId> holders) {
+  const Host& host = copy_.host();
+  const Chain& chain = copy_.chain();
+  if (chain.is_complete() || host.peers.is_alive(asked_)) return;
+  // History must not crowd the live tail out of the disk.
+  if (host.journal.unflushed_bytes() > 8 * host.context.settings.chunk_bytes) return;
+  for (const BrokerId holder : holders) {
+    const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
+    const bool just_refused = was_refused_by(holder) && host.context.now - refusal->at < host.context.settings.silence;
+    if (holder == host.context.self || just_refused || !(asked_ = host.peers.reach(holder))) continue;
+    return host.peers.send(asked_, Fetch{copy_.id(), asked_for_ = chain.start(), chain.trimmed()});
+  }
+}
+
+bool Backfill::was_refused_by(BrokerId holder) const {
+  const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
+  return refusal != refusals_.end() && refusal->position == copy_.chain().start();
+}
+
+void Backfill::on(Link from, const Fetch& fetch) {
+  Chain& chain = copy_.chain();
+  Fetched reply{copy_.id(), chain.trimmed()};
+  if (chain.passes_through(fetch.position)) {
+    std::size_t bytes = 0;
+    auto entry = chain.after(fetch.position);
+    for (Position next = fetch.position;
+         next > std::max(chain.start(), fetch.trimmed) && bytes < copy_.host().context.settings.chunk_bytes;) {
+      --entry;
+      reply.entries.push_back({entry->previous, entry->position, std::string(chain.body(*entry))});
+      bytes += entry->location.length;
+      next = entry->previous;
+    }
+  }
+  copy_.host().peers.send(from, reply);
+}
+
+void Backfill::on(Link from, const Fetched& fetched) {
+  if (from != asked_) return;
+  asked_ = {};
+  Chain& chain = copy_.chain();
+  if (fetched.trimmed <= chain.head()) chain.trim(fetched.trimmed);
+  for (const auto& entry : fetched.entries)
+    if (entry.position == chain.start() && entry.previous < entry.position && !chain.is_complete())
+      chain.prepend(entry.previous, entry.body);
+  if (!fetched.entries.empty()) return;
+  std::erase_if(refusals_, [&](const Refusal& refusal) { return refusal.holder == from.peer; });
+  refusals_.push_back({from.peer, asked_for_, copy_.host().context.now});
+}
+
+}  // namespace weir

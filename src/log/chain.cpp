@@ -1,0 +1,144 @@
+#include "log/chain.h"
+
+#include <algorithm>
+
+namespace weir {
+namespace {
+
+template <class Run>
+auto find_in(Run& run, Position position) {
+  const auto found = std::ranges::lower_bound(run, position, {}, &Chain::Entry::position);
+  return found != run.end() && found->position == position ? found : run.end();
+}
+
+}  // namespace
+
+bool Chain::passes_through(Position position) const {
+  return position == start() || find_in(run_, position) != run_.end();
+}
+
+Chain::Iterator Chain::after(Position position) const {
+  // Readers are nearly always an entry or two from the head.
+  auto entry = run_.end();
+  for (int step = 0; step < 4; ++step, --entry)
+    if (entry == run_.begin() || std::prev(entry)->position <= position) return entry;
+  return std::ranges::upper_bound(run_, position, {}, &Entry::position);
+}
+
+Bytes Chain::body(const Entry& entry) {
+  return entry.cached.empty() ? journal_.read(entry.location, scratch_) : Bytes(entry.cached).substr(1);
+}
+
+Bytes Chain::stored_snapshot() { return snapshot_.segment ? journal_.read(snapshot_, scratch_) : Bytes{}; }
+
+void Chain::restore(const Record& record, Location location) {
+  note_saved(record.saved);
+  Entry entry{record.previous, record.position, location};
+  if (record.kind == Record::Kind::snapshot) {
+    trim(record.previous);
+    adopt_snapshot(record.position, location);
+  } else if (record.kind == Record::Kind::entry && record.previous == head_) {
+    head_ = record.position;
+    run_.push_back(std::move(entry));
+  } else if (record.position == start() && !is_complete()) {
+    run_.push_front(std::move(entry));
+    rejoin();
+  } else {
+    set_aside(std::move(entry));
+  }
+}
+
+Chain::Entry Chain::write(Record::Kind kind, Position previous, Position position, Bytes body) {
+  Entry entry{previous, position, journal_.write({kind, log_, previous, position, saved_, body})};
+  entry.cached.reserve(1 + body.size());
+  entry.cached.append(1, '+').append(body);  // The extra byte tells an empty body from an evicted one.
+  cache_.push_back({position, entry.location});
+  cached_bytes_ += entry.location.length;
+  return entry;
+}
+
+void Chain::append(Position position, Bytes body) {
+  run_.push_back(write(Record::Kind::entry, head_, position, body));
+  head_ = position;
+}
+
+void Chain::prepend(Position previous, Bytes body) {
+  run_.push_front(write(Record::Kind::older_entry, previous, start(), body));
+  rejoin();
+}
+
+void Chain::write_snapshot(Position position, Bytes state) {
+  adopt_snapshot(position, journal_.write({Record::Kind::snapshot, log_, trimmed_, position, saved_, state}));
+}
+
+void Chain::adopt_snapshot(Position position, Location location) {
+  journal_.release(std::exchange(snapshot_, location));
+  snapshot_position_ = position;
+  trimmed_on_disk_ = trimmed_;
+  if (position != head_) {
+    if (!run_.empty()) aside_.push_back(std::exchange(run_, {}));
+    head_ = position;
+  }
+  rejoin();
+  for (; !run_.empty() && run_.front().position <= trimmed_; run_.pop_front()) journal_.release(run_.front().location);
+}
+
+void Chain::set_aside(Entry entry) {
+  for (Run& run : aside_) {
+    if (run.back().position == entry.previous) return run.push_back(std::move(entry));
+    if (run.front().previous == entry.position) return run.push_front(std::move(entry));
+  }
+  aside_.emplace_back().push_back(std::move(entry));
+}
+
+void Chain::rejoin() {
+  for (auto run = aside_.begin(); run != aside_.end() && !is_complete();) {
+    const auto ancestor = find_in(*run, start());
+    if (ancestor == run->end()) {
+      ++run;
+      continue;
+    }
+    run_.insert(run_.begin(), std::make_move_iterator(run->begin()), std::make_move_iterator(ancestor + 1));
+    run->erase(run->begin(), ancestor + 1);
+    if (run->empty()) aside_.erase(run);
+    run = aside_.begin();
+  }
+  if (!is_complete()) return;
+  for (Run& run : aside_) release(run);
+  aside_.clear();
+}
+
+bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
+  const bool can_trim = !run_.empty() && run_.front().position <= trimmed_;
+  // A snapshot keeps its own segment alive too, so even an idle log must move on. Large ones do so less often.
+  const auto is_old = [&](Location location) {
+    return location.segment && journal_.segments_since(location) * segment_bytes > 64ull * snapshot_.length;
+  };
+  if (is_old(snapshot_) || (can_trim && is_old(run_.front().location))) return true;
+  // The index of entries is in memory, and a restart applies them all again.
+  return can_trim && static_cast<std::size_t>(after(trimmed_) - run_.begin()) > 4096 + snapshot_.length / 64;
+}
+
+void Chain::evict(std::size_t keep_bytes) {
+  for (; cached_bytes_ > keep_bytes && journal_.is_flushed(cache_.front().location); cache_.pop_front()) {
+    cached_bytes_ -= cache_.front().location.length;
+    // The same position may have been written again since, and that record may not be on disk yet.
+    const auto entry = find_in(run_, cache_.front().position);
+    if (entry != run_.end() && journal_.is_flushed(entry->location)) std::string().swap(entry->cached);
+  }
+}
+
+void Chain::release(Run& run) {
+  for (const Entry& entry : run) journal_.release(entry.location);
+  run.clear();
+}
+
+void Chain::discard() {
+  release(run_);
+  for (Run& run : aside_) release(run);
+  aside_.clear();
+  journal_.release(std::exchange(snapshot_, {}));
+  head_ = trimmed_ = trimmed_on_disk_ = saved_ = snapshot_position_ = 0;
+}
+
+}  // namespace weir

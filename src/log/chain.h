@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "log/journal.h"
+
+namespace weir {
+
+/// This broker's copy of one log: a snapshot, and a run of entries that ends at the head.
+///
+/// An entry never changes and names its predecessor, so following those names back from a true head can only yield
+/// true history. Nothing is ever truncated: when the head moves to another branch the old run is set aside, and
+/// whichever part of it the new one turns out to descend from is joined on again.
+class Chain {
+ public:
+  struct Entry {
+    Position previous = 0, position = 0;
+    Location location;
+    std::string cached;  ///< Its body, while that is recent or not yet on disk.
+  };
+  using Iterator = std::deque<Entry>::const_iterator;
+
+  Chain(Journal& journal, LogId log) : journal_(journal), log_(log) {}
+  Chain(const Chain&) = delete;
+
+  Position head() const { return head_; }
+  /// Every entry after this one is here.
+  Position start() const { return run_.empty() ? head_ : run_.front().previous; }
+  /// Nobody is owed the entries up to this one.
+  Position trimmed() const { return trimmed_; }
+  Position trimmed_on_disk() const { return trimmed_on_disk_; }
+  /// Entries up to this one were at some time on both disks.
+  Position saved() const { return saved_; }
+  bool is_complete() const { return start() <= trimmed_; }
+  bool passes_through(Position position) const;
+
+  Iterator after(Position position) const;
+  Iterator end() const { return run_.end(); }
+  /// Good until the next call on this chain.
+  Bytes body(const Entry& entry);
+  Position snapshot_position() const { return snapshot_position_; }
+  /// The snapshot found at start.
+  Bytes stored_snapshot();
+
+  /// Takes a record that the journal found at start.
+  void restore(const Record& record, Location location);
+  void append(Position position, Bytes body);
+  /// Adds the entry at start().
+  void prepend(Position previous, Bytes body);
+  /// Records the state as of `position`, which becomes the head, and lets go of the trimmed entries.
+  void write_snapshot(Position position, Bytes state);
+  void note_saved(Position position) { saved_ = std::max(saved_, position); }
+  void trim(Position position) { trimmed_ = std::max(trimmed_, position); }
+
+  /// Whether a new snapshot would free enough of the disk to pay for itself.
+  bool wants_snapshot(std::uint64_t segment_bytes) const;
+  void evict(std::size_t keep_bytes);
+  /// Gives up the whole copy.
+  void discard();
+
+ private:
+  using Run = std::deque<Entry>;
+  struct Cached {
+    Position position;
+    Location location;
+  };
+
+  Entry write(Record::Kind kind, Position previous, Position position, Bytes body);
+  void adopt_snapshot(Position position, Location location);
+  void set_aside(Entry entry);
+  void rejoin();
+  void release(Run& run);
+
+  Journal& journal_;
+  const LogId log_;
+  Position head_ = 0, trimmed_ = 0, trimmed_on_disk_ = 0, saved_ = 0, snapshot_position_ = 0;
+  Location snapshot_;
+  Run run_;
+  std::vector<Run> aside_;
+  std::deque<Cached> cache_;
+  std::size_t cached_bytes_ = 0;
+  std::string scratch_;
+};
+
+}  // namespace weir

@@ -1,0 +1,50 @@
+#include "log/copy.h"
+
+namespace weir {
+
+Copy::Copy(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine)
+    : host_(host),
+      id_(id),
+      chain_(found ? std::move(found) : std::make_unique<Chain>(host.journal, id)),
+      machine_(std::move(machine)),
+      flushed_(chain_->head()) {
+  machine_->reset(chain_->stored_snapshot());
+  for (auto entry = chain_->after(chain_->snapshot_position()); entry != chain_->end(); ++entry)
+    machine_->apply(entry->position, chain_->body(*entry));
+}
+
+void Copy::append(Position position, Bytes body) {
+  chain_->append(position, body);
+  machine_->apply(position, body);
+  unflushed_.emplace_back(position, host_.journal.written());
+}
+
+void Copy::install(Position position, Bytes snapshot) {
+  chain_->write_snapshot(position, snapshot);
+  machine_->reset(snapshot);
+  flushed_ = 0;
+  unflushed_ = {{position, host_.journal.written()}};
+}
+
+void Copy::write_snapshot() {
+  Buffer state;
+  machine_->write_snapshot(state);
+  chain_->write_snapshot(chain_->head(), state.view());
+}
+
+void Copy::discard() {
+  chain_->discard();
+  machine_->reset({});
+  flushed_ = 0;
+  unflushed_.clear();
+}
+
+void Copy::work() {
+  const Context& context = host_.context;
+  for (; !unflushed_.empty() && unflushed_.front().second <= host_.journal.flushed(); unflushed_.pop_front())
+    flushed_ = unflushed_.front().first;
+  chain_->evict(context.roster.is_stream(id_) ? context.settings.cache_bytes : 0);
+  if (context.chores && chain_->wants_snapshot(context.settings.segment_bytes)) write_snapshot();
+}
+
+}  // namespace weir

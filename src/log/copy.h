@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/peers.h"
+#include "cluster/placements.h"
+#include "log/chain.h"
+#include "log/machine.h"
+
+namespace weir {
+
+/// What a log needs from the broker that holds it.
+struct Host {
+  Context& context;
+  Peers& peers;
+  Placements& placements;
+  Journal& journal;
+};
+
+/// A chain and its machine, kept in step with each other.
+class Copy {
+ public:
+  Copy(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine);
+
+  Host& host() const { return host_; }
+  LogId id() const { return id_; }
+  Chain& chain() const { return *chain_; }
+  Machine& machine() const { return *machine_; }
+
+  void append(Position position, Bytes body);
+  /// Jumps to another holder's head.
+  void install(Position position, Bytes snapshot);
+  void write_snapshot();
+  void discard();
+  /// The newest entry that is on this disk.
+  Position flushed() const { return flushed_; }
+  void work();
+
+ private:
+  Host& host_;
+  const LogId id_;
+  const std::unique_ptr<Chain> chain_;
+  const std::unique_ptr<Machine> machine_;
+  Position flushed_;
+  std::deque<std::pair<Position, Journal::Mark>> unflushed_;
+};
+
+}  // namespace weir

@@ -1,0 +1,59 @@
+#include "log/following.h"
+
+namespace weir {
+
+using namespace replication;
+
+Following::Following(Copy& copy, Link link, Ticket ticket) : copy_(copy), link_(link), ticket_(ticket) {
+  copy_.host().peers.send(link_, Accept{copy_.id(), ticket_, copy_.chain().head()});
+}
+
+void Following::on(const Begin& begin) {
+  goal_ = begin;
+  copy_.chain().trim(begin.trimmed);
+  copy_.chain().note_saved(begin.saved);
+  if (begin.from_snapshot) copy_.install(begin.head, std::exchange(snapshot_, {}));
+}
+
+void Following::on(const Append& append) {
+  if (!goal_ || append.previous != copy_.chain().head() || append.position <= append.previous)
+    return copy_.host().peers.cut(link_, "it sent an entry out of turn");
+  copy_.chain().note_saved(append.saved);
+  copy_.append(append.position, append.body);
+}
+
+void Following::on(const Probe& probe) {
+  round_ = probe.round;
+  copy_.chain().trim(probe.trimmed);
+  copy_.chain().note_saved(probe.saved);
+}
+
+void Following::work() {
+  const Chain& chain = copy_.chain();
+  const Host& host = copy_.host();
+  const bool has_tail = goal_ && chain.head() >= goal_->head && (chain.start() <= goal_->saved || chain.is_complete());
+  if (!has_tail) return;
+  if (!in_step_at_) in_step_at_ = host.journal.written();
+  if (!complete_at_ && chain.is_complete()) {
+    if (chain.start() > chain.trimmed_on_disk()) copy_.write_snapshot();  // Or a restart would see a hole.
+    complete_at_ = host.journal.written();
+  }
+
+  // Older entries are written after the head, so the head's being on disk says nothing about them.
+  const auto on_disk = [&](std::optional<Journal::Mark> mark) { return mark && *mark <= host.journal.flushed(); };
+  const Progress progress{copy_.id(),
+                          ticket_,
+                          chain.head(),
+                          on_disk(in_step_at_) ? copy_.flushed() : 0,
+                          round_,
+                          on_disk(complete_at_),
+                          host.journal.is_nearly_full()};
+  if (progress == told_) return;
+  // Nothing in a session group waits for an entry to be merely committed, so that news can ride with the flush's.
+  Progress but_for_head = progress;
+  but_for_head.head = told_.head;
+  const bool is_urgent = host.context.roster.is_stream(copy_.id()) || host.context.settings.acknowledge_before_flush;
+  if (is_urgent || but_for_head != told_) host.peers.send(link_, told_ = progress);
+}
+
+}  // namespace weir

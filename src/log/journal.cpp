@@ -1,0 +1,108 @@
+#include "log/journal.h"
+
+#include <xxhash.h>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace weir {
+namespace {
+
+// On disk: a 32-bit length, a 64-bit checksum, and that many bytes of Record.
+constexpr std::size_t kHeaderBytes = 12, kWholeSegment = 1u << 31;
+
+/// Seeded with the place, so that what a recycled file held before can never pass for a record.
+std::uint64_t checksum(Bytes bytes, Location at) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), at.segment << 32 ^ at.offset);
+}
+
+/// Reads the record at the start of `bytes`, and completes `at` with its length.
+std::optional<Record> parse(Bytes bytes, Location& at) {
+  Reader in(bytes);
+  const auto length = in.fixed<std::uint32_t>();
+  const auto expected = in.fixed<std::uint64_t>();
+  const Bytes record = in.bytes(length);
+  if (record.empty() || checksum(record, at) != expected) return std::nullopt;
+  at.length = kHeaderBytes + length;
+  return decoded<Record>(record);
+}
+
+}  // namespace
+
+void Journal::load(const std::function<void(const Record&, Location)>& found) {
+  for (const std::uint64_t segment : disk_.segments()) {
+    segment_ = segment;
+    live_records_[segment] = 0;
+    const std::string bytes = disk_.read(segment, 0, kWholeSegment);
+    for (Location at{segment}; const auto record = parse(Bytes(bytes).substr(at.offset), at); at.offset += at.length) {
+      ++live_records_[segment];
+      found(*record, at);
+    }
+    start_segment();
+  }
+  if (segment_ == 0) start_segment();
+  written_ = requested_ = flushed_ = end_of({segment_});
+}
+
+void Journal::start_segment() {
+  hand_over();
+  offset_ = 0;
+  retire_if_unused(segment_++);
+}
+
+Location Journal::write(const Record& record) {
+  if (offset_ > 0 && offset_ + record.body.size() > context_.settings.segment_bytes) start_segment();
+  const std::size_t start = unsent_.size();
+  unsent_.room(kHeaderBytes + 7 * kMaxVarintBytes + record.body.size());
+  unsent_.commit(kHeaderBytes);
+  encode(unsent_, record);
+  const Bytes bytes = unsent_.view().substr(start + kHeaderBytes);
+  const Location at{segment_, static_cast<std::uint32_t>(offset_),
+                    static_cast<std::uint32_t>(kHeaderBytes + bytes.size())};
+  store(unsent_.data() + start, static_cast<std::uint32_t>(bytes.size()));
+  store(unsent_.data() + start + sizeof(std::uint32_t), checksum(bytes, at));
+  offset_ += at.length;
+  written_ = end_of(at);
+  bytes_written_ += at.length;
+  ++live_records_[segment_];
+  return at;
+}
+
+Bytes Journal::read(Location location, std::string& scratch) {
+  scratch = disk_.read(location.segment, location.offset, location.length);
+  const auto record = parse(scratch, location);
+  // If not, stopping hands our logs to their other copies, and the next start repairs this one.
+  const bool disk_returned_what_was_written = record.has_value();
+  WEIR_CHECK(disk_returned_what_was_written);
+  return record->body;
+}
+
+void Journal::release(Location location) {
+  if (location.segment == 0) return;
+  --live_records_.at(location.segment);
+  if (location.segment != segment_) retire_if_unused(location.segment);
+}
+
+void Journal::retire_if_unused(std::uint64_t segment) {
+  const auto found = live_records_.find(segment);
+  if (found == live_records_.end() || found->second > 0) return;
+  live_records_.erase(found);
+  doomed_.emplace_back(segment, written_);
+}
+
+void Journal::hand_over() {
+  if (!unsent_.empty()) disk_.append(segment_, std::exchange(unsent_, {}));
+}
+
+void Journal::work() {
+  for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front())
+    disk_.remove(doomed_.front().first);
+  // One flush at a time: whatever is written meanwhile shares the next.
+  if (requested_ == written_ || flushed_ < requested_ || !context_.due(next_flush_)) return;
+  hand_over();
+  disk_.flush(requested_ = written_);
+  bytes_requested_ = bytes_written_;
+  next_flush_ = context_.now + context_.settings.flush_tick;
+}
+
+}  // namespace weir

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "base/ids.h"
+#include "base/position.h"
+#include "cluster/context.h"
+#include "ports/disk.h"
+
+namespace weir {
+
+struct Record {
+  enum class Kind : std::uint8_t { entry, older_entry, snapshot };
+  Kind kind = Kind::entry;
+  LogId log = kNoLog;
+  Position previous = 0;  ///< For a snapshot: the position up to which the log is trimmed.
+  Position position = 0;
+  Position saved = 0;  ///< What was known to be on both disks when this was written.
+  Bytes body;
+};
+
+struct Location {
+  std::uint64_t segment = 0;  ///< Zero: nowhere.
+  std::uint32_t offset = 0, length = 0;
+};
+
+/// The one sequence of checksummed records that all of a broker's logs are written to, so that they share each flush.
+/// A segment is removed when every record in it has been released.
+class Journal {
+ public:
+  /// A point in the journal. All before it is on disk once flushed() has reached it.
+  using Mark = std::uint64_t;
+
+  Journal(Context& context, Disk& disk) : context_(context), disk_(disk) {}
+
+  /// Call once, first. Passes every intact record, oldest first. Damage hides the rest of its segment.
+  void load(const std::function<void(const Record&, Location)>& found);
+
+  Location write(const Record& record);
+  /// The body of a record that has been flushed. It points into `scratch`.
+  Bytes read(Location location, std::string& scratch);
+  /// The record is no longer needed, once all that has been written so far is on disk.
+  void release(Location location);
+
+  Mark written() const { return written_; }
+  Mark flushed() const { return flushed_; }
+  bool is_flushed(Location location) const { return end_of(location) <= flushed_; }
+  std::uint64_t unflushed_bytes() const { return bytes_written_ - bytes_flushed_; }
+  std::uint64_t segments_since(Location location) const { return segment_ - location.segment; }
+  std::size_t segment_count() const { return live_records_.size(); }
+  bool is_nearly_full() const { return disk_.free_bytes() < context_.settings.disk_reserve_bytes; }
+
+  void on_flushed(Mark mark) { flushed_ = mark, bytes_flushed_ = bytes_requested_; }
+  void work();
+
+ private:
+  static Mark end_of(Location location) { return location.segment << 32 | (location.offset + location.length); }
+  void hand_over();
+  void start_segment();
+  void retire_if_unused(std::uint64_t segment);
+
+  Context& context_;
+  Disk& disk_;
+  std::uint64_t segment_ = 0, offset_ = 0;
+  Buffer unsent_;
+  Mark written_ = 0, requested_ = 0, flushed_ = 0;
+  std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0;
+  Instant next_flush_;
+  std::map<std::uint64_t, std::uint64_t> live_records_;  ///< By segment.
+  std::deque<std::pair<std::uint64_t, Mark>> doomed_;
+};
+
+}  // namespace weir

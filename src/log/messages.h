@@ -1,0 +1,132 @@
+#pragma once
+
+// Replication. A source (the primary, or a backup that is taking over) pairs with a follower under a random ticket:
+//
+//     Invite ->   <- Accept   [SnapshotPart...] Begin ->   Append, Probe ->   <- Progress
+//
+// until either says Part, or their link dies.
+
+#include "cluster/placements.h"
+#include "wire/frame.h"
+#include "wire/peer_type.h"
+
+namespace weir::replication {
+
+using wire::PeerType;
+using Ticket = std::uint64_t;
+
+struct Invite {
+  static constexpr auto kType = PeerType::invite;
+  LogId log;
+  Ticket ticket;
+  Placement placement;
+  bool forced;  ///< An operator has declared the source's copy to be the log.
+};
+
+struct Accept {
+  static constexpr auto kType = PeerType::accept;
+  LogId log;
+  Ticket ticket;
+  Position head;
+};
+
+struct SnapshotPart {
+  static constexpr auto kType = PeerType::snapshot_part;
+  LogId log;
+  Ticket ticket;
+  Bytes bytes;
+};
+
+/// The follower is in step once it holds the entries (saved, head]: those that may be on no other disk.
+struct Begin {
+  static constexpr auto kType = PeerType::begin;
+  LogId log;
+  Ticket ticket;
+  bool from_snapshot;
+  Position trimmed, saved, head;
+};
+
+struct Append {
+  static constexpr auto kType = PeerType::append;
+  LogId log;
+  Ticket ticket;
+  Position previous, position, saved;
+  Bytes body;
+};
+
+/// Asks "do you still follow me?", and passes on what has been saved and trimmed.
+struct Probe {
+  static constexpr auto kType = PeerType::probe;
+  LogId log;
+  Ticket ticket;
+  std::uint64_t round;
+  Position trimmed, saved;
+};
+
+/// Sent only by a follower that is in step.
+struct Progress {
+  static constexpr auto kType = PeerType::progress;
+  LogId log;
+  Ticket ticket;
+  Position head, flushed;
+  std::uint64_t round;
+  bool complete, disk_nearly_full;
+
+  friend bool operator==(const Progress&, const Progress&) = default;
+};
+
+/// Ends a pairing, or declines one.
+struct Part {
+  static constexpr auto kType = PeerType::part;
+  LogId log;
+  Ticket ticket;
+  Placement placement;
+};
+
+struct News {
+  static constexpr auto kType = PeerType::news;
+  LogId log;
+  Placement placement;
+};
+
+/// "This is what my disk holds, and I cannot vouch for it."
+struct Offer {
+  static constexpr auto kType = PeerType::offer;
+  LogId log;
+  Placement placement;
+  Position head, saved;
+  bool complete;
+};
+
+/// "The log has two complete copies without yours."
+struct Release {
+  static constexpr auto kType = PeerType::release;
+  LogId log;
+  Placement placement;
+};
+
+/// Asks any holder for the entry at `position` and those before it, back to `trimmed`.
+struct Fetch {
+  static constexpr auto kType = PeerType::fetch;
+  LogId log;
+  Position position, trimmed;
+};
+
+struct Fetched {
+  static constexpr auto kType = PeerType::fetched;
+  struct Entry {
+    Position previous, position;
+    std::string body;
+  };
+  LogId log;
+  Position trimmed;
+  std::vector<Entry> entries;  ///< Newest first. Empty if the holder does not have them.
+};
+
+template <class Handler>
+bool dispatch(Bytes frame, Handler&& handle) {
+  return wire::dispatch<Append, Progress, Probe, Invite, Accept, SnapshotPart, Begin, Part, News, Offer, Release, Fetch,
+                        Fetched>(frame, handle);
+}
+
+}  // namespace weir::replication

@@ -1,0 +1,185 @@
+// How a log's placement changes. Whatever the reason (a dead backup, a dead primary, a restart of both, a new log, a
+// planned move) the steps are the same: enlist a recruit, wait until it is in step, and propose the pair.
+
+#include "log/replica.h"
+
+#include <fmt/format.h>
+
+namespace weir {
+
+using namespace replication;
+
+Replica::Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine,
+                 std::function<void(bool)> on_leading)
+    : context_(host.context),
+      peers_(host.peers),
+      placements_(host.placements),
+      copy_(host, id, std::move(found), std::move(machine)),
+      on_leading_(std::move(on_leading)),
+      since_(context_.now) {}
+
+void Replica::work() {
+  if (const Placement& known = placements_.of(id()); known.revision > placement_.revision) adopt(known);
+  copy_.work();
+  if (proposal_) placements_.propose(id(), *proposal_);
+  leading_ ? lead() : stand_by();
+  if (recruit_ && !proposal_) advance_recruit();
+  if (context_.chores && placement_.names(context_.self)) keep_links_warm();
+}
+
+/// A stand-in is no use in a hurry unless its link is already up.
+void Replica::keep_links_warm() {
+  peers_.reach(placement_.partner_of(context_.self));
+  int wanted = 3;
+  for (const BrokerId holder : holders()) {
+    peers_.reach(holder);
+    if (!peers_.is_down(holder) && --wanted == 0) return;
+  }
+}
+
+const std::vector<BrokerId>& Replica::holders() {
+  if (std::exchange(holders_revision_, context_.roster_revision) != context_.roster_revision)
+    holders_ = context_.layout.holders(id());
+  return holders_;
+}
+
+void Replica::hear(const Placement& placement) {
+  placements_.learn(id(), placement);
+  if (const Placement& known = placements_.of(id()); known.revision > placement_.revision) adopt(known);
+}
+
+void Replica::adopt(const Placement& next) {
+  const BrokerId self = context_.self;
+  const bool is_our_proposal = proposal_ && proposal_->ticket == next.ticket && proposal_->epoch == next.epoch;
+  const bool we_were_recruited = in_step_under_ != 0 && in_step_under_ == next.ticket && next.names(self);
+  placement_ = next;
+  proposal_.reset();
+  forced_era_.reset();
+  trusted_ = is_our_proposal || we_were_recruited;
+  partner_restarted_ = false;
+  since_ = context_.now;
+  next_invite_ = next_offer_ = {};
+
+  if (backup_) std::exchange(backup_, nullptr)->part(placement_);
+  if (is_our_proposal && next.primary == self) {
+    backup_ = std::move(recruit_);
+    peers_.send(backup_->link(), News{id(), placement_});
+  }
+  dismiss_recruit();
+  if (following_ && (!trusted_ || next.primary == self)) {
+    peers_.send(following_->link(), Part{id(), following_->ticket(), placement_});
+    following_.reset();
+  }
+  if (!trusted_ || next.primary == self) in_step_under_ = 0;
+  trusted_&& next.primary == self ? start_epoch() : stop_leading();
+}
+
+void Replica::enlist(BrokerId candidate) {
+  if (const Link link = peers_.reach(candidate))
+    recruit_ = std::make_unique<Follower>(copy_, link, placement_, forced_era_.has_value());
+}
+
+void Replica::enlist_stand_in() {
+  if (!context_.due(next_invite_)) return;
+  for (const BrokerId holder : holders()) {
+    if (holder == context_.self) continue;
+    enlist(holder);
+    // In a hurry take whoever is up, but do not go far afield just because a nearer link is still being dialled.
+    if (recruit_ || (!peers_.is_down(holder) && !context_.due(since_ + context_.settings.heartbeat))) return;
+  }
+  // A draining broker is on nobody's list, but is better than no partner at all.
+  if (placement_.names(context_.self)) enlist(placement_.partner_of(context_.self));
+}
+
+void Replica::dismiss_recruit() {
+  if (recruit_) std::exchange(recruit_, nullptr)->part(placement_);
+  recruit_counts_ = false;
+}
+
+/// A proposal cannot be taken back, and restricts us until it is decided. So none is made to a silent directory.
+bool Replica::directory_is_answering() {
+  if (placements_.read_at(id()) >= std::max(since_, context_.now - 4 * context_.settings.silence)) return true;
+  placements_.refresh(id());
+  return false;
+}
+
+void Replica::advance_recruit() {
+  if (recruit_->is_gone()) {
+    next_invite_ = context_.now + context_.settings.heartbeat / 4;
+    return dismiss_recruit();
+  }
+  const Progress& progress = recruit_->progress();
+  // While there is a working backup, it is not given up for anything less than a complete copy.
+  const bool is_ready = backup_ ? progress.complete : recruit_->is_in_step();
+  recruit_counts_ = directory_is_answering() && is_ready;
+  if (!recruit_counts_ || progress.head < (leading_ ? committed_ : chain().head())) return;
+  if (placement_.revision == 0) {
+    // The first placement vouches for a first entry, so that two empty disks can never pass for a new log.
+    if (std::min(progress.flushed, copy_.flushed()) < chain().head()) return;
+    chain().note_saved(chain().head());
+  }
+  propose(context_.self, *recruit_);
+}
+
+void Replica::propose(BrokerId primary, const Follower& partner) {
+  const BrokerId self = context_.self, other = partner.link().peer;
+  Placement next = placement_;
+  next.epoch = std::max(placement_.epoch, epoch_of(chain().head())) + 1;
+  next.primary = primary;
+  next.backup = primary == self ? other : self;
+  next.ticket = partner.ticket();
+  next.saved = chain().saved();
+  next.era = forced_era_.value_or(placement_.era);
+  // The holder that is leaving is the best source of history besides us, unless it never got a complete copy itself.
+  const BrokerId leaving = placement_.partner_of(self);
+  if (leaving != other && (!leading_ || backup_was_complete_)) next.former = leaving;
+  proposal_ = next;
+  placements_.propose(id(), next);
+}
+
+Follower* Replica::follower(Link link, Ticket ticket) {
+  for (Follower* candidate : {backup_.get(), recruit_.get()})
+    if (candidate && candidate->is(link, ticket)) return candidate;
+  return nullptr;
+}
+
+void Replica::on(Link from, const Accept& accept) {
+  if (Follower* paired = follower(from, accept.ticket)) return paired->on(accept);
+  peers_.send(from, Part{id(), accept.ticket, placement_});
+}
+
+void Replica::on(Link from, const Progress& progress) {
+  if (Follower* paired = follower(from, progress.ticket)) return paired->on(progress);
+  peers_.send(from, Part{id(), progress.ticket, placement_});
+}
+
+void Replica::on(Link from, const Part& part) {
+  if (Follower* paired = follower(from, part.ticket)) paired->on(part);
+  if (following_ && following_->is(from, part.ticket)) following_->on(part);
+}
+
+Replica::Standing Replica::standing() const {
+  const BrokerId self = context_.self;
+  Standing standing{"spare", "keeping a copy", kNoBroker, chain().is_complete() && trusted_, false};
+  if (following_) standing.state = "being recruited";
+  if (!placement_.names(self)) return standing;
+  standing.role = placement_.primary == self ? "primary" : "backup";
+  standing.partner = placement_.partner_of(self);
+  if (leading_) {
+    standing.settled = backup_ && !backup_->is_gone() && backup_->progress().complete && !proposal_ && !handing_over_;
+    standing.state = standing.settled ? "leading" : backup_ ? "waiting for the backup's copy" : "looking for a backup";
+  } else if (following_) {
+    standing.settled = trusted_ && following_->is_settled() && !following_->is_gone();
+    standing.state = standing.settled ? "following" : "catching up";
+  } else {
+    standing.state = standing.complete ? "taking over" : "waiting for the other copy";
+  }
+  return standing;
+}
+
+void Replica::notice(std::string_view what, std::string_view detail) const {
+  context_.notice(what, fmt::format("{} at epoch {}{}{}", context_.roster.name_of(id()), placement_.epoch,
+                                    detail.empty() ? "" : ": ", detail));
+}
+
+}  // namespace weir

@@ -1,0 +1,153 @@
+#pragma once
+
+#include <optional>
+
+#include "log/backfill.h"
+#include "log/follower.h"
+#include "log/following.h"
+#include "weir/error.h"
+
+namespace weir {
+
+/// This broker's part in one replicated log, whichever part that is just now.
+///
+/// Safety rests on two rules, and on no timeout:
+/// - An entry commits only when every broker that could be the backup holds it.
+/// - A placement is proposed only by a *trusted* broker, one known to hold every committed entry, and it names a
+/// partner
+///   that is already in step. Trust lives in memory, so a restarted process has none, whatever its disk says.
+class Replica {
+ public:
+  /// `found` is what the disk held, if anything. `on_leading` hears when this broker starts and stops leading.
+  Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine,
+          std::function<void(bool)> on_leading);
+
+  LogId id() const { return copy_.id(); }
+  Chain& chain() const { return copy_.chain(); }
+  Machine& machine() const { return copy_.machine(); }
+  const Placement& placement() const { return placement_; }
+
+  // ---- For the primary's roles ----
+
+  bool is_leading() const { return leading_; }
+  /// False while the log is being handed over.
+  bool can_append() const { return leading_ && !handing_over_; }
+  /// Whether so much is unsaved that writers should be held back.
+  bool is_congested() const { return unsaved_bytes_ > context_.settings.unsaved_bytes; }
+  /// Whether we have been without a partner for so long that clients are better off asking elsewhere.
+  bool is_stranded() const;
+  bool is_disk_nearly_full() const;
+  /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
+  void append(Bytes body, std::function<void()> saved = {});
+  Position committed() const { return committed_; }
+  /// Begins a round of asking the backup whether we still lead. When confirmed() has reached the number returned,
+  /// committed() is beyond every entry that any primary acknowledged before this call.
+  std::uint64_t confirm() { return ++round_; }
+  std::uint64_t confirmed() const { return confirmed_; }
+  void trim(Position position) { chain().trim(std::min(position, chain().saved())); }
+
+  // ---- For the broker ----
+
+  template <class Message>
+  void receive(Link from, const Message& message) {
+    if constexpr (requires { message.placement; }) hear(message.placement);
+    on(from, message);
+  }
+  void work();
+  /// Takes an operator's word that the other copy is gone for good, and leads with this one, or with none if `empty`.
+  Error force(bool empty);
+  /// Whether this broker has nothing more to do with the log.
+  bool is_finished() const;
+
+  struct Standing {
+    std::string_view role, state;
+    BrokerId partner;
+    bool complete, settled;
+  };
+  Standing standing() const;
+
+ private:
+  struct Unsaved {
+    Position position;
+    std::size_t bytes;
+    std::function<void()> saved;
+  };
+
+  // Changes of placement (replica.cpp).
+  void hear(const Placement& placement);
+  void adopt(const Placement& next);
+  void enlist(BrokerId candidate);
+  void enlist_stand_in();
+  void dismiss_recruit();
+  void advance_recruit();
+  void propose(BrokerId primary, const Follower& partner);
+  bool directory_is_answering();
+  void keep_links_warm();
+  const std::vector<BrokerId>& holders();
+  Follower* follower(Link link, replication::Ticket ticket);
+  void notice(std::string_view what, std::string_view detail = {}) const;
+
+  // As the primary (replica_primary.cpp).
+  void start_epoch();
+  void stop_leading();
+  void lead();
+  void keep_backup();
+  void rebalance();
+  void hand_over();
+  void commit();
+
+  // As anything else (replica_standby.cpp).
+  void stand_by();
+  void take_over();
+  void found_log();
+  void offer();
+  bool may_accept(Link from, const replication::Invite& invite) const;
+
+  void on(Link from, const replication::Invite& invite);
+  void on(Link from, const replication::Accept& accept);
+  void on(Link from, const replication::Begin& begin);
+  void on(Link from, const replication::Progress& progress);
+  void on(Link from, const replication::Part& part);
+  void on(Link from, const replication::Offer& offer);
+  void on(Link from, const replication::Release& release);
+  void on(Link, const replication::News&) {}
+  void on(Link from, const replication::Fetch& fetch) { backfill_.on(from, fetch); }
+  void on(Link from, const replication::Fetched& fetched) { backfill_.on(from, fetched); }
+  /// What only a source sends.
+  template <class Message>
+  void on(Link from, const Message& message) {
+    if (following_ && following_->is(from, message.ticket)) return following_->on(message);
+    peers_.send(from, replication::Part{id(), message.ticket, placement_});
+  }
+
+  Context& context_;
+  Peers& peers_;
+  Placements& placements_;
+  Copy copy_;
+  Backfill backfill_{copy_};
+  const std::function<void(bool)> on_leading_;
+
+  Placement placement_;
+  std::optional<Placement> proposal_;  ///< Sent to the directory, and so possibly in force already.
+  bool trusted_ = false, leading_ = false;
+  Instant since_;  ///< When the placement, or our pairing under it, last changed.
+  std::vector<BrokerId> holders_;
+  std::uint64_t holders_revision_ = 0;
+
+  std::unique_ptr<Follower> backup_, recruit_;
+  bool recruit_counts_ = false;  ///< Commits wait for the recruit too, since it is about to be proposed.
+  bool handing_over_ = false, backup_was_complete_ = false;
+  Instant next_invite_, partnered_at_;
+  Position epoch_start_ = 0, committed_ = 0;
+  std::uint64_t round_ = 0, confirmed_ = 0;
+  std::deque<Unsaved> unsaved_;
+  std::size_t unsaved_bytes_ = 0;
+
+  std::optional<Following> following_;
+  replication::Ticket in_step_under_ = 0;  ///< Outlives the pairing, whose source may die just after proposing us.
+  bool partner_restarted_ = false;
+  std::optional<std::uint32_t> forced_era_;
+  Instant next_offer_;
+};
+
+}  // namespace weir

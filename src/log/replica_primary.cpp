@@ -1,0 +1,131 @@
+// A replica while it leads: appending, committing, and keeping a backup.
+
+#include "base/check.h"
+#include "log/replica.h"
+
+namespace weir {
+
+using namespace replication;
+
+void Replica::start_epoch() {
+  const bool was_leading = std::exchange(leading_, true);
+  handing_over_ = backup_was_complete_ = false;
+  partnered_at_ = context_.now;
+  if (!was_leading) committed_ = chain().saved();
+  // An inherited tail may hold acknowledged entries. It is known to be committed once an entry of our own is.
+  append({});
+  epoch_start_ = chain().head();
+  const std::string_view what = was_leading ? "backup_replaced" : placement_.epoch == 1 ? "log_founded" : "took_over";
+  notice(what, "the backup is " + context_.name_of(placement_.backup));
+  if (!was_leading) on_leading_(true);
+}
+
+void Replica::stop_leading() {
+  if (!std::exchange(leading_, false)) return;
+  notice(std::exchange(handing_over_, false) && trusted_ ? "handed_over" : "deposed");
+  unsaved_.clear();
+  unsaved_bytes_ = 0;
+  on_leading_(false);
+}
+
+void Replica::append(Bytes body, std::function<void()> saved) {
+  WEIR_CHECK(can_append());
+  const Position previous = chain().head(), position = position_at(placement_.epoch, count_of(previous) + 1);
+  copy_.append(position, body);
+  for (Follower* follower : {backup_.get(), recruit_.get()})
+    if (follower) follower->send(previous, position, body);
+  unsaved_.push_back({position, body.size() + sizeof(Unsaved), std::move(saved)});
+  unsaved_bytes_ += unsaved_.back().bytes;
+}
+
+bool Replica::is_stranded() const {
+  // With a recruit in step only the directory is missing, and that is often just an election.
+  const Settings& settings = context_.settings;
+  const Duration patience = recruit_ && recruit_->is_in_step() ? 4 * settings.silence : 2 * settings.heartbeat;
+  return !backup_ && context_.now - partnered_at_ > patience;
+}
+
+bool Replica::is_disk_nearly_full() const {
+  return copy_.host().journal.is_nearly_full() || (backup_ && backup_->progress().disk_nearly_full);
+}
+
+void Replica::lead() {
+  keep_backup();
+  commit();
+  if (recruit_) recruit_->probe(round_);
+  if (!backup_) return;
+  backup_->probe(round_);
+  if (handing_over_) return hand_over();
+  if (context_.chores && !recruit_ && !proposal_ && backup_->progress().complete) rebalance();
+}
+
+void Replica::keep_backup() {
+  if (backup_ && backup_->is_gone()) {
+    if (peers_.is_alive(backup_->link())) next_invite_ = context_.now + context_.settings.heartbeat / 4;
+    backup_.reset();
+    since_ = partnered_at_ = context_.now;
+  }
+  if (backup_) {
+    backup_was_complete_ |= backup_->progress().complete;
+    return;
+  }
+  if (!proposal_) handing_over_ = false;
+  if (const Link link = peers_.reach(placement_.backup)) {
+    // The same backup, back on a new link or in a new process, needs no new epoch, and so no directory.
+    if (!context_.due(next_invite_)) return;
+    if (!proposal_) dismiss_recruit();
+    backup_ = std::make_unique<Follower>(copy_, link, placement_, false);
+  } else if (!recruit_ && !proposal_) {
+    placements_.refresh(id());  // Perhaps it is we who were given up.
+    enlist_stand_in();
+  }
+}
+
+void Replica::commit() {
+  const PlantedBugs& planted = context_.settings.planted;
+  Progress all = backup_ ? backup_->progress() : Progress{};
+  if (recruit_counts_) {
+    all.head = std::min(all.head, recruit_->progress().head);
+    all.flushed = std::min(all.flushed, recruit_->progress().flushed);
+    all.round = std::min(all.round, recruit_->progress().round);
+  }
+  if (planted.acknowledge_with_one_copy) all.head = all.flushed = chain().head();
+  if (planted.answer_fence_without_backup) confirmed_ = round_;
+
+  // Only an entry of this epoch commits by being held twice. It takes the earlier ones with it.
+  if (all.head >= epoch_start_) {
+    committed_ = std::max(committed_, std::min(all.head, chain().head()));
+    confirmed_ = std::max(confirmed_, all.round);
+  }
+  const Position flushed = std::min({all.flushed, copy_.flushed(), committed_});
+  if (flushed >= epoch_start_) chain().note_saved(flushed);
+
+  const Position acknowledged = context_.settings.acknowledge_before_flush ? committed_ : chain().saved();
+  while (!unsaved_.empty() && unsaved_.front().position <= acknowledged) {
+    const Unsaved entry = std::move(unsaved_.front());
+    unsaved_.pop_front();
+    unsaved_bytes_ -= entry.bytes;
+    if (entry.saved) entry.saved();
+  }
+}
+
+/// Takes one step toward the placement that the layout asks for. There are two complete copies throughout.
+void Replica::rebalance() {
+  if (context_.now - since_ < 2 * context_.settings.heartbeat || context_.now < next_invite_) return;
+  std::vector<BrokerId> best;
+  for (const BrokerId holder : holders())
+    if (best.size() < 2 && (placement_.names(holder) || peers_.is_steady(holder))) best.push_back(holder);
+  if (best.empty()) return;
+  if (best[0] == placement_.backup) {
+    handing_over_ = peers_.is_steady(best[0]) && directory_is_answering();
+  } else if (const BrokerId newcomer = best[0] == context_.self ? best.back() : best[0]; !placement_.names(newcomer)) {
+    enlist(newcomer);
+  }
+}
+
+void Replica::hand_over() {
+  if (!proposal_ && backup_->progress().complete && backup_->progress().head == chain().head())
+    propose(placement_.backup, *backup_);
+}
+
+}  // namespace weir

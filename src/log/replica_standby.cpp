@@ -1,0 +1,149 @@
+// A replica while it does not lead: following, taking over, and finding its feet after a restart.
+
+#include <algorithm>
+
+#include "log/replica.h"
+
+namespace weir {
+
+using namespace replication;
+
+namespace {
+constexpr Position kFirstEntry = position_at(0, 1);
+}
+
+void Replica::stand_by() {
+  const BrokerId self = context_.self;
+  if (following_ && following_->is_gone()) {
+    following_.reset();
+    since_ = context_.now;
+    next_offer_ = {};
+  }
+  const bool is_member = placement_.names(self);
+  if (following_ || is_member)
+    backfill_.work({following_ ? following_->link().peer : placement_.partner_of(self), placement_.former});
+
+  if (following_) {
+    if (context_.chores) peers_.reach(following_->link().peer);
+    following_->work();
+    if (!following_->is_in_step()) return;
+    in_step_under_ = following_->ticket();
+    trusted_ |= is_member;  // Its source is then our partner, or an operator's choice.
+    return;
+  }
+  // Nobody is telling us what happens to the log, so we must ask.
+  if (placements_.read_at(id()) < std::max(since_, context_.now - context_.settings.silence)) placements_.refresh(id());
+  if (proposal_) return;
+  if (trusted_) return take_over();
+  placement_.revision == 0 ? found_log() : offer();
+}
+
+void Replica::take_over() {
+  if (recruit_ || !chain().is_complete()) return;
+  // A partner that is up, and has not told us that it restarted, is probably about to invite us.
+  const bool partner_may_lead = placement_.names(context_.self) && !partner_restarted_ && !forced_era_ &&
+                                peers_.reach(placement_.partner_of(context_.self));
+  if (!partner_may_lead || context_.due(since_ + context_.settings.silence)) enlist_stand_in();
+}
+
+void Replica::found_log() {
+  const auto& choices = holders();
+  const auto rank = std::ranges::find(choices, context_.self) - choices.begin();
+  // A copy with real entries and no placement means that the directory was lost, which is for an operator to judge.
+  const bool is_new = placements_.read_at(id()) != Instant{} && chain().head() <= kFirstEntry;
+  if (recruit_ || !is_new || !context_.due(std::max(next_invite_, since_ + rank * context_.settings.settle))) return;
+  if (chain().head() == 0) copy_.append(kFirstEntry, {});
+  // Brokers start at slightly different times. Waiting for the right backup saves moving it later.
+  if (rank == 0 && choices.size() > 1 && context_.now < since_ + context_.settings.settle) return enlist(choices[1]);
+  enlist_stand_in();
+}
+
+void Replica::offer() {
+  const bool is_member = placement_.names(context_.self);
+  const BrokerId judge = is_member ? placement_.partner_of(context_.self) : placement_.primary;
+  if (!is_member && chain().head() == 0) return;
+  const Link link = peers_.reach(judge);
+  if (!link || context_.now < next_offer_) return;
+  next_offer_ = context_.now + context_.settings.heartbeat;
+  // With its holes filled this copy might be the better one, so it is not offered before that has been tried.
+  if (is_member && !chain().is_complete() && !backfill_.was_refused_by(judge))
+    return peers_.send(link, News{id(), placement_});
+  peers_.send(link, Offer{id(), placement_, chain().head(), chain().saved(), chain().is_complete()});
+}
+
+void Replica::on(Link from, const Offer& theirs) {
+  const BrokerId self = context_.self;
+  if (theirs.placement.revision < placement_.revision) return peers_.send(from, News{id(), placement_});
+  if (!placement_.names(from.peer)) {
+    if (leading_ && standing().settled) peers_.send(from, Release{id(), placement_});
+    return;
+  }
+  if (leading_ || following_ || !placement_.names(self)) return;
+  partner_restarted_ = true;
+  if (trusted_ || !chain().is_complete()) return;
+
+  // Both restarted. Whatever was acknowledged reached both disks, and at most one of them can have let us down, so the
+  // copy that goes further has it all. Each side works this out for itself.
+  const bool goes_further =
+      !theirs.complete || chain().head() > theirs.head || (chain().head() == theirs.head && placement_.primary == self);
+  const bool has_all_saved = chain().head() >= std::max({placement_.saved, theirs.saved, chain().saved()});
+  if (!goes_further || !has_all_saved) return;
+  trusted_ = true;
+  notice("recovered_from_disk");
+}
+
+void Replica::on(Link, const Release& release) {
+  const bool is_spare = !placement_.names(context_.self) && !following_ && !trusted_;
+  if (is_spare && release.placement.revision == placement_.revision) copy_.discard();
+}
+
+bool Replica::may_accept(Link from, const Invite& invite) const {
+  if (invite.placement.revision < placement_.revision || leading_ || proposal_) return false;
+  if (invite.forced) return true;
+  if (placement_.revision == 0) return chain().head() <= kFirstEntry;
+  return placement_.names(from.peer);
+}
+
+void Replica::on(Link from, const Invite& invite) {
+  if (!may_accept(from, invite)) return peers_.send(from, Part{id(), invite.ticket, placement_});
+  dismiss_recruit();
+  if (following_) peers_.send(following_->link(), Part{id(), following_->ticket(), placement_});
+  if (std::exchange(forced_era_, std::nullopt)) trusted_ = false;
+  in_step_under_ = 0;
+  partner_restarted_ = false;
+  following_.emplace(copy_, from, invite.ticket);
+}
+
+void Replica::on(Link from, const Begin& begin) {
+  if (!following_ || !following_->is(from, begin.ticket)) return;
+  if (begin.from_snapshot) {
+    trusted_ = false;
+    if (begin.head > kFirstEntry) notice("snapshot_installed");
+  }
+  following_->on(begin);
+}
+
+Error Replica::force(bool empty) {
+  if (leading_ || following_ || proposal_ || (trusted_ && chain().is_complete()))
+    return {Code::invalid_request, "this log is working, or is recovering by itself"};
+  if (!empty && (!chain().is_complete() || chain().head() < std::max({placement_.saved, chain().saved(), kFirstEntry})))
+    return {Code::data_lost, "this broker's copy is missing saved entries; try the other holder, or start it empty"};
+  forced_era_ = placement_.era + empty;
+  trusted_ = true;
+  if (empty) {
+    // Beginning above everything that ever was makes every cursor into the old log fall in the trimmed part.
+    const Position fresh = position_at(std::max(placement_.epoch, epoch_of(chain().head())) + 1, 0);
+    chain().trim(fresh);
+    chain().note_saved(fresh);
+    copy_.install(fresh, {});
+  }
+  notice("recovery_forced", empty ? "from nothing" : "from this copy");
+  return {};
+}
+
+bool Replica::is_finished() const {
+  const bool is_spare = placement_.revision != 0 && !placement_.names(context_.self) && !following_ && !trusted_;
+  return is_spare && chain().head() == 0;
+}
+
+}  // namespace weir

@@ -1,0 +1,109 @@
+#include "route/audience.h"
+
+#include "wire/publication.h"
+
+namespace weir {
+
+void Child::wait(flow::FenceNumber fence, std::uint64_t condition) {
+  // Fences keep coming all through a partition. A later one stands for an earlier, so the queue need not grow.
+  constexpr std::size_t kMostWaiting = 256;
+  if (waiting.size() == kMostWaiting) waiting.pop_back();
+  waiting.push_back({fence, condition});
+}
+
+Child* Audience::find(Link link, flow::Id flow) const {
+  for (const auto& child : children_)
+    if (child && child->flow == flow && child->link == link) return child.get();
+  return nullptr;
+}
+
+Child& Audience::add(std::unique_ptr<Child> child, Link link, flow::Id flow) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(children_.size());
+    children_.emplace_back();
+    seats_.emplace_back();
+  }
+  child->link = link;
+  child->flow = flow;
+  child->slot = free_slots_.back();
+  free_slots_.pop_back();
+  return *(children_[child->slot] = std::move(child));
+}
+
+void Audience::remove(Child& child) {
+  child.events.release();
+  leaving_.push_back(std::move(children_[child.slot]));
+}
+
+void Audience::apply(Child& child, const flow::Entries& entries) {
+  const bool well_formed = flow::read_entries(entries.changes, scratch_, [&](Summary::EntryId id, const Term* term) {
+    if (id >= child.entries_.size()) child.entries_.resize(id + 1);
+    Child::Entry& entry = child.entries_[id];
+    const bool exists = entry.handle != Child::kNone;
+    if (!term) {
+      child.entry_count -= exists;
+      drop(entry);
+    } else if (exists) {
+      index_.replace(entry.handle, *term);
+      if (summary_) summary_->replace(entry.member, *term);
+    } else {
+      entry = {index_.add(*term, child.slot), summary_ ? summary_->add(*term) : 0};
+      ++child.entry_count;
+    }
+  });
+  if (!well_formed) peers_.cut(child.link, "its summary is malformed");
+}
+
+void Audience::drop(Child::Entry& entry) {
+  if (entry.handle == Child::kNone) return;
+  index_.remove(std::exchange(entry.handle, Child::kNone));
+  if (summary_) summary_->remove(entry.member);
+}
+
+void Audience::choose(Child& child, bool unfiltered) {
+  events_at_choice_ = events_;
+  chosen_.push_back(&child);
+  if (unfiltered)
+    unfiltered_.push_back(&child);
+  else
+    seats_[child.slot].filtered = &child;
+}
+
+void Audience::clear_choice() {
+  for (Child* child : chosen_) {
+    seats_[child->slot].filtered = nullptr;
+    child->offered += events_ - events_at_choice_;
+  }
+  chosen_.clear();
+  unfiltered_.clear();
+}
+
+void Audience::offer(const flow::Event& event) {
+  const auto forward = [&](Child& child) {
+    event.write(child.events);
+    ++child.forwarded;
+  };
+  ++events_;
+  for (Child* child : unfiltered_) forward(*child);
+  if (unfiltered_.size() == chosen_.size()) return;
+  matches_.clear();
+  index_.match(wire::Publication::read(event.publication).event, matches_);
+  for (const std::uint32_t slot : matches_) {
+    Seat& seat = seats_[slot];
+    if (seat.filtered && std::exchange(seat.last_event, events_) != events_) forward(*seat.filtered);
+  }
+}
+
+void Audience::work() {
+  for (const auto& child : children_)
+    if (child && !peers_.is_alive(child->link)) remove(*child);
+  for (int budget = 512; !leaving_.empty(); leaving_.pop_front()) {
+    for (auto& entries = leaving_.front()->entries_; !entries.empty(); entries.pop_back()) {
+      if (--budget < 0) return context_.wake_at(context_.now);
+      drop(entries.back());
+    }
+    free_slots_.push_back(leaving_.front()->slot);
+  }
+}
+
+}  // namespace weir

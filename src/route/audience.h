@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "cluster/peers.h"
+#include "match/index.h"
+#include "route/entries.h"
+#include "route/messages.h"
+
+namespace weir {
+
+/// What a parent knows of one child.
+struct Child {
+  Link link;
+  flow::Id flow = 0;
+  std::uint32_t slot = 0;
+
+  Buffer events;  ///< Chosen for the batch being made.
+  std::uint64_t forwarded = 0, offered = 0;
+  std::size_t entry_count = 0;
+
+  /// Fences not yet answered, each with what it is waiting for.
+  struct Waiting {
+    flow::FenceNumber fence;
+    std::uint64_t condition;
+  };
+  std::deque<Waiting> waiting;
+  void wait(flow::FenceNumber fence, std::uint64_t condition);
+
+  virtual ~Child() = default;
+
+ private:
+  friend class Audience;
+  struct Entry {
+    Index::Handle handle = kNone;
+    Summary::Member member = 0;
+  };
+  static constexpr Index::Handle kNone = ~0u;
+  std::vector<Entry> entries_;
+};
+
+/// The children of a stream's primary or of a relay, with all their summaries in one index.
+class Audience {
+ public:
+  /// A relay passes its own summary, to be kept covering its children's entries.
+  Audience(Context& context, Peers& peers, Summary* summary) : context_(context), peers_(peers), summary_(summary) {}
+
+  /// Null where a child has gone.
+  const std::vector<std::unique_ptr<Child>>& children() const { return children_; }
+  bool is_idle() const { return free_slots_.size() == children_.size(); }
+  Child* find(Link link, flow::Id flow) const;
+  Child& add(std::unique_ptr<Child> child, Link link, flow::Id flow);
+  void remove(Child& child);
+  void apply(Child& child, const flow::Entries& entries);
+
+  /// Includes the child in the next calls of offer(), until clear_choice().
+  void choose(Child& child, bool unfiltered);
+  void clear_choice();
+  /// Copies the event for each chosen child that wants it.
+  void offer(const flow::Event& event);
+
+  /// Lets go of children whose links have died, and of their entries a slice at a time.
+  void work();
+
+ private:
+  struct Seat {
+    Child* filtered = nullptr;
+    std::uint64_t last_event = 0;
+  };
+  void drop(Child::Entry& entry);
+
+  Context& context_;
+  Peers& peers_;
+  Summary* const summary_;
+  Index index_;
+  std::vector<std::unique_ptr<Child>> children_;
+  std::deque<std::unique_ptr<Child>> leaving_;  ///< Each keeps its slot until its entries are out of the index.
+  std::vector<std::uint32_t> free_slots_;
+  std::vector<Seat> seats_;  ///< By slot.
+  std::vector<Child*> chosen_, unfiltered_;
+  std::uint64_t events_ = 0, events_at_choice_ = 0;
+  std::vector<std::uint32_t> matches_;
+  Term scratch_;
+};
+
+}  // namespace weir

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "route/uplink.h"
+
+namespace weir {
+
+/// The upstream side of an edge or a relay: a summary of what it wants, the flows that bring it, and fences.
+class Intake {
+ public:
+  /// An edge's: every lane, from the nearest tier of relays.
+  Intake(Switchboard& board, Consumer& consumer);
+  /// A relay's: one lane, from the tier above its own.
+  Intake(Switchboard& board, Consumer& consumer, std::uint32_t lane, std::uint32_t tier);
+
+  Summary& summary() { return *summary_; }
+  const Summary& summary() const { return *summary_; }
+  Position cursor(flow::Stream stream) const { return taps_[stream]->cursor(); }
+  bool is_attached() const;
+
+  /// Asks for a fence, and returns its number. It is always one that has not left yet: one already on its way may have
+  /// had a marker cut before an event that the caller is owed.
+  flow::FenceNumber request_fence();
+  /// The latest fence that has passed on every stream. Every event acknowledged before it was requested has been
+  /// consumed, and every event from here on that the summary covered by then will be.
+  flow::FenceNumber passed() const;
+
+  void note_roster_size(std::uint32_t size) { roster_size_ = std::max(roster_size_, size); }
+  void add_floor(const flow::Floor& floor) { floors_.push_back(floor); }
+
+  /// Repairs gaps, and so may call the consumer.
+  void pull();
+  /// Sends what is due upstream.
+  void push();
+
+ private:
+  Intake(Switchboard& board, Consumer& consumer, std::optional<std::uint32_t> lane, std::uint32_t tier, Duration tick);
+  void connect(std::uint32_t parent_tier);
+  void send_changes();
+
+  Switchboard& board_;
+  const std::optional<std::uint32_t> lane_;
+  const Duration tick_;
+  const std::unique_ptr<Summary> summary_;
+  std::vector<std::unique_ptr<Tap>> taps_;  ///< By stream; null for those of other lanes.
+  std::vector<std::unique_ptr<Uplink>> uplinks_;
+  std::uint32_t parent_tier_ = 0, roster_size_ = 0;
+  flow::FenceNumber requested_ = 0, sent_ = 0;
+  Instant next_fence_;
+  std::vector<flow::Floor> floors_;
+  Buffer encoded_;
+};
+
+}  // namespace weir

@@ -1,0 +1,133 @@
+#pragma once
+
+// A flow carries events from a parent (a stream's primary, or a relay) to a child (a relay, or an edge).
+
+#include "base/position.h"
+#include "wire/frame.h"
+#include "wire/peer_type.h"
+
+namespace weir::flow {
+
+using wire::PeerType;
+
+/// Chosen by the child's broker, and never reused by it.
+using Id = std::uint64_t;
+using Stream = std::uint32_t;
+/// A child numbers its fences 1, 2, 3... A later one stands for all before it.
+using FenceNumber = std::uint64_t;
+
+/// How many batches of a replay may be on their way at once.
+inline constexpr std::uint32_t kReplayWindow = 8;
+
+// ---- From the child ----
+
+struct Attach {
+  static constexpr auto kType = PeerType::attach;
+  Id flow;
+  std::uint32_t tier;    ///< Zero for a stream's primary, otherwise the tier of relay.
+  std::uint32_t number;  ///< The stream, or the lane.
+  /// For a primary only, since a relay has no log. Zero: from the first fence's marker.
+  Position from;
+  Position until;  ///< If not zero this is a replay, which ends there.
+};
+
+/// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put the term.
+struct Entries {
+  static constexpr auto kType = PeerType::entries;
+  Id flow;
+  Bytes changes;
+};
+
+/// "You now have every entry that overlaps that advertisement." Until then a primary sends everything.
+struct Steered {
+  static constexpr auto kType = PeerType::steered;
+  Id flow;
+  std::uint64_t advertisement;
+};
+
+struct Fence {
+  static constexpr auto kType = PeerType::fence;
+  Id flow;
+  FenceNumber number;
+  std::uint32_t roster_size;  ///< So that no primary trims in ignorance of a new broker's sessions.
+};
+
+/// One more batch of a replay may be sent.
+struct More {
+  static constexpr auto kType = PeerType::more;
+  Id flow;
+};
+
+/// No session of the group is owed anything at or before the position, or ever will be.
+struct Floor {
+  LogId group;
+  Stream stream;
+  Position position;
+};
+
+struct Floors {
+  static constexpr auto kType = PeerType::floors;
+  Id flow;
+  std::vector<Floor> floors;
+};
+
+struct Detach {
+  static constexpr auto kType = PeerType::detach;
+  Id flow;
+};
+
+// ---- From the parent ----
+
+/// "Of this stream's positions (from, to], these are the events you wanted."
+struct Batch {
+  static constexpr auto kType = PeerType::batch;
+  Id flow;
+  Stream stream;
+  Position from, to;
+  FenceNumber marker;  ///< The latest fence whose marker lies at or before `to`.
+  bool lost;           ///< The range is no longer in the log.
+  Bytes events;
+};
+
+/// Every event that the stream has ever taken satisfies one of these terms. It only grows.
+struct Advertisement {
+  static constexpr auto kType = PeerType::advertisement;
+  Id flow;
+  std::uint64_t version;
+  Bytes terms;
+};
+
+/// The parent is not, or is no longer, what the child took it for.
+struct Dismiss {
+  static constexpr auto kType = PeerType::dismiss;
+  Id flow;
+};
+
+/// One of a batch's events: eight bytes of position, a varint length, and the publication (wire/publication.h).
+struct Event {
+  Position position;
+  Bytes publication;
+
+  void write(Buffer& out) const {
+    char* to = out.room(sizeof position + kMaxVarintBytes + publication.size());
+    store(to, position);
+    to = store_varint(to + sizeof position, publication.size());
+    out.commit_to(std::copy(publication.begin(), publication.end(), to));
+  }
+
+  static Event read(Reader& in) {
+    const auto position = in.fixed<Position>();
+    return {position, in.sized_bytes()};
+  }
+};
+
+/// A batch that has outlived its frame.
+struct KeptBatch {
+  explicit KeptBatch(const Batch& batch) : head(batch), events(batch.events) {}
+  Batch get() const { return {head.flow, head.stream, head.from, head.to, head.marker, head.lost, events}; }
+
+  Batch head;
+  std::string events;
+};
+
+}  // namespace weir::flow

@@ -1,0 +1,100 @@
+#include "route/relay.h"
+
+namespace weir {
+
+Relay::Relay(Switchboard& board, std::uint32_t lane, std::uint32_t tier)
+    : Parent(board.context, board.peers),
+      lane_(lane),
+      lanes_(context_.roster.shape.lanes),
+      intake_(board, *this, lane, tier),
+      audience_(context_, peers_, &intake_.summary()) {}
+
+template <class Visit>
+void Relay::for_each_child(Visit&& visit) {
+  for (const auto& child : audience_.children())
+    if (child) visit(static_cast<Subscriber&>(*child));
+}
+
+void Relay::on(Link from, const flow::Attach& attach) {
+  auto child = std::make_unique<Subscriber>();
+  child->streams.resize((context_.roster.shape.streams - lane_ + lanes_ - 1) / lanes_);
+  audience_.add(std::move(child), from, attach.flow);
+}
+
+void Relay::on(Child& child, const flow::Fence& fence) {
+  intake_.note_roster_size(fence.roster_size);
+  child.wait(fence.number, intake_.request_fence());
+}
+
+void Relay::on(Child&, const flow::Floors& floors) {
+  for (const flow::Floor& floor : floors.floors) intake_.add_floor(floor);
+}
+
+bool Relay::is_congested(const Child& child) const {
+  return peers_.backlog(child.link) > context_.settings.link_backlog_bytes;
+}
+
+void Relay::consume(const flow::Batch& batch) {
+  const std::size_t place = batch.stream / lanes_;
+  for_each_child([&](Subscriber& child) {
+    Progress& progress = child.streams[place];
+    if (progress.from == 0) return;
+    // A slow child must not cost us memory or the others time. It will see the gap, and read it from the log.
+    if (is_congested(child))
+      progress.from = batch.to;
+    else if (batch.lost)
+      progress.from = batch.from;
+    else
+      audience_.choose(child, false);
+  });
+  for (Reader in(batch.events); !in.empty();)
+    if (const auto event = flow::Event::read(in); event.position > batch.from) audience_.offer(event);
+  audience_.clear_choice();
+
+  for_each_child([&](Subscriber& child) {
+    Progress& progress = child.streams[place];
+    const bool was_started = progress.from != 0;
+    for (const Child::Waiting& waiting : child.waiting) {
+      if (waiting.condition > batch.marker) break;
+      progress.marker = waiting.fence;
+      if (progress.from == 0) progress.from = batch.to;
+    }
+    progress.has_news = progress.from != 0;
+    const bool lost = batch.lost && was_started && progress.from < batch.to;
+    if (!child.events.empty() || lost) send(child, batch.stream, lost);
+  });
+}
+
+void Relay::send(Subscriber& child, flow::Stream stream, bool lost) {
+  Progress& progress = child.streams[stream / lanes_];
+  const Position to = intake_.cursor(stream);
+  peers_.send(child.link,
+              flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, child.events.view()});
+  child.events.clear();
+  progress.from = to;
+  progress.has_news = false;
+}
+
+/// Batches with no events: they carry markers, and move cursors on so that the logs can be trimmed.
+void Relay::send_news(Subscriber& child) {
+  if (is_congested(child)) return;
+  for (std::size_t place = 0; place < child.streams.size(); ++place)
+    if (child.streams[place].has_news) send(child, lane_ + place * lanes_);
+}
+
+void Relay::work() {
+  audience_.work();
+  intake_.pull();
+  const flow::FenceNumber passed = intake_.passed();
+  if (std::exchange(passed_, passed) != passed || context_.chores) {
+    for_each_child([&](Subscriber& child) {
+      // A child can do nothing with some of the markers, so they are not worth a packet until all are in.
+      const bool is_answered = !child.waiting.empty() && child.waiting.front().condition <= passed;
+      while (!child.waiting.empty() && child.waiting.front().condition <= passed) child.waiting.pop_front();
+      if (is_answered || context_.chores) send_news(child);
+    });
+  }
+  intake_.push();
+}
+
+}  // namespace weir

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "route/intake.h"
+#include "route/parent.h"
+
+namespace weir {
+
+/// Pulls one lane into a site once, under a summary of all its children's, and hands each child its share.
+/// It keeps nothing that matters: any broker becomes a relay by being attached to, and stops when its last child
+/// leaves.
+class Relay : public Parent, private Consumer {
+ public:
+  Relay(Switchboard& board, std::uint32_t lane, std::uint32_t tier);
+
+  Audience& audience() override { return audience_; }
+  const Intake& intake() const { return intake_; }
+  bool is_idle() const { return audience_.is_idle(); }
+  void on(Link from, const flow::Attach& attach) override;
+  void on(Child& child, const flow::Fence& fence) override;
+  void on(Child& child, const flow::Floors& floors) override;
+  void work();
+
+ private:
+  /// How far one child has got on one stream.
+  struct Progress {
+    /// Its next batch starts here. Zero until its first fence has passed: what we pulled before then was not pulled
+    /// under its summary, so we cannot vouch for it.
+    Position from = 0;
+    flow::FenceNumber marker = 0;
+    bool has_news = false;
+  };
+  struct Subscriber : Child {
+    std::vector<Progress> streams;  ///< By place in the lane.
+  };
+
+  void consume(const flow::Batch& batch) override;
+  void send(Subscriber& child, flow::Stream stream, bool lost = false);
+  void send_news(Subscriber& child);
+  bool is_congested(const Child& child) const;
+  template <class Visit>
+  void for_each_child(Visit&& visit);
+
+  const std::uint32_t lane_, lanes_;
+  Intake intake_;
+  Audience audience_;
+  flow::FenceNumber passed_ = 0;
+};
+
+}  // namespace weir

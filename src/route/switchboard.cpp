@@ -1,0 +1,34 @@
+#include "route/switchboard.h"
+
+namespace weir {
+
+void ChildEnd::on(const flow::Dismiss&) {
+  detach();
+  was_dismissed_ = true;
+  retry_at_ = board_.context.now + board_.context.settings.heartbeat / 16;
+}
+
+Link ChildEnd::find_primary(flow::Stream stream) {
+  const LogId log{stream};
+  const Link link = board_.peers.reach(board_.placements.of(log).primary);
+  // The watch may be stuck behind the very fault that we are waiting out.
+  if (!link || std::exchange(was_dismissed_, false)) board_.placements.refresh(log);
+  return link && board_.context.due(retry_at_) ? link : Link{};
+}
+
+void ChildEnd::attach(Link link, std::uint32_t tier, std::uint32_t number, Position from, Position until) {
+  detach();
+  link_ = link;
+  id_ = ++board_.last_flow;
+  board_.ends[id_] = this;
+  send(flow::Attach{id_, tier, number, from, until});
+}
+
+void ChildEnd::detach() {
+  if (!link_) return;
+  send(flow::Detach{id_});
+  board_.ends.erase(id_);
+  link_ = {};
+}
+
+}  // namespace weir

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "cluster/peers.h"
+#include "cluster/placements.h"
+#include "route/messages.h"
+
+namespace weir {
+
+class ChildEnd;
+
+/// What the child ends of a broker's flows share, and where a parent's message finds the one that it is for.
+struct Switchboard {
+  Context& context;
+  Peers& peers;
+  Placements& placements;
+
+  boost::unordered_flat_map<flow::Id, ChildEnd*> ends;
+  flow::Id last_flow = 0;
+  /// Bytes of replay that may still be handled in this turn, so that catching up never holds up live events for long.
+  std::int64_t replay_budget = 0;
+
+  template <class Message>
+  void receive(Link from, const Message& message);
+};
+
+/// The child's end of a flow. It outlives any one attachment.
+class ChildEnd {
+ public:
+  explicit ChildEnd(Switchboard& board) : board_(board) {}
+  ChildEnd(const ChildEnd&) = delete;
+  virtual ~ChildEnd() { detach(); }
+
+  bool is_attached() const { return board_.peers.is_alive(link_); }
+  Link link() const { return link_; }
+
+  virtual void on(const flow::Batch& batch) = 0;
+  virtual void on(const flow::Advertisement&) {}
+  void on(const flow::Dismiss&);
+
+ protected:
+  /// The link to the stream's primary, once there is one that is worth trying.
+  Link find_primary(flow::Stream stream);
+  void attach(Link link, std::uint32_t tier, std::uint32_t number, Position from, Position until);
+  void detach();
+
+  flow::Id id() const { return id_; }
+  template <class Message>
+  void send(const Message& message) {
+    board_.peers.send(link_, message);
+  }
+
+  Switchboard& board_;
+
+ private:
+  flow::Id id_ = 0;
+  Link link_;
+  Instant retry_at_;
+  bool was_dismissed_ = false;
+};
+
+template <class Message>
+void Switchboard::receive(Link from, const Message& message) {
+  const auto found = ends.find(message.flow);
+  if (found != ends.end() && found->second->link() == from) found->second->on(message);
+}
+
+}  // namespace weir

@@ -1,0 +1,45 @@
+#include "route/tap.h"
+
+namespace weir {
+
+void Tap::on(const flow::Batch& batch) {
+  if (cursor_ == 0) cursor_ = batch.from;
+  if (waiting_.empty() && batch.from <= cursor_) return pass_on(batch);
+  if (waiting_bytes_ > board_.context.settings.link_backlog_bytes) {
+    waiting_.clear();  // That only makes another gap.
+    waiting_bytes_ = 0;
+  }
+  waiting_.emplace_back(batch);
+  waiting_bytes_ += batch.events.size() + sizeof batch;
+}
+
+void Tap::pass_on(flow::Batch batch) {
+  if (batch.to <= cursor_) batch.events = {}, batch.lost = false;
+  batch.from = cursor_;
+  batch.to = cursor_ = std::max(cursor_, batch.to);
+  batch.marker = passed_ = std::max(passed_, batch.marker);
+  consumer_.consume(batch);
+}
+
+void Tap::work() {
+  while (repair_) {
+    if (const auto batch = repair_->next())
+      pass_on(batch->get());
+    else if (repair_->is_done())
+      repair_.reset();
+    else
+      return;
+  }
+  for (; !waiting_.empty() && waiting_.front().head.from <= cursor_; waiting_.pop_front()) {
+    pass_on(waiting_.front().get());
+    waiting_bytes_ -= waiting_.front().events.size() + sizeof(flow::Batch);
+  }
+  if (waiting_.empty()) return;
+  // The summary as it is now will do: a filter added later has its fence, and so its marker, beyond this range.
+  board_.context.notice("gap_repaired", board_.context.roster.name_of(LogId{stream_}));
+  repair_ = std::make_unique<Replay>(board_, stream_, cursor_, waiting_.front().head.from,
+                                     [this]() -> const Summary& { return summary_; });
+  board_.context.wake_at(board_.context.now);
+}
+
+}  // namespace weir

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "route/replay.h"
+
+namespace weir {
+
+/// Takes what comes out of an Intake: each stream's batches in order, with no gap and no overlap.
+class Consumer {
+ public:
+  virtual ~Consumer() = default;
+  /// The batch's marker is the latest fence that has passed on its stream. Events at or before `from` are repeats.
+  virtual void consume(const flow::Batch& batch) = 0;
+};
+
+/// One stream's way into a broker. Batches may come from any parent and overlap or leave gaps; a gap is read from the
+/// stream's log while what follows it waits.
+class Tap {
+ public:
+  Tap(Switchboard& board, flow::Stream stream, const Summary& summary, Consumer& consumer)
+      : board_(board), stream_(stream), summary_(summary), consumer_(consumer) {}
+
+  /// Zero until the first batch.
+  Position cursor() const { return cursor_; }
+  flow::FenceNumber passed() const { return passed_; }
+
+  void on(const flow::Batch& batch);
+  void work();
+
+ private:
+  void pass_on(flow::Batch batch);
+
+  Switchboard& board_;
+  const flow::Stream stream_;
+  const Summary& summary_;
+  Consumer& consumer_;
+  Position cursor_ = 0;
+  flow::FenceNumber passed_ = 0;
+  std::unique_ptr<Replay> repair_;
+  std::deque<flow::KeptBatch> waiting_;
+  std::size_t waiting_bytes_ = 0;
+};
+
+}  // namespace weir

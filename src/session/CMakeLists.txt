@@ -1,0 +1,1 @@
+weir_library(session USES weir_route)

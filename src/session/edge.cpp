@@ -1,0 +1,266 @@
+// The edge: sessions coming and going, and the order of work in a turn.
+
+#include "session/edge.h"
+
+namespace weir {
+namespace {
+
+/// Filters parsed or indexed in one turn. It keeps turns short when a whole firm arrives at once.
+constexpr int kFiltersPerTurn = 600;
+
+Error reason_for(Code code) {
+  switch (code) {
+    case Code::session_expired:
+      return {code, "the session was away or behind for too long, and has missed events; delete it to start afresh"};
+    case Code::data_lost:
+      return {code, "both copies of a log that the session needs were lost; delete it to start afresh"};
+    case Code::fenced:
+      return {code, "another process has opened this session"};
+    case Code::session_deleted:
+      return {code, "the session was deleted"};
+    default:
+      return {code, std::string(name_of(code))};
+  }
+}
+
+}  // namespace
+
+Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
+    : context_(board.context),
+      network_(network),
+      on_erased_(std::move(on_erased)),
+      intake_(board, *this),
+      dispatcher_(context_, network, intake_.summary()),
+      catch_up_(board, dispatcher_, intake_.summary(), *this) {}
+
+void Edge::lead(Replica& replica) { groups_.try_emplace(replica.id(), replica, clock_); }
+
+void Edge::stop_leading(LogId group) {
+  send_elsewhere(groups_.at(group));
+  groups_.erase(group);
+}
+
+void Edge::send_elsewhere(const Group& group) {
+  for (auto& [connection, line] : lines_) {
+    for (auto next = line.sessions.begin(); next != line.sessions.end();) {
+      Session& session = *(next++)->second;
+      if (session.group != &group) continue;
+      wire::write(network_.output(connection), wire::Redirect{session.channel, group.id()});
+      remove(session);
+    }
+  }
+}
+
+Session* Edge::find(Seat seat) const {
+  const auto line = lines_.find(seat.connection);
+  if (line == lines_.end()) return nullptr;
+  const auto found = line->second.sessions.find(seat.channel);
+  return found == line->second.sessions.end() ? nullptr : found->second.get();
+}
+
+const Cut& Edge::cut() {
+  if (cut_) return cut_;
+  Positions positions(context_.roster.shape.streams);
+  for (flow::Stream stream = 0; stream < positions.size(); ++stream) positions[stream] = intake_.cursor(stream);
+  return cut_ = cut_at(std::move(positions));
+}
+
+/// The cut up to which the session has been sent all that it is owed.
+Cut Edge::reached(const Session& session) {
+  if (session.state == State::live && !session.is_holding) return cut();
+  if (!session.replayed) return session.sent;
+  Positions positions = *session.sent;
+  raise(positions, *session.replayed);
+  return cut_at(std::move(positions));
+}
+
+void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
+  if (find(seat)) return;
+  Group& group = groups_.at(log);
+  Line& line = lines_[seat.connection];
+  line.connection = seat.connection;
+  Session& session = *(line.sessions[seat.channel] = std::make_shared<Session>());
+  session.channel = seat.channel;
+  session.line = &line;
+  session.group = &group;
+  session.client_has = open.answered;
+
+  group.flush();  // So that the registry is up to date.
+  const Registry::Session* record = group.registry().find(open.name);
+  if (open.erase) {
+    if (Session* holder = record ? group.attached(record->number) : nullptr)
+      end(*holder, reason_for(Code::session_deleted));
+    if (record) group.note(Registry::Erased{record->number});
+    group.then([this, name = std::string(open.name), revision = record ? record->tie : tie.revision] {
+      on_erased_(name, revision);
+    });
+    end(session, reason_for(Code::session_deleted));
+    return group.flush();
+  }
+  if (record && record->ended != Code::ok) return end(session, reason_for(record->ended));
+  if (open.resuming && record && record->instance != open.instance) return end(session, reason_for(Code::fenced));
+  if (open.resuming && !record)
+    return end(session, reason_for(group.replica().placement().era ? Code::data_lost : Code::session_deleted));
+
+  const Registry::Number number = record ? record->number : group.registry().unused_number();
+  if (Session* holder = group.attached(number)) displace(*holder, open);
+  group.note(Registry::Claimed{number, open.name, open.instance, tie.revision});
+  if (!record && tie.predates_loss) {
+    group.note(Registry::Ended{number, Code::data_lost});
+    end(session, reason_for(Code::data_lost));
+    return group.flush();
+  }
+  group.then([this, session = session.shared_from_this()] { finish_opening(*session); });
+  group.flush();
+  session.record = group.registry().find(open.name);
+  group.attach(session);
+}
+
+void Edge::displace(Session& holder, const wire::Open& open) {
+  if (holder.record->instance != open.instance) {
+    context_.notice("session_fenced", open.name);
+    return end(holder, reason_for(Code::fenced));
+  }
+  wire::write(network_.output(holder.line->connection), wire::Redirect{holder.channel, holder.group->id()});
+  remove(holder);
+}
+
+void Edge::finish_opening(Session& session) {
+  if (session.state != State::opening) return;
+  const Outcomes& outcomes = session.record->outcomes;
+  Buffer& out = network_.output(session.line->connection);
+  wire::write(out, wire::Opened{session.channel, session.group->id(), outcomes.taken});
+  outcomes.answer(out, session.channel, session.client_has, outcomes.taken);
+  session.answered = outcomes.taken;
+  session.sent = session.record->cursor;
+  session.state = State::joining;
+  if (to_install_.empty()) joins_began_ = context_.now;
+  to_install_.push_back(session.shared_from_this());
+}
+
+void Edge::join(int& budget) {
+  for (; !to_install_.empty() && budget > 0; to_install_.pop_front()) {
+    Session& session = *to_install_.front();
+    if (session.state != State::joining) continue;
+    // Its record cannot change meanwhile, so it can be installed in slices, carrying on by count.
+    const auto& selectors = session.record->selectors;
+    for (auto next = std::next(selectors.begin(), session.versions.size()); next != selectors.end(); ++next) {
+      if (--budget < 0) return;
+      const auto parsed = Filter::parse(next->second);
+      const Filter filter = parsed ? *parsed : Filter();
+      const Version version = session.versions[next->first] = dispatcher_.announce(session, next->first, filter);
+      dispatcher_.index(version, filter, Dispatcher::Phase::steady);
+    }
+    session.join_fence = intake_.request_fence();
+    to_join_.push_back(to_install_.front());
+    wake(session);
+  }
+  const flow::FenceNumber passed = to_join_.empty() ? 0 : intake_.passed();
+  for (; !to_join_.empty() && to_join_.front()->join_fence <= passed; to_join_.pop_front()) {
+    Session& session = *to_join_.front();
+    if (session.state != State::joining) continue;
+    const bool is_owed = session.sent && !session.record->selectors.empty();
+    is_owed ? catch_up_.fall_behind(session, session.sent) : on_caught_up(session);
+  }
+}
+
+void Edge::on_caught_up(Session& session) {
+  session.state = State::live;
+  wake(session);
+}
+
+void Edge::close(Seat seat, const wire::Close& close) {
+  Session* session = find(seat);
+  if (!session) return;
+  if (!close.graceful) return remove(*session);
+  session->wants_to_close = true;
+  wake(*session);
+}
+
+void Edge::disconnect(ConnectionId connection) {
+  const auto found = lines_.find(connection);
+  if (found == lines_.end()) return;
+  Line& line = found->second;
+  while (!line.sessions.empty()) remove(*line.sessions.begin()->second);
+  dispatcher_.forget(line);
+  backlog_bytes_ -= line.backlog;
+  lines_.erase(found);
+}
+
+/// The client is told only once the log has shown that we are not a deposed primary, judging by a stale registry.
+void Edge::end(Session& session, Error why) {
+  stop_delivering(session);
+  session.group->detach(session, clock_);
+  session.group->then([this, session = session.shared_from_this(), why = std::move(why)] {
+    if (session->state == State::gone) return;
+    wire::write(network_.output(session->line->connection), wire::Ended{session->channel, why.code, why.message});
+    remove(*session);
+  });
+}
+
+void Edge::end_for_good(Group& group, const Registry::Session& record, Code code) {
+  context_.notice(name_of(code), record.name);
+  group.note(Registry::Ended{record.number, code});
+  if (Session* session = group.attached(record.number)) end(*session, reason_for(code));
+}
+
+void Edge::on_events_lost(Session& session) { end_for_good(*session.group, *session.record, Code::data_lost); }
+
+void Edge::stop_delivering(Session& session) {
+  for (const auto& [id, version] : session.versions) dispatcher_.retire(version);
+  for (const Change& change : session.changes)
+    if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
+  dispatcher_.discard_held(session);
+  session.versions = {};
+  session.changes.clear();
+  session.admitted = session.window = 0;
+  session.replayed = nullptr;
+  session.state = State::ending;
+}
+
+void Edge::remove(Session& session) {
+  const SessionRef keep = session.shared_from_this();
+  stop_delivering(session);
+  session.group->detach(session, clock_);
+  session.state = State::gone;
+  session.line->sessions.erase(session.channel);
+}
+
+void Edge::consume(const flow::Batch& batch) {
+  if (batch.lost) {
+    for (auto& [connection, line] : lines_)
+      for (auto& [channel, session] : line.sessions)
+        if ((session->state == State::live && session->sent) || session->replayed) on_events_lost(*session);
+  }
+  if (cut_ && (*cut_)[batch.stream] != batch.to) cut_ = nullptr;
+  dispatcher_.deliver_live(batch);
+  for (const SessionRef& session : std::exchange(dispatcher_.overflowed(), {})) {
+    if (!session->is_holding) continue;
+    context_.notice("hold_overflowed", session->record->name);
+    catch_up_.fall_behind(*session, reached(*session));
+  }
+}
+
+void Edge::work() {
+  intake_.pull();
+  catch_up_.work();
+  int budget = kFiltersPerTurn;
+  open_windows(budget);
+  // Sessions that have failed over are already late, but the changes of the others must not starve meanwhile.
+  budget = kFiltersPerTurn;
+  join(budget);
+  budget = std::max(budget, kFiltersPerTurn / 2);
+  admit_changes(budget);
+  if (!to_install_.empty() || !to_admit_.empty() || !to_wake_.empty()) context_.wake_at(context_.now);
+
+  for (Line* line : dispatcher_.written()) check_backlog(*line);
+  // Sessions that arrive together are better replayed together.
+  const bool more_are_coming = !to_install_.empty() && context_.now - joins_began_ < context_.settings.heartbeat;
+  if (catch_up_.has_waiting() && !more_are_coming) catch_up_.start(cut());
+  if (context_.chores) do_chores();
+  send_checkpoints();
+  for (auto& [id, group] : groups_) group.flush();
+  intake_.push();
+}
+
+}  // namespace weir

@@ -1,0 +1,115 @@
+#pragma once
+
+#include "route/intake.h"
+#include "session/catch_up.h"
+#include "session/group.h"
+
+namespace weir {
+
+/// The broker's subscribers: the sessions of every group that it leads, fed by one intake.
+/// docs/architecture.md follows a change through it.
+class Edge : private Consumer, private CatchUp::Listener {
+ public:
+  /// The directory's tie from a session's name to its group.
+  struct Tie {
+    std::uint64_t revision = 0;
+    bool predates_loss = false;  ///< It was made before the group's log was restarted from nothing.
+  };
+  /// Hears that a session is gone for good, so that its tie can be cut.
+  using OnErased = std::function<void(const std::string& name, std::uint64_t tie_revision)>;
+
+  Edge(Switchboard& board, Network& network, OnErased on_erased);
+
+  // ---- Groups and sessions (edge.cpp) ----
+
+  void lead(Replica& replica);
+  /// Sends the group's sessions elsewhere.
+  void stop_leading(LogId group);
+  const std::map<LogId, Group>& groups() const { return groups_; }
+
+  /// Only while the group is_accepting(). The tie matters only for a name that the group does not know.
+  void open(LogId group, Seat seat, const wire::Open& open, Tie tie);
+  void close(Seat seat, const wire::Close& close);
+  void disconnect(ConnectionId connection);
+  void change(Seat seat, const wire::Change& change);
+  void confirm(ConnectionId connection, std::uint64_t checkpoint);
+  void work();
+  void end_turn() { dispatcher_.end_turn(); }
+
+  /// Whether events have gone to the connection so lately that it needs no heartbeat.
+  bool was_recently_written(ConnectionId connection) const;
+
+  // ---- For reports ----
+
+  const Intake& intake() const { return intake_; }
+  std::size_t filters() const { return dispatcher_.size(); }
+  std::size_t backlog_bytes() const { return backlog_bytes_; }
+  /// How long ago, roughly, the edge was where that cursor is.
+  Duration lag_of(const Cut& cursor) const;
+
+ private:
+  using State = Session::State;
+
+  // edge.cpp
+  Session* find(Seat seat) const;
+  const Cut& cut();
+  Cut reached(const Session& session);
+  void displace(Session& holder, const wire::Open& open);
+  void finish_opening(Session& session);
+  void join(int& budget);
+  void end(Session& session, Error why);
+  void end_for_good(Group& group, const Registry::Session& record, Code code);
+  void stop_delivering(Session& session);
+  void remove(Session& session);
+  void send_elsewhere(const Group& group);
+  void consume(const flow::Batch& batch) override;
+  void on_caught_up(Session& session) override;
+  void on_events_lost(Session& session) override;
+
+  // edge_changes.cpp
+  void wake(Session& session);
+  void admit_changes(int& budget);
+  void admit(Session& session, Change& change);
+  void open_windows(int& budget);
+  void open_window(Session& session, int& budget);
+  void log_window(Session& session, const Cut& cut);
+  void close_window(Session& session);
+  void claim(Session& session, Claim::Kind kind, Cut cut);
+  void send_checkpoints();
+  void settle(const Claim& claim);
+
+  // edge_upkeep.cpp
+  bool has_room(const Line& line) const override;
+  std::size_t backlog_limit() const;
+  void check_backlog(Line& line);
+  void do_chores();
+  void checkpoint_lines();
+  void tick_clock();
+  void expire_sessions(Group& group);
+
+  Context& context_;
+  Network& network_;
+  const OnErased on_erased_;
+  Intake intake_;
+  Dispatcher dispatcher_;
+  CatchUp catch_up_;
+  std::map<LogId, Group> groups_;
+  std::map<ConnectionId, Line> lines_;
+  Cut cut_;  ///< Null if a cursor has moved since it was made.
+
+  std::deque<SessionRef> to_install_, to_join_, to_admit_, to_wake_;
+  std::deque<std::pair<flow::FenceNumber, SessionRef>> fenced_;
+  std::vector<ConnectionId> to_checkpoint_;
+  std::uint64_t checkpoints_ = 0;
+  Instant joins_began_;
+  std::size_t backlog_bytes_ = 0;
+  ConnectionId last_routine_{};
+
+  /// The time that counts against sessions. It stops while fences do not get through.
+  Duration clock_{};
+  Instant next_tick_;
+  flow::FenceNumber tick_fence_ = 0;
+  std::deque<std::pair<Duration, Cut>> history_;
+};
+
+}  // namespace weir

@@ -1,0 +1,192 @@
+// The edge: a change's way from request to acknowledgement.
+//
+//   admitted --fence--> window opened --client confirms--> logged --saved--> window closed
+
+#include "session/edge.h"
+
+namespace weir {
+namespace {
+using Phase = Dispatcher::Phase;
+constexpr std::size_t kMostChangesInAWindow = 256;
+}  // namespace
+
+void Edge::change(Seat seat, const wire::Change& change) {
+  Session* session = find(seat);
+  if (!session || !session->is_active()) return;
+  if (session->state == State::opening || change.number != session->answered + session->changes.size() + 1 ||
+      change.answered > session->answered || change.number - change.answered > wire::kMaxUnansweredChanges)
+    return end(*session, {Code::protocol_error, "changes were sent out of turn"});
+  session->client_has = change.answered;
+  // One byte too many is enough for the parser to refuse it.
+  session->changes.push_back({change.op, change.id, std::string(change.selector.substr(0, kMaxSelectorBytes + 1))});
+  if (!std::exchange(session->is_queued_to_admit, true)) to_admit_.push_back(session->shared_from_this());
+}
+
+/// Looks at the session again in this turn or the next: it may have changes to admit, a window to open, or be done.
+void Edge::wake(Session& session) {
+  if (session.admitted < session.changes.size() && !std::exchange(session.is_queued_to_admit, true))
+    to_admit_.push_back(session.shared_from_this());
+  if (session.admitted > 0 || session.wants_to_close) to_wake_.push_back(session.shared_from_this());
+}
+
+void Edge::admit_changes(int& budget) {
+  while (!to_admit_.empty() && budget > 0) {
+    const SessionRef session = std::move(to_admit_.front());
+    to_admit_.pop_front();
+    session->is_queued_to_admit = false;
+    if (!session->is_active() || session->join_fence == 0 || session->admitted == session->changes.size()) continue;
+    // Sessions take turns, so that one with thousands of changes does not make the others wait.
+    const std::size_t last = std::min(session->changes.size(), session->admitted + 128);
+    for (; session->admitted < last && budget > 0; ++session->admitted) {
+      Change& change = session->changes[session->admitted];
+      budget -= 1 + change.selector.size() / 256;
+      admit(*session, change);
+    }
+    fenced_.emplace_back(intake_.request_fence(), session);
+    if (context_.settings.planted.acknowledge_covered_change_locally) wake(*session);
+    if (session->admitted < session->changes.size() && !std::exchange(session->is_queued_to_admit, true))
+      to_admit_.push_back(session);
+  }
+}
+
+void Edge::admit(Session& session, Change& change) {
+  const PlantedBugs& planted = context_.settings.planted;
+  ++context_.counters.changes;
+  const bool is_covered = change.op == wire::Op::unsubscribe;
+  change.fence = planted.acknowledge_covered_change_locally && is_covered ? 0 : intake_.request_fence();
+
+  const auto current = session.versions.find(change.id);
+  const bool exists = current != session.versions.end();
+  const auto refuse = [&](Code code, const char* why) {
+    change.error = {code, "subscription " + std::to_string(change.id) + why};
+  };
+  if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
+  if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
+  if (change.op != wire::Op::subscribe && !exists) return refuse(Code::unknown_subscription, " does not exist");
+
+  if (change.op == wire::Op::unsubscribe) {
+    change.replaces = current->second;
+    session.versions.erase(current);
+  } else {
+    auto filter = Filter::parse(change.selector);
+    if (!filter) return void(change.error = filter.error());
+    change.filter = std::move(*filter);
+    change.brings = dispatcher_.announce(session, change.id, change.filter);
+    if (exists)
+      change.replaces = std::exchange(current->second, change.brings);
+    else
+      session.versions.emplace(change.id, change.brings);
+  }
+  if (planted.narrow_before_swap && change.replaces != kNoVersion) dispatcher_.withdraw(change.replaces);
+}
+
+void Edge::open_windows(int& budget) {
+  const flow::FenceNumber passed = fenced_.empty() ? 0 : intake_.passed();
+  for (; !fenced_.empty() && fenced_.front().first <= passed; fenced_.pop_front())
+    to_wake_.push_back(std::move(fenced_.front().second));
+  for (; !to_wake_.empty() && budget > 0; to_wake_.pop_front()) {
+    Session& session = *to_wake_.front();
+    if (!session.is_active() || session.state == State::opening || session.window) continue;
+    if (session.state == State::live && session.admitted > 0) open_window(session, budget);
+    if (!session.wants_to_close || !session.changes.empty()) continue;
+    const Cut last = reached(session);
+    stop_delivering(session);
+    claim(session, Claim::Kind::farewell, last);
+  }
+}
+
+void Edge::open_window(Session& session, int& budget) {
+  const flow::FenceNumber passed = intake_.passed();
+  const std::size_t most = std::min(session.admitted, kMostChangesInAWindow);
+  for (; session.window < most && session.changes[session.window].fence <= passed; ++session.window, --budget) {
+    Change& change = session.changes[session.window];
+    if (change.brings != kNoVersion)
+      dispatcher_.index(change.brings, std::exchange(change.filter, {}), Phase::entering);
+    if (change.replaces == kNoVersion) continue;
+    // A window is acknowledged all at once, so a version that both comes and goes within it is never in force.
+    if (dispatcher_.phase(change.replaces) == Phase::entering) {
+      std::ranges::find(session.changes, change.replaces, &Change::brings)->brings = kNoVersion;
+      dispatcher_.retire(std::exchange(change.replaces, kNoVersion));
+    } else {
+      dispatcher_.set_phase(change.replaces, Phase::leaving);
+    }
+  }
+  if (session.window) claim(session, Claim::Kind::window, session.sent = cut());
+}
+
+void Edge::log_window(Session& session, const Cut& cut) {
+  Group& group = *session.group;
+  const Registry::Number number = session.record->number;
+  group.note_reached(number, cut);
+  std::uint64_t request = session.answered;
+  for (std::size_t index = 0; index < session.window; ++index) {
+    const Change& change = session.changes[index];
+    ++request;
+    if (change.error.code != Code::ok)
+      group.note(Registry::Refused{number, {request, request, change.error.code, change.error.message}});
+    else if (change.op == wire::Op::unsubscribe)
+      group.note(Registry::Removed{number, change.id});
+    else
+      group.note(Registry::Put{number, change.id, change.selector});
+  }
+  group.note(Registry::Took{number, request, session.client_has});
+  group.then([this, session = session.shared_from_this()] { close_window(*session); });
+}
+
+void Edge::close_window(Session& session) {
+  if (!session.is_active()) return;
+  const std::uint64_t through = session.answered + session.window;
+  session.record->outcomes.answer(network_.output(session.line->connection), session.channel, session.answered,
+                                  through);
+  session.answered = through;
+  session.admitted -= session.window;
+  for (; session.window > 0; --session.window, session.changes.pop_front()) {
+    const Change& change = session.changes.front();
+    if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
+    if (change.brings != kNoVersion) dispatcher_.set_phase(change.brings, Phase::steady);
+  }
+  dispatcher_.release(session);
+  wake(session);
+}
+
+void Edge::claim(Session& session, Claim::Kind kind, Cut cut) {
+  Line& line = *session.line;
+  if (line.gathering.empty()) to_checkpoint_.push_back(line.connection);
+  line.gathering.push_back({kind, session.shared_from_this(), std::move(cut)});
+}
+
+void Edge::send_checkpoints() {
+  for (const ConnectionId connection : to_checkpoint_) {
+    const auto found = lines_.find(connection);
+    if (found == lines_.end()) continue;
+    Line& line = found->second;
+    if (std::exchange(line.has_unconfirmed, false)) {
+      line.awaiting.push_back({++checkpoints_, std::exchange(line.gathering, {})});
+      wire::write(network_.output(connection), wire::Checkpoint{checkpoints_});
+      continue;
+    }
+    // With nothing delivered since the last checkpoint, that one's answer will do, even if it has already come.
+    for (Claim& claim : line.gathering)
+      line.awaiting.empty() ? settle(claim) : line.awaiting.back().claims.push_back(std::move(claim));
+    line.gathering.clear();
+  }
+  to_checkpoint_.clear();
+}
+
+void Edge::confirm(ConnectionId connection, std::uint64_t checkpoint) {
+  const auto found = lines_.find(connection);
+  if (found == lines_.end()) return;
+  auto& awaiting = found->second.awaiting;
+  for (; !awaiting.empty() && awaiting.front().number <= checkpoint; awaiting.pop_front())
+    for (const Claim& claim : awaiting.front().claims) settle(claim);
+}
+
+void Edge::settle(const Claim& claim) {
+  Session& session = *claim.session;
+  if (!session.record) return;
+  if (claim.kind == Claim::Kind::window) return log_window(session, claim.cut);
+  if (claim.cut && session.record->cursor) session.group->note_reached(session.record->number, claim.cut);
+  if (claim.kind == Claim::Kind::farewell) end(session, {Code::closed, "closed"});
+}
+
+}  // namespace weir

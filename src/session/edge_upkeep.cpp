@@ -1,0 +1,105 @@
+// The edge: keeping memory and disks bounded, whatever its subscribers do.
+
+#include "session/edge.h"
+
+namespace weir {
+namespace {
+/// With many connections each is checkpointed less often, which only makes a replay after a failover longer.
+constexpr int kRoutineCheckpointsAtOnce = 128;
+}  // namespace
+
+std::size_t Edge::backlog_limit() const {
+  const Settings& settings = context_.settings;
+  if (backlog_bytes_ < settings.edge_backlog_bytes) return settings.client_backlog_bytes;
+  return std::min<std::size_t>(settings.client_backlog_bytes, settings.edge_backlog_bytes / lines_.size());
+}
+
+bool Edge::has_room(const Line& line) const { return network_.backlog(line.connection) <= backlog_limit() / 8; }
+
+void Edge::check_backlog(Line& line) {
+  backlog_bytes_ -= line.backlog;
+  backlog_bytes_ += line.backlog = network_.backlog(line.connection);
+  if (line.backlog <= backlog_limit()) return;
+  for (const auto& [channel, session] : line.sessions) {
+    if (session->state != State::live && session->state != State::catching_up) continue;
+    context_.notice("session_fell_behind", session->record->name);
+    catch_up_.fall_behind(*session, reached(*session));
+  }
+}
+
+bool Edge::was_recently_written(ConnectionId connection) const {
+  const auto line = lines_.find(connection);
+  return line != lines_.end() && context_.now - line->second.written_at < context_.settings.heartbeat;
+}
+
+void Edge::do_chores() {
+  for (auto& [connection, line] : lines_)
+    if (line.backlog) check_backlog(line);
+  checkpoint_lines();
+  for (const auto& [id, group] : groups_)
+    if (group.replica().is_stranded()) send_elsewhere(group);
+  if (context_.now < next_tick_) return;
+  next_tick_ = context_.now + context_.settings.floor_tick;
+  tick_clock();
+  for (auto& [id, group] : groups_) {
+    expire_sessions(group);
+    group.find_floor(*cut(), [&](const Positions& floor) {
+      for (flow::Stream stream = 0; stream < floor.size(); ++stream) intake_.add_floor({id, stream, floor[stream]});
+    });
+  }
+}
+
+void Edge::checkpoint_lines() {
+  auto next = lines_.upper_bound(last_routine_);
+  for (std::size_t visited = 0, sent = 0; visited < lines_.size() && sent < kRoutineCheckpointsAtOnce;
+       ++visited, ++next) {
+    if (next == lines_.end()) next = lines_.begin();
+    Line& line = next->second;
+    last_routine_ = line.connection;
+    // A client that is not answering needs no more questions. One that is only busy changing filters still does.
+    const bool is_silent = std::ranges::any_of(line.awaiting, [](const Line::Checkpoint& checkpoint) {
+      return std::ranges::count(checkpoint.claims, Claim::Kind::routine, &Claim::kind) > 0;
+    });
+    if (is_silent || context_.now < line.next_routine) continue;
+    line.next_routine = context_.now + context_.settings.checkpoint;
+    for (const auto& [channel, session] : line.sessions) {
+      if (!session->is_active() || !session->sent || session->window || !session->record->cursor) continue;
+      if (Cut cut = reached(*session); is_short_of(*session->record->cursor, *cut))
+        claim(*session, Claim::Kind::routine, std::move(cut));
+    }
+    sent += line.has_unconfirmed;
+  }
+}
+
+void Edge::tick_clock() {
+  const bool has_sessions =
+      std::ranges::any_of(groups_, [](const auto& group) { return !group.second.registry().sessions().empty(); });
+  if (!has_sessions) return history_.clear();
+  if (intake_.passed() < tick_fence_) return;
+  tick_fence_ = intake_.request_fence();
+  clock_ += context_.settings.floor_tick;
+  history_.emplace_back(clock_, cut());
+  while (history_.size() > 1 && clock_ - history_[1].first >= context_.settings.session_limit) history_.pop_front();
+}
+
+void Edge::expire_sessions(Group& group) {
+  const Duration limit = context_.settings.session_limit;
+  if (clock_ - group.led_since() <= limit || !group.is_accepting() || history_.empty()) return;
+  group.flush();
+  const auto& [then, old_cut] = history_.front();
+  for (const auto& [number, record] : group.registry().sessions()) {
+    if (record.ended != Code::ok) continue;
+    const bool is_away = !group.attached(number) && clock_ - group.away_since(number) > limit;
+    const bool lags = record.cursor && clock_ - then >= limit && is_short_of(*record.cursor, *old_cut);
+    if (is_away || lags) end_for_good(group, record, Code::session_expired);
+  }
+}
+
+Duration Edge::lag_of(const Cut& cursor) const {
+  if (!cursor) return {};
+  const auto first_missed =
+      std::ranges::partition_point(history_, [&](const auto& sample) { return !is_short_of(*cursor, *sample.second); });
+  return first_missed == history_.end() ? Duration{} : clock_ - first_missed->first;
+}
+
+}  // namespace weir

@@ -1,0 +1,55 @@
+#include "session/group.h"
+
+namespace weir {
+
+Group::Group(Replica& replica, Duration clock)
+    : replica_(replica), registry_(static_cast<const Registry&>(replica.machine())), led_since_(clock) {}
+
+void Group::note_reached(Registry::Number session, const Cut& cut) {
+  if (at_ != cut) note(Registry::At{*(at_ = cut)});
+  note(Registry::Reached{session});
+}
+
+void Group::flush() {
+  // Only the state matters to a new copy, so no history is kept beyond what is still being replicated.
+  replica_.trim(replica_.chain().saved());
+  if ((notes_.empty() && then_.empty()) || !replica_.can_append()) return;
+  replica_.append(notes_.view(), [then = std::exchange(then_, {})] {
+    for (const auto& saved : then) saved();
+  });
+  notes_.clear();
+  at_ = nullptr;
+}
+
+Session* Group::attached(Registry::Number number) const {
+  const auto found = attached_.find(number);
+  return found == attached_.end() ? nullptr : found->second;
+}
+
+void Group::detach(Session& session, Duration clock) {
+  if (!session.record) return;
+  attached_.erase(session.record->number);
+  left_at_[std::exchange(session.record, nullptr)->number] = clock;
+}
+
+Duration Group::away_since(Registry::Number number) const {
+  const auto found = left_at_.find(number);
+  return found == left_at_.end() ? led_since_ : found->second;
+}
+
+void Group::find_floor(Positions floor, std::function<void(const Positions&)> report) {
+  if (!is_accepting()) return;
+  flush();
+  std::erase_if(left_at_, [&](const auto& left) { return !registry_.sessions().contains(left.first); });
+  // A session that gets its first cursor later gets it from a fence, which is beyond anything that we have seen.
+  for (const auto& [number, record] : registry_.sessions()) {
+    const Session* session = record.cursor ? nullptr : attached(number);
+    if (const Cut& cursor = session ? session->sent : record.cursor) lower(floor, *cursor);
+  }
+  // The cursors may not be saved yet, and a successor would resume from the older ones.
+  if (!floor_.empty()) report(floor_);
+  if (floor == floor_) return;
+  then([this, floor = std::move(floor)] { floor_ = floor; });
+}
+
+}  // namespace weir

@@ -1,0 +1,68 @@
+#include "session/registry.h"
+
+namespace weir {
+
+const Registry::Session* Registry::find(std::string_view name) const {
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+void Registry::apply(const Claimed& note) {
+  auto [found, is_new] =
+      sessions_.try_emplace(note.session, Session{note.session, std::string(note.name), 0, note.tie});
+  Session& session = found->second;
+  if (is_new) by_name_.emplace(session.name, &session);
+  // A new process numbers its changes from one again.
+  if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
+}
+
+template <class AboutOne>
+void Registry::apply(const AboutOne& note) {
+  if (!latest_ || latest_->number != note.session) {
+    const auto found = sessions_.find(note.session);
+    if (found == sessions_.end()) return;
+    latest_ = &found->second;
+  }
+  apply(*latest_, note);
+}
+
+void Registry::apply(Session& session, const Ended& note) {
+  session.ended = note.code;
+  session.cursor = nullptr;
+  session.outcomes = {};
+  session.selectors = {};
+}
+
+void Registry::apply(Session& session, const Erased&) {
+  latest_ = nullptr;
+  by_name_.erase(session.name);
+  sessions_.erase(Number{session.number});
+}
+
+void Registry::apply(Position, Bytes entry) {
+  for (Bytes note; wire::split_frame(entry, note, entry.size()) == wire::Split::frame;)
+    wire::dispatch<Put, Took, Reached, At, Removed, Claimed, Refused, Ended, Erased>(
+        note, [this](const auto& read) { apply(read); });
+}
+
+void Registry::reset(Bytes snapshot) {
+  latest_ = nullptr;
+  by_name_.clear();
+  sessions_.clear();
+  apply(0, snapshot);
+}
+
+void Registry::write_snapshot(Buffer& out) const {
+  for (const auto& [number, session] : sessions_) {
+    wire::write(out, Claimed{number, session.name, session.instance, session.tie});
+    wire::write(out, Took{number, session.outcomes.taken, 0});
+    for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
+    for (const auto& [id, selector] : session.selectors) wire::write(out, Put{number, id, selector});
+    if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
+    if (!session.cursor) continue;
+    wire::write(out, At{*session.cursor});
+    wire::write(out, Reached{number});
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "log/machine.h"
+#include "session/cut.h"
+#include "wire/seat.h"
+
+namespace weir {
+
+/// What a session group's log adds up to: each session's filters, and the cut up to which it has confirmed.
+/// An entry is a run of notes, which take effect together. A snapshot is simply the notes that would rebuild it.
+class Registry : public Machine {
+ public:
+  using Number = std::uint32_t;
+
+  struct Session {
+    Number number = 0;
+    std::string name;
+    std::uint64_t instance = 0;
+    std::uint64_t tie = 0;  ///< The revision of the directory's tie from the name to this group.
+    Code ended = Code::ok;  ///< If not ok, this is a tombstone, kept so that the gap can never pass unnoticed.
+    Cut cursor;             ///< Null until its first change: before that it is owed nothing.
+    Outcomes outcomes;
+    boost::unordered_flat_map<wire::SubscriptionId, std::string> selectors;
+  };
+
+  enum class Note : std::uint8_t { claimed = 1, at, reached, put, removed, refused, took, ended, erased };
+
+  /// A process opened the session, which is made if it is new.
+  struct Claimed {
+    static constexpr auto kType = Note::claimed;
+    Number session;
+    Bytes name;
+    std::uint64_t instance, tie;
+  };
+  /// Sets the cut that the following Reached notes mean.
+  struct At {
+    static constexpr auto kType = Note::at;
+    Positions cut;
+  };
+  struct Reached {
+    static constexpr auto kType = Note::reached;
+    Number session;
+  };
+  struct Put {
+    static constexpr auto kType = Note::put;
+    Number session;
+    wire::SubscriptionId id;
+    Bytes selector;
+  };
+  struct Removed {
+    static constexpr auto kType = Note::removed;
+    Number session;
+    wire::SubscriptionId id;
+  };
+  struct Refused {
+    static constexpr auto kType = Note::refused;
+    Number session;
+    Refusal refusal;
+  };
+  struct Took {
+    static constexpr auto kType = Note::took;
+    Number session;
+    std::uint64_t through, answered;
+  };
+  struct Ended {
+    static constexpr auto kType = Note::ended;
+    Number session;
+    Code code;
+  };
+  struct Erased {
+    static constexpr auto kType = Note::erased;
+    Number session;
+  };
+
+  const std::map<Number, Session>& sessions() const { return sessions_; }
+  const Session* find(std::string_view name) const;
+  Number unused_number() const { return sessions_.empty() ? 1 : sessions_.rbegin()->first + 1; }
+
+  void reset(Bytes snapshot) override;
+  void apply(Position, Bytes entry) override;
+  void write_snapshot(Buffer& out) const override;
+
+ private:
+  void apply(const Claimed& note);
+  void apply(const At& note) { at_ = cut_at(note.cut); }
+  template <class AboutOne>
+  void apply(const AboutOne& note);
+  void apply(Session& session, const Reached&) { session.cursor = at_; }
+  void apply(Session& session, const Put& note) { session.selectors[note.id] = note.selector; }
+  void apply(Session& session, const Removed& note) { session.selectors.erase(note.id); }
+  void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
+  void apply(Session& session, const Took& note) { session.outcomes.take(note.through, note.answered); }
+  void apply(Session& session, const Ended& note);
+  void apply(Session& session, const Erased&);
+
+  std::map<Number, Session> sessions_;
+  std::map<std::string_view, Session*> by_name_;
+  Session* latest_ = nullptr;  ///< Notes come in runs about one session.
+  Cut at_;
+};
+
+}  // namespace weir

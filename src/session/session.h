@@ -1,0 +1,105 @@
+#pragma once
+
+#include <deque>
+
+#include "base/time.h"
+#include "filter/filter.h"
+#include "session/registry.h"
+
+namespace weir {
+
+class Group;
+struct Line;
+
+/// One version of one subscription's filter, as the Dispatcher numbers them.
+using Version = std::uint32_t;
+inline constexpr Version kNoVersion = ~0u;
+
+/// A change on its way from the client's request to its acknowledgement.
+struct Change {
+  wire::Op op;
+  wire::SubscriptionId id;
+  std::string selector;
+
+  // Known once it has been admitted.
+  std::uint64_t fence = 0;
+  Error error;
+  Filter filter;
+  Version brings = kNoVersion, replaces = kNoVersion;
+};
+
+/// A session while a client has it open at this edge. Work queues keep it alive past its end, and skip it then.
+struct Session : std::enable_shared_from_this<Session> {
+  enum class State : std::uint8_t {
+    opening,      ///< Waiting for the log to show that this edge may speak for it.
+    joining,      ///< Its filters are going into the index, and then through a fence.
+    behind,       ///< Gets nothing until it has a place in a replay.
+    catching_up,  ///< Gets a replay, while live events are held for it.
+    live,
+    ending,  ///< Waiting for the log before it is told why.
+    gone,
+  };
+
+  // The first cache line is what every delivery touches.
+  State state = State::opening;
+  bool is_holding = false;   ///< Live events go to `held`.
+  std::uint16_t window = 0;  ///< How many of the first `changes` are between their cut and their acknowledgement.
+  wire::Channel channel = 0;
+  Line* line = nullptr;
+  std::uint64_t last_event = 0;
+  std::uint32_t first_match = 0;
+
+  Group* group = nullptr;
+  const Registry::Session* record = nullptr;
+  /// Its subscriptions as they will be when all admitted changes have taken effect.
+  boost::unordered_flat_map<wire::SubscriptionId, Version> versions;
+  std::deque<Change> changes;
+  std::size_t admitted = 0;      ///< How many of the first `changes`.
+  std::uint64_t answered = 0;    ///< The number of the last change that is no longer in `changes`.
+  std::uint64_t client_has = 0;  ///< The last answer that the client says it got.
+  std::uint64_t join_fence = 0;
+  bool wants_to_close = false, is_queued_to_admit = false;
+
+  /// Everything up to here has been sent. It is not kept up to date while events flow freely.
+  Cut sent;
+  const Positions* replayed = nullptr;  ///< How far its replay has got.
+  Buffer held;                          ///< Whole frames.
+
+  bool is_active() const { return state != State::ending && state != State::gone; }
+  Seat seat() const;
+};
+
+using SessionRef = std::shared_ptr<Session>;
+
+/// What a client's Confirm will prove of one session.
+struct Claim {
+  enum class Kind { routine, window, farewell };
+  Kind kind;
+  SessionRef session;
+  Cut cut;
+};
+
+/// A client's connection, with the sessions that share it.
+struct Line {
+  // For the Dispatcher.
+  Buffer* output = nullptr;  ///< Null unless it has been written to in this turn.
+  std::uint64_t last_event = 0;
+  std::size_t frame_start = 0;
+  bool has_unconfirmed = false;  ///< Something was delivered since the last checkpoint.
+
+  ConnectionId connection{};
+  std::map<wire::Channel, SessionRef> sessions;
+  std::size_t backlog = 0;
+
+  struct Checkpoint {
+    std::uint64_t number;
+    std::vector<Claim> claims;
+  };
+  std::vector<Claim> gathering;
+  std::deque<Checkpoint> awaiting;
+  Instant next_routine, written_at;
+};
+
+inline Seat Session::seat() const { return {line->connection, channel}; }
+
+}  // namespace weir

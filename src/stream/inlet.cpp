@@ -1,0 +1,174 @@
+#include "stream/inlet.h"
+
+#include "filter/event.h"
+#include "wire/publication.h"
+
+namespace weir {
+namespace {
+constexpr std::size_t kMostAdvertisedTerms = 256;
+constexpr int kIdBitsInAnEra = 48;
+}  // namespace
+
+Inlet::Inlet(Context& context, Network& network, Replica& replica)
+    : context_(context), network_(network), replica_(replica), ledger_(static_cast<const Ledger&>(replica.machine())) {}
+
+Inlet::~Inlet() { send_all_elsewhere(); }
+
+void Inlet::open(Seat seat, const wire::Open& open) {
+  Channel channel{std::string(open.name)};
+  channel.answered = open.answered;
+  if (!open.advertisement.empty()) {
+    auto filter = Filter::parse(open.advertisement);
+    if (!filter) return end(seat, filter.error());
+    channel.advertisement = std::move(*filter);
+  }
+  append();  // So that the ledger is up to date.
+
+  const Ledger::Publisher* known = ledger_.find(open.name);
+  if (open.resuming && (!known || known->instance != open.instance)) {
+    const Error why = known ? Error{Code::fenced, "another process is publishing under this name"}
+                            : Error{Code::data_lost, "the stream that held this publisher was lost"};
+    // A deposed primary would come to the same conclusion wrongly, so we first prove that we are not one.
+    return append([this, seat, why] { end(seat, why); });
+  }
+  const auto holder =
+      std::ranges::find_if(channels_, [&](const auto& other) { return other.second.name == open.name; });
+  if (holder != channels_.end() && known->instance != open.instance) {
+    context_.notice("publisher_fenced", open.name);
+    end(holder->first, {Code::fenced, "another process is publishing under this name"});
+  } else if (holder != channels_.end()) {
+    wire::write(network_.output(holder->first.connection), wire::Redirect{holder->first.channel, replica_.id()});
+    channels_.erase(holder);
+  }
+  advertise(channel.advertisement);
+  channels_[seat] = std::move(channel);
+  const std::uint64_t least_id = std::uint64_t{replica_.placement().era} << kIdBitsInAnEra;
+  wire::write(notes_, Ledger::Claimed{open.name, open.instance, least_id});
+  append([this, seat] { finish_opening(seat); });
+}
+
+void Inlet::advertise(const std::optional<Filter>& advertisement) {
+  const bool is_narrow = advertisement && ledger_.advertised_terms() < kMostAdvertisedTerms;
+  for (const Term& term : is_narrow ? advertisement->terms() : std::vector<Term>(1)) {
+    if (ledger_.advertises(term)) continue;
+    Buffer encoded;
+    encode_term(encoded, term);
+    wire::write(notes_, Ledger::Advertised{encoded.view()});
+  }
+}
+
+void Inlet::finish_opening(Seat seat) {
+  const auto found = channels_.find(seat);
+  if (found == channels_.end()) return;
+  Channel& channel = found->second;
+  const Ledger::Publisher& publisher = *ledger_.find(channel.name);
+  channel.is_open = true;
+  channel.id_base = publisher.id_base;
+  channel.taken = publisher.outcomes.taken;
+  wire::write(network_.output(seat.connection),
+              wire::Opened{seat.channel, replica_.id(), channel.taken, channel.id_base});
+  answer(seat, channel.taken);
+}
+
+Error Inlet::admit(const Channel& channel, Bytes event, bool is_full) const {
+  if (is_full) return {Code::disk_full, "a disk that holds this stream is nearly full"};
+  Error error = validate_event(event);
+  if (error.code == Code::ok && channel.advertisement && !channel.advertisement->accepts(EventView(event)))
+    return {Code::outside_advertisement, "the event does not satisfy the publisher's advertisement"};
+  return error;
+}
+
+bool Inlet::publish(Seat seat, const wire::Publish& publish) {
+  const auto found = channels_.find(seat);
+  if (found == channels_.end()) return false;
+  Channel& channel = found->second;
+  if (!channel.is_open || publish.first != channel.taken + 1 || publish.answered > channel.answered)
+    return end(seat, {Code::protocol_error, "events were sent out of turn"}), true;
+
+  // An event that is being sent again may have been delivered just before a power cut, so it is too late to refuse it.
+  const bool is_full = replica_.is_disk_nearly_full() && !publish.resent;
+  std::vector<Refusal> refusals;
+  for (Reader in(publish.events); !in.empty();) {
+    const wire::Publication publication{channel.name, channel.id_base + ++channel.taken, in.sized_bytes()};
+    if (Error error = admit(channel, publication.event, is_full); error.code != Code::ok) {
+      ++context_.counters.events_refused;
+      if (refusals.empty() || refusals.back().last + 1 != channel.taken || refusals.back().code != error.code)
+        refusals.push_back({channel.taken, 0, error.code, std::move(error.message)});
+      refusals.back().last = channel.taken;
+      continue;
+    }
+    ++context_.counters.events_published;
+    events_.append_varint(publication.size());
+    publication.write(events_);
+  }
+  for (Refusal& refusal : refusals) wire::write(notes_, Ledger::Refused{channel.name, std::move(refusal)});
+  wire::write(notes_, Ledger::Took{channel.name, channel.taken, publish.answered});
+  answers_.emplace_back(seat, channel.taken);
+  if (channel.taken - publish.answered > wire::kMaxUnansweredEvents)
+    end(seat, {Code::protocol_error, "too many events are unanswered"});
+
+  if (replica_.can_append() && events_.size() >= context_.settings.chunk_bytes) append();
+  const bool is_backed_up = replica_.is_congested() || events_.size() > context_.settings.unsaved_bytes;
+  if (is_backed_up && paused_.insert(seat.connection).second) {
+    context_.notice("publisher_held_back");
+    network_.pause_input(seat.connection, true);
+  }
+  return true;
+}
+
+void Inlet::append(std::function<void()> saved) {
+  if (notes_.empty() && !saved) return;
+  entry_.clear();
+  encode(entry_, notes_.view());
+  entry_.append(events_.view());
+  notes_.clear();
+  events_.clear();
+  replica_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved)] {
+    for (const auto& [seat, through] : answers) answer(seat, through);
+    if (saved) saved();
+  });
+}
+
+void Inlet::answer(Seat seat, std::uint64_t through) {
+  const auto found = channels_.find(seat);
+  if (found == channels_.end()) return;
+  Channel& channel = found->second;
+  ledger_.find(channel.name)
+      ->outcomes.answer(network_.output(seat.connection), seat.channel, channel.answered, through);
+  channel.answered = through;
+}
+
+void Inlet::close(Seat seat, const wire::Close& close) {
+  if (!channels_.contains(seat)) return;
+  if (!close.graceful) return void(channels_.erase(seat));
+  if (replica_.can_append()) append([this, seat] { end(seat, {Code::closed, "closed"}); });
+}
+
+void Inlet::disconnect(ConnectionId connection) {
+  channels_.erase(channels_.lower_bound({connection, 0}), channels_.upper_bound({connection, ~wire::Channel{0}}));
+  paused_.erase(connection);
+}
+
+void Inlet::end(Seat seat, const Error& why) {
+  wire::write(network_.output(seat.connection), wire::Ended{seat.channel, why.code, why.message});
+  channels_.erase(seat);
+}
+
+void Inlet::send_all_elsewhere() {
+  for (const auto& [seat, channel] : channels_)
+    wire::write(network_.output(seat.connection), wire::Redirect{seat.channel, replica_.id()});
+  channels_.clear();
+  resume_input();
+}
+
+void Inlet::resume_input() {
+  for (const ConnectionId connection : std::exchange(paused_, {})) network_.pause_input(connection, false);
+}
+
+void Inlet::work() {
+  if (replica_.can_append()) append();
+  if (replica_.is_stranded()) send_all_elsewhere();
+  if (!paused_.empty() && replica_.can_append() && !replica_.is_congested()) resume_input();
+}
+
+}  // namespace weir

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <set>
+
+#include "filter/filter.h"
+#include "log/replica.h"
+#include "stream/ledger.h"
+
+namespace weir {
+
+/// Where publishers' events enter a stream that this broker leads. A turn's events make one entry.
+class Inlet {
+ public:
+  Inlet(Context& context, Network& network, Replica& replica);
+  /// Sends every publisher elsewhere.
+  ~Inlet();
+
+  bool knows(std::string_view name) const { return ledger_.find(name); }
+  bool is_accepting() const { return replica_.can_append() && !replica_.is_stranded(); }
+  std::size_t publishers() const { return channels_.size(); }
+
+  /// Only while is_accepting().
+  void open(Seat seat, const wire::Open& open);
+  /// Returns false if the seat is not this inlet's.
+  bool publish(Seat seat, const wire::Publish& publish);
+  void close(Seat seat, const wire::Close& close);
+  void disconnect(ConnectionId connection);
+  void work();
+
+ private:
+  struct Channel {
+    std::string name;
+    std::optional<Filter> advertisement;
+    bool is_open = false;
+    std::uint64_t id_base = 0, taken = 0, answered = 0;
+  };
+  using Channels = std::map<Seat, Channel>;
+
+  void advertise(const std::optional<Filter>& advertisement);
+  void finish_opening(Seat seat);
+  Error admit(const Channel& channel, Bytes event, bool is_full) const;
+  void append(std::function<void()> saved = {});
+  void answer(Seat seat, std::uint64_t through);
+  void end(Seat seat, const Error& why);
+  void send_all_elsewhere();
+  void resume_input();
+
+  Context& context_;
+  Network& network_;
+  Replica& replica_;
+  const Ledger& ledger_;
+  Channels channels_;
+  std::set<ConnectionId> paused_;
+
+  // The entry being gathered.
+  Buffer notes_, events_, entry_;
+  std::vector<std::pair<Seat, std::uint64_t>> answers_;
+};
+
+}  // namespace weir

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+
+#include "filter/term.h"
+#include "log/machine.h"
+#include "wire/seat.h"
+
+namespace weir {
+
+/// An entry of a stream's log: a varint length and that many bytes of notes for the Ledger, then the events, each a
+/// varint length and a publication.
+struct StreamEntry {
+  Bytes notes, events;
+
+  static StreamEntry read(Bytes body) {
+    Reader in(body);
+    const Bytes notes = in.sized_bytes();
+    return {notes, in.rest()};
+  }
+};
+
+/// What a stream remembers besides its events: who publishes on it, how far each has got, and what they advertise.
+class Ledger : public Machine {
+ public:
+  enum class Note : std::uint8_t { claimed = 1, took, refused, advertised };
+
+  /// A process opened the name.
+  struct Claimed {
+    static constexpr auto kType = Note::claimed;
+    Bytes name;
+    std::uint64_t instance;
+    std::uint64_t least_id;  ///< For a name that is new here.
+  };
+  struct Took {
+    static constexpr auto kType = Note::took;
+    Bytes name;
+    std::uint64_t through, answered;
+  };
+  struct Refused {
+    static constexpr auto kType = Note::refused;
+    Bytes name;
+    Refusal refusal;
+  };
+  struct Advertised {
+    static constexpr auto kType = Note::advertised;
+    Bytes term;
+  };
+
+  struct Publisher {
+    std::uint64_t instance = 0, id_base = 0;
+    std::uint64_t ids_possibly_seen = 0;
+    Epoch claimed_in = 0;
+    Outcomes outcomes;
+  };
+
+  const Publisher* find(std::string_view name) const;
+  /// Whether the advertisement needs no widening for a publisher of this term.
+  bool advertises(const Term& term) const;
+  /// Encoded terms, one after another. It only grows, since the log still holds what was published under the old.
+  Bytes advertisement() const { return advertisement_; }
+  std::size_t advertised_terms() const { return terms_.size(); }
+
+  void reset(Bytes snapshot) override;
+  void apply(Position position, Bytes entry) override;
+  void write_snapshot(Buffer& out) const override;
+
+ private:
+  void apply(Epoch epoch, const Claimed& claimed);
+  void apply(Epoch, const Took& took);
+  void apply(Epoch, const Refused& refused);
+  void apply(Epoch, const Advertised& advertised);
+
+  std::map<std::string, Publisher, std::less<>> publishers_;
+  std::string advertisement_;
+  std::vector<Term> terms_;
+};
+
+}  // namespace weir

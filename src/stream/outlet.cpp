@@ -1,0 +1,161 @@
+#include "stream/outlet.h"
+
+#include <algorithm>
+
+namespace weir {
+
+Outlet::Outlet(Context& context, Peers& peers, Membership& membership, Replica& replica)
+    : Parent(context, peers),
+      membership_(membership),
+      replica_(replica),
+      ledger_(static_cast<const Ledger&>(replica.machine())),
+      audience_(context, peers, nullptr) {}
+
+Outlet::~Outlet() {
+  for (const auto& child : audience_.children())
+    if (child) peers_.send(child->link, flow::Dismiss{child->flow});
+}
+
+void Outlet::on(Link from, const flow::Attach& attach) {
+  auto child = std::make_unique<Reading>();
+  child->sent = child->cursor = attach.from;
+  child->until = attach.until;
+  audience_.add(std::move(child), from, attach.flow);
+}
+
+void Outlet::on(Child& child, const flow::Fence& fence) {
+  roster_size_ = std::max(roster_size_, fence.roster_size);
+  child.wait(fence.number, replica_.confirm());
+}
+
+void Outlet::on(Child& child, const flow::Steered& steered) {
+  static_cast<Reading&>(child).steered = steered.advertisement;
+}
+
+void Outlet::on(Child&, const flow::Floors& floors) {
+  floors_.resize(context_.roster.log_count());
+  for (const flow::Floor& floor : floors.floors)
+    if (LogId{floor.stream} == replica_.id() && raw(floor.group) < floors_.size())
+      floors_[raw(floor.group)] = std::max(floors_[raw(floor.group)], floor.position);
+}
+
+void Outlet::place_markers(Reading& child) {
+  flow::FenceNumber confirmed = 0;
+  for (; !child.waiting.empty() && child.waiting.front().condition <= replica_.confirmed(); child.waiting.pop_front())
+    confirmed = child.waiting.front().fence;
+  if (confirmed == 0) return;
+  if (child.cursor == 0) child.sent = child.cursor = replica_.committed();
+  if (child.markers.size() > 256) child.markers.pop_back();
+  child.markers.emplace_back(confirmed, replica_.committed());
+}
+
+bool Outlet::can_take(const Reading& child) const {
+  // A replay is paced by its reader, and the rest by how fast the link drains.
+  return child.until ? child.credit > 0 : peers_.backlog(child.link) < context_.settings.link_backlog_bytes / 4;
+}
+
+Position Outlet::limit_of(const Reading& child) const {
+  return child.until ? std::min(child.until, replica_.committed()) : replica_.committed();
+}
+
+/// Reads one chunk of the log for children that are all at the same place, so that each event is matched once.
+void Outlet::read_for(const std::vector<Reading*>& children) {
+  Chain& chain = replica_.chain();
+  const Position limit = limit_of(*children.front());
+  for (Reading* child : children) {
+    // When in doubt, forward: entries that the old advertisement kept away may match what is being published now.
+    const bool is_filtered = child->until ? child->steered.has_value() : child->steered == ledger_.advertised_terms();
+    audience_.choose(*child, !is_filtered);
+  }
+  std::size_t bytes = 0;
+  Position cursor = children.front()->cursor;
+  for (auto entry = chain.after(cursor); bytes < context_.settings.chunk_bytes; ++entry) {
+    if (entry == chain.end() || entry->position > limit) {
+      cursor = limit;
+      break;
+    }
+    for (Reader in(StreamEntry::read(chain.body(*entry)).events); !in.empty();)
+      audience_.offer({entry->position, in.sized_bytes()});
+    cursor = entry->position;
+    bytes += entry->location.length + 128;
+  }
+  audience_.clear_choice();
+  for (Reading* child : children) child->cursor = cursor, child->scanned_bytes += bytes;
+  if (cursor < limit) context_.wake_at(context_.now);
+}
+
+void Outlet::flush(Reading& child) {
+  if (child.until) {
+    // Each batch spends a round trip's credit, so a sparse replay goes on reading until it has something to show.
+    const std::uint64_t chunk = context_.settings.chunk_bytes;
+    const bool is_worth_it = child.events.size() >= chunk / 2 || child.scanned_bytes >= 8 * chunk;
+    if (child.cursor == child.sent || (child.cursor < child.until && !is_worth_it)) return;
+    return send(child);
+  }
+  const flow::FenceNumber told = child.marker;
+  for (; !child.markers.empty() && child.markers.front().second <= child.cursor; child.markers.pop_front())
+    child.marker = child.markers.front().first;
+  if (!child.events.empty() || child.marker != told || (context_.chores && child.cursor != child.sent)) send(child);
+}
+
+void Outlet::send(Reading& child, bool lost) {
+  peers_.send(child.link, flow::Batch{child.flow, raw(replica_.id()), child.sent, child.cursor, child.marker, lost,
+                                      child.events.view()});
+  child.events.clear();
+  child.sent = child.cursor;
+  child.scanned_bytes = 0;
+  if (child.until && child.credit > 0) --child.credit;
+}
+
+void Outlet::work() {
+  audience_.work();
+  readers_.clear();
+  std::vector<Reading*> replays;
+  for (const auto& slot : audience_.children()) {
+    if (!slot) continue;
+    Reading& child = static_cast<Reading&>(*slot);
+    if (!child.until && std::exchange(child.told, ledger_.advertised_terms()) != ledger_.advertised_terms())
+      peers_.send(child.link, flow::Advertisement{child.flow, *child.told, ledger_.advertisement()});
+    place_markers(child);
+    if ((child.cursor == 0 && !child.until) || !can_take(child)) continue;
+    if (const Position trimmed = replica_.chain().trimmed(); child.cursor < std::min(trimmed, limit_of(child))) {
+      if (child.cursor != child.sent) send(child);
+      child.cursor = std::min(trimmed, limit_of(child));
+      send(child, true);
+    }
+    if (child.cursor >= limit_of(child))
+      flush(child);
+    else
+      (child.until ? replays : readers_).push_back(&child);
+  }
+
+  std::ranges::stable_sort(readers_, {}, &Reading::cursor);
+  for (auto first = readers_.begin(); first != readers_.end(); first += together_.size()) {
+    together_.assign(first, std::ranges::upper_bound(first, readers_.end(), (*first)->cursor, {}, &Reading::cursor));
+    read_for(together_);
+    for (Reading* child : together_) flush(*child);
+  }
+  // Replays take turns, so that however many there are, live events wait for one chunk at most.
+  if (!replays.empty()) {
+    together_.assign(1, replays[next_replay_++ % replays.size()]);
+    read_for(together_);
+    flush(*together_.front());
+    if (replays.size() > 1) context_.wake_at(context_.now);
+  }
+  if (context_.chores) trim();
+}
+
+void Outlet::trim() {
+  // A group that we have not heard of could be owed anything. Those from before we led are in a roster read since,
+  // and those of later brokers announce themselves in the fences that their sessions need.
+  if (*roster_ == Freshness::stale) {
+    *roster_ = Freshness::reading;
+    membership_.refresh([roster = roster_](bool reached) { *roster = reached ? Freshness::fresh : Freshness::stale; });
+  }
+  const Roster& roster = context_.roster;
+  if (*roster_ != Freshness::fresh || roster_size_ > roster.members.size()) return;
+  floors_.resize(roster.log_count());
+  replica_.trim(*std::min_element(floors_.begin() + roster.shape.streams, floors_.end()));
+}
+
+}  // namespace weir

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "cluster/membership.h"
+#include "log/replica.h"
+#include "route/parent.h"
+#include "stream/ledger.h"
+
+namespace weir {
+
+/// Where committed events leave a stream that this broker leads. Each child reads the log from its own cursor, so a
+/// live flow, one that is recovering from a partition, and a replay are all the same thing.
+class Outlet : public Parent {
+ public:
+  Outlet(Context& context, Peers& peers, Membership& membership, Replica& replica);
+  ~Outlet() override;
+
+  Audience& audience() override { return audience_; }
+  void on(Link from, const flow::Attach& attach) override;
+  void on(Child& child, const flow::Fence& fence) override;
+  void on(Child& child, const flow::Floors& floors) override;
+  void on(Child& child, const flow::Steered& steered) override;
+  void on(Child& child, const flow::More&) override { ++static_cast<Reading&>(child).credit; }
+  void work();
+
+ private:
+  struct Reading : Child {
+    Position sent = 0;    ///< Where its last batch ended.
+    Position cursor = 0;  ///< How far the log has been read for it. Zero until it has a place to start.
+    Position until = 0;   ///< Zero unless it is a replay.
+    std::uint32_t credit = flow::kReplayWindow;
+    std::size_t scanned_bytes = 0;
+    /// The version of the advertisement that it has been sent, and that its entries are complete for.
+    std::optional<std::uint64_t> told, steered;
+    std::deque<std::pair<flow::FenceNumber, Position>> markers;
+    flow::FenceNumber marker = 0;
+  };
+
+  void place_markers(Reading& child);
+  bool can_take(const Reading& child) const;
+  Position limit_of(const Reading& child) const;
+  void read_for(const std::vector<Reading*>& children);
+  void flush(Reading& child);
+  void send(Reading& child, bool lost = false);
+  void trim();
+
+  Membership& membership_;
+  Replica& replica_;
+  const Ledger& ledger_;
+  Audience audience_;
+  std::vector<Reading*> readers_, together_;
+  std::size_t next_replay_ = 0;
+
+  std::vector<Position> floors_;  ///< By log.
+  std::uint32_t roster_size_ = 0;
+  enum class Freshness { stale, reading, fresh };
+  std::shared_ptr<Freshness> roster_ = std::make_shared<Freshness>();
+};
+
+}  // namespace weir

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+
+namespace weir::wire {
+
+/// The types of frame between brokers. Each message is defined in the folder that uses it.
+enum class PeerType : std::uint8_t {
+  // cluster/peers.cpp
+  greeting = 64,
+  heartbeat,
+  // log/messages.h
+  invite = 80,
+  accept,
+  snapshot_part,
+  begin,
+  append,
+  probe,
+  progress,
+  part,
+  news,
+  offer,
+  release,
+  fetch,
+  fetched,
+  // route/messages.h, from child to parent
+  attach = 112,
+  entries,
+  steered,
+  fence,
+  more,
+  floors,
+  detach,
+  // route/messages.h, from parent to child
+  batch = 128,
+  advertisement,
+  dismiss,
+};
+
+}  // namespace weir::wire

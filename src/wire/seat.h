@@ -1,0 +1,48 @@
+#pragma once
+
+#include <compare>
+#include <string>
+
+#include "ports/network.h"
+#include "wire/client_messages.h"
+
+namespace weir {
+
+/// Where a broker finds one publisher or session: a channel of a client's connection.
+struct Seat {
+  ConnectionId connection{};
+  wire::Channel channel = 0;
+
+  friend auto operator<=>(const Seat&, const Seat&) = default;
+};
+
+struct Refusal {
+  std::uint64_t first = 0, last = 0;
+  Code code = Code::ok;
+  std::string message;
+};
+
+/// How far a client's requests have been taken, and which were refused. It is replicated, because after a failover a
+/// refusal whose answer was lost would otherwise pass for a success.
+struct Outcomes {
+  std::uint64_t taken = 0;
+  std::vector<Refusal> refusals;
+
+  void take(std::uint64_t through, std::uint64_t answered) {
+    taken = through;
+    std::erase_if(refusals, [&](const Refusal& refusal) { return refusal.last <= answered; });
+  }
+
+  /// Writes the answers to requests (after, through].
+  void answer(Buffer& out, wire::Channel channel, std::uint64_t after, std::uint64_t through) const {
+    for (const Refusal& refusal : refusals) {
+      if (refusal.last <= after || refusal.first > through) continue;
+      const std::uint64_t first = std::max(refusal.first, after + 1);
+      after = std::min(refusal.last, through);
+      wire::write(out, wire::Refused{channel, first, after, refusal.code, refusal.message});
+    }
+    if (through > after) wire::write(out, wire::Answered{channel, through});
+  }
+};
+
+}  // namespace weir
