@@ -45,3 +45,12 @@ and a client with one session that has heard 48 publishers takes 8.8 kB of heap,
 
 Boost.JSON 1.81 has no correctly rounded mode, and an event on a filter's bound must stay on it. `weir pub` uses its
 parser for the structure and `std::from_chars` for each number.
+
+## What the fuzzer and a crowd found
+
+`fuzz/client_fuzz.cpp` found that an unused connection was closed only at some later turn, which a broker that named a
+long silence could put off. Its closing time now counts as a deadline.
+
+15,000 clients on one loop, each with a real connection to a stand-in broker, connected in 1.5 and 1.9 s (two runs, busy
+machine), took 59 MB, and lost no connection when the process stalled for 2 s. But reading a heartbeat on each every
+150 ms took about 0.9 of a core, mostly in the kernel: an idle connection is not free.

@@ -51,7 +51,8 @@ bool Inbox::deliver(const Link& link, Bytes body) {
     const auto found = link.sessions.find(number);
     if (found == link.sessions.end()) {
       // Normally the broker has not yet seen our Close. An event ahead of its Opened must not be dropped and confirmed.
-      if (const auto early = link.channels.find(number); early != link.channels.end() && early->second->listening()) return false;
+      if (const auto early = link.channels.find(number); early != link.channels.end() && early->second->listening())
+        return false;
       continue;
     }
     const SessionChannel& session = *found->second;

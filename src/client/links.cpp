@@ -49,10 +49,11 @@ Instant Links::tidy(Instant now) {
     Link& link = *links_[index];
     const bool used = !link.channels.empty() || link.questions > 0;
     link.unused_since = used ? kNever : std::min(link.unused_since, now);
-    if (!used && now >= link.unused_since + kLinger) {
+    const Instant close_at = used ? kNever : link.unused_since + kLinger;
+    if (now >= close_at) {
       remove(link);
-    } else if (!paused_) {
-      due = std::min(due, link.vigil.due());
+    } else {
+      due = std::min({due, close_at, paused_ ? kNever : link.vigil.due()});
     }
   }
   return due;
