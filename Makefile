@@ -1,0 +1,48 @@
+# make           builds build/weir
+# make test      builds everything and runs the tests
+# make demo      plays a synthetic feed through a three-site cluster on this machine
+# make install   installs weir and the client library under PREFIX
+# make format    lays out the sources
+# The first four install whatever packages.txt lists that is missing.
+
+BUILD ?= build
+PREFIX ?= /usr/local
+CMAKE_FLAGS ?=
+# One compiler for each core, but no more than one for each GiB that is free.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ {gib = int($$2 / 2^20); \
+                                        print (gib < 1 ? 1 : gib < cores ? gib : cores)}' /proc/meminfo)
+SOURCES = $(wildcard $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp'))
+
+.PHONY: weir all test demo install format check-format configure packages clean
+.NOTPARALLEL:
+
+weir: configure
+	cmake --build $(BUILD) -j $(JOBS) --target weir_program
+
+all: configure
+	cmake --build $(BUILD) -j $(JOBS)
+
+test: all
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
+
+demo: weir
+	scripts/demo $(BUILD)/weir
+
+install: configure
+	cmake --build $(BUILD) -j $(JOBS) --target weir_program weir_package
+	cmake --install $(BUILD) --prefix $(PREFIX)
+
+format:
+	@clang-format -i $(SOURCES)
+
+check-format:
+	@clang-format --dry-run -Werror $(SOURCES)
+
+configure: packages
+	cmake -G Ninja -B $(BUILD) --log-level=WARNING $(CMAKE_FLAGS)
+
+packages:
+	@scripts/install-packages packages.txt
+
+clean:
+	rm -rf $(BUILD)

@@ -1,0 +1,13 @@
+# End-to-end tests, which run build/weir and etcd as real processes.
+if(NOT TARGET weir_broker)
+  message(WARNING "There is no broker to test from end to end")
+  return()
+endif()
+find_package(Python3 REQUIRED COMPONENTS Interpreter)
+file(GLOB scripts CONFIGURE_DEPENDS *_test.py)
+foreach(script ${scripts})
+  cmake_path(GET script STEM stem)
+  string(REGEX REPLACE "_test$" "" name end_to_end_${stem})
+  add_test(NAME ${name} COMMAND Python3::Interpreter -B ${script} -v)
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT WEIR=$<TARGET_FILE:weir_program> PROCESSORS 2 TIMEOUT 900)
+endforeach()
