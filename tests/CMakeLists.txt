@@ -1,8 +1,4 @@
 # End-to-end tests, which run build/weir and etcd as real processes.
-if(NOT TARGET weir_broker)
-  message(WARNING "There is no broker to test from end to end")
-  return()
-endif()
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 file(GLOB scripts CONFIGURE_DEPENDS *_test.py)
 foreach(script ${scripts})

@@ -87,7 +87,7 @@ class PlanAndNode(WeirTest):
         self.await_health()
         self.publish("west-2", [{"n": 2}])
 
-        lonely["pid"] = int(Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text())
+        self.brokers["east-2"]["pid"] = int(Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text())
         self.kill("east-2")
         self.await_health()  # The node has started it again.
         self.publish("east-2", [{"n": 3}])

@@ -1,9 +1,6 @@
 # Each subcommand registers itself (command.h), so the sources go straight into the program and not through a library.
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
-if(NOT TARGET weir_broker)
-  list(FILTER sources EXCLUDE REGEX "/broker\\.cpp$")
-endif()
 add_executable(weir_program ${sources})
 set_target_properties(weir_program PROPERTIES OUTPUT_NAME weir RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set_source_files_properties(command.cpp PROPERTIES COMPILE_OPTIONS -O0 COMPILE_DEFINITIONS WEIR_VERSION="${PROJECT_VERSION}")
