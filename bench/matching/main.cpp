@@ -1,0 +1,220 @@
+// Times the index on one core, and prints a JSON object for each run. bench/index runs all the cases.
+
+#include <fmt/format.h>
+#include <malloc.h>
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+
+#include "base/check.h"
+#include "filter/event.h"
+#include "hash_then_scan.h"
+#include "match/index.h"
+#include "match/kernels.h"
+#include "workloads.h"
+
+namespace weir::matching {
+namespace {
+
+struct Options {
+  std::string shape = "tidewater", kernels = match::usable_kernels().front().name;
+  std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, ahead = 0, evict_every = 0;
+  double matches = 20, changes_per_event = 0.3;
+  std::uint64_t seed = 1;
+  bool yardstick = false;
+};
+
+/// Made beforehand, so that every run does just the same and nothing but the index is timed.
+struct Script {
+  struct Change {
+    std::size_t after_event;
+    std::uint32_t place;
+    Filter filter;
+  };
+  std::vector<Filter> standing;
+  std::vector<Change> changes;
+  /// A modify is one change, while an unsubscribe and the subscribe that takes its place are two.
+  std::size_t change_count = 0;
+  std::string event_bytes;
+  std::vector<Bytes> events;
+  double parse_ns = 0, validate_ns = 0, filter_bytes = 0;
+};
+
+double now_ns() {
+  return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::duration<double, std::nano>(1);
+}
+double heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+void write_standing(Script& script, Workload& workload, std::size_t count) {
+  std::vector<std::string> selectors;
+  for (std::size_t place = 0; place < count; ++place) selectors.push_back(workload.selector(place, false));
+  script.standing.reserve(count);
+  const double heap = heap_bytes(), start = now_ns();
+  for (const std::string& selector : selectors) script.standing.push_back(*Filter::parse(selector));
+  script.parse_ns = (now_ns() - start) / count;
+  script.filter_bytes = sizeof(Filter) + (heap_bytes() - heap) / count;
+}
+
+Script write_script(const Options& options) {
+  constexpr std::size_t kUnchanging = 20;
+  const auto workload = make_workload(options.shape, options.filters, options.matches, options.seed);
+  Script script;
+  write_standing(script, *workload, options.filters);
+  std::mt19937_64 random(options.seed);
+  std::vector<std::size_t> starts{0};
+  for (std::size_t event = 0; event < options.events; ++event) {
+    starts.push_back(script.event_bytes.append(workload->event().bytes()).size());
+    while (script.change_count < options.changes_per_event * event) {
+      const std::uint32_t place = kUnchanging + random() % (options.filters - kUnchanging);
+      const bool fresh = random() % 9 == 0;
+      script.changes.push_back({event, place, *Filter::parse(workload->selector(place, fresh))});
+      script.change_count += fresh ? 2 : 1;
+    }
+  }
+  for (std::size_t i = 0; i < options.events; ++i)
+    script.events.push_back(Bytes(script.event_bytes).substr(starts[i], starts[i + 1] - starts[i]));
+  const double start = now_ns();
+  for (const Bytes event : script.events) WEIR_CHECK(validate_event(event).code == Code::ok);
+  script.validate_ns = (now_ns() - start) / options.events;
+  return script;
+}
+
+/// Times every operation, the clock's own cost included. Another process can lengthen any of them, but hardly the same
+/// one in every run, so the least time that each has taken is kept too.
+class Stopwatch {
+ public:
+  void next_run() { operation_ = 0, slowest_ns = 0; }
+  void time(double& total_ns, auto operation) {
+    const double start = now_ns();
+    operation();
+    const double took = now_ns() - start;
+    total_ns += took;
+    slowest_ns = std::max(slowest_ns, took);
+    if (operation_ == least_ns_.size()) least_ns_.push_back(took);
+    float& least = least_ns_[operation_++];
+    least = std::min<float>(least, took);
+  }
+  double slowest_repeatable_ns() const { return std::ranges::max(least_ns_); }
+
+  double slowest_ns = 0;
+
+ private:
+  std::vector<float> least_ns_;
+  std::size_t operation_ = 0;
+};
+
+struct Totals {
+  double load_ns = 0, match_ns = 0, change_ns = 0, bytes = 0;
+  std::uint64_t matches = 0, checksum = 0;
+
+  void count(std::vector<std::uint32_t>& tags, std::size_t event) {
+    matches += tags.size();
+    for (const std::uint32_t tag : tags) checksum += (tag + 1) * (event + 1);
+    tags.clear();
+  }
+};
+
+/// Stands for the other processes that run between a broker's turns, and empty the core's own caches.
+void evict() {
+  static std::vector<char> other(8 << 20);
+  for (std::size_t at = 0; at < other.size(); at += 64) ++other[at];
+}
+
+Totals run_index(const Options& options, const Script& script, Stopwatch& watch) {
+  Totals totals;
+  std::vector<Index::Handle> handles(options.filters);
+  std::vector<std::uint32_t> tags;
+  const double heap = heap_bytes();
+  Index index(*std::ranges::find(match::usable_kernels(), options.kernels, &match::Kernels::name));
+  for (std::uint32_t place = 0; place < options.filters; ++place)
+    watch.time(totals.load_ns, [&] { handles[place] = index.add(script.standing[place], place); });
+
+  auto change = script.changes.begin();
+  for (std::size_t i = 0; i < options.events; ++i) {
+    if (options.evict_every && i % options.evict_every == 0) evict();
+    watch.time(totals.match_ns, [&] {
+      if (options.ahead && i + options.ahead < options.events) index.prefetch(script.events[i + options.ahead]);
+      index.match(script.events[i], tags);
+    });
+    totals.count(tags, i);
+    // As at an edge, the new version goes in before the old one comes out.
+    for (; change != script.changes.end() && change->after_event == i; ++change)
+      watch.time(totals.change_ns, [&] {
+        index.remove(std::exchange(handles[change->place], index.add(change->filter, change->place)));
+      });
+  }
+  totals.bytes = heap_bytes() - heap;
+  return totals;
+}
+
+Totals run_yardstick(const Script& script) {
+  Totals totals;
+  Stopwatch watch;
+  HashThenScan scan;
+  std::vector<Filter> held = script.standing;
+  std::vector<std::uint32_t> tags;
+  for (std::uint32_t place = 0; place < held.size(); ++place) scan.add(held[place], place);
+  auto change = script.changes.begin();
+  for (std::size_t i = 0; i < script.events.size(); ++i) {
+    watch.time(totals.match_ns, [&] { scan.match(script.events[i], tags); });
+    totals.count(tags, i);
+    for (; change != script.changes.end() && change->after_event == i; ++change)
+      watch.time(totals.change_ns, [&] {
+        scan.remove(std::exchange(held[change->place], change->filter), change->place);
+        scan.add(change->filter, change->place);
+      });
+  }
+  return totals;
+}
+
+void run(const Options& options) {
+  const Script script = write_script(options);
+  const double events = options.events, changes = std::max<std::size_t>(1, script.change_count);
+  Stopwatch watch;
+  for (std::size_t run = 1; run <= options.runs; ++run) {
+    watch.next_run();
+    const Totals index = run_index(options, script, watch);
+    fmt::print(
+        R"({{"shape": "{}", "filters": {}, "seed": {}, "kernels": "{}", "ahead": {}, "evict_every": {}, "run": {}, )"
+        R"("matches": {:.1f}, "event_ns": {:.0f}, "change_ns": {:.0f}, "load_ns": {:.0f}, "slowest_us": {:.0f}, )"
+        R"("slowest_repeatable_us": {:.0f}, "index_bytes": {:.0f}, "filter_bytes": {:.0f}, "parse_ns": {:.0f}, )"
+        R"("validate_ns": {:.0f})",
+        options.shape, options.filters, options.seed, options.kernels, options.ahead, options.evict_every, run,
+        index.matches / events, index.match_ns / events, index.change_ns / changes, index.load_ns / options.filters,
+        watch.slowest_ns / 1e3, watch.slowest_repeatable_ns() / 1e3, index.bytes / options.filters, script.filter_bytes,
+        script.parse_ns, script.validate_ns);
+    if (options.yardstick) {
+      const Totals scan = run_yardstick(script);
+      WEIR_CHECK(scan.matches == index.matches && scan.checksum == index.checksum);
+      fmt::print(R"(, "scan_event_ns": {:.0f}, "scan_change_ns": {:.0f})", scan.match_ns / events,
+                 scan.change_ns / changes);
+    }
+    fmt::print("}}\n");
+    std::fflush(stdout);
+  }
+}
+
+}  // namespace
+}  // namespace weir::matching
+
+int main(int argc, char** argv) {
+  using namespace weir;
+  std::vector<std::string> kernels;
+  for (const match::Kernels& usable : match::usable_kernels()) kernels.push_back(usable.name);
+  matching::Options options;
+  CLI::App app("Times the index on one core");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--shape", options.shape)->check(CLI::IsMember(matching::workload_names()));
+  app.add_option("--kernels", options.kernels)->check(CLI::IsMember(kernels));
+  app.add_option("--filters", options.filters)->check(CLI::Range(1000, 100'000'000));
+  app.add_option("--events", options.events)->check(CLI::PositiveNumber);
+  app.add_option("--matches", options.matches, "For each event, on average")->check(CLI::Range(0.001, 100.0));
+  app.add_option("--changes", options.changes_per_event, "For each event");
+  app.add_option("--runs", options.runs);
+  app.add_option("--seed", options.seed);
+  app.add_option("--ahead", options.ahead, "Prefetch this many events ahead");
+  app.add_option("--evict-every", options.evict_every, "Empty the core's caches after this many events");
+  app.add_flag("--yardstick", options.yardstick, "Also run hash-then-scan, which knows only the Tidewater shape");
+  CLI11_PARSE(app, argc, argv);
+  matching::run(options);
+}
