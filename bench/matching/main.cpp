@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
+#include <deque>
 
 #include "base/check.h"
 #include "filter/event.h"
@@ -18,7 +19,7 @@ namespace {
 
 struct Options {
   std::string shape = "tidewater", kernels = match::usable_kernels().front().name;
-  std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, ahead = 0, evict_every = 0;
+  std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, batch = 1, lag = 0, evict_every = 0;
   double matches = 20, changes_per_event = 0.3;
   std::uint64_t seed = 1;
   bool yardstick = false;
@@ -30,6 +31,7 @@ struct Script {
     std::size_t after_event;
     std::uint32_t place;
     Filter filter;
+    bool fresh;
   };
   std::vector<Filter> standing;
   std::vector<Change> changes;
@@ -67,7 +69,8 @@ Script write_script(const Options& options) {
     while (script.change_count < options.changes_per_event * event) {
       const std::uint32_t place = kUnchanging + random() % (options.filters - kUnchanging);
       const bool fresh = random() % 9 == 0;
-      script.changes.push_back({event, place, *Filter::parse(workload->selector(place, fresh))});
+      script.changes.push_back({event / options.batch * options.batch + options.batch - 1, place,
+                                *Filter::parse(workload->selector(place, fresh)), fresh});
       script.change_count += fresh ? 2 : 1;
     }
   }
@@ -123,25 +126,34 @@ void evict() {
 Totals run_index(const Options& options, const Script& script, Stopwatch& watch) {
   Totals totals;
   std::vector<Index::Handle> handles(options.filters);
-  std::vector<std::uint32_t> tags;
+  std::vector<std::vector<std::uint32_t>> tags(options.batch);
   const double heap = heap_bytes();
   Index index(*std::ranges::find(match::usable_kernels(), options.kernels, &match::Kernels::name));
   for (std::uint32_t place = 0; place < options.filters; ++place)
     watch.time(totals.load_ns, [&] { handles[place] = index.add(script.standing[place], place); });
 
+  std::deque<Index::Handle> outgoing;
+  const auto apply = [&](const Script::Change& change) {
+    Index::Handle& handle = handles[change.place];
+    if (!change.fresh && options.lag == 0) return index.replace(handle, change.filter);
+    outgoing.push_back(handle);
+    handle =
+        change.fresh ? index.add(change.filter, change.place) : index.add_beside(handle, change.filter, change.place);
+    if (outgoing.size() > options.lag) index.remove(outgoing.front()), outgoing.pop_front();
+  };
+
   auto change = script.changes.begin();
-  for (std::size_t i = 0; i < options.events; ++i) {
-    if (options.evict_every && i % options.evict_every == 0) evict();
-    watch.time(totals.match_ns, [&] {
-      if (options.ahead && i + options.ahead < options.events) index.prefetch(script.events[i + options.ahead]);
-      index.match(script.events[i], tags);
-    });
-    totals.count(tags, i);
-    // As at an edge, the new version goes in before the old one comes out.
-    for (; change != script.changes.end() && change->after_event == i; ++change)
-      watch.time(totals.change_ns, [&] {
-        index.remove(std::exchange(handles[change->place], index.add(change->filter, change->place)));
-      });
+  for (std::size_t first = 0; first < options.events; first += options.batch) {
+    const auto events = std::span(script.events).subspan(first, std::min(options.batch, options.events - first));
+    if (options.evict_every && first % options.evict_every == 0) evict();
+    watch.time(totals.match_ns, [&] { index.match(events, tags); });
+    for (std::size_t i = 0; i < events.size(); ++i) totals.count(tags[i], first + i);
+    for (; change != script.changes.end() && change->after_event < first + events.size(); ++change) {
+      // A broker has just looked the handle up and parsed the filter, so neither is the index's cache miss.
+      WEIR_CHECK(handles[change->place] <= options.filters + options.lag + 1);
+      change->filter.terms();
+      watch.time(totals.change_ns, [&] { apply(*change); });
+    }
   }
   totals.bytes = heap_bytes() - heap;
   return totals;
@@ -175,14 +187,14 @@ void run(const Options& options) {
     watch.next_run();
     const Totals index = run_index(options, script, watch);
     fmt::print(
-        R"({{"shape": "{}", "filters": {}, "seed": {}, "kernels": "{}", "ahead": {}, "evict_every": {}, "run": {}, )"
+        R"({{"shape": "{}", "filters": {}, "seed": {}, "kernels": "{}", "batch": {}, "lag": {}, "evict_every": {}, "run": {}, )"
         R"("matches": {:.1f}, "event_ns": {:.0f}, "change_ns": {:.0f}, "load_ns": {:.0f}, "slowest_us": {:.0f}, )"
         R"("slowest_repeatable_us": {:.0f}, "index_bytes": {:.0f}, "filter_bytes": {:.0f}, "parse_ns": {:.0f}, )"
         R"("validate_ns": {:.0f})",
-        options.shape, options.filters, options.seed, options.kernels, options.ahead, options.evict_every, run,
-        index.matches / events, index.match_ns / events, index.change_ns / changes, index.load_ns / options.filters,
-        watch.slowest_ns / 1e3, watch.slowest_repeatable_ns() / 1e3, index.bytes / options.filters, script.filter_bytes,
-        script.parse_ns, script.validate_ns);
+        options.shape, options.filters, options.seed, options.kernels, options.batch, options.lag, options.evict_every,
+        run, index.matches / events, index.match_ns / events, index.change_ns / changes,
+        index.load_ns / options.filters, watch.slowest_ns / 1e3, watch.slowest_repeatable_ns() / 1e3,
+        index.bytes / options.filters, script.filter_bytes, script.parse_ns, script.validate_ns);
     if (options.yardstick) {
       const Totals scan = run_yardstick(script);
       WEIR_CHECK(scan.matches == index.matches && scan.checksum == index.checksum);
@@ -212,9 +224,11 @@ int main(int argc, char** argv) {
   app.add_option("--changes", options.changes_per_event, "For each event");
   app.add_option("--runs", options.runs);
   app.add_option("--seed", options.seed);
-  app.add_option("--ahead", options.ahead, "Prefetch this many events ahead");
+  app.add_option("--batch", options.batch, "Events matched in one call")->check(CLI::PositiveNumber);
+  app.add_option("--lag", options.lag, "As at an edge, keep a modified filter's old version for this many changes");
   app.add_option("--evict-every", options.evict_every, "Empty the core's caches after this many events");
-  app.add_flag("--yardstick", options.yardstick, "Also run hash-then-scan, which knows only the Tidewater shape");
+  app.add_flag("--yardstick", options.yardstick, "Also run hash-then-scan, which knows only the Tidewater shape")
+      ->excludes("--lag");
   CLI11_PARSE(app, argc, argv);
   matching::run(options);
 }

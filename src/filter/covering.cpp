@@ -8,8 +8,11 @@ namespace weir {
 namespace {
 
 std::span<const Constraint> on_attribute(const Term& term, const Constraint& like) {
-  return std::ranges::equal_range(term.constraints, Bytes(like.dimension.attribute), {},
-                                  [](const Constraint& constraint) -> Bytes { return constraint.dimension.attribute; });
+  const auto before = [](const Constraint& a, const Constraint& b) {
+    return a.dimension.attribute < b.dimension.attribute;
+  };
+  const auto [first, last] = std::equal_range(term.constraints.begin(), term.constraints.end(), like, before);
+  return {first, last};
 }
 
 bool is_presence(const Constraint& constraint) { return constraint.dimension.facet == Facet::presence; }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/prefetch.h"
 #include "filter/term.h"
 #include "weir/error.h"
 #include "weir/event.h"
@@ -41,11 +42,12 @@ class Filter {
 
   /// Starts to load what accepts() will need.
   void prefetch() const {
-    for (std::uintptr_t ahead = 0; code_ && ahead < 256; ahead += 64)
-      __builtin_prefetch(reinterpret_cast<const char*>(reinterpret_cast<std::uintptr_t>(code_.get()) + ahead));
+    if (code_) weir::prefetch(code_.get(), kUsualBytes);
   }
 
  private:
+  static constexpr std::size_t kUsualBytes = 160;
+
   Filter(const std::vector<Term>& terms, Bytes program);
 
   /// Two sizes, the encoded terms, and the program (program.h), which is left out if the terms are exact.

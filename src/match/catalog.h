@@ -75,6 +75,7 @@ struct Layout {
 class Catalog {
  public:
   explicit Catalog(Pool& pool) : pool_(pool) {}
+  ~Catalog() { everywhere_.destroy(); }
 
   Layout& layout(std::span<const Use> uses);
   Layout& operator[](LayoutId id) const { return *layouts_[id]; }
@@ -84,9 +85,11 @@ class Catalog {
   std::span<const std::unique_ptr<Axis>> axes_of(Bytes attribute) const;
   Axis* find(const Dimension& dimension) const;
 
+  /// Rows that need no attribute to be present.
+  Bucket& everywhere() { return everywhere_; }
+
   /// Changes whenever an axis comes or goes.
   std::uint64_t version() const { return version_; }
-  bool empty() const { return axes_.empty() && by_signature_.empty(); }
 
  private:
   struct Hash {
@@ -105,6 +108,7 @@ class Catalog {
   ByName<Layout*> by_signature_;
   std::vector<std::unique_ptr<Layout>> layouts_;
   std::vector<LayoutId> free_ids_;
+  Bucket everywhere_;
   Buffer signature_;
   std::uint64_t version_ = 1;
 };

@@ -89,35 +89,34 @@ void tighten(Tree& tree, Node* node) {
     tree.gate[c] = rounded_down(least_in(*node, c));
 }
 
+/// Whether the node's bounds would tighten without this lane.
 bool holds_a_least_bound(const Node& node, std::size_t lane) {
   for (std::size_t c = 0; c < node.columns; ++c)
     if (node.column(c)[lane] == least_in(node, c)) return true;
   return false;
 }
 
-}  // namespace
-
-void Forest::insert(Tree& tree, Geometry& geometry, const Row& row, Entry entry) {
-  if (!tree.root) {
-    set_root(tree, make_node(tree, geometry.columns, kSmallestRoot, 0));
-    tree.gate.fill(std::numeric_limits<float>::infinity());
-  } else if (tree.root->count == tree.root_capacity && tree.root_capacity < kFanout) {
-    resize_root(tree, 2 * tree.root_capacity);
-  }
-  for (std::size_t c = 0; c < std::min<std::size_t>(geometry.columns, kGateColumns); ++c)
-    tree.gate[c] = std::min(tree.gate[c], rounded_down(row[c]));
-
-  const Odds odds = odds_with(tree, geometry, row);
-  Node* leaf = leaf_for(tree, row, odds);
-  records_[entry.handle].leaves.push_back(leaf);
-  add_lane(tree, leaf, row, {.entry = entry}, odds);
+bool encloses(const Node& node, const Row& row) {
+  for (std::size_t c = 0; c < node.columns; ++c)
+    if (row[c] < least_in(node, c)) return false;
+  return true;
 }
 
-Odds Forest::odds_with(const Tree& tree, Geometry& geometry, const Row& row) const {
-  constexpr double kMemory = 64, kNearness = 32;
-  Odds odds{geometry};
+void overwrite(Tree& tree, Node& leaf, std::size_t lane, const Row& row, Entry entry) {
+  bool tightens = false;
+  for (std::size_t c = 0; c < leaf.columns; ++c)
+    tightens |= row[c] > leaf.column(c)[lane] && leaf.column(c)[lane] == least_in(leaf, c);
+  write_lane(leaf, lane, row);
+  leaf.links()[lane].entry = entry;
+  if (tightens) tighten(tree, &leaf);
+}
+
+/// The gate stands in for the root where it can, which spares a cache miss.
+Odds odds_with(const Tree& tree, Geometry& geometry, const Row& row) {
+  constexpr double kMemory = 64, kNearness = 2;
+  Odds odds(geometry);
   for (std::size_t c = geometry.first_threshold(); c < geometry.bounded(); ++c) {
-    const double loosest = std::min(row[c], least_in(*tree.root, c));
+    const double loosest = std::min(row[c], c < kGateColumns ? tree.gate[c] : least_in(*tree.root, c));
     double& spread = geometry.spread[c];
     if (const double distance = row[c] - loosest; distance > 0 && std::isfinite(distance))
       spread += (distance - spread) / kMemory;
@@ -126,37 +125,89 @@ Odds Forest::odds_with(const Tree& tree, Geometry& geometry, const Row& row) con
   return odds;
 }
 
-// Stretches the bounds on the way down, so that nothing has to be fixed on the way back.
-Node* Forest::leaf_for(Tree& tree, const Row& row, const Odds& odds) const {
-  Node* node = tree.root;
-  while (node->height > 0) {
-    const std::size_t lane = kernels_.choose_child(*node, row, odds);
-    Node* child = node->links()[lane].child;
-    prefetch_node(child, node->columns);
-    for (std::size_t c = 0; c < node->columns; ++c) node->column(c)[lane] = std::min(node->column(c)[lane], row[c]);
-    node = child;
+}  // namespace
+
+void Forest::plant(Tree& tree, const Geometry& geometry) {
+  set_root(tree, make_node(tree, geometry.columns, kSmallestRoot, 0));
+  tree.gate.fill(std::numeric_limits<float>::infinity());
+}
+
+void Forest::insert(std::span<Descent> descents, Geometry& geometry, const Row& row, Entry entry, Likeness like) {
+  for (Descent& descent : descents)
+    if (descent.beside && is_worth_trying(descent, geometry, row, like.handle)) descent.node = descent.beside;
+  descend(descents, geometry, row);
+
+  auto& leaves = records_[entry.handle].leaves;
+  for (auto& [tree, beside, leaf, overwrote] : descents) {
+    if (entry.doubtful) entry.tag = leaves.size();
+    leaves.push_back(leaf);
+    overwrote = like.outgoing && leaf == beside;
+    if (overwrote)
+      overwrite(*tree, *leaf, leaf->lane_of(like.handle), row, entry);
+    else
+      add_lane(*tree, geometry, leaf, row, {.entry = entry});
   }
-  return node;
 }
 
-void Forest::add_lane(Tree& tree, Node* node, const Row& row, Node::Link link, const Odds& odds) {
-  if (node->count < node->capacity)
-    append_lane(*node, row, link);
-  else
-    split(tree, node, row, link, odds);
+// A narrow row fits inside the broad one that it was, but does not belong among broad rows. One that narrows little by
+// little is caught by the suggestions that are ignored.
+bool Forest::is_worth_trying(const Descent& descent, Geometry& geometry, const Row& row, std::uint32_t like) {
+  constexpr std::uint32_t kIgnoredOneIn = 31;
+  if (!descent.beside->parent) return true;
+  if (++suggestions_ % kIgnoredOneIn == 0) return false;
+  Row before;
+  read_lane(*descent.beside, descent.beside->lane_of(like), before);
+  const Odds odds = odds_with(*descent.tree, geometry, row);
+  return 2 * odds.of(row) >= odds.of(before);
 }
 
-void Forest::split(Tree& tree, Node* node, const Row& row, Node::Link link, const Odds& odds) {
+// Starts from a suggested leaf or its parent if the row fits inside, and otherwise from the root. Stretches the bounds
+// on the way down, so that nothing has to be fixed on the way back.
+void Forest::descend(std::span<Descent> descents, Geometry& geometry, const Row& row) {
+  const std::size_t columns = geometry.columns;
+  std::array<float, kGateColumns> gate{};
+  for (std::size_t c = 0; c < std::min(columns, kGateColumns); ++c) gate[c] = rounded_down(row[c]);
+  for (int climbs = 0; climbs < 2; ++climbs)
+    for (auto& [tree, beside, node, overwrote] : descents) {
+      if (node && node->height == climbs && !encloses(*node, row)) node = climbs == 0 ? node->parent : nullptr;
+      if (node && node->height > climbs) prefetch_node(node, columns);
+    }
+  for (auto& [tree, beside, node, overwrote] : descents) {
+    for (std::size_t c = 0; c < kGateColumns; ++c) tree->gate[c] = std::min(tree->gate[c], gate[c]);
+    if (!node) prefetch_node(node = tree->root, columns, tree->root_capacity);
+  }
+
+  for (bool moved = true; std::exchange(moved, false);)
+    for (auto& [tree, beside, node, overwrote] : descents) {
+      if (node->height == 0) continue;
+      const std::size_t lane = kernels_.choose_child(*node, row, odds_with(*tree, geometry, row));
+      for (std::size_t c = 0; c < columns; ++c) node->column(c)[lane] = std::min(node->column(c)[lane], row[c]);
+      prefetch_node(node = node->links()[lane].child, columns);
+      moved = true;
+    }
+}
+
+void Forest::add_lane(Tree& tree, Geometry& geometry, Node* node, const Row& row, Node::Link link) {
+  if (node->count == kFanout) return split(tree, geometry, node, row, link);
+  if (node->count == node->capacity) {
+    resize_root(tree, 2 * node->capacity);
+    adopt(node, tree.root, link);
+    node = tree.root;
+  }
+  append_lane(*node, row, link);
+}
+
+void Forest::split(Tree& tree, Geometry& geometry, Node* node, const Row& row, Node::Link link) {
   Overflow rows;
   std::array<Node::Link, kFanout + 1> links;
   for (std::size_t lane = 0; lane < kFanout; ++lane) {
     read_lane(*node, lane, rows[lane]);
     links[lane] = node->links()[lane];
-    __builtin_prefetch(node->height ? static_cast<void*>(links[lane].child) : &records_[links[lane].entry.handle]);
+    weir::prefetch(node->height ? static_cast<void*>(links[lane].child) : &records_[links[lane].entry.handle]);
   }
   rows.back() = row, links.back() = link;
 
-  const unsigned leaving = choose_split(rows, odds);
+  const unsigned leaving = choose_split(rows, odds_with(tree, geometry, row));
   Node* sibling = make_node(tree, node->columns, kFanout, node->height);
   clear_lanes(*node);
   for (std::size_t i = 0; i < rows.size(); ++i) {
@@ -172,19 +223,22 @@ void Forest::split(Tree& tree, Node* node, const Row& row, Node::Link link, cons
     node->parent = tree.root;
   }
   sibling->parent = node->parent;
-  add_lane(tree, node->parent, least_in(*sibling), {.child = sibling}, odds);
+  add_lane(tree, geometry, node->parent, least_in(*sibling), {.child = sibling});
 }
 
 void Forest::adopt(Node* from, Node* to, Node::Link link) {
   if (to->height > 0)
     link.child->parent = to;
   else
-    records_[link.entry.handle].moved(from, to);
+    records_[link.entry.handle].moved(link.entry, from, to);
+}
+
+void Forest::prefetch_for_erase(const Node& leaf, std::uint32_t handle) {
+  if (leaf.parent && holds_a_least_bound(leaf, leaf.lane_of(handle))) prefetch_node(leaf.parent, leaf.columns);
 }
 
 void Forest::erase(Tree& tree, Geometry& geometry, Node* leaf, std::uint32_t handle) {
-  std::size_t lane = 0;
-  while (leaf->links()[lane].entry.handle != handle) ++lane;
+  const std::size_t lane = leaf->lane_of(handle);
   const bool was_least = holds_a_least_bound(*leaf, lane);
   remove_lane(*leaf, lane);
   if (leaf->parent && leaf->count < kSparsestLeaf) return dissolve(tree, geometry, leaf);
@@ -195,8 +249,7 @@ void Forest::erase(Tree& tree, Geometry& geometry, Node* leaf, std::uint32_t han
 
 // An inner root has at least two children, so some other leaf is left to take the entries.
 void Forest::dissolve(Tree& tree, Geometry& geometry, Node* leaf) {
-  for (std::size_t lane = 0; lane < leaf->count; ++lane)
-    __builtin_prefetch(&records_[leaf->links()[lane].entry.handle]);
+  for (std::size_t lane = 0; lane < leaf->count; ++lane) weir::prefetch(&records_[leaf->links()[lane].entry.handle]);
   Node* above = leaf->parent;
   remove_lane(*above, lane_in_parent(*leaf));
   while (above->count == 0) {
@@ -213,12 +266,11 @@ void Forest::dissolve(Tree& tree, Geometry& geometry, Node* leaf) {
 
   Row row{};
   for (std::size_t lane = 0; lane < leaf->count; ++lane) {
-    const Entry entry = leaf->links()[lane].entry;
-    Record& record = records_[entry.handle];
-    record.moved(leaf, record.leaves.back());
-    record.leaves.pop_back();
     read_lane(*leaf, lane, row);
-    insert(tree, geometry, row, entry);
+    Descent descent{&tree};
+    descend({&descent, 1}, geometry, row);
+    adopt(leaf, descent.node, leaf->links()[lane]);
+    add_lane(tree, geometry, descent.node, row, leaf->links()[lane]);
   }
   free_node(leaf);
 }

@@ -14,17 +14,38 @@ class Forest {
  public:
   Forest(Pool& pool, Records& records, const Kernels& kernels) : pool_(pool), records_(records), kernels_(kernels) {}
 
-  /// A tree with no root is empty.
-  void insert(Tree& tree, Geometry& geometry, const Row& row, Entry entry);
+  /// How many trees are best worked on at once, so that their cache misses overlap.
+  static constexpr std::size_t kTogether = 8;
+
+  /// Another handle, whose rows are likely to be much like the new ones.
+  struct Likeness {
+    std::uint32_t handle;
+    bool outgoing;  ///< Its rows are about to be erased, so they may be overwritten instead.
+  };
+
+  struct Descent {
+    Tree* tree;
+    Node* beside = nullptr;  ///< A leaf in which the like handle has a row.
+    Node* node = nullptr;    ///< How far the descent has come.
+    bool overwrote = false;
+  };
+
+  /// Gives a new tree its root. A row must follow.
+  void plant(Tree& tree, const Geometry& geometry);
+
+  /// Adds the row to each of up to kTogether different trees, and the leaves to the entry's record, in the same order.
+  void insert(std::span<Descent> descents, Geometry& geometry, const Row& row, Entry entry, Likeness like);
+
+  static void prefetch_for_erase(const Node& leaf, std::uint32_t handle);
 
   /// Takes one entry of `handle` out of `leaf`, whose record has already forgotten it.
   void erase(Tree& tree, Geometry& geometry, Node* leaf, std::uint32_t handle);
 
  private:
-  Odds odds_with(const Tree& tree, Geometry& geometry, const Row& row) const;
-  Node* leaf_for(Tree& tree, const Row& row, const Odds& odds) const;
-  void add_lane(Tree& tree, Node* node, const Row& row, Node::Link link, const Odds& odds);
-  void split(Tree& tree, Node* node, const Row& row, Node::Link link, const Odds& odds);
+  bool is_worth_trying(const Descent& descent, Geometry& geometry, const Row& row, std::uint32_t like);
+  void descend(std::span<Descent> descents, Geometry& geometry, const Row& row);
+  void add_lane(Tree& tree, Geometry& geometry, Node* node, const Row& row, Node::Link link);
+  void split(Tree& tree, Geometry& geometry, Node* node, const Row& row, Node::Link link);
   void adopt(Node* from, Node* to, Node::Link link);
   void dissolve(Tree& tree, Geometry& geometry, Node* leaf);
   void resize_root(Tree& tree, std::size_t capacity);
@@ -34,6 +55,7 @@ class Forest {
   Pool& pool_;
   Records& records_;
   const Kernels& kernels_;
+  std::uint32_t suggestions_ = 0;
 };
 
 }  // namespace weir::match

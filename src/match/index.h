@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/buffer.h"
@@ -31,6 +32,9 @@ class Index {
   Handle add(const Filter& filter, std::uint32_t tag);
   Handle add(const Term& term, std::uint32_t tag);
 
+  /// As add(), but much quicker if the filter is that of `like` with its bounds moved a little.
+  Handle add_beside(Handle like, const Filter& filter, std::uint32_t tag);
+
   /// Keeps the handle and its tag.
   void replace(Handle handle, const Filter& filter);
   void replace(Handle handle, const Term& term);
@@ -40,7 +44,10 @@ class Index {
   /// Appends the tag of each handle that accepts the event, once for each such handle. Safe on any bytes.
   void match(Bytes event, std::vector<std::uint32_t>& tags);
 
-  /// Starts to load what match() will need. Worth calling a few events ahead.
+  /// The same for many events, appending to `tags[i]` for `events[i]`. Their cache misses overlap, so prefer this.
+  void match(std::span<const Bytes> events, std::span<std::vector<std::uint32_t>> tags);
+
+  /// Starts to load the first thing that match() will need, for callers that must match one event at a time.
   void prefetch(Bytes event);
 
   std::size_t size() const;
@@ -48,8 +55,8 @@ class Index {
   std::size_t memory_bytes() const;
 
  private:
-  class Core;
-  std::unique_ptr<Core> core_;
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace weir

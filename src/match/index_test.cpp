@@ -60,6 +60,8 @@ class Twins {
     for (Index& index : indexes_) {
       if (replaced)
         as_term ? index.replace(held.handle, terms[0]) : index.replace(held.handle, filter);
+      else if (!as_term && held_.size() > 1 && held.tag % 2)
+        held.handle = index.add_beside(held_[held.tag % (held_.size() - 1)].handle, filter, held.tag);
       else
         held.handle = as_term ? index.add(terms[0], held.tag) : index.add(filter, held.tag);
     }
@@ -139,6 +141,20 @@ TEST(Index, AgreesWithALinearScanOnHugeBoundsAndManyAttributes) {
       });
 }
 
+TEST(Index, AgreesWithALinearScanWhenOnlyBoundsMove) {
+  Twins twins(7);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
+  twins.run(
+      3000,
+      [&] {
+        const auto low = any(10);
+        return fmt::format(
+            "k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9) AND (x BETWEEN {} AND {} OR x BETWEEN {} AND 30) AND y > {}", low,
+            low + 5 + any(5), 20 + any(5), any(5));
+      },
+      [&] { return Event().set("k", any(11)).set("x", any(32)).set("y", any(7)); });
+}
+
 TEST(Index, ReportsEachHandleOnceHoweverManyWaysItMatches) {
   Index index;
   index.add(*Filter::parse("x > 1 OR k = 'abab'"), 7);
@@ -154,13 +170,15 @@ TEST(Index, HoldsFiltersThatAcceptEverythingOrNothing) {
   EXPECT_THAT(matches(index, Event().bytes()), IsEmpty());
 }
 
-TEST(Index, HoldsASetOfTenThousand) {
+TEST(Index, HoldsSetsOfTenThousand) {
   std::string selector = "x IN (0";
   for (int member = 1; member < 10'000; ++member) selector += fmt::format(",{}", member);
   Index index;
-  const Index::Handle handle = index.add(*Filter::parse(selector + ")"), 1);
-  for (int x = 0; x <= 10'000; ++x) ASSERT_EQ(matches(index, Event().set("x", x).bytes()).size(), x < 10'000);
-  index.remove(handle);
+  std::vector<Index::Handle> handles;
+  for (std::uint32_t tag = 0; tag < 20; ++tag) handles.push_back(index.add(*Filter::parse(selector + ")"), 100 + tag));
+  for (std::size_t i = 1; i < handles.size(); ++i) index.remove(handles[i]);
+  for (int x = 0; x < 10'000; ++x) ASSERT_THAT(matches(index, Event().set("x", x).bytes()), ElementsAre(100));
+  index.remove(handles[0]);
   EXPECT_THAT(matches(index, Event().set("x", 5).bytes()), IsEmpty());
 }
 
@@ -170,6 +188,17 @@ TEST(Index, ForgetsAttributesThatNoFilterUses) {
   const std::size_t idle = index.memory_bytes();
   for (int i = 0; i < 1000; ++i) index.remove(index.add(*Filter::parse(fmt::format("a{0} = 1 AND b{0} > 1", i)), 0));
   EXPECT_EQ(index.memory_bytes(), idle);
+}
+
+TEST(Index, MatchesABatchAsItWouldEachEvent) {
+  RandomSelectors random(6);
+  Index index;
+  for (std::uint32_t tag = 0; tag < 1000; ++tag) index.add(*Filter::parse(random.selector(2).text), tag);
+  std::vector<std::string> events;
+  for (int i = 0; i < 100; ++i) events.emplace_back(random.event().bytes());
+  std::vector<Tags> together(events.size());
+  index.match(std::vector<Bytes>(events.begin(), events.end()), together);
+  for (std::size_t i = 0; i < events.size(); ++i) EXPECT_EQ(together[i], matches(index, events[i]));
 }
 
 TEST(Index, SurvivesDamagedEvents) {

@@ -56,36 +56,37 @@ struct Avx512 {
   }
 };
 
-// Breadth first, so that all the cache misses of one level are waited for together.
+// Breadth first, so that all the cache misses of one level, in all the trees, are waited for together.
 template <class Isa>
-void search(const Node* node, const Row& values, Findings& findings) {
-  auto& queue = findings.queue;
-  queue.clear();
-  for (std::size_t next = 0;; node = queue[next++]) {
-    unsigned lanes = Isa::passing(*node, values);
+void search(const Probe* probes, std::vector<Visit>& queue) {
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    const auto [node, probe] = queue[next];
+    unsigned lanes = Isa::passing(*node, probes[probe].values);
     const Node::Link* links = node->links();
     if (node->height > 0) {
-      for (; lanes; lanes &= lanes - 1)
-        prefetch_node(queue.emplace_back(links[std::countr_zero(lanes)].child), node->columns);
-    } else {
       for (; lanes; lanes &= lanes - 1) {
-        const Entry entry = links[std::countr_zero(lanes)].entry;
-        if (entry.doubtful)
-          findings.doubtful.push_back(entry.handle);
-        else
-          findings.tags->push_back(entry.tag);
+        const Node* child = links[std::countr_zero(lanes)].child;
+        prefetch_node(child, node->columns);
+        queue.push_back({child, probe});
       }
+      continue;
     }
-    if (next == queue.size()) return;
+    for (Findings& findings = *probes[probe].findings; lanes; lanes &= lanes - 1) {
+      const Entry entry = links[std::countr_zero(lanes)].entry;
+      if (entry.doubtful)
+        findings.doubtful.push_back(entry.handle);
+      else
+        findings.tags->push_back(entry.tag);
+    }
   }
 }
 
 // An event that enters a child pays for the new row, and one that enters only because the child was stretched pays for
-// all the rows that were there before.
+// all the rows that were there before. Overstating those keeps siblings from creeping over each other.
 template <class Isa>
 std::size_t choose_child(const Node& node, const Row& row, const Odds& odds) {
   using Vector = typename Isa::Vector;
-  const auto rows_below = static_cast<double>(std::uint64_t{1} << std::min(3 * node.height, 30));
+  constexpr double kRowsBefore = 10'000;
   std::array<double, kFanout> costs;
   for (std::size_t lane = 0; lane < kFanout; lane += sizeof(Vector) / sizeof(double)) {
     const auto before = [&](std::size_t c, Vector& bound) { std::memcpy(&bound, node.column(c) + lane, sizeof bound); };
@@ -97,7 +98,7 @@ std::size_t choose_child(const Node& node, const Row& row, const Odds& odds) {
     Vector now, stretched;
     odds.of(before, now);
     odds.of(after, stretched);
-    const Vector cost = stretched + (stretched - now) * rows_below;
+    const Vector cost = stretched + (stretched - now) * kRowsBefore;
     std::memcpy(&costs[lane], &cost, sizeof cost);
   }
   std::size_t best = 0;
@@ -110,12 +111,11 @@ std::size_t choose_child(const Node& node, const Row& row, const Odds& odds) {
 }
 
 // `flatten` compiles the whole of a template for the caller's instruction set.
-[[gnu::target("avx2,bmi"), gnu::flatten]] void search_avx2(const Node* root, const Row& values, Findings& findings) {
-  search<Avx2>(root, values, findings);
+[[gnu::target("avx2,bmi"), gnu::flatten]] void search_avx2(const Probe* probes, std::vector<Visit>& queue) {
+  search<Avx2>(probes, queue);
 }
-[[gnu::target("avx512f,bmi"), gnu::flatten]] void search_avx512(const Node* root, const Row& values,
-                                                                Findings& findings) {
-  search<Avx512>(root, values, findings);
+[[gnu::target("avx512f,bmi"), gnu::flatten]] void search_avx512(const Probe* probes, std::vector<Visit>& queue) {
+  search<Avx512>(probes, queue);
 }
 [[gnu::target("avx2"), gnu::flatten]] std::size_t choose_avx2(const Node& node, const Row& row, const Odds& odds) {
   return choose_child<Avx2>(node, row, odds);

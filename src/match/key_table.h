@@ -32,7 +32,7 @@ class KeyTable {
   }
   void prefetch(Key key) const {
     const std::uint64_t hash = hash_of(key);
-    __builtin_prefetch(segment_of(hash)->slots() + (hash & mask_));
+    weir::prefetch(segment_of(hash)->slots() + (hash & mask_));
   }
 
   /// A new bucket is empty, and must be filled before the next call.

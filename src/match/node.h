@@ -9,6 +9,7 @@
 #include <limits>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "filter/dimension.h"
 
 namespace weir::match {
@@ -21,7 +22,7 @@ using LayoutId = std::uint32_t;
 
 /// What a leaf says about a row.
 struct Entry {
-  std::uint32_t tag;
+  std::uint32_t tag;  ///< If doubtful, the record has the tag, and this is where the record is likely to list the leaf.
   std::uint32_t handle : 31;
   std::uint32_t doubtful : 1;  ///< The row may accept too much, or another of the same handle may match as well.
 };
@@ -44,14 +45,17 @@ struct alignas(32) Node {
   }
   double* column(std::size_t index) { return reinterpret_cast<double*>(this + 1) + index * capacity; }
   const double* column(std::size_t index) const { return const_cast<Node*>(this)->column(index); }
+  std::size_t lane_of(std::uint32_t handle) const {
+    std::size_t lane = 0;
+    while (links()[lane].entry.handle != handle) ++lane;
+    return lane;
+  }
   Link* links() { return reinterpret_cast<Link*>(column(columns)); }
   const Link* links() const { return const_cast<Node*>(this)->links(); }
 };
 
 inline void prefetch_node(const Node* node, std::size_t columns, std::size_t capacity = kFanout) {
-  const auto address = reinterpret_cast<std::uintptr_t>(node), end = address + Node::bytes(columns, capacity);
-  for (std::uintptr_t line = address / 64 * 64; line < end; line += 64)
-    __builtin_prefetch(reinterpret_cast<void*>(line));
+  prefetch(node, Node::bytes(columns, capacity));
 }
 
 /// The rows that share a key and a layout. Half a cache line, and kept in the hash table itself, so that most events

@@ -25,6 +25,8 @@ struct Odds {
   /// Keeps a band of one value from hiding the other columns.
   static constexpr double kLeastWidth = 1e-9;
 
+  explicit Odds(const Geometry& geometry) : geometry(geometry) {}
+
   const Geometry& geometry;
   Row origin;  ///< For each threshold column, a little below the loosest bound.
 

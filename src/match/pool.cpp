@@ -1,7 +1,6 @@
 #include "match/pool.h"
 
 #include <sanitizer/asan_interface.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <bit>
@@ -12,16 +11,13 @@
 namespace weir::match {
 namespace {
 
-constexpr std::size_t kFirstChunkBytes = 4 << 10, kHugePageBytes = 2 << 20, kLineBytes = 64;
-
-std::align_val_t alignment_of(std::size_t chunk_bytes) {
-  return std::align_val_t{chunk_bytes == kHugePageBytes ? kHugePageBytes : kLineBytes};
-}
+constexpr std::size_t kFirstChunkBytes = 4 << 10, kLargestChunkBytes = 1 << 20;
+constexpr std::align_val_t kLine{64};
 
 }  // namespace
 
 Pool::~Pool() {
-  for (const auto [memory, bytes] : chunks_) ::operator delete(memory, alignment_of(bytes));
+  for (const auto [memory, bytes] : chunks_) ::operator delete(memory, kLine);
 }
 
 void* Pool::allocate(std::size_t bytes) {
@@ -51,9 +47,8 @@ void Pool::free(void* block, std::size_t bytes) {
 
 void Pool::add_chunk(std::size_t at_least) {
   const std::size_t doubled = chunks_.empty() ? kFirstChunkBytes : 2 * chunks_.back().bytes;
-  left_ = std::clamp(doubled, std::bit_ceil(at_least), kHugePageBytes);
-  next_ = static_cast<char*>(::operator new(left_, alignment_of(left_)));
-  if (left_ == kHugePageBytes) madvise(next_, left_, MADV_HUGEPAGE);  // Only advice: failure costs speed alone.
+  left_ = std::clamp(doubled, std::bit_ceil(at_least), kLargestChunkBytes);
+  next_ = static_cast<char*>(::operator new(left_, kLine));
   ASAN_POISON_MEMORY_REGION(next_, left_);
   chunks_.push_back({next_, left_});
 }

@@ -5,8 +5,7 @@
 
 namespace weir::match {
 
-/// Memory for one index. Blocks are cut from chunks that grow to huge pages, because in a large index a walk of the
-/// page tables would otherwise double the cost of each cache miss. Freed blocks are reused, never given back.
+/// Memory for one index, which needs blocks of a few sizes only. Freed blocks are reused, and never given back.
 class Pool {
  public:
   static constexpr std::size_t kAlignment = 32, kMaxBlockBytes = 32 << 10;

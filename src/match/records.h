@@ -13,14 +13,17 @@
 namespace weir::match {
 
 /// What the index knows about one handle. Matching reads it only for doubtful entries.
-struct Record {
-  boost::container::small_vector<Node*, 2> leaves;  ///< Where each of its rows is.
+struct alignas(32) Record {
+  boost::container::small_vector<Node*, 2> leaves;  ///< Where each row is, or null if overwritten.
   Filter check;                                     ///< Has the last word, if `checked`.
   std::uint32_t tag = 0;                            ///< In a free record, the next free handle.
   bool live = false, checked = false;
   bool settled = false;  ///< Already judged for the event being matched.
 
-  void moved(Node* from, Node* to) { *std::find(leaves.begin(), leaves.end(), from) = to; }
+  void moved(Entry entry, Node* from, Node* to) {
+    const bool is_placed = entry.doubtful && entry.tag < leaves.size() && leaves[entry.tag] == from;
+    (is_placed ? leaves[entry.tag] : *std::find(leaves.begin(), leaves.end(), from)) = to;
+  }
 };
 
 /// Records by handle, in chunks, so that growing never copies them.

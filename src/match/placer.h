@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "filter/filter.h"
+#include "match/catalog.h"
+#include "match/forest.h"
+#include "match/plan.h"
+#include "match/records.h"
+
+namespace weir::match {
+
+/// Puts a handle's rows into the right trees, and takes them out again.
+class Placer {
+ public:
+  Placer(Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
+      : catalog_(catalog), records_(records), forest_(pool, records, kernels) {}
+
+  using Like = std::optional<Forest::Likeness>;
+
+  void place(std::uint32_t handle, const Filter& filter, Like like);
+  void place(std::uint32_t handle, const Term& term, Like like);
+  void displace(std::uint32_t handle);
+  /// Gives all that `from` has to `to`, which has nothing.
+  void transfer(std::uint32_t from, std::uint32_t to);
+
+ private:
+  /// Returns whether the rows are exact.
+  bool place_rows(std::uint32_t handle, const Term& term, bool doubtful, Like like);
+  void place_row(Layout& layout, std::span<const Key> keys, const Row& row, Entry entry, Like like);
+  Bucket& bucket_for(const Layout& layout, Key key);
+  void erase_row(std::uint32_t handle, Node* leaf);
+
+  Catalog& catalog_;
+  Records& records_;
+  Forest forest_;
+
+  // Working memory, kept to spare allocations.
+  std::vector<Term> terms_;
+  Plan plan_;
+};
+
+}  // namespace weir::match
