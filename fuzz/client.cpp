@@ -3,6 +3,7 @@
 #include <array>
 
 #include "client/stage.h"
+#include "fuzz.h"
 
 namespace weir::client {
 namespace {
@@ -131,7 +132,4 @@ class Player {
 }  // namespace
 }  // namespace weir::client
 
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  weir::client::Player({reinterpret_cast<const char*>(data), size}).play();
-  return 0;
-}
+void weir::fuzz(Bytes input) { client::Player(input).play(); }
