@@ -13,6 +13,8 @@ constexpr std::size_t kAxesScanned = 8;  // Most workloads have no more, and a s
 constexpr std::size_t kMaxListed = 64;
 constexpr double kCountStep = 1.25;
 constexpr double kWeakRatio = 16;
+/// Having a side at all is worth this much, since events may lack the attribute. It discourages merging away sides.
+constexpr double kSideShare = 1.0 / 8;
 constexpr std::int64_t kBoundsSampled = 4096;
 
 bool is_ordered(const Dimension& dimension) {
@@ -107,7 +109,7 @@ void Axes::render(CellKey key, const Box& box, Term& term) const {
 
 double Axes::extent(const Box& box) const {
   double product = 1;
-  for (int i = 0; box.has_side(i); ++i) product *= extent(box.axes[i], box.sides[i]);
+  for (int i = 0; box.has_side(i); ++i) product *= kSideShare * extent(box.axes[i], box.sides[i]);
   return product;
 }
 

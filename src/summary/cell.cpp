@@ -6,68 +6,76 @@
 namespace weir::summary {
 namespace {
 
-/// Beyond this many groups, weighing every pair costs too much, and only the newest is merged into another.
-constexpr std::size_t kMaxGroupsPaired = 6;
-
 /// What one box around both admits beyond what they admit apart. Negative if they overlap enough.
 double waste(const Axes& axes, const Box& a, const Box& b) {
   return axes.extent(hull(a, b)) - axes.extent(a) - axes.extent(b);
 }
 
-}  // namespace
+struct Pairing {
+  double waste = Interval::kInfinity;
+  std::size_t kept = 0, merged = 0;
 
-Cell::Entry& Cell::open(const Box& member, const Context& context) {
-  return entries_.emplace_back(Entry{padded(member, context.tuning.slack), context.ledger.open(context.self)});
+  auto operator<=>(const Pairing&) const = default;
+};
+
+Pairing best_partner(const Axes& axes, const std::vector<Box>& boxes, std::size_t merged) {
+  Pairing best;
+  for (std::size_t kept = 0; kept < boxes.size(); ++kept)
+    if (kept != merged) best = std::min(best, {waste(axes, boxes[kept], boxes[merged]), kept, merged});
+  return best;
 }
 
-Cell::Entry& Cell::widen(const Box& member, const Context& context) {
-  const Box wanted = padded(member, context.tuning.slack);
+}  // namespace
+
+Cell::Entry& Cell::open(const Box& box, const Context& context) {
+  return entries_.emplace_back(Entry{box, context.ledger.open_withheld(context.self), true});
+}
+
+Cell::Entry& Cell::widen(const Claim& claim, const Context& context) {
   Entry* nearest = nullptr;
   double least = 0;
   for (Entry& entry : entries_) {
-    const double wasted = waste(context.axes, entry.box, wanted);
+    const double wasted = waste(context.axes, entry.box, claim.padded);
     if (!nearest || wasted < least) nearest = &entry, least = wasted;
   }
   const bool has_room = entries_.size() < context.max_boxes && context.spare_entries > 0;
-  if (!nearest || (has_room && least > 0)) return open(member, context);
-  nearest->box = hull(nearest->box, wanted);
+  if (!nearest || (has_room && least > 0)) return open(claim.padded, context);
+  nearest->box = hull(nearest->box, claim.padded);
   nearest->id = context.ledger.widen(nearest->id);
   return *nearest;
 }
 
-void Cell::witness(const Box& member, Entry& cover, const Context& context) {
+void Cell::witness(const Claim& claim, Entry& cover, const Context& context) {
+  // A lone entry may have stood for a broad member, so it is always worth a look. The choice holds for the whole sweep.
+  const bool is_grouping = witnessed_++ == 0 ? context.regrouping || entries_.size() == 1 : !groups_.empty();
   if (!cover.needed) {
-    cover.need = member, cover.needed = true;
-  } else if (!cover.need.covers(member)) {
-    cover.need = hull(cover.need, member);
+    cover.need = claim.padded, cover.needed = true;
+  } else if (!cover.need.covers(claim.padded)) {
+    cover.need = hull(cover.need, claim.padded);
   }
-  group(member, context);
+  if (is_grouping) group(claim.padded, context);
 }
 
 void Cell::group(const Box& member, const Context& context) {
   if (std::ranges::any_of(groups_, [&](const Box& group) { return group.covers(member); })) return;
   std::erase_if(groups_, [&](const Box& group) { return member.covers(group); });
   groups_.push_back(member);
-  if (groups_.size() <= context.max_boxes) return;
 
-  std::size_t kept = 0, merged = groups_.size() - 1;
-  double least = Interval::kInfinity;
-  for (std::size_t b = groups_.size() <= kMaxGroupsPaired ? 1 : merged; b < groups_.size(); ++b) {
-    for (std::size_t a = 0; a < b; ++a) {
-      const double wasted = waste(context.axes, groups_[a], groups_[b]);
-      if (wasted < least) least = wasted, kept = a, merged = b;
-    }
-  }
-  groups_[kept] = hull(groups_[kept], groups_[merged]);
-  groups_.erase(groups_.begin() + merged);
+  // Weighing every pair would cost too much. The newest group is weighed against the rest, and so is one other in turn,
+  // so that two which began as neighbours do not keep a place from a cluster that came late.
+  const bool must_merge = groups_.size() > context.max_boxes;
+  Pairing best = best_partner(context.axes, groups_, groups_.size() - 1);
+  if (must_merge) best = std::min(best, best_partner(context.axes, groups_, witnessed_ % (groups_.size() - 1)));
+  if (!must_merge && best.waste > 0) return;
+  groups_[best.kept] = hull(groups_[best.kept], groups_[best.merged]);
+  groups_.erase(groups_.begin() + best.merged);
 }
 
 bool Cell::worth_regrouping(const Context& context) const {
   if (groups_.empty() || groups_.size() > context.spare_entries) return false;
-  const auto extent = [&](const Box& box) { return context.axes.extent(padded(box, context.tuning.slack)); };
   double present = 0, regrouped = 0;
-  for (const Entry& entry : entries_) present += entry.needed ? extent(entry.need) : 0;
-  for (const Box& group : groups_) regrouped += extent(group);
+  for (const Entry& entry : entries_) present += entry.needed ? context.axes.extent(entry.need) : 0;
+  for (const Box& group : groups_) regrouped += context.axes.extent(group);
   return regrouped * context.tuning.regroup_gain < present;
 }
 
@@ -83,6 +91,7 @@ void Cell::regroup(const Context& context) {
 void Cell::settle(const Context& context, Cell* retired) {
   if (worth_regrouping(context)) regroup(context);
   groups_.clear();
+  population_ = std::exchange(witnessed_, 0), arrivals_ = 0;
 
   const Tuning& tuning = context.tuning;
   std::size_t kept = 0;
@@ -94,9 +103,10 @@ void Cell::settle(const Context& context, Cell* retired) {
         if (!retired) context.ledger.close(entry.id);
         continue;
       }
-      entry.box = clipped(padded(entry.need, tuning.slack), entry.box);
+      entry.box = clipped(entry.need, entry.box);
       entry.id = retired ? context.ledger.open(context.self) : context.ledger.narrow(entry.id);
     }
+    entry.release(context.ledger);
     entries_[kept++] = entry;
   }
   entries_.resize(kept);

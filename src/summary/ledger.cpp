@@ -2,11 +2,9 @@
 
 namespace weir::summary {
 
-EntryId Ledger::open(Owner owner) {
-  const EntryId id = records_.insert({owner, Pending::nothing});
-  mark(id, Pending::widening);
+EntryId Ledger::open_withheld(Owner owner) {
   ++entries_;
-  return id;
+  return records_.insert({owner, Pending::withheld});
 }
 
 void Ledger::close(EntryId id) {
@@ -24,7 +22,7 @@ EntryId Ledger::change(EntryId id, Pending how) {
 
 void Ledger::mark(EntryId id, Pending how) {
   Record& record = records_[id];
-  if (record.pending == Pending::nothing) changed_.push_back(id), ++changes_;
+  if (record.pending == Pending::nothing || record.pending == Pending::withheld) changed_.push_back(id), ++changes_;
   record.pending = how;
 }
 
@@ -49,7 +47,8 @@ void Ledger::take_changes(const Render& render, const Summary::Put& put, const S
 void Ledger::for_each_entry(const Render& render, const Summary::Put& put) const {
   for (EntryId id = 0; id < records_.end(); ++id) {
     const Record& record = records_[id];
-    if (record.pending == Pending::vacancy || record.pending == Pending::drop) continue;
+    if (record.pending == Pending::vacancy || record.pending == Pending::withheld || record.pending == Pending::drop)
+      continue;
     put(id, render(record.owner, id));
     record.shown = true;
   }

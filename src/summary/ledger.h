@@ -20,7 +20,10 @@ class Ledger {
   using Owner = std::uint32_t;
   using Render = std::function<const Term&(Owner, EntryId)>;
 
-  EntryId open(Owner owner);
+  EntryId open(Owner owner) { return release(open_withheld(owner)); }
+  /// The receiver hears nothing of this entry until it is released, however often it changes.
+  EntryId open_withheld(Owner owner);
+  EntryId release(EntryId id) { return mark(id, Pending::widening), id; }
   [[nodiscard]] EntryId widen(EntryId id) { return change(id, Pending::widening); }
   [[nodiscard]] EntryId narrow(EntryId id) { return change(id, Pending::narrowing); }
   void close(EntryId id);
@@ -35,7 +38,7 @@ class Ledger {
   std::uint64_t changes() const { return changes_; }
 
  private:
-  enum class Pending : std::uint8_t { vacancy, nothing, widening, narrowing, drop };
+  enum class Pending : std::uint8_t { vacancy, withheld, nothing, widening, narrowing, drop };
   struct Record {
     Owner owner = 0;
     Pending pending = Pending::vacancy;

@@ -1,6 +1,7 @@
 #include "summary/merged.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/check.h"
 
@@ -8,10 +9,11 @@ namespace weir::summary {
 namespace {
 
 // Slices are sized by counting work at these rough prices, in nanoseconds: reading a clock would make runs differ.
-constexpr std::uint64_t kSliceEffort = 150'000;
-constexpr std::uint64_t kSlotEffort = 5, kTermEffort = 200, kCellEffort = 200, kBoxEffort = 15;
+constexpr std::uint64_t kSlotEffort = 5, kTermEffort = 150, kCellEffort = 150, kBoxEffort = 6;
 // A change is cheap here, but a parent may hear from dozens of children at once. This holds each to 16 a slice.
-constexpr std::uint64_t kChangeEffort = kSliceEffort / 16;
+constexpr std::uint64_t kChangeEffort = Tuning{}.slice_effort / 16;
+
+constexpr int kBatch = 16;
 
 /// The rest between slices: shorter in a large summary, so that a sweep takes a second or two at any size.
 Duration rest(std::size_t members) {
@@ -24,59 +26,78 @@ MergedSummary::MergedSummary(const Tuning& tuning) : tuning_(tuning), axes_(tuni
   while (cells_.end() < kFirstKeyed) cells_.insert({});
 }
 
-Summary::Member MergedSummary::add(const Filter& filter) {
-  const Member member = members_.insert({filter});
-  cover(member, true);
-  return member;
-}
-
 void MergedSummary::replace(Member member, Term term) {
-  members_[member] = {Filter::of(term)};
-  cover(member, true);
+  members_[member] = {Filter::of(term), true};
+  admit(member);
 }
 
 void MergedSummary::remove(Member member) {
   members_.erase(member);
-  may_be_loose_ = true;
+  sweeps_owed_ = tuning_.regroup_period;
 }
 
-void MergedSummary::cover(Member member, bool is_new) {
-  may_be_loose_ |= is_new;
-  const bool behind_sweep = step_ == Step::covering_members ? member < cursor_ : step_ == Step::fitting_keyed;
+Summary::Member MergedSummary::admit(Member member) {
+  sweeps_owed_ = tuning_.regroup_period;
+  lodge_claims(member, true);
+  run_errands(true, step_ == Step::covering_members ? member < cursor_ : step_ == Step::fitting_keyed);
+  return member;
+}
+
+Claim MergedSummary::claim_of(const Sketch& sketch, const Held& held) const {
+  return {sketch.box, padded(sketch.box, tuning_.slack * (held.relayed ? tuning_.relayed_slack : 1))};
+}
+
+/// Covers the terms that have no key, and leaves errands for the rest.
+void MergedSummary::lodge_claims(Member member, bool is_new) {
   Held& held = members_[member];
   Cell& broad = cells_[kBroad];
   held.keyless = false;
   held.filter.terms(terms_);
   for (const Term& term : terms_) {
     const Sketch sketch = axes_.sketch(term);
-    const bool keyless = sketch.key_axis == kNoAxis;
-    held.keyless |= keyless;
+    Claim claim = claim_of(sketch, held);
+    held.keyless |= sketch.key_axis == kNoAxis;
     effort_ += kTermEffort + kBoxEffort * broad.entries().size();
-    if (broad.find_cover(sketch.box)) continue;
-    if (keyless || !cover_under_keys(sketch, behind_sweep)) broad.widen(sketch.box, context(kBroad));
+    if (broad.find_cover(claim)) continue;
+    if (sketch.key_axis == kNoAxis) broad.widen(claim, context(kBroad)).release(ledger_);
+    claim.hidden = !is_new && cells_[kRetired].find_cover(claim);
+    for (const Key key : sketch.keys) errands_.push_back({{sketch.key_axis, key}, std::uint32_t(claims_.size())});
+    claims_.push_back(claim);
   }
 }
 
-/// False if that would take the summary past its bound.
-bool MergedSummary::cover_under_keys(const Sketch& sketch, bool behind_sweep) {
-  Box box = sketch.box;
-  box.erase(sketch.key_axis);
-  for (const Key value : sketch.keys) {
-    const CellKey key{sketch.key_axis, value};
-    auto found = keyed_.find(key);
-    if (found == keyed_.end()) {
-      if (spare_entries() == 0) return false;
-      found = keyed_.emplace(key, cells_.insert(Cell(key))).first;
-    }
-    const CellIndex index = found->second;
-    Cell& cell = cells_[index];
-    Cell::Entry* entry = cell.find_cover(box);
-    if (!entry) entry = &cell.widen(box, context(index));
-    const bool settled = step_ == Step::fitting_keyed && index < cursor_;
-    if (behind_sweep && !settled) cell.witness(box, *entry, context(index));
-    effort_ += kCellEffort + kBoxEffort * cell.entries().size();
+void MergedSummary::run_errands(bool is_new, bool behind_sweep) {
+  for (Errand& errand : errands_) {
+    const auto found = keyed_.find(errand.key);
+    if (found != keyed_.end()) __builtin_prefetch(&cells_[errand.cell = found->second]);
   }
-  return true;
+  for (const Errand& errand : errands_) cells_[errand.cell].prefetch();
+  for (Errand& errand : errands_) {
+    cover_under_key(errand, behind_sweep);
+    if (is_new) cells_[errand.cell].count_arrival();
+  }
+  errands_.clear();
+  claims_.clear();
+}
+
+void MergedSummary::cover_under_key(Errand& errand, bool behind_sweep) {
+  if (errand.cell == kBroad && spare_entries() > 0) {
+    const auto [found, is_new] = keyed_.try_emplace(errand.key);
+    if (is_new) found->second = cells_.insert(Cell(errand.key));
+    errand.cell = found->second;
+  }
+  // At the bound on entries, a new key value is left to the broad ones.
+  const bool is_keyed = errand.cell != kBroad;
+  Claim claim = claims_[errand.claim];
+  if (is_keyed) claim.exact.erase(errand.key.axis), claim.padded.erase(errand.key.axis);
+
+  Cell& cell = cells_[errand.cell];
+  Cell::Entry* entry = cell.find_cover(claim);
+  if (!entry) entry = &cell.widen(claim, context(errand.cell));
+  if (!claim.hidden || !is_keyed) entry->release(ledger_);
+  const bool is_settled = !is_keyed || (step_ == Step::fitting_keyed && errand.cell < cursor_);
+  if (behind_sweep && !is_settled) cell.witness(claim, *entry, context(errand.cell));
+  effort_ += kCellEffort + kBoxEffort * cell.entries().size();
 }
 
 std::size_t MergedSummary::spare_entries() const {
@@ -85,10 +106,11 @@ std::size_t MergedSummary::spare_entries() const {
 }
 
 Cell::Context MergedSummary::context(CellIndex cell) {
-  if (cell == kBroad) return {axes_, tuning_, ledger_, cell, tuning_.max_boxes, tuning_.max_boxes};
-  const auto share = static_cast<std::size_t>(tuning_.boxes_per_axis / axes_.values(cells_[cell].key().axis));
-  const std::size_t max_boxes = std::min(std::max(share, tuning_.boxes_per_key), tuning_.max_boxes);
-  return {axes_, tuning_, ledger_, cell, max_boxes, spare_entries()};
+  if (cell == kBroad) return {axes_, tuning_, ledger_, cell, tuning_.max_boxes, tuning_.max_boxes, true};
+  const double share = tuning_.boxes_per_axis / axes_.values(cells_[cell].key().axis);
+  const double earned = std::ceil(tuning_.boxes_per_root * std::sqrt(cells_[cell].population() + 1));
+  const auto max_boxes = std::clamp<std::size_t>(std::max(share, earned), 1, tuning_.max_boxes);
+  return {axes_, tuning_, ledger_, cell, max_boxes, spare_entries(), (cell + sweeps_) % tuning_.regroup_period == 0};
 }
 
 Ledger::Render MergedSummary::renderer() const {
@@ -106,15 +128,15 @@ void MergedSummary::take_changes(const Put& put, const Drop& drop) { ledger_.tak
 void MergedSummary::for_each_entry(const Put& put) const { ledger_.for_each_entry(renderer(), put); }
 
 Instant MergedSummary::work(Instant now) {
-  const auto due = [&] { return step_ != Step::idle ? next_slice_ : may_be_loose_ ? next_sweep_ : kNever; };
+  const auto due = [&] { return step_ != Step::idle ? next_slice_ : sweeps_owed_ > 0 ? next_sweep_ : kNever; };
   if (now < due()) return due();
   if (step_ == Step::idle) {
-    may_be_loose_ = false;
+    ++sweeps_, --sweeps_owed_;
     next_sweep_ = now + tuning_.sweep_period;
     begin(Step::fitting_broad);
   }
   const auto spent = [&] { return effort_ + kChangeEffort * ledger_.changes(); };
-  for (const std::uint64_t limit = spent() + kSliceEffort; step_ != Step::idle && spent() < limit;) advance();
+  for (const std::uint64_t limit = spent() + tuning_.slice_effort; step_ != Step::idle && spent() < limit;) advance();
   next_slice_ = now + rest(members());
   next_sweep_ = std::max(next_sweep_, next_slice_);
   return due();
@@ -126,12 +148,20 @@ void MergedSummary::advance() {
     case Step::fitting_broad:
       return cursor_ < members_.end() ? witness_if_keyless(cursor_++) : settle_broad();
     case Step::covering_members:
-      return cursor_ < members_.end() ? cover(cursor_++, false) : begin(Step::fitting_keyed);
+      return cursor_ < members_.end() ? cover_next_members() : begin(Step::fitting_keyed);
     case Step::fitting_keyed:
       return cursor_ < cells_.end() ? settle_keyed(cursor_++) : finish_sweep();
     case Step::idle:
       return;
   }
+}
+
+void MergedSummary::cover_next_members() {
+  for (int taken = 0; taken < kBatch && errands_.size() < kBatch && cursor_ < members_.end(); ++taken) {
+    if (cursor_ + kBatch < members_.end()) members_[cursor_ + kBatch].filter.prefetch();
+    lodge_claims(cursor_++, false);
+  }
+  run_errands(false, true);
 }
 
 /// Missing a member here is safe, since the next step covers every one before anything retired is dropped.
@@ -142,8 +172,9 @@ void MergedSummary::witness_if_keyless(Member member) {
   for (const Term& term : terms_) {
     const Sketch sketch = axes_.sketch(term);
     effort_ += kTermEffort + 2 * kBoxEffort * broad.entries().size();
-    Cell::Entry* entry = sketch.key_axis == kNoAxis ? broad.find_cover(sketch.box) : nullptr;
-    if (entry) broad.witness(sketch.box, *entry, context(kBroad));
+    if (sketch.key_axis != kNoAxis) continue;
+    const Claim claim = claim_of(sketch, members_[member]);
+    if (Cell::Entry* entry = broad.find_cover(claim)) broad.witness(claim, *entry, context(kBroad));
   }
 }
 
@@ -167,8 +198,11 @@ void MergedSummary::settle_keyed(CellIndex index) {
 void MergedSummary::finish_sweep() {
   for (const Cell::Entry& entry : cells_[kRetired].entries()) ledger_.close(entry.id);
   cells_[kRetired] = {};
-  may_be_loose_ |= axes_.end_recount();
-  if (members() == 0 && entries() == 0) axes_ = Axes(tuning_.max_keys);  // The next members may be nothing like these.
+  if (axes_.end_recount()) sweeps_owed_ = tuning_.regroup_period;
+  if (members() == 0 && entries() == 0) {
+    axes_ = Axes(tuning_.max_keys);  // The next members may be nothing like these.
+    sweeps_owed_ = 0;
+  }
   begin(Step::idle);
 }
 

@@ -15,16 +15,17 @@ namespace weir::summary {
 ///   1. It visits the members with no key, and fits the broad entries to them. Those that would shrink or go are
 ///      *retired*: they stay upstream, but cover nothing from here on.
 ///   2. It visits every member and covers it, just as if it were new. This is where the narrow filters that a retired
-///      entry used to hide get entries of their own.
-///   3. It fits the entries under each key value to the members that it met there, and last drops the retired ones.
+///      entry used to hide get entries of their own, which are withheld while they are still growing.
+///   3. It fits the entries under each key value to the members that it met there and sends them, and last drops the
+///   retired ones.
 ///
 /// A member that arrives behind the sweep is shown to it at once, so step 3 never acts on a partial view.
 class MergedSummary final : public Summary {
  public:
   explicit MergedSummary(const Tuning& tuning = {});
 
-  Member add(const Filter& filter) override;
-  Member add(Term term) override { return add(Filter::of(term)); }
+  Member add(const Filter& filter) override { return admit(members_.insert({filter})); }
+  Member add(Term term) override { return admit(members_.insert({Filter::of(term), true})); }
   void replace(Member member, Term term) override;
   void remove(Member member) override;
 
@@ -44,17 +45,29 @@ class MergedSummary final : public Summary {
 
   struct Held {
     Filter filter;
+    bool relayed = false;
     bool keyless = false;  ///< Some term of it was, when it was last looked at.
   };
 
-  void cover(Member member, bool is_new);
-  bool cover_under_keys(const Sketch& sketch, bool behind_sweep);
+  /// A claim on its way to the cell of one key value. Claims go in batches, so that their cache misses overlap.
+  struct Errand {
+    CellKey key;
+    std::uint32_t claim;
+    CellIndex cell = kBroad;  ///< Until one is found.
+  };
+
+  Member admit(Member member);
+  void lodge_claims(Member member, bool is_new);
+  void run_errands(bool is_new, bool behind_sweep);
+  void cover_under_key(Errand& errand, bool behind_sweep);
+  Claim claim_of(const Sketch& sketch, const Held& held) const;
   Cell::Context context(CellIndex cell);
   std::size_t spare_entries() const;
   Ledger::Render renderer() const;
 
   void advance();
   void begin(Step step) { step_ = step, cursor_ = step == Step::fitting_keyed ? kFirstKeyed : 0; }
+  void cover_next_members();
   void witness_if_keyless(Member member);
   void settle_broad();
   void settle_keyed(CellIndex cell);
@@ -69,11 +82,13 @@ class MergedSummary final : public Summary {
 
   Step step_ = Step::idle;
   std::uint32_t cursor_ = 0;  ///< The next member, or in the last step the next cell.
-  bool may_be_loose_ = false;
+  unsigned sweeps_ = 0, sweeps_owed_ = 0;
   Instant next_sweep_ = {}, next_slice_ = {};
   std::uint64_t effort_ = 0;  ///< A running estimate of the time spent, in nanoseconds, which sizes the slices.
 
   std::vector<Term> terms_;
+  std::vector<Claim> claims_;
+  std::vector<Errand> errands_;
   mutable Term rendered_;
 };
 

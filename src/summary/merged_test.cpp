@@ -132,6 +132,25 @@ TEST(MergedSummary, CoversAMemberThatArrivesAtAnyPointOfASweep) {
   for (const int arrival : arrivals) EXPECT_TRUE(link.admits(reading(room(arrival), 101))) << arrival;
 }
 
+TEST(MergedSummary, CoversNewMembersAndNewReceiversWhileABroadEntryIsBeingRetracted) {
+  Link link;
+  const auto broad = link.add("size > 0");
+  const auto room = [](int i) { return fmt::format("r{}", i); };
+  for (int i = 0; i < 2000; ++i) link.add(fmt::format("room = '{}' AND size > 900", room(i)));
+  link.send();
+  link.summary->remove(broad);
+
+  const Instant next = link.summary->work(Instant());
+  link.add("room = 'r0' AND size > 950");
+  EXPECT_EQ(link.send(), 1u) << "the retiring entry must cover nothing new";
+  for (Instant now = next; now < Instant(1s); now = link.summary->work(now)) {
+    link.reattach();
+    for (const int i : {0, 1, 1000, 1999}) ASSERT_TRUE(link.admits(reading(room(i), 901))) << i;
+  }
+  link.send();
+  EXPECT_FALSE(link.admits(reading("r1", 1)));
+}
+
 class Uncovering : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(, Uncovering, testing::Values("size > 0", "room = 'r7'"));
 

@@ -64,16 +64,16 @@ class Dice {
   std::mt19937 random_;
 };
 
-Tuning cramped() {
-  return {.boxes_per_key = 2, .boxes_per_axis = 0, .max_boxes = 3, .max_keyed_entries = 40, .max_keys = 60};
-}
+Tuning cramped() { return {.boxes_per_axis = 0, .max_boxes = 3, .max_keyed_entries = 40, .max_keys = 60}; }
 
 std::unique_ptr<Summary> make(std::string_view policy) {
+  // Sweeps that never pause and move in tiny steps, so that changes fall at every point of one.
+  if (policy == "sliced") return std::make_unique<MergedSummary>(Tuning{.sweep_period = 0s, .slice_effort = 2000});
   return policy == "cramped" ? std::make_unique<MergedSummary>(cramped()) : make_summary(policy);
 }
 
 class EveryPolicy : public testing::TestWithParam<std::string> {};
-INSTANTIATE_TEST_SUITE_P(, EveryPolicy, testing::Values("merged", "cramped", "exact", "flood"),
+INSTANTIATE_TEST_SUITE_P(, EveryPolicy, testing::Values("merged", "sliced", "cramped", "exact", "flood"),
                          [](const auto& test) { return test.param; });
 
 /// Two edges under a relay, with sample events standing for what each member is owed.

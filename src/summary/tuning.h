@@ -9,8 +9,9 @@ namespace weir::summary {
 
 /// Where a merged summary sits between unwanted events and updates. journal/summary-policy.md has the measurements.
 struct Tuning {
-  /// Boxes for each value of a key with many values. A key with few gets more: `boxes_per_axis` shared among them.
-  std::size_t boxes_per_key = 2;
+  /// The boxes allowed under one key value: this many times the root of its number of members, or, for a key with few
+  /// values, an equal share of `boxes_per_axis`.
+  double boxes_per_root = 2;
   std::size_t boxes_per_axis = 4096;
   /// The most boxes under one key value, which a new member is compared with one by one. Also the most with no key.
   std::size_t max_boxes = 64;
@@ -19,14 +20,20 @@ struct Tuning {
   std::size_t max_keyed_entries = 1 << 18;
   std::size_t max_keys = 100'000;
 
-  Slack slack = {.of_width = 1, .of_bound = 1.0 / 64};
-  /// An entry is narrowed once a bound is this many slacks away from its members.
-  double tolerance = 4;
+  Slack slack = {.of_width = 2, .of_bound = 1.0 / 64};
+  /// A child's entry has slack of its own, so it gets only this share more.
+  double relayed_slack = 0.25;
+  /// An entry is narrowed once a bound is this many slacks further out than it would be if opened now.
+  double tolerance = 3;
   /// The boxes under a key are grouped anew if that makes them this many times smaller.
-  double regroup_gain = 2;
+  double regroup_gain = 1.25;
+  /// That is tried for each key value in one sweep of this many.
+  unsigned regroup_period = 4;
 
   /// From the start of one narrowing sweep to the start of the next.
   Duration sweep_period = 3s;
+  /// The work in one slice of a sweep, in rough nanoseconds.
+  std::uint64_t slice_effort = 150'000;
 };
 
 }  // namespace weir::summary
