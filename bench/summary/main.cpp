@@ -1,0 +1,55 @@
+// Measures summary policies over two levels, edges and their relay, and prints a tab-separated row for each.
+// run.sh makes every published figure with it.
+
+#include <CLI/CLI.hpp>
+#include <map>
+#include <sstream>
+
+#include "measurements.h"
+#include "summary/merged.h"
+
+namespace weir::summary_bench {
+
+MakeSummary maker(const std::string& policy) {
+  if (make_summary(policy)) return [=] { return make_summary(policy); };
+  summary::Tuning tuning;
+  const std::map<std::string, double*> knobs{{"boxes", &tuning.boxes_per_root}, {"width", &tuning.slack.of_width},
+                                             {"bound", &tuning.slack.of_bound}, {"relayed", &tuning.relayed_slack},
+                                             {"tolerance", &tuning.tolerance},  {"gain", &tuning.regroup_gain}};
+  std::istringstream settings(policy.substr(policy.find(',') + 1));
+  for (std::string name, value; std::getline(settings, name, '=') && std::getline(settings, value, ',');)
+    *knobs.at(name) = std::stod(value);
+  return [=] { return std::make_unique<summary::MergedSummary>(tuning); };
+}
+
+}  // namespace weir::summary_bench
+
+int main(int argc, char** argv) {
+  using namespace weir::summary_bench;
+  std::string source, broad;
+  bool alone = false;
+  std::size_t edges = 27, holders = 1;
+  std::uint32_t subscriptions = 675'000;
+  std::vector<std::string> policies{"merged"};
+  CLI::App app("Measures what covering summaries pull and what they cost");
+  app.add_option("workload", source, "A trace's folder, or ranges, sparse, logic, bands or unique")->required();
+  app.add_option("policies", policies, "flood, exact, merged, or such as merged,boxes=4,width=0.5");
+  app.add_option("--edges", edges, "Edges in the site")->check(CLI::Range(1, 64));
+  app.add_option("--subscriptions", subscriptions, "In the site, unless a trace says");
+  app.add_option("--uncover", broad, "Measure the removal of this broad filter instead");
+  app.add_option("--holders", holders, "How many edges hold it");
+  app.add_flag("--alone", alone, "Measure the time and memory of one edge instead");
+  CLI11_PARSE(app, argc, argv);
+
+  std::optional<Workload> workload = invent(source, subscriptions, std::chrono::seconds(24));
+  const std::string name = workload ? source : "trace";
+  if (!workload) workload = read_trace(source, 50);
+  if (alone) {
+    for (const std::string& policy : policies) measure_alone(*workload, edges, policy);
+  } else if (!broad.empty()) {
+    for (const std::string& policy : policies)
+      measure_uncovering(*workload, edges, broad, std::min(holders, edges), policy);
+  } else {
+    measure_churn(*workload, name, edges, policies);
+  }
+}

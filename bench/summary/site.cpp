@@ -1,0 +1,57 @@
+#include "site.h"
+
+#include <utility>
+
+namespace weir::summary_bench {
+
+void apply(const Workload::Change& change, Summary& summary, std::optional<Summary::Member>& member) {
+  const auto added = change.filter ? std::optional(summary.add(*change.filter)) : std::nullopt;
+  if (const auto old = std::exchange(member, added)) summary.remove(*old);
+}
+
+std::size_t Link::turn(Instant now) {
+  narrowing.time([&] { summary_->work(now); });
+  const std::uint64_t before = updates();
+  summary_->take_changes([&](auto id, const Term& term) { put(id, term); }, [&](auto id) { drop(id); });
+  return updates() - before;
+}
+
+void Link::put(Summary::EntryId id, const Term& term) {
+  if (id >= received_.size()) received_.resize(id + 1);
+  Received& entry = received_[id];
+  const bool known = std::exchange(entry.present, true);
+  known ? index_.replace(entry.handle, term) : void(entry.handle = index_.add(term, id));
+  if (!parent_) return;
+  Summary& above = parent_->summary();
+  parent_->changing.time([&] { known ? above.replace(entry.member, term) : void(entry.member = above.add(term)); });
+}
+
+void Link::drop(Summary::EntryId id) {
+  const Received entry = std::exchange(received_[id], {});
+  index_.remove(entry.handle);
+  if (parent_) parent_->changing.time([&] { parent_->summary().remove(entry.member); });
+}
+
+bool Link::pulls(Bytes event) {
+  tags_.clear();
+  index_.match(event, tags_);
+  return !tags_.empty();
+}
+
+Site::Site(const Workload& workload, const MakeSummary& make, std::size_t edge_count)
+    : relay(make, nullptr), workload_(workload), members_(workload.subscriptions) {
+  for (std::size_t i = 0; i < edge_count; ++i) edges.emplace_back(make, &relay);
+}
+
+void Site::turn() {
+  elapsed_ += kTurn;
+  for (; next_change_ < workload_.changes.size() && workload_.changes[next_change_].at < elapsed_; ++next_change_) {
+    const Workload::Change& change = workload_.changes[next_change_];
+    Link& edge = edges[change.subscriber % edges.size()];
+    edge.changing.time([&] { apply(change, edge.summary(), members_[change.subscription]); });
+  }
+  for (Link& edge : edges) edge_burst = std::max(edge_burst, edge.turn(Instant(elapsed_)));
+  relay_burst = std::max(relay_burst, relay.turn(Instant(elapsed_)));
+}
+
+}  // namespace weir::summary_bench
