@@ -26,7 +26,7 @@ void Drive::unmount(bool power_lost) {
     perform(write);
   }
   unflushed_.clear();
-  if (!files_.empty() && random.percent(30)) files_.rbegin()->second += leftovers();
+  recycled_.clear();
 }
 
 // Pages reach the platter in any order, so a later write may survive this one.
@@ -34,11 +34,6 @@ void Drive::tear(Write& write) {
   const std::size_t size = write.bytes.size();
   write.bytes.resize(world_.random().below(size + 1));
   write.bytes.resize(size);
-}
-
-std::string Drive::leftovers() {
-  const std::size_t end = files_.rbegin()->second.size();
-  return world_.random().percent(50) && recycled_.size() > end ? recycled_.substr(end) : std::string(300, '\0');
 }
 
 void Drive::damage(Damage damage) {
@@ -95,11 +90,20 @@ void Drive::flush(std::uint64_t token) {
 }
 
 void Drive::perform(const Write& write) {
-  if (!write.removal) {
-    files_[write.segment] += write.bytes;
-  } else if (auto file = files_.extract(write.segment)) {
-    recycled_ = std::move(file.mapped());
+  if (write.removal) {
+    auto file = files_.extract(write.segment);
+    if (file && !std::ranges::binary_search(found_, write.segment)) recycled_ = std::move(file.mapped());
+    return;
   }
+  // A new segment is a removed one's file, or a preallocated one, so the end of what was written is not marked.
+  const auto [file, is_new] = files_.try_emplace(write.segment);
+  if (is_new) {
+    file->second = std::exchange(recycled_, {});
+    if (file->second.empty() && world_.random().percent(50)) file->second.resize(300);
+    write_offset_ = 0;
+  }
+  file->second.replace(write_offset_, write.bytes.size(), write.bytes);
+  write_offset_ += write.bytes.size();
 }
 
 }  // namespace weir::sim

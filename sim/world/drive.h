@@ -50,14 +50,13 @@ class Drive : public Disk {
 
   void perform(const Write& write);
   void tear(Write& write);
-  std::string leftovers();
 
   World& world_;
   Duration flush_time_, extra_flush_time_{}, busy_until_{};
   bool full_ = false;
   Files files_, backup_;  ///< Only what would survive a power cut.
   std::deque<Write> unflushed_;
-  std::uint64_t flushed_writes_ = 0, written_bytes_ = 0, mounts_ = 0, lowest_appendable_ = 0;
+  std::uint64_t flushed_writes_ = 0, written_bytes_ = 0, mounts_ = 0, lowest_appendable_ = 0, write_offset_ = 0;
   std::vector<std::uint64_t> found_;
   std::string recycled_;  ///< What the last segment to be removed held.
   std::function<void(std::uint64_t)> flushed_;
