@@ -131,11 +131,9 @@ TEST_F(Operation, WhenBothCopiesOfAStreamAreGoneSessionsAreToldAndTheOperatorHas
   for (Machine* machine : {&primary(), &backup()}) machine->crash();
   for (Machine* machine : {&primary(), &backup()}) machine->drive().damage(Damage::emptied), machine->start();
   pass(20s);
-  const Census stuck = cluster->census();
-  ASSERT_NE(stuck.why_not_whole(), "") << "it went on as if nothing were lost";
+  ASSERT_NE(cluster->census().why_not_whole(), "") << "it went on as if nothing were lost";
 
-  for (const auto& [log, copies] : stuck.logs)
-    if (!stuck.find(log, "primary")) command(fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
+  recover_stuck_logs(/*empty=*/true);
   until_whole();
   EXPECT_EQ(ending_of(successor(desk)), Code::data_lost);
 
@@ -157,7 +155,7 @@ TEST_F(Operation, WhenBothCopiesOfASessionAreGoneItIsTold) {
   for (Machine* machine : holders) machine->crash();
   for (Machine* machine : holders) machine->drive().damage(Damage::emptied), machine->start();
   pass(20s);
-  command(R"({"op":"recover","log":"sessions-b5-0","empty":true})");
+  recover_stuck_logs(/*empty=*/true);
 
   EXPECT_EQ(ending_of(present), Code::data_lost);
   EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
@@ -179,9 +177,7 @@ TEST_F(Operation, AfterADoubleCrashTheOperatorMayGoOnFromTheCopyThatReturned) {
   pass(20s);
   EXPECT_EQ(late.answered, kNotYet);
 
-  const Census stuck = cluster->census();
-  for (const auto& [log, copies] : stuck.logs)
-    if (!stuck.find(log, "primary")) command(fmt::format(R"({{"op":"recover","log":"{}","empty":false}})", log));
+  recover_stuck_logs(/*empty=*/false);
   acknowledged(late);
   Subscriber& again = successor(desk);
   acknowledged(again.unsubscribe(1));
@@ -207,9 +203,9 @@ TEST_F(Operation, ARollingRestartIsInvisibleAndEachBrokerGetsItsShareAgain) {
 TEST_P(AnyRole, IsDrainedAndRetiredWhileTrafficRuns) {
   begin();
   keep_busy(publisher(), subscriber());
-  command(fmt::format(R"({{"op":"drain","broker":"{}","state":"draining"}})", GetParam()));
+  command(broker("b2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"draining"}})", GetParam()));
   ASSERT_TRUE(world.run_until([&] { return cluster->census().roles_of(GetParam()) == 0; }, 30s, 100ms));
-  command(fmt::format(R"({{"op":"drain","broker":"{}","state":"retired"}})", GetParam()));
+  command(broker("b2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"retired"}})", GetParam()));
 
   // It takes nothing with it.
   kill_for_good(broker(GetParam()));

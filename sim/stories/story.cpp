@@ -23,7 +23,6 @@ void Story::begin() {
 
 void Story::TearDown() {
   busy = false;
-  if (beyond_the_promises) return;
   world.run_until([&] { return check_all(cluster->history(), true).empty(); }, kPatience, 100ms);
   for (const auto& [promise, detail] : check_all(cluster->history(), true)) ADD_FAILURE() << promise << ": " << detail;
 }
@@ -97,8 +96,18 @@ void Story::churn(Publisher& feed, Subscriber& desk, int round) {
   world.after(20ms, [=, this, &feed, &desk] { churn(feed, desk, round + 1); });
 }
 
-void Story::command(const std::string& json) {
-  EXPECT_THAT(cluster->ask(broker("b2"), json), testing::Not(testing::AnyOf("", testing::HasSubstr("error"))));
+void Story::command(Machine& machine, const std::string& json) {
+  EXPECT_THAT(cluster->ask(machine, json), testing::Not(testing::AnyOf("", testing::HasSubstr("error"))));
+}
+
+void Story::recover_stuck_logs(bool empty) {
+  const Census census = cluster->census();
+  for (const auto& [log, copies] : census.logs) {
+    if (std::ranges::any_of(copies, &Census::Copy::settled)) continue;
+    const auto holder = std::ranges::find_if(copies, [](const Census::Copy& copy) { return copy.role != "spare"; });
+    ASSERT_NE(holder, copies.end());
+    command(broker(holder->broker), fmt::format(R"({{"op":"recover","log":"{}","empty":{}}})", log, empty));
+  }
 }
 
 }  // namespace weir::sim

@@ -31,7 +31,8 @@ class Story : public testing::Test {
   Machine& holder(const std::string& log, std::string_view role);
 
   /// Each is a new process on a host of its own, which has opened its name by the time this returns.
-  Publisher& publisher(std::string name = "feed", std::string_view near = "a3", std::optional<Predicate> advertises = {});
+  Publisher& publisher(std::string name = "feed", std::string_view near = "a3",
+                       std::optional<Predicate> advertises = {});
   Subscriber& subscriber(std::string name = "desk", std::string_view near = "b5");
   /// Another process under the same name.
   Subscriber& successor(Subscriber& earlier);
@@ -66,14 +67,14 @@ class Story : public testing::Test {
   void release_all() { cluster->fabric().mend_all(); }
   void isolate(Machine& machine) { cluster->cut({&machine.host()}, cluster->hosts_other_than(machine.host())); }
   void kill_for_good(Machine& machine) { machine.crash(), machine.gone = true; }
-  void command(const std::string& json);
+  void command(Machine& machine, const std::string& json);
+  /// Does as the operator's guide says for each log that waits for a copy which is gone.
+  void recover_stuck_logs(bool empty);
 
   World world;
   ClusterPlan plan;
   std::optional<Cluster> cluster;
   bool busy = false;
-  /// Set by a story that goes beyond the promises, and says itself what should happen.
-  bool beyond_the_promises = false;
 
  private:
   void churn(Publisher& feed, Subscriber& desk, int round);
