@@ -87,8 +87,13 @@ void Replica::enlist_stand_in() {
     // In a hurry take whoever is up, but do not go far afield just because a nearer link is still being dialled.
     if (recruit_ || (!peers_.is_down(holder) && !context_.due(since_ + context_.settings.heartbeat))) return;
   }
-  // A draining broker is on nobody's list, but is better than no partner at all.
-  if (placement_.names(context_.self)) enlist(placement_.partner_of(context_.self));
+  // The list is short, and leaves out draining brokers. Any broker at all is better than no partner.
+  for (std::uint32_t id = 0; id < context_.roster.members.size(); ++id) {
+    const BrokerId broker{id};
+    if (broker == context_.self || context_.roster[broker].retired) continue;
+    enlist(broker);
+    if (recruit_ || !peers_.is_down(broker)) return;
+  }
 }
 
 void Replica::dismiss_recruit() {
