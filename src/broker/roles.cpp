@@ -32,6 +32,8 @@ void Roles::attach(Link from, const flow::Attach& attach) {
   if (attach.tier == 0) {
     const auto stream = logs.streams().find(LogId{attach.number});
     if (stream != logs.streams().end()) return stream->second.outlet.on(from, attach);
+    if (const LogId log{attach.number}; host.context.roster.is_stream(log))
+      return host.peers.send(from, flow::Dismiss{attach.flow, log, host.placements.of(log)});
   } else if (attach.tier <= 2 && attach.number < host.context.roster.shape.lanes) {
     Relay& relay = relays.try_emplace({attach.tier, attach.number}, board, attach.number, attach.tier).first->second;
     return relay.on(from, attach);

@@ -22,7 +22,8 @@ void Replica::start_epoch() {
 
 void Replica::stop_leading() {
   if (!std::exchange(leading_, false)) return;
-  notice(std::exchange(handing_over_, false) && trusted_ ? "handed_over" : "deposed");
+  notice(trusted_ ? "handed_over" : "deposed");
+  handing_over_ = false;
   unsaved_.clear();
   unsaved_bytes_ = 0;
   on_leading_(false);
@@ -69,7 +70,7 @@ void Replica::keep_backup() {
     backup_was_complete_ |= backup_->progress().complete;
     return;
   }
-  if (!proposal_) handing_over_ = false;
+  handing_over_ = false;
   if (const Link link = peers_.reach(placement_.backup)) {
     // The same backup, back on a new link or in a new process, needs no new epoch, and so no directory.
     if (!context_.due(next_invite_)) return;
@@ -124,8 +125,13 @@ void Replica::rebalance() {
 }
 
 void Replica::hand_over() {
-  if (!proposal_ && backup_->progress().complete && backup_->progress().head == chain().head())
+  if (!proposal_ && backup_->progress().complete && backup_->progress().head == chain().head()) {
     propose(placement_.backup, *backup_);
+    resume_at_ = context_.now + context_.settings.heartbeat;
+  }
+  // Writers wait only so that the move is clean, which is not worth waiting out an outage of the directory. Whichever
+  // way the swap went, what commits is on the same two brokers.
+  if (proposal_ && context_.due(resume_at_)) handing_over_ = false;
 }
 
 }  // namespace weir

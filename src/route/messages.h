@@ -2,7 +2,7 @@
 
 // A flow carries events from a parent (a stream's primary, or a relay) to a child (a relay, or an edge).
 
-#include "base/position.h"
+#include "cluster/placements.h"
 #include "wire/frame.h"
 #include "wire/peer_type.h"
 
@@ -101,6 +101,8 @@ struct Advertisement {
 struct Dismiss {
   static constexpr auto kType = PeerType::dismiss;
   Id flow;
+  LogId stream = kNoLog;
+  Placement placement;  ///< The stream's, so that the child can find the new primary even without the directory.
 };
 
 /// One of a batch's events: eight bytes of position, a varint length, and the publication (wire/publication.h).

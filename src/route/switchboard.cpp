@@ -2,7 +2,8 @@
 
 namespace weir {
 
-void ChildEnd::on(const flow::Dismiss&) {
+void ChildEnd::on(const flow::Dismiss& dismiss) {
+  if (board_.context.roster.is_stream(dismiss.stream)) board_.placements.learn(dismiss.stream, dismiss.placement);
   detach();
   was_dismissed_ = true;
   retry_at_ = board_.context.now + board_.context.settings.heartbeat / 16;

@@ -13,7 +13,7 @@ Outlet::Outlet(Context& context, Peers& peers, Membership& membership, Replica& 
 
 Outlet::~Outlet() {
   for (const auto& child : audience_.children())
-    if (child) peers_.send(child->link, flow::Dismiss{child->flow});
+    if (child) peers_.send(child->link, flow::Dismiss{child->flow, replica_.id(), replica_.placement()});
 }
 
 void Outlet::on(Link from, const flow::Attach& attach) {
