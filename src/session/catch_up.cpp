@@ -22,6 +22,7 @@ bool is_far(const Positions& sent, const Positions& now) {
 void CatchUp::fall_behind(Session& session, Cut sent) {
   dispatcher_.discard_held(session);
   session.sent = std::move(sent);
+  session.is_ahead_of_sent |= session.window > 0;
   session.replayed = nullptr;
   if (std::exchange(session.state, State::behind) != State::behind) waiting_.push_back(session.shared_from_this());
 }

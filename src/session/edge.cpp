@@ -84,6 +84,7 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   session.line = &line;
   session.group = &group;
   session.client_has = open.answered;
+  session.is_ahead_of_sent = open.resuming;
 
   group.flush();  // So that the registry is up to date.
   const Registry::Session* record = group.registry().find(open.name);
@@ -166,6 +167,7 @@ void Edge::join(int& budget) {
 
 void Edge::on_caught_up(Session& session) {
   session.state = State::live;
+  session.is_ahead_of_sent = false;
   wake(session);
 }
 

@@ -88,7 +88,7 @@ void Edge::open_windows(int& budget) {
     Session& session = *to_wake_.front();
     if (!session.is_active() || session.state == State::opening || session.window) continue;
     if (session.state == State::live && session.admitted > 0) open_window(session, budget);
-    if (!session.wants_to_close || !session.changes.empty()) continue;
+    if (!session.wants_to_close || !session.changes.empty() || session.is_ahead_of_sent) continue;
     const Cut last = reached(session);
     stop_delivering(session);
     claim(session, Claim::Kind::farewell, last);

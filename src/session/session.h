@@ -62,6 +62,7 @@ struct Session : std::enable_shared_from_this<Session> {
 
   /// Everything up to here has been sent. It is not kept up to date while events flow freely.
   Cut sent;
+  bool is_ahead_of_sent = false;  ///< The client may also have later events, until it has caught up.
   const Positions* replayed = nullptr;  ///< How far its replay has got.
   Buffer held;                          ///< Whole frames.
 
