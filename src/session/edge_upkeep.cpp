@@ -22,6 +22,7 @@ void Edge::check_backlog(Line& line) {
   if (line.backlog <= backlog_limit()) return;
   for (const auto& [channel, session] : line.sessions) {
     if (session->state != State::live && session->state != State::catching_up) continue;
+    if (!session->record->cursor && !session->window) continue;  // It has never had a filter, so is owed nothing.
     context_.notice("session_fell_behind", session->record->name);
     catch_up_.fall_behind(*session, reached(*session));
   }
