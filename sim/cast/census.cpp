@@ -14,8 +14,9 @@ void Census::add(const std::string& broker, std::string_view report) {
   if (!said.contains("logs")) return;
   for (const json::value& log : said.at("logs").as_array()) {
     const auto text = [&](std::string_view key) { return json::value_to<std::string>(log.at(key)); };
-    logs[text("log")].push_back({broker, text("role"), text("partner"), log.at("epoch").to_number<std::uint64_t>(),
-                                 log.at("complete").as_bool(), log.at("settled").as_bool()});
+    const auto number = [&](std::string_view key) { return log.at(key).to_number<std::uint64_t>(); };
+    logs[text("log")].push_back({broker, text("role"), text("partner"), number("epoch"), log.at("complete").as_bool(),
+                                 log.at("settled").as_bool(), number("entries_kept"), number("snapshot_bytes")});
   }
   for (const char* kind : {"counters", "gauges"})
     for (const auto& [name, value] : said.at(kind).as_object()) totals[name] += value.to_number<std::uint64_t>();

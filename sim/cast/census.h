@@ -12,6 +12,7 @@ struct Census {
     std::string broker, role, partner;
     std::uint64_t epoch = 0;
     bool complete = false, settled = false;
+    std::uint64_t entries_kept = 0, snapshot_bytes = 0;
   };
 
   std::map<std::string, std::vector<Copy>> logs;  ///< By name.

@@ -12,7 +12,7 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(delay_host, 2),         KIND(jump_clock, 1),      KIND(skew_clock, 1),    KIND(slow_disk, 2),
       KIND(full_disk, 1),          KIND(etcd_down, 1),       KIND(etcd_flaky, 2),    KIND(etcd_slow, 2),
       KIND(kill_app, 4),           KIND(pause_app, 2),       KIND(stop_reading, 2),  KIND(reopen_name, 2),
-      KIND(usurp_name, 2),         KIND(erase_session, 1),   KIND(drain_briefly, 1),
+      KIND(usurp_name, 2),         KIND(erase_session, 1),   KIND(drain_briefly, 1), KIND(cut_anyhow, 4), KIND(stall_links, 4), KIND(back_up_disk, 1),
   };
 #undef KIND
   const unsigned share = random_.one_of({20, 50, 100});
@@ -27,11 +27,29 @@ void Nemesis::storm(bool crashes) {
   crashes_ = crashes;
   ambushes_ = random_.one_of({0, 1, 3});
   const Duration silence = cluster_.plan().settings.silence;
-  for (auto strikes = random_.scaled(1, 12); strikes > 0; --strikes) {
+  for (auto strikes = random_.scaled(1, 20); strikes > 0; --strikes) {
     strike(random_.pick(kinds_));
     world_.run_for(random_.scaled(silence / 30, 2 * silence));
   }
   storming_ = false;
+}
+
+void Nemesis::split_brain() {
+  const Census census = cluster_.census();
+  const Census::Copy* primary = census.find(fmt::format("stream-{}", random_.below(cluster_.plan().shape.streams)), "primary");
+  if (!primary) return;
+  std::vector<Host*> misled, others;
+  for (Host& host : cluster_.fabric().hosts()) {
+    const bool knows_better = host.name == primary->partner || &host == &cluster_.etcd().host();
+    (host.name == primary->broker || (!knows_better && random_.percent(50)) ? misled : others).push_back(&host);
+  }
+  // Clients may reach both sides, so that each session can find its edge and each publisher the new primary.
+  if (random_.percent(70))
+    for (const Workload::Seat& seat : workload_.seats()) std::erase(misled, seat.host), std::erase(others, seat.host);
+  world_.note("nemesis", "keeps {} and {} others from {}", primary->broker, misled.size() - 1, primary->partner);
+  cluster_.cut(misled, others);
+  world_.run_for(cluster_.plan().settings.silence * random_.between(3, 8));
+  cluster_.mend(misled, others);
 }
 
 void Nemesis::heal() {
@@ -41,7 +59,8 @@ void Nemesis::heal() {
 }
 
 void Nemesis::strike(const Kind& kind) {
-  if (kind.crashes && !crashes_) return;
+  // Whoever chooses to acknowledge before flushing has given up safety when both copies crash together.
+  if (kind.crashes && (!crashes_ || cluster_.plan().settings.acknowledge_before_flush)) return;
   world_.count(fmt::format("fault.{}", kind.name));
   world_.note("nemesis", "FAULT {}", kind.name);
   if (Undo undo = (this->*kind.strike)())
@@ -50,7 +69,10 @@ void Nemesis::strike(const Kind& kind) {
 
 void Nemesis::undo_later(Undo undo) {
   const Duration silence = cluster_.plan().settings.silence;
-  const Duration lasts = random_.percent(60) ? random_.between(silence, 4 * silence) : random_.scaled(1ms, silence);
+  undo_after(random_.percent(60) ? random_.scaled(silence, 8 * silence) : random_.scaled(1ms, silence), std::move(undo));
+}
+
+void Nemesis::undo_after(Duration lasts, Undo undo) {
   world_.after(lasts, [&pending = undos_.emplace_back(std::move(undo))] {
     if (pending) std::exchange(pending, {})();
   });
@@ -157,6 +179,27 @@ Nemesis::Undo Nemesis::cut_site() {
   return cut(inside, outside);
 }
 
+Nemesis::Undo Nemesis::cut_anyhow() {
+  Host& chosen = victim().host();
+  std::vector<Host*> sides[2] = {{&chosen}, {}};
+  for (Host* host : cluster_.hosts_other_than(chosen)) sides[sides[1].empty() || random_.percent(50)].push_back(host);
+  return cut(sides[0], sides[1]);
+}
+
+/// Many stalls, each too short to be taken for a failure, so that messages on different links overtake each other.
+Nemesis::Undo Nemesis::stall_links() {
+  const Duration silence = cluster_.plan().settings.silence;
+  for (auto stalls = random_.scaled(2, 60); stalls > 0; --stalls) {
+    const Host &from = random_.pick(cluster_.fabric().hosts()), &to = random_.pick(cluster_.fabric().hosts());
+    world_.after(random_.between(0ns, 2 * silence), [&, this, lasts = random_.scaled(1ms, silence / 4)] {
+      if (!storming_ || &from == &to) return;
+      cluster_.fabric().cut(from, to);
+      undo_after(lasts, [&, this] { cluster_.fabric().mend(from, to); });
+    });
+  }
+  return {};
+}
+
 Nemesis::Undo Nemesis::cut_client() {
   Host& host = *seat().host;
   return cut({&host}, random_.percent(50) ? cluster_.hosts_other_than(host) : std::vector{&victim().host()});
@@ -188,6 +231,12 @@ Nemesis::Undo Nemesis::full_disk() {
   Drive& drive = victim().drive();
   drive.set_full(cluster_.history().disk_was_full = true);
   return [&drive] { drive.set_full(false); };
+}
+
+/// Harmless until a later round restores it.
+Nemesis::Undo Nemesis::back_up_disk() {
+  for (Machine* machine : cluster_.machines()) machine->drive().back_up();
+  return {};
 }
 
 Nemesis::Undo Nemesis::etcd_down() {

@@ -12,6 +12,8 @@ class Nemesis {
 
   /// Strikes a few times, and lets time pass between. Without `crashes`, no broker's process dies.
   void storm(bool crashes);
+  /// Keeps a stream's primary, and some who trust it, apart from its backup and the directory, for a good while.
+  void split_brain();
   /// Ends every fault now.
   void heal();
 
@@ -26,6 +28,7 @@ class Nemesis {
 
   void strike(const Kind& kind);
   void undo_later(Undo undo);
+  void undo_after(Duration lasts, Undo undo);
   void ambush(Machine& machine);
   Machine& victim();
   Workload::Seat& seat() { return random_.pick(workload_.seats()); }
@@ -37,6 +40,8 @@ class Nemesis {
   Undo isolate_broker();
   Undo cut_pair();
   Undo cut_site();
+  Undo cut_anyhow();
+  Undo stall_links();
   Undo cut_client();
   Undo reset_connections();
   Undo delay_host();
@@ -44,6 +49,7 @@ class Nemesis {
   Undo skew_clock();
   Undo slow_disk();
   Undo full_disk();
+  Undo back_up_disk();
   Undo etcd_down();
   Undo etcd_flaky();
   Undo etcd_slow();

@@ -25,8 +25,9 @@ Settings draw_settings(Random& random) {
   settings.flush_tick = random.scaled(100us, 20ms);
   settings.checkpoint = random.scaled(10ms, 300ms);
   settings.floor_tick = random.scaled(100ms, 1s);
-  settings.session_limit = random.percent(10) ? random.scaled(1s, 5s) : kNoSessionLimit;
+  settings.session_limit = random.percent(10) ? random.scaled(300ms, 3s) : kNoSessionLimit;
 
+  settings.acknowledge_before_flush = random.percent(5);
   settings.summary_policy = random.one_of({"merged", "merged", "exact", "flood"});
   settings.relay_fanout = random.one_of({2, 3, 40});
 

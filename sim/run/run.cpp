@@ -25,7 +25,7 @@ class Run {
     workload_.set_running(true);
     // Some clusters are struck while they are still forming.
     if (random_.percent(10)) nemesis_.storm(true), nemesis_.heal();
-    for (auto rounds = random_.between(1, 3); rounds > 0 && recover(); --rounds) {
+    for (auto rounds = random_.between(1, 5); rounds > 0 && recover(); --rounds) {
       world_.run_for(random_.scaled(10ms, 500ms));
       if (!recover()) break;
       play_round();
@@ -55,7 +55,8 @@ class Run {
     if (draw < 38 && spare_broker) return begin("outage"), outage();
     if (draw < 43 && spare_broker) return begin("retire"), retire();
     if (draw < 48) return begin("etcd_outage"), etcd_outage();
-    if (draw < 55) begin("join"), cluster_.join(random_.below(cluster_.plan().shape.sites));
+    if (draw < 53 && spare_broker) return begin("split_brain"), nemesis_.split_brain();
+    if (draw < 60) begin("join"), cluster_.join(random_.below(cluster_.plan().shape.sites));
     nemesis_.storm(true);
   }
 
@@ -104,9 +105,6 @@ class Run {
   }
 
   void etcd_outage() {
-    // A move that is under way when the directory goes counts as a failover, and may wait for it.
-    world_.run_for(cluster_.plan().settings.settle + silence_);
-    if (!recover()) return;
     cluster_.etcd().set_down(true);
     expect_progress("with only etcd down");
     cluster_.etcd().set_down(false);
@@ -114,7 +112,9 @@ class Run {
 
   void retire() {
     Machine& machine = any_machine();
-    if (!set_state(machine, "draining")) return;
+    // An earlier storm may have left others draining, and its roles need somewhere to go.
+    for (Machine* each : cluster_.machines())
+      if (!set_state(*each, each == &machine ? "draining" : "active")) return;
     const auto emptied = [&] {
       const Census census = cluster_.census();
       return census.roles_of(machine.name()) ? machine.name() + " still holds logs" : census.why_not_whole();
@@ -170,12 +170,18 @@ class Run {
   }
 
   std::string untrimmed() {
-    // What may remain is the segment being written, and those that hold the newest snapshot of each log.
-    const std::uint64_t allowed = 4 * cluster_.plan().settings.segment_bytes + (32 << 10);
+    const Census census = cluster_.census();
+    std::uint64_t largest_snapshot = 0;
+    for (const auto& [log, copies] : census.logs)
+      for (const Census::Copy& copy : copies) {
+        if (copy.entries_kept) return fmt::format("{} keeps {} entries of {}", copy.broker, copy.entries_kept, log);
+        largest_snapshot = std::max(largest_snapshot, copy.snapshot_bytes);
+      }
+    // A log writes a new snapshot only to free 64 times as much, and segments go whole.
+    const std::uint64_t allowed = 64 * largest_snapshot / cluster_.plan().settings.segment_bytes + 2;
     for (Machine* machine : cluster_.machines())
-      if (machine->drive().used_bytes() > allowed)
-        return fmt::format("{} keeps {} of the {} bytes that it wrote", machine->name(), machine->drive().used_bytes(),
-                           machine->drive().written_bytes());
+      if (const std::size_t kept = machine->drive().segment_count(); kept > allowed)
+        return fmt::format("{} keeps {} segments, where {} would do", machine->name(), kept, allowed);
     return {};
   }
 

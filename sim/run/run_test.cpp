@@ -46,7 +46,8 @@ TEST(PlantedBug, AnsweringAFenceWithoutTheBackupLosesAnEvent) {
 }
 
 TEST(PlantedBug, AcknowledgingWithOneCopyLosesAnEvent) {
-  EXPECT_EQ(caught({.acknowledge_with_one_copy = true}), "no_loss");
+  // If the lost entry is the one that records a name, its client is told of that before any event is missed.
+  EXPECT_THAT(caught({.acknowledge_with_one_copy = true}), testing::AnyOf("no_loss", "answers"));
 }
 
 }  // namespace

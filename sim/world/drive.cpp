@@ -1,7 +1,5 @@
 #include "sim/world/drive.h"
 
-#include <set>
-
 #include "base/check.h"
 
 namespace weir::sim {
@@ -53,26 +51,29 @@ void Drive::damage(Damage damage) {
   }
 }
 
+bool Drive::is_being_removed(std::uint64_t segment) const {
+  return std::ranges::any_of(unflushed_, [&](const Write& write) { return write.removal && write.segment == segment; });
+}
+
 std::uint64_t Drive::used_bytes() const {
-  std::set<std::uint64_t> removed;
-  for (const Write& write : unflushed_)
-    if (write.removal) removed.insert(write.segment);
   std::uint64_t used = 0;
-  for (const auto& [segment, bytes] : files_) used += removed.contains(segment) ? 0 : bytes.size();
+  for (const auto& [segment, bytes] : files_) used += is_being_removed(segment) ? 0 : bytes.size();
   return used;
+}
+
+std::size_t Drive::segment_count() const {
+  return std::ranges::count_if(files_, [this](const auto& file) { return !is_being_removed(file.first); });
 }
 
 std::string Drive::read(std::uint64_t segment, std::uint64_t offset, std::size_t length) {
   const auto file = files_.find(segment);
-  const auto removes_it = [&](const Write& write) { return write.removal && write.segment == segment; };
-  if (file == files_.end() || offset >= file->second.size() || std::ranges::any_of(unflushed_, removes_it)) return {};
+  if (file == files_.end() || offset >= file->second.size() || is_being_removed(segment)) return {};
   return file->second.substr(offset, length);
 }
 
 void Drive::append(std::uint64_t segment, Buffer bytes) {
   WEIR_CHECK(segment >= lowest_appendable_);
   lowest_appendable_ = segment;
-  written_bytes_ += bytes.size();
   unflushed_.push_back({segment, false, std::string(bytes.view())});
 }
 

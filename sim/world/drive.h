@@ -29,7 +29,7 @@ class Drive : public Disk {
   void damage(Damage damage);
 
   std::uint64_t used_bytes() const;
-  std::uint64_t written_bytes() const { return written_bytes_; }
+  std::size_t segment_count() const;
 
   // ---- Disk ----
 
@@ -49,6 +49,7 @@ class Drive : public Disk {
   };
 
   void perform(const Write& write);
+  bool is_being_removed(std::uint64_t segment) const;
   void tear(Write& write);
 
   World& world_;
@@ -56,7 +57,7 @@ class Drive : public Disk {
   bool full_ = false;
   Files files_, backup_;  ///< Only what would survive a power cut.
   std::deque<Write> unflushed_;
-  std::uint64_t flushed_writes_ = 0, written_bytes_ = 0, mounts_ = 0, lowest_appendable_ = 0, write_offset_ = 0;
+  std::uint64_t flushed_writes_ = 0, mounts_ = 0, lowest_appendable_ = 0, write_offset_ = 0;
   std::vector<std::uint64_t> found_;
   std::string recycled_;  ///< What the last segment to be removed held.
   std::function<void(std::uint64_t)> flushed_;
