@@ -23,6 +23,7 @@ json::array logs_of(Roles& roles) {
                     {"state", standing.state},
                     {"head", chain.head()},
                     {"trimmed", chain.trimmed()},
+                    {"snapshot_bytes", chain.snapshot_bytes()},
                     {"entries_kept", chain.end() - chain.after(chain.trimmed())}});
   }
   return logs;

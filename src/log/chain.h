@@ -40,6 +40,7 @@ class Chain {
   /// Good until the next call on this chain.
   Bytes body(const Entry& entry);
   Position snapshot_position() const { return snapshot_position_; }
+  std::size_t snapshot_bytes() const { return snapshot_.length; }
   /// The snapshot found at start.
   Bytes stored_snapshot();
 
