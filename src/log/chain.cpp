@@ -109,14 +109,15 @@ void Chain::rejoin() {
 }
 
 bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
-  const bool can_trim = !run_.empty() && run_.front().position <= trimmed_;
+  // The index of entries is in memory, and a restart applies them all again.
+  const Iterator kept = after(trimmed_);
+  if (static_cast<std::size_t>(kept - run_.begin()) > 4096 + snapshot_.length / 64) return true;
   // A snapshot keeps its own segment alive too, so even an idle log must move on. Large ones do so less often.
   const auto is_old = [&](Location location) {
     return location.segment && journal_.segments_since(location) * segment_bytes > 64ull * snapshot_.length;
   };
-  if (is_old(snapshot_) || (can_trim && is_old(run_.front().location))) return true;
-  // The index of entries is in memory, and a restart applies them all again.
-  return can_trim && static_cast<std::size_t>(after(trimmed_) - run_.begin()) > 4096 + snapshot_.length / 64;
+  // History is fetched newest first, so any entry may be the one in the oldest segment.
+  return is_old(snapshot_) || std::ranges::any_of(run_.begin(), kept, is_old, &Entry::location);
 }
 
 void Chain::evict(std::size_t keep_bytes) {
