@@ -7,11 +7,12 @@ namespace weir {
 
 /// Starts to load the cache lines that hold `bytes` from `address`, which need not be valid. Not __builtin_prefetch,
 /// because GCC takes a function that does nothing else to have no effect, and drops calls to it.
-inline void prefetch(const void* address, std::size_t bytes = 1) {
+/// An object and not a function, or argument-dependent lookup would offer it to Boost's calls of its own prefetch().
+inline constexpr auto prefetch = [](const void* address, std::size_t bytes = 1) {
   constexpr std::uintptr_t kLineBytes = 64;
   const auto first = reinterpret_cast<std::uintptr_t>(address);
   for (std::uintptr_t line = first / kLineBytes * kLineBytes; line < first + bytes; line += kLineBytes)
     asm volatile("prefetcht0 (%0)" : : "r"(line));
-}
+};
 
 }  // namespace weir
