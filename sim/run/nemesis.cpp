@@ -12,7 +12,8 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(delay_host, 2),         KIND(jump_clock, 1),      KIND(skew_clock, 1),    KIND(slow_disk, 2),
       KIND(full_disk, 1),          KIND(etcd_down, 1),       KIND(etcd_flaky, 2),    KIND(etcd_slow, 2),
       KIND(kill_app, 4),           KIND(pause_app, 2),       KIND(stop_reading, 2),  KIND(reopen_name, 2),
-      KIND(usurp_name, 2),         KIND(erase_session, 1),   KIND(drain_briefly, 1), KIND(cut_anyhow, 4), KIND(stall_links, 4), KIND(back_up_disk, 1),
+      KIND(usurp_name, 2),         KIND(erase_session, 1),   KIND(drain_briefly, 1), KIND(cut_anyhow, 4),
+      KIND(stall_links, 4),        KIND(back_up_disk, 1),
   };
 #undef KIND
   const unsigned share = random_.one_of({20, 50, 100});
@@ -36,7 +37,8 @@ void Nemesis::storm(bool crashes) {
 
 void Nemesis::split_brain() {
   const Census census = cluster_.census();
-  const Census::Copy* primary = census.find(fmt::format("stream-{}", random_.below(cluster_.plan().shape.streams)), "primary");
+  const Census::Copy* primary =
+      census.find(fmt::format("stream-{}", random_.below(cluster_.plan().shape.streams)), "primary");
   if (!primary) return;
   std::vector<Host*> misled, others;
   for (Host& host : cluster_.fabric().hosts()) {
@@ -69,7 +71,8 @@ void Nemesis::strike(const Kind& kind) {
 
 void Nemesis::undo_later(Undo undo) {
   const Duration silence = cluster_.plan().settings.silence;
-  undo_after(random_.percent(60) ? random_.scaled(silence, 8 * silence) : random_.scaled(1ms, silence), std::move(undo));
+  undo_after(random_.percent(60) ? random_.scaled(silence, 8 * silence) : random_.scaled(1ms, silence),
+             std::move(undo));
 }
 
 void Nemesis::undo_after(Duration lasts, Undo undo) {

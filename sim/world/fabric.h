@@ -67,6 +67,8 @@ class Fabric {
   /// Both ends hear of a close, and some of what was on its way is lost.
   void reset(Socket& socket);
   std::vector<Socket*> open_sockets();
+  /// If set, may alter each frame just before it is read. TCP does no such thing: this is for fuzzing.
+  std::function<void(std::string& frame)> tamper;
 
   // ---- For Process ----
 

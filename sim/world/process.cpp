@@ -77,7 +77,9 @@ void Process::read(Socket& socket) {
                                                              frame.begin() + std::min<std::size_t>(frame.size(), 40)),
                              " "));
     // A copy, so that a sanitizer catches a core that keeps a view of it.
-    on_frame(socket.id, std::string(frame));
+    std::string copy(frame);
+    if (fabric_.tamper) fabric_.tamper(copy);
+    on_frame(socket.id, copy);
   }
   if (!socket.owner || (socket.input_paused && input.size() == socket.received.size())) return;
   fabric_.consume(socket, socket.received.size() - input.size());
