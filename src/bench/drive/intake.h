@@ -1,51 +1,70 @@
 #pragma once
 
 #include "bench/drive/stage.h"
-#include "bench/verify/stamp.h"
+#include "bench/verify/session_check.h"
 #include "weir/client_options.h"
 
 namespace weir::bench {
 
-/// Opens and times the deliveries of one thread. An event for several sessions of a connection is opened only once.
+/// Times and checks the deliveries of one thread.
+///
+/// Each delivery is timed at once but checked a little later, among others. A check is a chain of four cache misses
+/// into the filters of 30,000 sessions, and in a batch those of different deliveries overlap.
 class Intake {
  public:
+  struct alignas(64) Recipient {
+    std::uint8_t site;
+    bool slow;
+    SessionCheck check;
+  };
+
   Intake(const Stage& stage, Tally& tally);
 
-  /// False if the event is somebody else's or damaged. Otherwise stamp() and row() describe it until the next call.
-  bool open(const Delivery& delivery);
-  const Stamp& stamp() const { return stamp_; }
-  Row row() const { return row_; }
+  void take(Recipient& recipient, const Delivery& delivery);
 
-  /// Counts a delivery of the open event.
-  void count(int subscriber_site, bool slow);
-
-  /// To be called whenever the client library has returned, and after the tally has been emptied.
-  void forget() { opened_at_ = nullptr, second_ = -1; }
+  /// Checks and counts all that was taken. It must come before any answer to a change is applied.
+  void flush();
 
  private:
+  struct Opened {
+    Stamp stamp;
+    Micros latency;
+  };
+  struct Taken {
+    Recipient* recipient;
+    std::uint32_t event, first_id, ids;
+  };
   struct Slot {
     Type type;
     std::optional<Column> column;
   };
 
-  bool decode(const EventView& event);
+  bool is_open(const Delivery& delivery) const;
+  bool open(const Delivery& delivery);
+  bool decode(const EventView& event, std::span<Datum> row, Stamp& stamp);
   void learn_shape(const EventView& event);
+  void keep_texts(std::span<Datum> row, std::string_view attributes);
+  std::span<Datum> row_of(std::size_t event) { return {rows_.data() + event * columns_, columns_}; }
+  std::span<const std::int64_t> ids_of(const Taken& taken) const { return {ids_.data() + taken.first_id, taken.ids}; }
 
   const Stage& stage_;
   Tally& tally_;
+  std::size_t columns_;
+  std::vector<std::uint8_t> publisher_sites_;
 
-  const char* opened_at_ = nullptr;
-  std::uint64_t opened_number_ = 0;
-  std::string opened_publisher_;
-  std::vector<Datum> row_;
-  Stamp stamp_{};
-  Micros latency_ = 0;
+  std::vector<Taken> taken_;
+  std::vector<std::int64_t> ids_;
+  std::vector<Opened> events_;
+  std::vector<Datum> rows_;
+  std::vector<char> texts_;  ///< Never reallocated while rows point into it.
+
+  // An event for several sessions of a connection is opened only once.
+  std::string_view last_bytes_;
+  std::uint64_t last_number_ = 0;
+  std::string last_publisher_;
 
   std::string shape_;
   std::vector<Slot> slots_;
-  std::vector<std::uint8_t> publisher_sites_;
-  std::int64_t second_ = -1;
-  Histogram* of_second_ = nullptr;
 };
 
 }  // namespace weir::bench

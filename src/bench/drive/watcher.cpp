@@ -9,15 +9,16 @@ constexpr std::string_view kMarkerSelector = "weir_bench_marker = 'never'";
 }  // namespace
 
 Watcher::Watcher(Desk& desk, Client& client, std::uint32_t index)
-    : desk_(desk),
-      site_(desk.stage.workload.subscribers[index].site),
-      slow_(desk.stage.workload.subscribers[index].slow),
-      check_(desk.stage.session_name(index), desk.stage.workload.publishers.size(), desk.stage.ledgers[index].get()),
+    : as_recipient_{static_cast<std::uint8_t>(desk.stage.workload.subscribers[index].site),
+                    desk.stage.workload.subscribers[index].slow,
+                    {desk.stage.session_name(index), desk.stage.workload.publishers.size(),
+                     desk.stage.ledgers[index].get()}},
+      desk_(desk),
       source_(desk.stage.workload.subscribers[index].changes()) {
   ++desk_.unopened, ++desk_.live;
   session_ = client.session({
       .name = check_.name(),
-      .on_event = [this](const Delivery& delivery) { on_event(delivery); },
+      .on_event = [this, &intake = desk.intake](const Delivery& delivery) { intake.take(as_recipient_, delivery); },
       .on_answer = [this](const ChangeAnswer& answer) { on_answer(answer); },
       .on_status =
           [this](const ConnectionStatus& status) {
@@ -60,14 +61,8 @@ void Watcher::send(ChangeOp op, std::int64_t id, std::string_view selector, Micr
   ++desk_.unanswered;
 }
 
-void Watcher::on_event(const Delivery& delivery) {
-  Intake& intake = desk_.intake;
-  if (!intake.open(delivery)) return;
-  intake.count(site_, slow_);
-  check_.delivered(intake.stamp(), intake.row(), delivery.subscriptions, desk_.tally.findings);
-}
-
 void Watcher::on_answer(const ChangeAnswer& answer) {
+  desk_.intake.flush();
   Tally& tally = desk_.tally;
   const Micros now = desk_.stage.clock.now(), due = check_.answered(answer.code == Code::ok, now);
   --desk_.unanswered;
@@ -78,7 +73,7 @@ void Watcher::on_answer(const ChangeAnswer& answer) {
     ++tally.subscriptions;
   } else if (answer.id != kMarker) {
     ++tally.changes_acked;
-    if (!slow_) tally.change_ack.record(now - due);
+    if (!as_recipient_.slow) tally.change_ack.record(now - due);
   }
 }
 

@@ -34,16 +34,14 @@ class Watcher {
 
  private:
   void send(ChangeOp op, std::int64_t id, std::string_view selector, Micros due, Micros now);
-  void on_event(const Delivery& delivery);
   void on_answer(const ChangeAnswer& answer);
   void on_ended(const Ending& ending);
   void mark_opened();
 
+  Intake::Recipient as_recipient_;
+  SessionCheck& check_ = as_recipient_.check;
   Desk& desk_;
-  std::uint8_t site_;
-  bool slow_;
   bool opened_ = false, ended_ = false, has_marker_ = false;
-  SessionCheck check_;
   std::unique_ptr<ChangeSource> source_;
   Session session_;
 };

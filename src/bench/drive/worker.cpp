@@ -112,7 +112,7 @@ void Worker::read_until(Micros deadline) {
   do {
     const Micros began = local_time();
     loop_.poll(microseconds(std::max<Micros>(left, 0)));
-    desk_.intake.forget();
+    desk_.intake.flush();
     const Micros now = stage_.clock.now();
     for (Feeder& feeder : feeders_) feeder.note_answers(now);
     // Being woken for every packet costs more than all the checking. A short rest lets a few gather.
@@ -129,9 +129,6 @@ void Worker::note_unanswered() {
   if (desk_.unanswered) tally_.findings.examples.push_back("unanswered: changes by " + stuck->name());
 }
 
-void Worker::hand_in_tally() {
-  stage_.scoreboard.add(std::exchange(tally_, {}));
-  desk_.intake.forget();
-}
+void Worker::hand_in_tally() { stage_.scoreboard.add(std::exchange(tally_, {})); }
 
 }  // namespace weir::bench

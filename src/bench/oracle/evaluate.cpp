@@ -8,11 +8,17 @@ namespace {
 
 using namespace program;
 
-Truth truth(bool holds) { return holds ? Truth::yes : Truth::no; }
+Truth truth(bool so) { return so ? Truth::yes : Truth::no; }
 
 template <class T>
 Truth relate(T attribute, std::uint8_t relation, T literal) {
-  return truth(relation & (attribute < literal ? kLess : attribute == literal ? kEqual : kGreater));
+  return truth(relation & (kLess << ((attribute >= literal) + (attribute > literal))));
+}
+
+/// A binary search with no branch that depends on the data.
+bool holds(const Word* sorted, std::size_t count, Word wanted) {
+  for (std::size_t half; (half = count / 2) > 0; count -= half) sorted += sorted[half] <= wanted ? half : 0;
+  return *sorted == wanted;
 }
 
 std::string_view after_first_character(std::string_view text) {
@@ -39,7 +45,7 @@ bool is_like(std::string_view text, std::string_view pattern, char escape) {
   return text.empty();
 }
 
-Truth test(const Word* node, const Datum& value) {
+[[gnu::always_inline]] inline Truth test(const Word* node, const Datum& value) {
   using Kind = Datum::Kind;
   const Header header = header_of(node);
   switch (header.op) {
@@ -61,12 +67,19 @@ Truth test(const Word* node, const Datum& value) {
       break;
   }
   if (value.kind != Kind::text) return Truth::unknown;
-  if (header.op == Op::among_texts) return truth(std::binary_search(node + 1, end_of(node), value.bits));
+  if (header.op == Op::among_texts) return truth(holds(node + 1, header.words - 1, value.bits));
   if (header.op == Op::like) return truth(is_like(value.text(), text_of(node), static_cast<char>(header.detail)));
   return relate(value.text(), header.detail, text_of(node));
 }
 
-Truth evaluate(const Word* node, Row event) {
+Truth combine(const Word* node, Row event);
+
+[[gnu::always_inline]] inline Truth evaluate(const Word* node, Row event) {
+  const Header header = header_of(node);
+  return header.op >= Op::is_null ? test(node, event[header.column]) : combine(node, event);
+}
+
+Truth combine(const Word* node, Row event) {
   const Header header = header_of(node);
   switch (header.op) {
     case Op::all: {
@@ -85,10 +98,8 @@ Truth evaluate(const Word* node, Row event) {
       const Truth inner = evaluate(node + 1, event);
       return inner == Truth::unknown ? inner : truth(inner == Truth::no);
     }
-    case Op::constant:
-      return Truth{header.detail};
     default:
-      return test(node, event[header.column]);
+      return Truth{header.detail};
   }
 }
 

@@ -45,8 +45,12 @@ class Parser {
   void conjunction(int depth) {
     const std::size_t start = out_.size();
     int terms = 0;
-    do factor(depth), ++terms;
-    while (keyword("and"));
+    do {
+      const std::size_t term = out_.size();
+      factor(depth), ++terms;
+      // An AND within an AND, as every BETWEEN makes, needs no node of its own.
+      if (term < out_.size() && header_of(&out_[term]).op == Op::all) out_.erase(out_.begin() + term), ++terms;
+    } while (keyword("and"));
     if (terms > 1) wrap(start, Op::all);
   }
 

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <memory>
 
+#include "base/prefetch.h"
 #include "bench/oracle/datum.h"
 #include "weir/error.h"
 
@@ -34,6 +35,7 @@ class Predicate {
 
   explicit operator bool() const { return program_ != nullptr; }
   bool accepts(Row event) const;
+  void prefetch() const { weir::prefetch(program_.get(), 80); }
 
   /// Every event that is accepted fits at least one of these.
   Outlines outlines() const;

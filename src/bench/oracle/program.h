@@ -20,8 +20,8 @@ enum class Op : std::uint8_t {
   all,
   any,
   negation,
-  constant,  ///< The detail is a Truth.
-  is_null,
+  constant,         ///< The detail is a Truth.
+  is_null,          ///< This and all that follow test one attribute.
   compare_integer,  ///< For each comparison, the detail is the Relation and the operand is the literal.
   compare_real,
   compare_boolean,

@@ -22,11 +22,7 @@ Micros SessionCheck::answered(bool accepted, Micros now) {
   if (!accepted) return change.due;
   ++acks_;
   if (ledger_) ledger_->record({change.id, change.filter, change.sent, now});
-  if (change.filter) {
-    in_force_[change.id] = std::move(change.filter);
-  } else {
-    in_force_.erase(change.id);
-  }
+  in_force_.set(change.id, std::move(change.filter));
   return change.due;
 }
 
@@ -54,8 +50,8 @@ void SessionCheck::delivered(const Stamp& stamp, Row event, std::span<const std:
 
 bool SessionCheck::all_accept(std::span<const std::int64_t> subscriptions, Row event) const {
   for (const std::int64_t id : subscriptions) {
-    const auto found = in_force_.find(id);
-    if (found == in_force_.end() || !found->second.accepts(event)) return false;
+    const Predicate& filter = in_force_[id];
+    if (!filter || !filter.accepts(event)) return false;
   }
   return !subscriptions.empty() && !has_repeats(subscriptions);
 }

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
+#include "bench/verify/filter_table.h"
 #include "bench/verify/findings.h"
 #include "bench/verify/ledger.h"
 #include "bench/verify/stamp.h"
@@ -32,11 +32,21 @@ class SessionCheck {
   Micros answered(bool accepted, Micros now);
   void delivered(const Stamp& stamp, Row event, std::span<const std::int64_t> subscriptions, Findings& findings);
 
+  /// The first and second steps in fetching what delivered() will need.
+  void prefetch_tables(const Stamp& stamp, std::span<const std::int64_t> subscriptions) const {
+    weir::prefetch(&latest_[stamp.publisher]);
+    if (ledger_) weir::prefetch(ledger_);
+    for (const std::int64_t id : subscriptions) in_force_.prefetch(id);
+  }
+  void prefetch_filters(std::span<const std::int64_t> subscriptions) const {
+    for (const std::int64_t id : subscriptions) in_force_[id].prefetch();
+  }
+
  private:
   bool all_accept(std::span<const std::int64_t> subscriptions, Row event) const;
 
   std::vector<std::uint32_t> latest_;  ///< By publisher.
-  boost::unordered_flat_map<std::int64_t, Predicate> in_force_;
+  FilterTable in_force_;
   Ledger* ledger_;
   std::uint32_t acks_ = 0;
   std::deque<Pending> pending_;
