@@ -1,6 +1,6 @@
 #include "route/audience.h"
 
-#include "wire/publication.h"
+
 
 namespace weir {
 
@@ -78,19 +78,16 @@ void Audience::clear_choice() {
   unfiltered_.clear();
 }
 
-void Audience::offer(const flow::Event& event) {
-  const auto forward = [&](Child& child) {
+void Audience::forward(const flow::Event& event, const BatchMatcher::Tags& slots) {
+  const auto copy_for = [&](Child& child) {
     event.write(child.events);
     ++child.forwarded;
   };
   ++events_;
-  for (Child* child : unfiltered_) forward(*child);
-  if (unfiltered_.size() == chosen_.size()) return;
-  matches_.clear();
-  index_.match(wire::Publication::read(event.publication).event, matches_);
-  for (const std::uint32_t slot : matches_) {
+  for (Child* child : unfiltered_) copy_for(*child);
+  for (const std::uint32_t slot : slots) {
     Seat& seat = seats_[slot];
-    if (seat.filtered && std::exchange(seat.last_event, events_) != events_) forward(*seat.filtered);
+    if (seat.filtered && std::exchange(seat.last_event, events_) != events_) copy_for(*seat.filtered);
   }
 }
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "cluster/peers.h"
-#include "match/index.h"
+#include "route/batch_matcher.h"
 #include "route/entries.h"
 #include "route/messages.h"
 
@@ -57,8 +57,13 @@ class Audience {
   /// Includes the child in the next calls of offer(), until clear_choice().
   void choose(Child& child, bool unfiltered);
   void clear_choice();
-  /// Copies the event for each chosen child that wants it.
-  void offer(const flow::Event& event);
+  /// Copies each event that `next` yields for each chosen child that wants it.
+  template <class Next>
+  void offer(Next next) {
+    const auto forward = [this](const flow::Event& event, const BatchMatcher::Tags& slots) { this->forward(event, slots); };
+    if (unfiltered_.size() < chosen_.size()) return matcher_.run(index_, next, [](const auto&) {}, forward);
+    for (flow::Event event; next(event);) forward(event, {});
+  }
 
   /// Lets go of children whose links have died, and of their entries a slice at a time.
   void work();
@@ -69,6 +74,7 @@ class Audience {
     std::uint64_t last_event = 0;
   };
   void drop(Child::Entry& entry);
+  void forward(const flow::Event& event, const BatchMatcher::Tags& slots);
 
   Context& context_;
   Peers& peers_;
@@ -80,7 +86,7 @@ class Audience {
   std::vector<Seat> seats_;  ///< By slot.
   std::vector<Child*> chosen_, unfiltered_;
   std::uint64_t events_ = 0, events_at_choice_ = 0;
-  std::vector<std::uint32_t> matches_;
+  BatchMatcher matcher_;
   Term scratch_;
 };
 

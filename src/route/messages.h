@@ -123,6 +123,15 @@ struct Event {
   }
 };
 
+/// Yields the events of a batch, but for repeats.
+inline auto events_of(const Batch& batch) {
+  return [in = Reader(batch.events), from = batch.from](Event& event) mutable {
+    while (!in.empty())
+      if (event = Event::read(in); event.position > from) return true;
+    return false;
+  };
+}
+
 /// A batch that has outlived its frame.
 struct KeptBatch {
   explicit KeptBatch(const Batch& batch) : head(batch), events(batch.events) {}

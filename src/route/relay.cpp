@@ -47,8 +47,7 @@ void Relay::consume(const flow::Batch& batch) {
     else
       audience_.choose(child, false);
   });
-  for (Reader in(batch.events); !in.empty();)
-    if (const auto event = flow::Event::read(in); event.position > batch.from) audience_.offer(event);
+  audience_.offer(flow::events_of(batch));
   audience_.clear_choice();
 
   for_each_child([&](Subscriber& child) {

@@ -1,6 +1,6 @@
 #include "session/dispatcher.h"
 
-#include "wire/publication.h"
+
 
 namespace weir {
 
@@ -20,8 +20,9 @@ Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Fi
   return version;
 }
 
-void Dispatcher::index(Version version, const Filter& filter, Phase phase) {
-  versions_[version].handle = index_.add(filter, version);
+void Dispatcher::index(Version version, const Filter& filter, Phase phase, Version like) {
+  versions_[version].handle =
+      like == kNoVersion ? index_.add(filter, version) : index_.add_beside(versions_[like].handle, filter, version);
   versions_[version].phase = phase;
 }
 
@@ -34,77 +35,29 @@ void Dispatcher::withdraw(Version version) {
     summary_.remove(member);
 }
 
-void Dispatcher::match(Bytes publication) {
-  ++event_;
-  matches_.clear();
+void Dispatcher::sort_by_session(const BatchMatcher::Tags& matches) {
   sessions_.clear();
-  index_.match(wire::Publication::read(publication).event, matches_);
-  if (next_match_.size() < matches_.size()) next_match_.resize(2 * matches_.size());
-  for (const Version version : matches_) __builtin_prefetch(&versions_[version]);
-  for (std::uint32_t match = 0; match < matches_.size(); ++match) {
-    const Entry& entry = versions_[matches_[match]];
+  if (matches_.size() < matches.size()) matches_.resize(2 * matches.size());
+  for (std::uint32_t match = 0; match < matches.size(); ++match) {
+    const Entry& entry = versions_[matches[match]];
     if (entry.phase == Phase::retired) continue;
     Session& session = *entry.session;
     const bool is_first = std::exchange(session.last_event, event_) != event_;
     if (is_first) sessions_.push_back(&session);
-    next_match_[match] = is_first ? kNone : session.first_match;
+    matches_[match] = {entry.id, is_first ? kNone : session.first_match, entry.phase};
     session.first_match = match;
   }
 }
 
-void Dispatcher::collect(const Session& session, Phase excluded) {
-  ids_.clear();
-  for (std::uint32_t match = session.first_match; match != kNone; match = next_match_[match])
-    if (const Entry& entry = versions_[matches_[match]]; entry.phase != excluded) ids_.push_back(entry.id);
-  if (ids_.size() > 1) std::ranges::sort(ids_);
-}
-
-/// Whether the event would be delivered differently before and after the session's window. Call after collect().
-bool Dispatcher::window_matters(const Session& session) {
-  ids_.swap(other_ids_);
-  collect(session, Phase::entering);
-  ids_.swap(other_ids_);
-  return ids_ != other_ids_;
-}
-
-template <class Deliver>
-void Dispatcher::for_each_event(const flow::Batch& batch, Deliver&& deliver) {
-  Reader in(batch.events);
-  for (flow::Event next = flow::Event::read(in); in.ok();) {
-    const flow::Event event = std::exchange(next, flow::Event::read(in));
-    index_.prefetch(wire::Publication::read(next.publication).event);
-    if (event.position <= batch.from) continue;
-    match(event.publication);
-    deliver(event);
-    for (Line* line : open_frames_) wire::end_frame(*line->output, line->frame_start);
-    open_frames_.clear();
+[[gnu::always_inline]] inline bool Dispatcher::collect(const Session& session, Phase excluded, Ids& ids) const {
+  bool all_steady = true;
+  ids.clear();
+  for (std::uint32_t match = session.first_match; match != kNone; match = matches_[match].next) {
+    all_steady &= matches_[match].phase == Phase::steady;
+    if (matches_[match].phase != excluded) ids.push_back(matches_[match].id);
   }
-}
-
-void Dispatcher::deliver_live(const flow::Batch& batch) {
-  for_each_event(batch, [&](const flow::Event& event) {
-    ++context_.counters.events_pulled;
-    context_.counters.events_wanted += !sessions_.empty();
-    for (Session* session : sessions_) {
-      if (session->state != State::live && session->state != State::catching_up) continue;
-      collect(*session, Phase::leaving);
-      // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
-      if (session->window && !session->is_holding) session->is_holding = window_matters(*session);
-      if (ids_.empty()) continue;
-      session->is_holding ? hold(*session, event.publication) : send(*session, event.publication);
-    }
-  });
-}
-
-void Dispatcher::deliver_replayed(const flow::Batch& batch, const Positions& cursor) {
-  for_each_event(batch, [&](const flow::Event& event) {
-    ++context_.counters.events_replayed;
-    for (Session* session : sessions_) {
-      if (session->replayed != &cursor || event.position <= (*session->sent)[batch.stream]) continue;
-      collect(*session, Phase::leaving);
-      send(*session, event.publication);
-    }
-  });
+  if (ids.size() > 1) std::ranges::sort(ids);
+  return all_steady;
 }
 
 Buffer& Dispatcher::output(Line& line) {
@@ -117,7 +70,7 @@ Buffer& Dispatcher::output(Line& line) {
   return *line.output;
 }
 
-void Dispatcher::write_recipient(Buffer& out, const Session& session) {
+[[gnu::always_inline]] inline void Dispatcher::write_recipient(Buffer& out, const Session& session) {
   char* to = out.room((2 + ids_.size()) * kMaxVarintBytes);
   to = store_varint(store_varint(to, session.channel), ids_.size());
   for (const wire::SubscriptionId id : ids_) to = store_varint(to, zigzag(id));
@@ -125,15 +78,67 @@ void Dispatcher::write_recipient(Buffer& out, const Session& session) {
   ++context_.counters.deliveries;
 }
 
-void Dispatcher::send(Session& session, Bytes publication) {
+[[gnu::always_inline]] inline void Dispatcher::send(Session& session, Bytes publication) {
   Line& line = *session.line;
   if (std::exchange(line.last_event, event_) != event_) {
     Buffer& out = output(line);
-    line.frame_start = wire::begin_frame(out, wire::ClientType::deliveries);
-    encode(out, publication);
+    line.frame_start = out.size();
+    char* to = out.room(wire::kLengthBytes + 1 + kMaxVarintBytes + publication.size()) + wire::kLengthBytes;
+    *to = static_cast<char>(wire::ClientType::deliveries);
+    out.commit_to(std::copy(publication.begin(), publication.end(), store_varint(to + 1, publication.size())));
     open_frames_.push_back(&line);
   }
   write_recipient(*line.output, session);
+}
+
+template <class Deliver>
+void Dispatcher::dispatch(const flow::Batch& batch, Deliver&& deliver) {
+  const auto foresee = [&](const BatchMatcher::Tags& matches) {
+    for (const Version version : matches) __builtin_prefetch(&versions_[version]);
+  };
+  matcher_.run(index_, flow::events_of(batch), foresee, [&](const flow::Event& event, const BatchMatcher::Tags& matches) {
+    ++event_;
+    if (matches.empty()) return;
+    ++events_matched_;
+    sort_by_session(matches);
+    for (Session* session : sessions_) deliver(event, *session);
+    for (Line* line : open_frames_) wire::end_frame(*line->output, line->frame_start);
+    open_frames_.clear();
+  });
+}
+
+[[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, Bytes publication) {
+  if (session.state != State::live && session.state != State::catching_up) return;
+  if (!collect(session, Phase::leaving, ids_) && !session.is_holding) {
+    // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
+    collect(session, Phase::entering, ids_before_);
+    session.is_holding = ids_ != ids_before_;
+  }
+  if (!ids_.empty()) session.is_holding ? hold(session, publication) : send(session, publication);
+}
+
+void Dispatcher::gather_live(const flow::Batch& batch) {
+  auto next = flow::events_of(batch);
+  for (flow::Event event; next(event);) event.write(gathered_);
+  }
+
+void Dispatcher::deliver_live() {
+  const std::uint64_t events = event_, matched = events_matched_;
+  dispatch({.events = gathered_.view()},
+           [&](const flow::Event& event, Session& session) { deliver_live(session, event.publication); });
+  gathered_.clear();
+  context_.counters.events_pulled += event_ - events;
+  context_.counters.events_wanted += events_matched_ - matched;
+}
+
+void Dispatcher::deliver_replayed(const flow::Batch& batch, const Positions& cursor) {
+  const std::uint64_t events = event_;
+  dispatch(batch, [&](const flow::Event& event, Session& session) {
+    if (session.replayed != &cursor || event.position <= (*session.sent)[batch.stream]) return;
+    collect(session, Phase::leaving, ids_);
+    send(session, event.publication);
+  });
+  context_.counters.events_replayed += event_ - events;
 }
 
 void Dispatcher::hold(Session& session, Bytes publication) {

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "cluster/context.h"
-#include "match/index.h"
-#include "route/messages.h"
+#include "route/batch_matcher.h"
 #include "session/session.h"
 #include "summary/summary.h"
 
@@ -23,7 +22,8 @@ class Dispatcher {
   Dispatcher(Context& context, Network& network, Summary& summary);
 
   Version announce(Session& session, wire::SubscriptionId id, const Filter& filter);
-  void index(Version version, const Filter& filter, Phase phase);
+  /// `like` is a version in the index that this one probably resembles, if there is any.
+  void index(Version version, const Filter& filter, Phase phase, Version like = kNoVersion);
   Phase phase(Version version) const { return versions_[version].phase; }
   void set_phase(Version version, Phase phase) { versions_[version].phase = phase; }
   /// It matches nothing from now on, and is cleared away by work().
@@ -32,7 +32,10 @@ class Dispatcher {
   void withdraw(Version version);
   std::size_t size() const { return index_.size(); }
 
-  void deliver_live(const flow::Batch& batch);
+  /// A batch holds only a few events, so a turn's are gathered and then matched together.
+  void gather_live(const flow::Batch& batch);
+  std::size_t gathered_bytes() const { return gathered_.size(); }
+  void deliver_live();
   /// To the sessions whose `replayed` is `cursor`.
   void deliver_replayed(const flow::Batch& batch, const Positions& cursor);
 
@@ -50,6 +53,13 @@ class Dispatcher {
  private:
   static constexpr std::uint32_t kNone = ~0u;
 
+  using Ids = boost::container::small_vector<wire::SubscriptionId, 8>;
+
+  struct Match {
+    wire::SubscriptionId id;
+    std::uint32_t next;
+    Phase phase;
+  };
   struct Entry {
     Session* session;
     wire::SubscriptionId id;
@@ -58,13 +68,13 @@ class Dispatcher {
     Phase phase;
   };
 
+  /// Calls deliver(event, session) for each session with a match, whose list of matches is then ready.
   template <class Deliver>
-  void for_each_event(const flow::Batch& batch, Deliver&& deliver);
-  /// Fills sessions_, each with a list of its matches.
-  void match(Bytes publication);
-  /// Collects in ids_ the session's matching subscriptions, but for those in the given phase.
-  void collect(const Session& session, Phase excluded);
-  bool window_matters(const Session& session);
+  void dispatch(const flow::Batch& batch, Deliver&& deliver);
+  void sort_by_session(const BatchMatcher::Tags& matches);
+  /// Collects the session's matching subscriptions, but for those in the given phase. Returns true if all are steady.
+  bool collect(const Session& session, Phase excluded, Ids& ids) const;
+  void deliver_live(Session& session, Bytes publication);
   void send(Session& session, Bytes publication);
   void hold(Session& session, Bytes publication);
   void write_recipient(Buffer& out, const Session& session);
@@ -77,10 +87,12 @@ class Dispatcher {
   std::vector<Entry> versions_;
   std::vector<Version> free_, retired_;
 
-  std::uint64_t event_ = 0;
-  std::vector<std::uint32_t> matches_, next_match_;
+  std::uint64_t event_ = 0, events_matched_ = 0;
+  BatchMatcher matcher_;
+  Buffer gathered_;
+  std::vector<Match> matches_;
   std::vector<Session*> sessions_;
-  std::vector<wire::SubscriptionId> ids_, other_ids_;
+  Ids ids_, ids_before_;
   std::vector<Line*> open_frames_, written_;
   std::size_t held_bytes_ = 0;
   std::vector<SessionRef> overflowed_;

@@ -235,7 +235,13 @@ void Edge::consume(const flow::Batch& batch) {
         if ((session->state == State::live && session->sent) || session->replayed) on_events_lost(*session);
   }
   if (cut_ && (*cut_)[batch.stream] != batch.to) cut_ = nullptr;
-  dispatcher_.deliver_live(batch);
+  dispatcher_.gather_live(batch);
+  if (dispatcher_.gathered_bytes() > context_.settings.chunk_bytes) deliver();
+}
+
+/// Until this has been called, cut() is ahead of what sessions have been sent.
+void Edge::deliver() {
+  dispatcher_.deliver_live();
   for (const SessionRef& session : std::exchange(dispatcher_.overflowed(), {})) {
     if (!session->is_holding) continue;
     context_.notice("hold_overflowed", session->record->name);
@@ -245,6 +251,7 @@ void Edge::consume(const flow::Batch& batch) {
 
 void Edge::work() {
   intake_.pull();
+  deliver();
   catch_up_.work();
   int budget = kFiltersPerTurn;
   open_windows(budget);

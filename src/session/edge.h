@@ -63,6 +63,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   void remove(Session& session);
   void send_elsewhere(const Group& group);
   void consume(const flow::Batch& batch) override;
+  void deliver();
   void on_caught_up(Session& session) override;
   void on_events_lost(Session& session) override;
 

@@ -101,7 +101,7 @@ void Edge::open_window(Session& session, int& budget) {
   for (; session.window < most && session.changes[session.window].fence <= passed; ++session.window, --budget) {
     Change& change = session.changes[session.window];
     if (change.brings != kNoVersion)
-      dispatcher_.index(change.brings, std::exchange(change.filter, {}), Phase::entering);
+      dispatcher_.index(change.brings, std::exchange(change.filter, {}), Phase::entering, change.replaces);
     if (change.replaces == kNoVersion) continue;
     // A window is acknowledged all at once, so a version that both comes and goes within it is never in force.
     if (dispatcher_.phase(change.replaces) == Phase::entering) {

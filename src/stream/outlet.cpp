@@ -74,8 +74,8 @@ void Outlet::read_for(const std::vector<Reading*>& children) {
       cursor = limit;
       break;
     }
-    for (Reader in(StreamEntry::read(chain.body(*entry)).events); !in.empty();)
-      audience_.offer({entry->position, in.sized_bytes()});
+    Reader in(StreamEntry::read(chain.body(*entry)).events);
+    audience_.offer([&](flow::Event& event) { return !in.empty() && (event = {entry->position, in.sized_bytes()}, true); });
     cursor = entry->position;
     bytes += entry->location.length + 128;
   }

@@ -1,0 +1,24 @@
+# Relays without agreement
+
+The starting design keeps the relays' places in etcd. They turned out to need no agreement at all. A relay holds only
+summaries that its children can send again, and a batch says which range it vouches for, so two relays for one lane cost
+bandwidth and nothing else. Each child walks a list that all brokers compute alike and attaches to the first that is up; a
+broker becomes a relay by being attached to. Relays therefore fail over with etcd down, and a broker that can reach none
+becomes its own.
+
+A relay vouches to a new child only from that child's first marker. The child sees a gap and reads it from the stream's
+log. The same repair handles a child too slow for its relay, which just skips it, so a relay queues a bounded amount.
+
+Gap repair was first planned as "every session at this edge falls behind". That needs no new code, but stalls all streams
+for one relay's loss and does nothing for a relay below a relay. Repair per stream (`Tap`) is about 50 lines.
+
+A replay starts unfiltered, and sends a summary only after 16 batches. After a failover the gap is a few thousand events
+(a few hundred kilobytes), while an edge's summary is tens of thousands of entries that the primary would have to index
+for each of 27 children.
+
+## Trimming
+
+Streams need the lowest cursor of all session groups. Through etcd that is a write per broker every few seconds, and stops
+when etcd does. A poll by the primaries needs a link to every broker. A *saved* floor never moves back, so it is safe to
+pass along however stale, and rides up the flows that already exist. The one danger is a primary that has not heard of a
+new broker's groups: fences carry the size of the roster, and a new primary reads the roster before it trims.

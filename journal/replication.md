@@ -1,0 +1,52 @@
+# Replicating a log on two brokers
+
+## The problem
+
+Two copies cannot outvote each other, so etcd says who holds a log. The hard part is everything around that: a disk that
+comes back old, a new backup that must be useful before it has the history, a power cut that takes events which had already
+been delivered, and a cut-off broker that thinks everyone else is dead. The options below were weighed by working
+through interleavings, not by timing; the timed trade-offs are in `flush-policy.md` and `failure-detection.md`.
+
+## Positions
+
+| Option | Consequence |
+|---|---|
+| Deliver only after both flushes | Positions are never reused, but every delivery waits for a disk (p99 5 to 7 ms when 80 brokers share one) |
+| (epoch, offset) cursors that rewind to where the epoch ended (the starting design) | Every holder of a cursor needs the table of epoch ends, and must notice when to use it |
+| **One number with the epoch in its high bits** | A lost tail is simply skipped. Cursors compare with `<` and never rewind |
+
+The third costs nothing, and made a second simplification possible.
+
+## No truncation
+
+The first plan had a returning broker truncate to its last saved mark before following. That is the shape of Kafka's
+KIP-101: between the truncation and the catch-up, acknowledged entries exist on one disk. The second plan shipped a table
+of epochs to find the fork exactly. Neither is needed. A position names one entry for ever and each entry names its
+predecessor, so history is whatever can be reached backward from a true head. A stale branch is never deleted, just not
+reached, and an old run that the new head descends from is joined on without being copied (`Chain`). The same fact lets a
+hole be filled from any holder, however stale, and lets damage on disk be treated as one more hole.
+
+## Recruit first, then swap
+
+The obvious order is to swap the placement and then fill the new backup. It has two faults:
+
+- A broker that can reach etcd but no peer deposes a healthy primary and then cannot commit.
+- If a primary wrongly gives up its backup and then dies, one broker has failed and nobody may lead.
+
+So a proposer first gets a recruit into step, and only then swaps. Being unable to recruit is what stops a cut-off broker;
+no rule about it is needed. While the swap's outcome is unknown, commits wait for both the old backup and the recruit. The
+old holder is named in the placement and keeps its copy until released, so the recruit can complete itself from it.
+
+Wrong guesses on the way:
+
+- "A snapshot at the head is enough for a new backup to acknowledge." It would then vouch for entries between the old
+  backup's end and the head that only the primary had. The recruit must hold the unsaved tail too.
+- "Pause appends for a planned move." With etcd down the outcome stays unknown and the pause never ends. Joint commit
+  replaced it; only a handover of the lead still pauses, and it first checks that etcd is answering.
+
+## After a restart
+
+A restarted process is trusted for nothing. If its partner stayed up, the partner decides. If both restarted, each offers
+its copy and the complete one that goes further leads: whatever was acknowledged reached both disks, and one may be bad.
+If only one comes back, it waits, because it cannot tell its disk from an old one; `weir recover` is the operator's way to
+say that it can be believed. The first placement vouches for a first entry, so two empty disks never pass for a new log.

@@ -1,0 +1,120 @@
+#include "log/chain.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+
+struct MemoryDisk : Disk {
+  std::vector<std::uint64_t> segments() override {
+    std::vector<std::uint64_t> numbers;
+    for (const auto& [number, bytes] : files) numbers.push_back(number);
+    return numbers;
+  }
+  std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) override {
+    return files.at(segment).substr(offset, length);
+  }
+  void append(std::uint64_t segment, Buffer bytes) override { files[segment] += bytes.view(); }
+  void remove(std::uint64_t segment) override { files.erase(segment); }
+  void flush(std::uint64_t token) override { asked = token; }
+  std::uint64_t free_bytes() const override { return ~0ull; }
+
+  std::map<std::uint64_t, std::string> files;
+  std::uint64_t asked = 0;
+};
+
+/// One start of a process that holds one log.
+struct Process {
+  explicit Process(MemoryDisk& disk) : disk(disk), journal(context, disk) {
+    context.settings.segment_bytes = 100;
+    context.settings.flush_tick = {};
+    journal.load([&](const Record& record, Location location) { chain.restore(record, location); });
+  }
+  void flush() {
+    journal.work();
+    journal.on_flushed(disk.asked);
+    journal.work();
+    chain.evict(0);
+  }
+  std::vector<std::string> bodies() {
+    std::vector<std::string> all;
+    for (auto entry = chain.after(0); entry != chain.end(); ++entry) all.emplace_back(chain.body(*entry));
+    return all;
+  }
+
+  MemoryDisk& disk;
+  Context context;
+  Journal journal;
+  Chain chain{journal, LogId{0}};
+};
+
+class ChainTest : public testing::Test {
+ protected:
+  void write(std::initializer_list<const char*> bodies) {
+    Process process(disk);
+    for (const char* body : bodies) process.chain.append(position_at(1, count_of(process.chain.head()) + 1), body);
+    process.flush();
+  }
+  MemoryDisk disk;
+};
+
+TEST_F(ChainTest, ComesBackAfterARestart) {
+  write({"a", "", "c"});
+  Process process(disk);
+  EXPECT_THAT(process.bodies(), ElementsAre("a", "", "c"));
+  EXPECT_EQ(process.chain.head(), position_at(1, 3));
+  EXPECT_TRUE(process.chain.is_complete());
+}
+
+TEST_F(ChainTest, AnyFlippedBitLeavesATruePrefix) {
+  const std::vector<std::string> all{"first", "second", "third", "fourth", "fifth", "sixth"};
+  write({"first", "second", "third", "fourth", "fifth", "sixth"});
+  ASSERT_GT(disk.files.size(), 1u);
+  for (const auto& [segment, bytes] : disk.files) {
+    for (std::size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
+      MemoryDisk damaged = disk;
+      damaged.files[segment][bit / 8] ^= static_cast<char>(1 << bit % 8);
+      const std::vector<std::string> found = Process(damaged).bodies();
+      ASSERT_LT(found.size(), all.size());
+      ASSERT_TRUE(std::equal(found.begin(), found.end(), all.begin()));
+    }
+  }
+}
+
+TEST_F(ChainTest, KeepsWhatANewBranchDescendsFromAndNothingElse) {
+  write({"a", "b", "never committed"});
+  {
+    Process process(disk);
+    process.chain.write_snapshot(position_at(2, 3), "state");
+    EXPECT_FALSE(process.chain.is_complete());
+    process.chain.prepend(position_at(1, 2), "c");
+    EXPECT_TRUE(process.chain.is_complete());
+    EXPECT_THAT(process.bodies(), ElementsAre("a", "b", "c"));
+    process.flush();
+  }
+  Process restarted(disk);
+  EXPECT_THAT(restarted.bodies(), ElementsAre("a", "b", "c"));
+  EXPECT_EQ(restarted.chain.stored_snapshot(), "state");
+}
+
+TEST_F(ChainTest, FreesSegmentsOnlyOnceTheSnapshotThatReplacesThemIsOnDisk) {
+  write({"first", "second", "third", "fourth", "fifth", "sixth"});
+  const std::uint64_t oldest = disk.files.begin()->first;
+  Process process(disk);
+  process.chain.trim(position_at(1, 5));
+  process.chain.write_snapshot(process.chain.head(), "state");
+  process.journal.work();
+  EXPECT_TRUE(disk.files.contains(oldest));
+  process.flush();
+  EXPECT_FALSE(disk.files.contains(oldest));
+
+  Process restarted(disk);
+  EXPECT_TRUE(restarted.chain.is_complete());
+  EXPECT_THAT(restarted.bodies(), ElementsAre("sixth"));
+}
+
+}  // namespace
+}  // namespace weir
