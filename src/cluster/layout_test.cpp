@@ -44,7 +44,8 @@ TEST(Layout, NoRelayOfEightHundredBrokersHasMoreChildrenThanTheFanout) {
   std::map<BrokerId, int> children;
   for (std::uint32_t edge = 0; edge < 800; ++edge) {
     ASSERT_EQ(layout.relay_tiers(BrokerId{edge}), 2u);
-    for (std::uint32_t lane = 0; lane < roster.shape.lanes; ++lane) ++children[layout.relays(BrokerId{edge}, lane, 2)[0]];
+    for (std::uint32_t lane = 0; lane < roster.shape.lanes; ++lane)
+      ++children[layout.relays(BrokerId{edge}, lane, 2)[0]];
   }
   for (const auto& [relay, count] : children) EXPECT_LE(count, 40);
 }

@@ -1,7 +1,5 @@
 #include "route/audience.h"
 
-
-
 namespace weir {
 
 void Child::wait(flow::FenceNumber fence, std::uint64_t condition) {
@@ -84,6 +82,7 @@ void Audience::forward(const flow::Event& event, const BatchMatcher::Tags& slots
     ++child.forwarded;
   };
   ++events_;
+  events_wanted_ += !slots.empty();
   for (Child* child : unfiltered_) copy_for(*child);
   for (const std::uint32_t slot : slots) {
     Seat& seat = seats_[slot];

@@ -60,10 +60,17 @@ class Audience {
   /// Copies each event that `next` yields for each chosen child that wants it.
   template <class Next>
   void offer(Next next) {
-    const auto forward = [this](const flow::Event& event, const BatchMatcher::Tags& slots) { this->forward(event, slots); };
-    if (unfiltered_.size() < chosen_.size()) return matcher_.run(index_, next, [](const auto&) {}, forward);
+    const auto forward = [this](const flow::Event& event, const BatchMatcher::Tags& slots) {
+      this->forward(event, slots);
+    };
+    if (unfiltered_.size() < chosen_.size())
+      return matcher_.run(
+          index_, next, [](const auto&) {}, forward);
     for (flow::Event event; next(event);) forward(event, {});
   }
+
+  std::uint64_t offered() const { return events_; }
+  std::uint64_t wanted() const { return events_wanted_; }
 
   /// Lets go of children whose links have died, and of their entries a slice at a time.
   void work();
@@ -85,7 +92,7 @@ class Audience {
   std::vector<std::uint32_t> free_slots_;
   std::vector<Seat> seats_;  ///< By slot.
   std::vector<Child*> chosen_, unfiltered_;
-  std::uint64_t events_ = 0, events_at_choice_ = 0;
+  std::uint64_t events_ = 0, events_wanted_ = 0, events_at_choice_ = 0;
   BatchMatcher matcher_;
   Term scratch_;
 };

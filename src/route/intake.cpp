@@ -51,11 +51,20 @@ void Intake::pull() {
     if (tap) tap->work();
 }
 
-void Intake::push() {
+void Intake::narrow() {
+  Context& context = board_.context;
+  const bool was_resting = summary_->is_resting();
+  if (was_resting && !narrowing_.is_worthwhile(context.now, summary_->members())) return;
+  context.wake_at(summary_->work(context.now));
+  if (was_resting && !summary_->is_resting()) narrowing_.on_begun(context.now, summary_->members());
+}
+
+void Intake::push(std::uint64_t pulled, std::uint64_t wanted) {
   Context& context = board_.context;
   if (context.chores && !lane_ && parent_tier_ != context.layout.relay_tiers(context.self))
     connect(context.layout.relay_tiers(context.self));
-  context.wake_at(summary_->work(context.now));
+  narrowing_.observe(pulled, wanted);
+  narrow();
   for (const auto& uplink : uplinks_)
     if (uplink->tend()) request_fence();
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "route/narrowing.h"
 #include "route/uplink.h"
 
 namespace weir {
@@ -29,12 +30,13 @@ class Intake {
 
   /// Repairs gaps, and so may call the consumer.
   void pull();
-  /// Sends what is due upstream.
-  void push();
+  /// Sends what is due upstream. The totals say how many events it has consumed, and how many of those were wanted.
+  void push(std::uint64_t pulled, std::uint64_t wanted);
 
  private:
   Intake(Switchboard& board, Consumer& consumer, std::optional<std::uint32_t> lane, std::uint32_t tier, Duration tick);
   void connect(std::uint32_t parent_tier);
+  void narrow();
   void send_changes();
 
   Switchboard& board_;
@@ -46,6 +48,7 @@ class Intake {
   std::uint32_t parent_tier_ = 0, roster_size_ = 0;
   flow::FenceNumber requested_ = 0, sent_ = 0;
   Instant next_fence_;
+  Narrowing narrowing_;
   std::vector<flow::Floor> floors_;
   Buffer encoded_;
 };

@@ -93,7 +93,7 @@ void Relay::work() {
       if (is_answered || context_.chores) send_news(child);
     });
   }
-  intake_.push();
+  intake_.push(audience_.offered(), audience_.wanted());
 }
 
 }  // namespace weir

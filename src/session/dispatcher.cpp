@@ -1,6 +1,6 @@
 #include "session/dispatcher.h"
 
-
+#include "base/prefetch.h"
 
 namespace weir {
 
@@ -94,17 +94,18 @@ Buffer& Dispatcher::output(Line& line) {
 template <class Deliver>
 void Dispatcher::dispatch(const flow::Batch& batch, Deliver&& deliver) {
   const auto foresee = [&](const BatchMatcher::Tags& matches) {
-    for (const Version version : matches) __builtin_prefetch(&versions_[version]);
+    for (const Version version : matches) prefetch(&versions_[version]);
   };
-  matcher_.run(index_, flow::events_of(batch), foresee, [&](const flow::Event& event, const BatchMatcher::Tags& matches) {
-    ++event_;
-    if (matches.empty()) return;
-    ++events_matched_;
-    sort_by_session(matches);
-    for (Session* session : sessions_) deliver(event, *session);
-    for (Line* line : open_frames_) wire::end_frame(*line->output, line->frame_start);
-    open_frames_.clear();
-  });
+  matcher_.run(index_, flow::events_of(batch), foresee,
+               [&](const flow::Event& event, const BatchMatcher::Tags& matches) {
+                 ++event_;
+                 if (matches.empty()) return;
+                 ++events_matched_;
+                 sort_by_session(matches);
+                 for (Session* session : sessions_) deliver(event, *session);
+                 for (Line* line : open_frames_) wire::end_frame(*line->output, line->frame_start);
+                 open_frames_.clear();
+               });
 }
 
 [[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, Bytes publication) {
@@ -120,7 +121,7 @@ void Dispatcher::dispatch(const flow::Batch& batch, Deliver&& deliver) {
 void Dispatcher::gather_live(const flow::Batch& batch) {
   auto next = flow::events_of(batch);
   for (flow::Event event; next(event);) event.write(gathered_);
-  }
+}
 
 void Dispatcher::deliver_live() {
   const std::uint64_t events = event_, matched = events_matched_;

@@ -269,7 +269,7 @@ void Edge::work() {
   if (context_.chores) do_chores();
   send_checkpoints();
   for (auto& [id, group] : groups_) group.flush();
-  intake_.push();
+  intake_.push(context_.counters.events_pulled, context_.counters.events_wanted);
 }
 
 }  // namespace weir

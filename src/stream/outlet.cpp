@@ -75,7 +75,9 @@ void Outlet::read_for(const std::vector<Reading*>& children) {
       break;
     }
     Reader in(StreamEntry::read(chain.body(*entry)).events);
-    audience_.offer([&](flow::Event& event) { return !in.empty() && (event = {entry->position, in.sized_bytes()}, true); });
+    audience_.offer([&](flow::Event& event) {
+      return !in.empty() && (event = {entry->position, in.sized_bytes()}, true);
+    });
     cursor = entry->position;
     bytes += entry->location.length + 128;
   }

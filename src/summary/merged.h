@@ -32,6 +32,7 @@ class MergedSummary final : public Summary {
   void take_changes(const Put& put, const Drop& drop) override;
   void for_each_entry(const Put& put) const override;
   Instant work(Instant now) override;
+  bool is_resting() const override { return step_ == Step::idle; }
 
   std::size_t entries() const override { return ledger_.entries(); }
   std::size_t members() const override { return members_.size(); }

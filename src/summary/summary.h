@@ -50,6 +50,8 @@ class Summary {
   /// Does one short slice of narrowing, and returns when to call again: kNever once nothing is left to narrow. Any
   /// change of members can end that, so call it again after one. Calling it early costs nothing and does nothing.
   virtual Instant work(Instant now) = 0;
+  /// Whether work() is between two passes over all the members, so that the caller may put off the next.
+  virtual bool is_resting() const { return false; }
 
   virtual std::size_t entries() const = 0;
   virtual std::size_t members() const = 0;
