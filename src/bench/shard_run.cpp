@@ -18,7 +18,7 @@ constexpr Micros kLongestWithoutLiveAudit = 200 * kSecond;
 constexpr std::size_t kSessionsInSmallRun = 3'500;
 constexpr double kAuditedShare = 0.02;
 constexpr double kSessionsPerThread = 2'000, kEventsPerThread = 32'000;  // Under half busy, to leave room for bursts.
-constexpr double kTestimonyBudgetBytes = 4e8, kBytesPerAckStep = 3;  // All that the reference has to send.
+constexpr double kTestimonyBudgetBytes = 4e8, kBytesPerAckStep = 3;      // All that the reference has to send.
 
 double in_seconds(Micros time) { return static_cast<double>(time) / kSecond; }
 Micros from_seconds(double seconds) { return static_cast<Micros>(seconds * kSecond); }

@@ -9,6 +9,7 @@
 #include <random>
 #include <sstream>
 
+#include "base/check.h"
 #include "bench/broker_watch.h"
 #include "bench/measure/report.h"
 #include "bench/shards/team.h"
@@ -27,13 +28,21 @@ struct Arguments {
 };
 
 std::atomic<int>* interrupts;
+pid_t counting_process;
 
-/// The count is shared with any load processes that are forked, which must not count the same keystroke again.
+/// One request to stop may come twice, as from timeout(1), and to forked load processes as well.
+void on_interrupt(int) {
+  static std::atomic<bench::Micros> last = 0;
+  const bench::Micros now = bench::local_time();
+  if (::getpid() == counting_process && now - last.exchange(now) > bench::kSecond / 2) ++*interrupts;
+}
+
 std::atomic<int>* count_interrupts() {
-  static const pid_t counter = ::getpid();
   void* const page = ::mmap(nullptr, sizeof *interrupts, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  interrupts = page == MAP_FAILED ? new std::atomic<int>(0) : new (page) std::atomic<int>(0);
-  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { *interrupts += ::getpid() == counter; });
+  WEIR_CHECK(page != MAP_FAILED);
+  interrupts = new (page) std::atomic<int>(0);
+  counting_process = ::getpid();
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, on_interrupt);
   return interrupts;
 }
 

@@ -1,0 +1,57 @@
+# The load generator
+
+Timings are single runs on a 32-core machine that was busy with other work. They show proportions, no more.
+
+## A load that any machine can make a part of
+
+The reference generator draws everything from one sequence, and walks each price forward as it goes. That cannot be split
+between threads or machines, and the audit could not make one publisher's events again without all the rest. So here
+every client and every filter has its own sequence, and a price is a pure function of seed, symbol and time: eight random
+zigzags whose sum has the variance of the reference's random walk. Bursts bend time instead of changing the rate of the
+next gap, because a subscriber who acts five times a second would step right over a 5 ms burst.
+
+Two seconds of events against the standing 2M filters, through the same evaluator:
+
+| | Events | Bytes a selector | Fan-out: mean | median | p99 | largest |
+|---|---|---|---|---|---|---|
+| Reference trace | 957,120 | 78.0 | 23.2 | 1 | 449 | 12,541 |
+| Built in, seed 1 | 957,651 | 77.9 | 21.8 | 1 | 407 | 11,739 |
+| Built in, seed 2 | 955,950 | 78.0 | 23.2 | 1 | 436 | 12,990 |
+| Built in, seed 3 | 957,564 | 77.9 | 23.5 | 1 | 460 | 11,321 |
+
+Volume floors are calibrated on a sample of 400,000 filters and not on the very ones used, so the mean varies by a few
+percent between seeds. Making the workload takes 0.08 s, an event 150 ns, and a filter with its parse 880 ns.
+
+## Auditing by indexing the events
+
+A count and a hash for each session would be the cheapest check, but while filters change there is no one right answer to
+compare with: events that race a change may come or not. So the audit keeps 12 bytes a delivery and applies the rule for
+what is owed to each.
+
+To find what 2M filters accept it indexes the events, two seconds at a time, and looks each filter up. Past events do not
+change, so sorted arrays are enough, and the method has nothing in common with the broker's. One window against all 2M
+filters takes 8 to 10 core-seconds, and a sample of sessions proportionately less. Only this design was built.
+
+Between machines, the audit needs to know when each event was acknowledged. Carrying that in later payloads fails, since a
+subscriber sees few of a publisher's events, and putting it in result files would make them megabytes. The shards exchange
+it through the reference after the run, which also gives the barrier that the final markers need.
+
+## The cost of checking 11M deliveries a second
+
+Measured at full load against a throwaway in-memory forwarder, with 16 threads and no audit:
+
+| | Generator's cores | Share in the checks |
+|---|---|---|
+| Each delivery checked as it comes (commit ddf7240) | 11.8 | 34% |
+| In batches of 64, with `__builtin_prefetch` | 11.5 | 33% |
+| The same with transparent huge pages | 10.9 | |
+| In batches, with prefetches that survive, and leaves evaluated in line | 7.3 (see below) | about 15% |
+
+The guess had been 150 ns a delivery and six cores in all. It was nearer 350 ns, for a chain of four cache misses: session,
+table, filter, and the publisher's last number. Batching gained nothing at first because GCC had deleted the prefetches:
+it takes a function that does nothing else to have no effect. In the last run the machine was so busy that the forwarder
+fell behind and sent larger batches, which flatters the cores; the share is the better guide. The largest single cost is
+now the client library's table of repeats, at 16%.
+
+Eight threads were the first default, and could not keep up with bursts of five times the mean (lateness p99 106 ms, with
+every session audited; 5 ms with 16 threads and none). Threads that sleep cost little, so the default is now 16.
