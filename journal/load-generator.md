@@ -54,4 +54,4 @@ fell behind and sent larger batches, which flatters the cores; the share is the 
 now the client library's table of repeats, at 16%.
 
 Eight threads were the first default, and could not keep up with bursts of five times the mean (lateness p99 106 ms, with
-every session audited; 5 ms with 16 threads and none). Threads that sleep cost little, so the default is now 16.
+every session audited; 5 ms with 16 threads and none). Threads that sleep cost little, so the default is now 17.

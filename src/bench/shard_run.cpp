@@ -105,7 +105,8 @@ std::size_t ShardRun::thread_count() const {
   const double wanted =
       std::max(stage_.workload.subscribers.size() / kSessionsPerThread, event_rate / kEventsPerThread) *
       (options_.connection_each ? 1.5 : 1) / team_.count();
-  return std::clamp<std::size_t>(std::ceil(wanted), std::min(cores(), team_.count() > 1 ? 2u : 1u), cores());
+  // Even a light load costs a write for each publisher in nearly every turn, which is one thread's work.
+  return std::min<std::size_t>(1 + static_cast<std::size_t>(std::ceil(wanted)), cores());
 }
 
 std::optional<Error> ShardRun::load() {
