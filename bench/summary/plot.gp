@@ -32,13 +32,13 @@ set title "Edge to relay (dotted: the target)"
 set ytics (1, 1.5, 2, 2.5, 4, 6, 12)
 set arrow 1 from 0.3,1 to 0.3,2.5 as 1
 set arrow 2 from 0.01,2.5 to 0.3,2.5 as 1
-unset key
-plot [0.01:10] [1:12] for [i=1:5] results using (updates(0.01)):(pulled("edge", families[i])) ls i
+set key top right box lc "#bbbbbb" spacing 1.1
+plot [0.01:10] [1:12] for [i=1:5] results using (updates(0.01)):(pulled("edge", families[i])) ls i title titles[i]
 
 set title "Between sites"
 set ytics (1, 1.1, 1.25, 1.5, 2)
 set arrow 1 from 0.05,1 to 0.05,2.2 as 1
 unset arrow 2
-set key top right
-plot [0.001:10] [1:2.2] for [i=1:5] results using (updates(0.001)):(pulled("relay", families[i])) ls i title titles[i]
+unset key
+plot [0.001:10] [1:2.2] for [i=1:5] results using (updates(0.001)):(pulled("relay", families[i])) ls i
 unset multiplot
