@@ -47,7 +47,12 @@ void Logs::work() {
   for (auto& [log, stream] : streams_) stream.inlet.work();
   for (const auto& [log, replica] : replicas_) replica->work();
   for (auto& [log, stream] : streams_) stream.outlet.work();
-  if (host_.context.chores) std::erase_if(replicas_, [](const auto& held) { return held.second->is_finished(); });
+  if (!host_.context.chores) return;
+  std::erase_if(replicas_, [](const auto& held) {
+    if (!held.second->is_finished()) return false;
+    held.second->chain().discard();  // A damaged disk can leave entries that lead to no head.
+    return true;
+  });
 }
 
 }  // namespace weir
