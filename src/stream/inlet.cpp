@@ -29,6 +29,7 @@ void Inlet::open(Seat seat, const wire::Open& open) {
     const Error why = known ? Error{Code::fenced, "another process is publishing under this name"}
                             : Error{Code::data_lost, "the stream that held this publisher was lost"};
     // A deposed primary would come to the same conclusion wrongly, so we first prove that we are not one.
+    channels_[seat] = {};  // Should we turn out to be one, it is sent elsewhere with the rest.
     return append([this, seat, why] { end(seat, why); });
   }
   const auto holder =
