@@ -52,6 +52,7 @@ void Replica::found_log() {
   // A copy with real entries and no placement means that the directory was lost, which is for an operator to judge.
   const bool is_new = placements_.read_at(id()) != Instant{} && chain().head() <= kFirstEntry;
   if (recruit_ || !is_new || !context_.due(std::max(next_invite_, since_ + rank * context_.settings.settle))) return;
+  if (!chain().is_complete()) copy_.discard();  // Another founder got half-way through recruiting us.
   if (chain().head() == 0) copy_.append(kFirstEntry, {});
   // Brokers start at slightly different times. Waiting for the right backup saves moving it later.
   if (rank == 0 && choices.size() > 1 && context_.now < since_ + context_.settings.settle) return enlist(choices[1]);
