@@ -38,8 +38,14 @@ void Replica::keep_links_warm() {
 }
 
 const std::vector<BrokerId>& Replica::holders() {
-  if (std::exchange(holders_revision_, context_.roster_revision) != context_.roster_revision)
-    holders_ = context_.layout.holders(id());
+  if (std::exchange(holders_revision_, context_.roster_revision) == context_.roster_revision) return holders_;
+  holders_ = context_.layout.holders(id());
+  // The layout's list is short, and all on it may be dead.
+  const std::size_t listed = holders_.size();
+  for (std::uint32_t id = 0; id < context_.roster.members.size(); ++id)
+    if (const BrokerId broker{id};
+        !context_.roster[broker].draining && !std::count(holders_.begin(), holders_.begin() + listed, broker))
+      holders_.push_back(broker);
   return holders_;
 }
 
@@ -87,13 +93,11 @@ void Replica::enlist_stand_in() {
     // In a hurry take whoever is up, but do not go far afield just because a nearer link is still being dialled.
     if (recruit_ || (!peers_.is_down(holder) && !context_.due(since_ + context_.settings.heartbeat))) return;
   }
-  // The list is short, and leaves out draining brokers. Any broker at all is better than no partner.
-  for (std::uint32_t id = 0; id < context_.roster.members.size(); ++id) {
-    const BrokerId broker{id};
-    if (broker == context_.self || context_.roster[broker].retired) continue;
-    enlist(broker);
-    if (recruit_ || !peers_.is_down(broker)) return;
-  }
+  // A draining broker is on nobody's list, but is better than no partner at all.
+  for (std::uint32_t id = 0; id < context_.roster.members.size() && !recruit_; ++id)
+    if (const BrokerId broker{id};
+        broker != context_.self && context_.roster[broker].draining && !context_.roster[broker].retired)
+      enlist(broker);
 }
 
 void Replica::dismiss_recruit() {
