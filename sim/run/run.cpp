@@ -144,8 +144,8 @@ class Run {
   bool recover() {
     return await("recovery", [this] {
       workload_.revive();
-      if (!workload_.all_present()) return std::string("a client has not found its broker");
-      return cluster_.census().why_not_whole();
+      const std::string why = cluster_.census().why_not_whole();
+      return why.empty() && !workload_.all_present() ? "a client has not found its broker" : why;
     });
   }
 
