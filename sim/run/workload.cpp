@@ -25,6 +25,7 @@ Workload::Workload(Cluster& cluster)
   repeat(random_.scaled(10ms, 200ms), &Workload::publish_some);
   repeat(random_.scaled(30ms, 500ms), &Workload::change_some);
   repeat(random_.scaled(100ms, 1s), &Workload::race);
+  if (random_.percent(4)) cluster.world().after(random_.scaled(10ms, 2s), [this] { hoard(random_.pick(desks_)); });
 }
 
 void Workload::repeat(Duration mean_gap, void (Workload::*action)()) {
@@ -138,6 +139,7 @@ void Workload::publish(Fact fact, Then then) {
 
 void Workload::publish_some() {
   for (auto count = random_.percent(10) ? random_.between(2, 20) : 1; count > 0; --count) publish(draw_fact(random_));
+  if (hoarded_) publish({fmt::format("hoard{}", random_.between(1, hoarded_))});
 }
 
 Workload::Desk* Workload::free_desk() {
@@ -151,6 +153,14 @@ void Workload::change(Desk& desk, ChangeOp op, SubscriptionId id, Predicate filt
   if (!running_ || !desk.subscriber->active()) return;
   desk.maybe_live.insert(id);
   desk.subscriber->send({{}, op, id, std::move(filter)}, std::move(then));
+}
+
+/// So many filters at once that the broker must take them, and after a failover install them, over several turns.
+void Workload::hoard(Desk& desk) {
+  if (!desk.subscriber || !desk.subscriber->active()) return;
+  hoarded_ = random_.scaled(200, 2000);
+  for (std::int64_t n = 1; n <= hoarded_; ++n)
+    change(desk, ChangeOp::subscribe, -n, topic_is(fmt::format("hoard{}", n)));
 }
 
 void Workload::change_some() {

@@ -59,6 +59,7 @@ class Workload {
   void publish(Fact fact, Then then = {});
   void change(Desk& desk, ChangeOp op, SubscriptionId id, Predicate filter = {}, Then then = {});
 
+  void hoard(Desk& desk);
   void race();
   void switch_race(Desk& desk);
   void uncover_race(Desk& coverer, Desk& covered);
@@ -67,6 +68,7 @@ class Workload {
   Cluster& cluster_;
   Random random_;
   bool running_ = false;
+  std::int64_t hoarded_ = 0;
   unsigned advertising_percent_;
   std::int64_t next_private_ = 100;
   std::deque<Seat> seats_;

@@ -46,6 +46,43 @@ TEST_F(Session, ThatStopsReadingDelaysNobodyElseAndCatchesUpFromTheLog) {
   EXPECT_GT(cluster->census().totals.at("events_replayed"), 0);
 }
 
+TEST_F(Session, FarBehindTravelsApartFromOneThatMissedAMoment) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber &far = subscriber("far"), &near = subscriber("near");
+  acknowledged(far.subscribe(1, topic_is("red")));
+  acknowledged(near.subscribe(1, topic_is("blue")));
+  far.app().kill();
+  std::vector<std::uint64_t> owed;
+  for (int i = 0; i < 2500; ++i) owed.push_back(publish_bulk(feed, "red", 1)[0]), publish_bulk(feed, "green", 1);
+  near.app().kill();
+  const Publication& blue = acknowledged(feed.publish({"blue"}));
+
+  App& app = app_near("b5");
+  Subscriber &far_again = app.subscriber(far.life()), &near_again = app.subscriber(near.life());
+  until_received(near_again, blue);
+  EXPECT_LT(far_again.received().size(), owed.size() / 2);
+  acknowledged(far_again.unsubscribe(1));
+  EXPECT_EQ(far_again.received(), owed);
+}
+
+TEST_F(Session, OfAWholeFirmAllFailOverAtOnce) {
+  begin();
+  Publisher& feed = publisher();
+  App& firm = app_near("b5");
+  const Change* last = nullptr;
+  for (int desk = 0; desk < 300; ++desk) {
+    Subscriber& one = firm.subscriber(cluster->new_session(fmt::format("desk{}", desk)));
+    for (int id = 0; id < 10; ++id) last = &one.subscribe(id, topic_is(fmt::format("topic{}", (desk + id) % 100)));
+  }
+  acknowledged(*last);
+  pass(1s);
+
+  edge().crash(Crash::power_cut);
+  for (int topic = 0; topic < 100; ++topic) publish_bulk(feed, fmt::format("topic{}", topic), 3);
+  EXPECT_TRUE(world.run_until([&] { return count_owed(cluster->history()) == 300 * 10 * 3; }, 30s, 1s));
+}
+
 TEST_F(Session, AbsentBeyondTheLimitIsToldSoAndHoldsNoDisk) {
   plan.settings.session_limit = 20s;
   begin();
