@@ -27,6 +27,8 @@ endif()
 # Libraries are compiled in, so that the binary needs nothing but a plain Debian 12.
 add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)
 find_package(Threads REQUIRED)
+set(OPENSSL_USE_STATIC_LIBS ON)
+find_package(OpenSSL 3 REQUIRED)
 
 if(WEIR_TESTS)
   enable_testing()

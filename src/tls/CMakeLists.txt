@@ -1,0 +1,1 @@
+weir_library(tls USES weir_base OpenSSL::SSL)
