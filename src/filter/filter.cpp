@@ -35,8 +35,12 @@ Filter::Filter(const std::vector<Term>& terms, Bytes program) {
 Result<Filter> Filter::parse(Bytes selector) {
   Buffer program;
   if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;
-  const auto [terms, exact] = expand(program.view());
-  return Filter(terms, exact ? Bytes{} : program.view());
+  return compile(program.view());
+}
+
+Filter Filter::compile(Bytes program) {
+  const auto [terms, exact] = expand(program);
+  return Filter(terms, exact ? Bytes{} : program);
 }
 
 Filter Filter::of(const Term& term) { return Filter({term}, {}); }

@@ -48,7 +48,9 @@ class Filter {
  private:
   static constexpr std::size_t kUsualBytes = 160;
 
+  friend class Bound;
   Filter(const std::vector<Term>& terms, Bytes program);
+  static Filter compile(Bytes program);
 
   /// Two sizes, the encoded terms, and the program (program.h), which is left out if the terms are exact.
   std::shared_ptr<const char[]> code_;
