@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace weir {
+
+/// Exists from the start, with every right and the credential that `weir plan` made.
+inline constexpr std::string_view kOperator = "operator";
+
+struct Rights {
+  bool publish = false, subscribe = false, administer = false;
+  /// Its publishers' names appear as they are in event IDs, and so are shared with all firms that have this right.
+  bool public_names = false;
+
+  bool operator==(const Rights&) const = default;
+};
+
+/// Each holds at every broker separately. Zero is no limit.
+struct Quotas {
+  std::uint64_t connections = 0, subscriptions = 0, changes_per_second = 0;
+  std::uint64_t lag_seconds = 0;  ///< How long a session may be away or behind.
+};
+
+/// What the directory holds about a firm.
+struct Firm {
+  std::vector<std::string> hashes;  ///< Of its credentials, oldest first. None once it is revoked.
+  std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
+  Rights rights;
+  Quotas quotas;
+  std::string entitlement;                ///< A selector. Empty: everything.
+  std::uint64_t entitlement_version = 0;  ///< Rises whenever that changes.
+};
+
+}  // namespace weir
