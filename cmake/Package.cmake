@@ -1,13 +1,14 @@
-# What `find_package(weir)` finds: weir::client, one archive and the public headers. It needs nothing else installed.
+# What `find_package(weir)` finds: weir::client, one archive and the public headers. It needs only OpenSSL.
 
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
-add_library(weir_package STATIC $<TARGET_OBJECTS:weir_client> $<TARGET_OBJECTS:weir_filter> $<TARGET_OBJECTS:weir_base>)
+add_library(weir_package STATIC $<TARGET_OBJECTS:weir_client> $<TARGET_OBJECTS:weir_filter> $<TARGET_OBJECTS:weir_tls>
+            $<TARGET_OBJECTS:weir_base>)
 add_library(weir::client ALIAS weir_package)
 set_target_properties(weir_package PROPERTIES OUTPUT_NAME weir EXPORT_NAME client LINKER_LANGUAGE CXX)
 target_compile_features(weir_package INTERFACE cxx_std_20)
-target_link_libraries(weir_package INTERFACE Threads::Threads)
+target_link_libraries(weir_package INTERFACE Threads::Threads OpenSSL::SSL)
 target_include_directories(weir_package INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 

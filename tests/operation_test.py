@@ -62,7 +62,7 @@ class PlanAndNode(WeirTest):
             site = [{{name = "east", brokers = ["127.7.1.{{1..2}}"]}},
                     {{name = "west", brokers = {json.dumps(west)}}},
                     {{name = "home", brokers = ["localhost"]}}]""")
-        result = weir("plan", inventory, "--out", self.folder / "plan", "--base-port", self.port)
+        result = weir("plan", inventory, "--out", self.folder / "plan", "--base-port", self.port, "--insecure")
         self.assertEqual(result.returncode, 0, result.stderr)
         self.adopt(self.folder / "plan" / "cluster.json")
 

@@ -41,7 +41,8 @@ struct PublishAnswer {
   Tag tag = 0;
   Code code = Code::ok;
   std::string_view message;
-  std::uint64_t number = 0;  ///< A saved event's ID is `name:number`.
+  std::uint64_t number = 0;    ///< A saved event's ID is `publisher:number`.
+  std::string_view publisher;  ///< Its name, or the pseudonym by which a secure cluster hides that from others.
 };
 
 enum class ChangeOp : std::uint8_t { subscribe, modify, unsubscribe };
@@ -99,7 +100,9 @@ enum class Checkpoint : std::uint64_t {};
 
 struct ClientOptions {
   std::vector<std::string> servers;  ///< HOST:PORT of one or more brokers, best first. Others are learned from them.
-  std::string credential;
+  /// For a secure cluster: the firm's credential, and the PEM file of the authority that vouches for the brokers.
+  /// Left empty, they are taken from WEIR_CREDENTIAL (which may also be @FILE) and WEIR_CA.
+  std::string credential, ca;
   std::uint64_t seed = 0;  ///< For simulations. It must differ between processes; 0 draws one at random.
 
   /// Unset, an event counts as handled when `on_event` returns, and no later process gets it again. An application

@@ -28,7 +28,8 @@ std::string_view name_of(Code code) {
                                      "io_error",
                                      "unauthenticated",
                                      "forbidden",
-                                     "quota_exceeded"};
+                                     "quota_exceeded",
+                                     "entitlement_changed"};
   const auto number = static_cast<std::size_t>(code);
   return number < kNames.size() ? kNames[number] : "unknown";
 }

@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "broker/firm_admin.h"
 #include "broker/report.h"
 
 namespace weir {
@@ -54,6 +55,13 @@ Error recover(const json::object& request, Roles& roles) {
   return {Code::invalid_request, "there is no log named " + text(request, "log")};
 }
 
+void firms(const json::object& request, Roles& roles, Reply reply) {
+  if (!roles.door.firms()) return reply(outcome({Code::invalid_request, "a cluster without security has no firms"}));
+  administer_firms(request, *roles.door.firms(), roles.host.context.accounts, [reply](Result<json::object> answer) {
+    reply(answer ? json::serialize(*answer) : outcome(answer.error()));
+  });
+}
+
 }  // namespace
 
 void answer_operator(std::string_view question, Membership& membership, Roles* roles, Reply reply) {
@@ -66,6 +74,7 @@ void answer_operator(std::string_view question, Membership& membership, Roles* r
   if (!roles && op == "report") return reply(R"({"ready":false,"logs":[],"links":[],"counters":{},"gauges":{}})");
   if (!roles) return reply(outcome({Code::unavailable, "this broker has not reached etcd yet"}));
   if (op == "report") return reply(json::serialize(report_of(*roles)));
+  if (op == "firm") return firms(request, *roles, std::move(reply));
   if (op == "drain") return drain(request, membership, std::move(reply));
   if (op == "recover") return reply(outcome(recover(request, *roles)));
   if (op != "roster") return reply(outcome({Code::invalid_request, "unknown op: " + op}));

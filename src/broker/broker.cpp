@@ -7,6 +7,7 @@ namespace weir {
 struct Broker::Parts {
   Parts(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now)
       : context{.settings = options.settings,
+                .operator_hash = std::move(options.operator_hash),
                 .now = now,
                 .random = std::mt19937_64(options.seed),
                 .listener = std::move(options.notice)},
@@ -105,6 +106,14 @@ void Broker::on_flushed(std::uint64_t token) { parts_->journal.on_flushed(token)
 
 void Broker::ask(std::string_view json, std::function<void(std::string)> reply) {
   answer_operator(json, parts_->membership, parts_->roles ? &*parts_->roles : nullptr, std::move(reply));
+}
+
+void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> verdict) {
+  if (parts_->context.operator_hash.empty()) return verdict(Rights{true, true, true, true});
+  if (!parts_->roles) return verdict(Error{Code::unavailable, "this broker has not reached etcd yet"});
+  parts_->roles->door.firms()->check(std::move(credential), [verdict = std::move(verdict)](Result<Account*> account) {
+    account ? verdict((*account)->firm.rights) : verdict(account.error());
+  });
 }
 
 }  // namespace weir

@@ -5,9 +5,11 @@
 
 #include "cluster/roster.h"
 #include "cluster/settings.h"
+#include "firm/firm.h"
 #include "ports/directory.h"
 #include "ports/disk.h"
 #include "ports/network.h"
+#include "weir/error.h"
 
 namespace weir {
 
@@ -19,6 +21,8 @@ struct BrokerOptions {
   std::uint64_t seed = 0;  ///< Different for every start of a process.
   /// Hears of everything rare, such as a takeover or a repaired gap: `what` is a stable snake_case name.
   std::function<void(std::string_view what, std::string_view detail)> notice;
+  /// Of the first operator's credential (firm/credential.h). If it is empty, clients need none and may do anything.
+  std::string operator_hash;
 };
 
 enum class Port { peer, client };
@@ -45,6 +49,10 @@ class Broker {
 
   /// Answers an operator's question as wire::Ask would, perhaps in a later turn. Call it within a turn.
   void ask(std::string_view json, std::function<void(std::string json)> reply);
+
+  /// Tells, perhaps in a later turn, what the holder of a credential may do. It is for ports that do not speak the
+  /// client protocol. Call it within a turn.
+  void authenticate(std::string credential, std::function<void(Result<Rights>)> verdict);
 
  private:
   struct Parts;

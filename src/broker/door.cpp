@@ -23,7 +23,10 @@ Door::Door(Host& host, Network& network, Directory& directory, Logs& logs, Edge&
       directory_(directory),
       logs_(logs),
       edge_(edge),
-      ask_(std::move(ask)) {}
+      ask_(std::move(ask)) {
+  if (context_.operator_hash.empty()) return;
+  firms_.emplace(directory, context_.accounts, context_.operator_hash, std::bind_front(&Door::on_firm_changed, this));
+}
 
 wire::Open Door::Request::get() const {
   wire::Open whole = open;
@@ -49,6 +52,8 @@ void Door::on_frame(ConnectionId connection, Bytes frame) {
 }
 
 void Door::on_closed(ConnectionId connection) {
+  const auto found = visitors_.find(connection);
+  if (found != visitors_.end() && found->second.account) --found->second.account->connections;
   visitors_.erase(connection);
   edge_.disconnect(connection);
   for (auto& [log, stream] : logs_.streams()) stream.inlet.disconnect(connection);
@@ -56,7 +61,11 @@ void Door::on_closed(ConnectionId connection) {
 
 void Door::expel(ConnectionId connection, std::string_view why) {
   context_.notice("client_expelled", why);
-  wire::write(network_.output(connection), wire::Ended{0, Code::protocol_error, why});
+  hang_up(connection, {Code::protocol_error, std::string(why)});
+}
+
+void Door::hang_up(ConnectionId connection, const Error& why) {
+  wire::write(network_.output(connection), wire::Ended{0, why.code, why.message});
   on_closed(connection);
   network_.close(connection);
 }
@@ -64,6 +73,10 @@ void Door::expel(ConnectionId connection, std::string_view why) {
 void Door::on(ConnectionId connection, Visitor& visitor, const wire::Hello& hello) {
   if (hello.magic != wire::kClientMagic || hello.version != wire::kVersion)
     return expel(connection, "this broker speaks version 1 of Weir's client protocol");
+  firms_ ? identify(connection, visitor, hello.credential) : welcome(connection, visitor);
+}
+
+void Door::welcome(ConnectionId connection, Visitor& visitor) {
   visitor.has_greeted = true;
   const Member& self = context_.roster[context_.self];
   wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.silence / 1ms)};
@@ -94,6 +107,10 @@ void Door::on(ConnectionId connection, Visitor& visitor, const wire::Close& clos
 }
 
 void Door::on(ConnectionId connection, Visitor& visitor, const wire::Ask& ask) {
+  if (visitor.account && !visitor.account->firm.rights.administer) {
+    const Bytes refusal = R"({"error":{"code":"forbidden","message":"that takes the right to administer"}})";
+    return wire::write(network_.output(connection), wire::Reply{ask.id, refusal});
+  }
   if (++visitor.questions > kMostQuestions) return expel(connection, "too many questions are unanswered");
   ask_(ask.json, [this, connection, id = ask.id](const std::string& json) {
     const auto found = visitors_.find(connection);
@@ -133,6 +150,16 @@ void Door::on(ConnectionId connection, Visitor& visitor, const wire::Open& open)
     const Bytes why = "a name is 1 to 128 printable ASCII characters, without spaces";
     return wire::write(network_.output(connection), wire::Ended{open.channel, Code::invalid_name, why});
   }
+  if (!visitor.account) return place(seat, visitor, open);
+  const auto name = name_for(*visitor.account, open);
+  if (!name)
+    return wire::write(network_.output(connection), wire::Ended{open.channel, name.error().code, name.error().message});
+  wire::Open scoped = open;
+  scoped.name = *name;
+  place(seat, visitor, scoped);
+}
+
+void Door::place(Seat seat, Visitor& visitor, const wire::Open& open) {
   // The directory is asked only as a last resort, so that known names can come and go while it is down.
   const LogId log = is_log_for(open.role, open.log) ? open.log : find_locally(open);
   if (log != kNoLog && (!leads(log) || open.resuming || knows(log, open.name))) return admit(seat, open, log, {});
@@ -181,7 +208,7 @@ void Door::on_tie(const Request& request, const Directory::Answer& answer, bool 
 void Door::admit(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie) {
   if (const auto stream = logs_.streams().find(log);
       stream != logs_.streams().end() && stream->second.inlet.is_accepting())
-    return stream->second.inlet.open(seat, open);
+    return stream->second.inlet.open(seat, open, visitors_.at(seat.connection).account);
   if (const auto group = edge_.groups().find(log); group != edge_.groups().end() && group->second.is_accepting())
     return edge_.open(log, seat, open, tie);
   redirect(seat, log);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "broker/logs.h"
+#include "firm/register.h"
 
 namespace weir {
 
@@ -17,6 +18,8 @@ class Door {
   void on_closed(ConnectionId connection);
   void work();
   std::size_t connections() const { return visitors_.size(); }
+  /// Null in a cluster without security.
+  Register* firms() { return firms_ ? &*firms_ : nullptr; }
 
   /// Cuts the tie of a session that has been deleted, unless the name has been claimed again since.
   static void untie(Directory& directory, const std::string& name, std::uint64_t revision);
@@ -28,6 +31,8 @@ class Door {
     LogId group = kNoLog;  ///< Its new sessions all go to one group, so that they also fail over together.
     std::set<wire::Channel> resolving;
     std::uint32_t questions = 0;
+    Account* account = nullptr;  ///< Null in a cluster without security.
+    std::string credential_hash;
   };
   /// An Open that has outlived its frame.
   struct Request {
@@ -50,6 +55,9 @@ class Door {
   void on(ConnectionId connection, Visitor& visitor, const wire::Close& close);
   void on(ConnectionId connection, Visitor& visitor, const wire::Ask& ask);
 
+  void welcome(ConnectionId connection, Visitor& visitor);
+  /// `open` has the name that the cluster uses.
+  void place(Seat seat, Visitor& visitor, const wire::Open& open);
   bool is_log_for(wire::Role role, LogId log) const;
   bool leads(LogId log) const;
   bool knows(LogId log, std::string_view name) const;
@@ -60,6 +68,14 @@ class Door {
   void admit(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie);
   void redirect(Seat seat, LogId log);
   void expel(ConnectionId connection, std::string_view why);
+  void hang_up(ConnectionId connection, const Error& why);
+
+  // door_firms.cpp
+  void identify(ConnectionId connection, Visitor& visitor, std::string_view credential);
+  void let_in(ConnectionId connection, Visitor& visitor, Account& account, std::string_view credential);
+  void turn_away(ConnectionId connection, const Error& why);
+  void on_firm_changed(const Account& account, const Firm& before);
+  static Result<std::string> name_for(const Account& account, const wire::Open& open);
 
   Context& context_;
   Placements& placements_;
@@ -68,6 +84,7 @@ class Door {
   Logs& logs_;
   Edge& edge_;
   const Ask ask_;
+  std::optional<Register> firms_;
   boost::unordered_flat_map<ConnectionId, Visitor> visitors_;
   std::uint32_t new_publishers_ = 0, new_visitors_ = 0;
 };

@@ -13,7 +13,7 @@
 #include "bench/broker_watch.h"
 #include "bench/measure/report.h"
 #include "bench/shards/team.h"
-#include "cli/command.h"
+#include "cli/security_flags.h"
 
 namespace weir::cli {
 namespace {
@@ -25,6 +25,7 @@ struct Arguments {
   std::vector<std::string> servers, files;
   int site = -1;
   bool check_all = false, json = false;
+  SecurityFlags security;
 };
 
 std::atomic<int>* interrupts;
@@ -61,6 +62,7 @@ int run_bench(Arguments& arguments) {
       (std::sscanf(arguments.shard.c_str(), "%d/%d", &options.shard, &options.shard_count) != 2 || options.shard < 0 ||
        options.shard >= options.shard_count))
     return fail({Code::invalid_request, "--shard takes I/N, with I from 0 to N-1"});
+  arguments.security.apply();
   auto brokers = arguments.cluster.empty() ? bench::brokers_known_to(arguments.servers)
                                            : bench::brokers_in_file(arguments.cluster);
   if (!brokers) return fail(brokers.error());
@@ -131,6 +133,7 @@ const Registration registration("bench", "Load a cluster, verify what arrives, a
   command.option("--server", arguments.servers, "Or else any brokers, from which the others are learned")
       .comma_separated()
       .value_name("HOST:PORT");
+  arguments.security.declare(command);
   command.option("--connections", arguments.connections, "One for each firm, or for each session")
       .one_of({"firm", "algo"});
   declare_load(command, options.recipe);

@@ -37,7 +37,7 @@ class Broker:
     def open(self):
         self.accept()
         self.expect(OPEN)
-        self.say(OPENED, 1, 0, 0, 100)
+        self.say(OPENED, 1, 0, 0, 100, 0)
 
     def say(self, kind, *fields):
         body = bytes([kind]) + b"".join(map(encode, fields))

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/command.h"
+#include "cli/security_flags.h"
 #include "weir/client.h"
 
 namespace weir::cli {
@@ -9,18 +9,21 @@ namespace weir::cli {
 struct ClientFlags {
   std::vector<std::string> servers;
   bool json = false;
+  SecurityFlags security;
 
   void declare(Command& command) {
     command.option("-s,--server", servers, "Brokers to try, best first (default: a cluster on this machine)")
         .comma_separated()
         .value_name("HOST:PORT,...")
         .environment("WEIR_SERVER");
+    security.declare(command);
     command.flag("--json", json, "Print JSON, for scripts");
   }
 
   ClientOptions options() const {
     // The first broker of `weir up`, and a `weir broker` with the default settings.
     static const std::vector<std::string> kLocal{"127.1.0.1:7400", "127.0.0.1:7400"};
+    security.apply();
     return {.servers = servers.empty() ? kLocal : servers};
   }
 };

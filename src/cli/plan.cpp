@@ -12,6 +12,7 @@ struct Arguments {
   std::string inventory, folder, data, etcd;
   std::uint16_t port = 0;
   std::vector<std::string> settings;
+  bool insecure = false;
 };
 
 int run(const Arguments& arguments) {
@@ -20,6 +21,7 @@ int run(const Arguments& arguments) {
   if (const auto error = deploy::add_overrides(inventory->settings, arguments.settings)) return fail(*error);
   if (!arguments.data.empty()) inventory->data = arguments.data;
   if (!arguments.etcd.empty()) inventory->etcd_program = arguments.etcd;
+  if (arguments.insecure) inventory->security = deploy::Inventory::Security::none;
 
   const deploy::Plan plan(*inventory, arguments.folder);
   if (const auto error = plan.write()) return fail(*error);
@@ -27,6 +29,11 @@ int run(const Arguments& arguments) {
   for (const deploy::Job& job : plan.jobs()) fmt::print("{:<12} {}\n", job.name, job.host);
   fmt::print("\nCopy {0} to each host, and there run, in any order:\n  weir node --plan {0} --host HOST\n",
              arguments.folder);
+  if (!plan.is_secure()) return 0;
+  fmt::print(
+      "\nLeave out {0}/private, and keep it safe. To be the cluster's operator:\n"
+      "  export WEIR_CA={1} WEIR_CREDENTIAL=@{2}\n",
+      arguments.folder, plan.secrets().authority().string(), plan.secrets().operator_credential().string());
   return 0;
 }
 
@@ -41,6 +48,7 @@ const Registration registration("plan", "Write every machine's configuration fro
       .range(0, deploy::kHighestBasePort);
   command.option("--etcd", arguments.etcd, "The etcd program on those machines").value_name("PATH");
   command.option("--set", arguments.settings, "A setting for every broker; may be repeated").value_name("NAME=VALUE");
+  command.flag("--insecure", arguments.insecure, "No TLS and no credentials: whoever can reach it can do anything");
   command.examples(
       "weir plan sites.toml --out plan\n"
       "\n"

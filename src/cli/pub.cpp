@@ -56,8 +56,8 @@ class Pub {
 
   void on_answer(const PublishAnswer& answer) {
     all_saved_ &= answer.code == Code::ok;
-    if (flags_.json) return jsonl::write_line(terminal_.output(), publisher_.name(), answer);
-    terminal_.output() += answer.code == Code::ok ? fmt::format("saved {}:{}\n", publisher_.name(), answer.number)
+    if (flags_.json) return jsonl::write_line(terminal_.output(), answer.publisher, answer);
+    terminal_.output() += answer.code == Code::ok ? fmt::format("saved {}:{}\n", answer.publisher, answer.number)
                                                   : fmt::format("refused line {}: {}: {}\n", answer.tag,
                                                                 name_of(answer.code), answer.message);
   }

@@ -14,6 +14,7 @@ struct Arguments {
   std::uint32_t brokers = 6, sites = 3, streams = 0, lanes = 0;
   std::uint16_t port = server::kDefaultPort;
   std::vector<std::string> settings;
+  bool secure = false;
 };
 
 Result<deploy::Inventory> inventory_for(const Arguments& arguments) {
@@ -32,6 +33,7 @@ int run(const Arguments& arguments) {
   auto inventory = inventory_for(arguments);
   if (!inventory) return fail(inventory.error());
   if (const auto error = deploy::add_overrides(inventory->settings, arguments.settings)) return fail(*error);
+  if (arguments.secure) inventory->security = deploy::Inventory::Security::tls;
   const auto etcd = os::find_program(arguments.etcd);
   if (!etcd) {
     return fail(
@@ -56,6 +58,7 @@ const Registration registration("up", "Run a whole cluster on this machine, etcd
   command.option("--lanes", arguments.lanes, "How many lanes; 0 suits the size").range(0, 1024);
   command.option("--set", arguments.settings, "A setting for every broker; may be repeated").value_name("NAME=VALUE");
   command.option("--etcd", arguments.etcd, "The etcd program").value_name("PATH").environment("WEIR_ETCD");
+  command.flag("--secure", arguments.secure, "Use TLS and credentials").environment("WEIR_SECURE");
   command.examples(
       "weir up --dir /tmp/weir\n"
       "weir up --dir /tmp/large --brokers 80 --set summary_policy=flood --set session_limit=30s");

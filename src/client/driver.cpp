@@ -4,6 +4,9 @@
 
 #include <random>
 
+#include "client/trust.h"
+#include "wire/client_messages.h"
+
 namespace weir::client {
 namespace {
 
@@ -29,7 +32,8 @@ std::shared_ptr<Driver> Driver::make(std::shared_ptr<Reactor> reactor, ClientOpt
           }};
 }
 
-Driver::Driver(Reactor& reactor, ClientOptions options) : reactor_(reactor), core_(std::move(options), *this) {}
+Driver::Driver(Reactor& reactor, ClientOptions options)
+    : reactor_(reactor), tls_(settle_trust(options)), core_(std::move(options), *this) {}
 
 Driver::~Driver() {
   for (const auto& connection : connections_) watch(*connection, 0);
@@ -58,6 +62,7 @@ Instant Driver::turn(Instant now, int readable_fd) {
 void Driver::read(Connection& connection) {
   const Socket::Received received = connection.socket.receive(reactor_.scratch());
   if (received.closed) return fail(connection);
+  has_trusted_ |= !received.bytes.empty();
   const Bytes rest = pass_frames(connection, complete_partial(connection, received.bytes));
   connection.partial.append(rest);
   trim(connection.partial);
@@ -85,8 +90,22 @@ Bytes Driver::pass_frames(Connection& connection, Bytes input) {
   return {};
 }
 
+/// One bad certificate must not end the sessions of a client that has met good ones.
+std::optional<Error> Driver::verdict_on(const Connection& connection) const {
+  if (!tls_) return tls_.error();
+  const tls::Stream* tls = connection.socket.tls();
+  if (!tls || tls->failure().empty()) return std::nullopt;
+  return Error{tls->distrusts_peer() && !has_trusted_ ? Code::unauthenticated : Code::unavailable,
+               "TLS with the broker failed: " + tls->failure()};
+}
+
 void Driver::fail(Connection& connection) {
   connection.closed = true;
+  if (const auto verdict = verdict_on(connection)) {  // The core hears it as the broker's last words.
+    Buffer frame;
+    wire::write(frame, wire::Ended{0, verdict->code, verdict->message});
+    core_.on_frame(connection.id, frame.view().substr(wire::kLengthBytes));
+  }
   core_.on_closed(connection.id);
 }
 
@@ -95,9 +114,10 @@ void Driver::flush(Connection& connection) {
     if (!connection.closed) wake();  // The next turn reports it.
     return;
   }
-  if (!connection.output.empty()) connection.socket.send(connection.output);
+  if (connection.socket.has_to_send(connection.output)) connection.socket.send(connection.output);
   trim(connection.output);
-  const std::uint32_t in = connection.paused ? 0u : EPOLLIN, out = connection.output.empty() ? 0u : EPOLLOUT;
+  const std::uint32_t in = connection.paused ? 0u : EPOLLIN,
+                      out = connection.socket.has_to_send(connection.output) ? EPOLLOUT : 0u;
   watch(connection, connection.closed ? 0 : in | out);
 }
 
@@ -113,7 +133,10 @@ Driver::Connection* Driver::find(ConnectionId id) const {
 }
 
 ConnectionId Driver::dial(std::string_view address) {
-  return connections_.emplace_back(std::make_unique<Connection>(ConnectionId{++last_id_}, address))->id;
+  // If TLS was wanted and cannot be had, the connection is to nowhere, and its failure says why.
+  auto made =
+      std::make_unique<Connection>(ConnectionId{++last_id_}, tls_ ? address : "", tls_ ? *tls_ : tls::Context());
+  return connections_.emplace_back(std::move(made))->id;
 }
 
 Buffer& Driver::output(ConnectionId id) {

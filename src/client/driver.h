@@ -20,7 +20,7 @@ class Driver final : public Reactor::Actor, private Network {
 
  private:
   struct Connection {
-    Connection(ConnectionId id, std::string_view address) : id(id), socket(address) {}
+    Connection(ConnectionId id, std::string_view address, const tls::Context& tls) : id(id), socket(address, tls) {}
 
     ConnectionId id;
     Socket socket;
@@ -37,6 +37,7 @@ class Driver final : public Reactor::Actor, private Network {
   Bytes complete_partial(Connection& connection, Bytes fresh);
   Bytes pass_frames(Connection& connection, Bytes input);
   void fail(Connection& connection);
+  std::optional<Error> verdict_on(const Connection& connection) const;
   void flush(Connection& connection);
   void watch(Connection& connection, std::uint32_t events);
   Connection* find(ConnectionId id) const;
@@ -52,6 +53,8 @@ class Driver final : public Reactor::Actor, private Network {
   std::uint64_t last_id_ = 0;
   Instant due_ = kNever;
   Buffer discarded_;
+  const Result<tls::Context> tls_;
+  bool has_trusted_ = false;  ///< Some broker has proved itself.
   Core core_;
 };
 

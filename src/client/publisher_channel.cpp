@@ -28,6 +28,7 @@ wire::Open PublisherChannel::open_message() const {
 
 bool PublisherChannel::on_opened(const wire::Opened& opened) {
   id_base_ = opened.id_base;
+  id_name_ = opened.id_name.empty() ? Bytes(name()) : opened.id_name;
   return Channel::on_opened(opened);
 }
 
@@ -39,7 +40,7 @@ void PublisherChannel::send(Buffer& out, wire::Channel number) {
 }
 
 void PublisherChannel::answer(const Request& request, std::uint64_t number, Code code, Bytes message) {
-  if (on_answer_) on_answer_({request.tag, code, message, code == Code::ok ? id_base_ + number : 0});
+  if (on_answer_) on_answer_({request.tag, code, message, code == Code::ok ? id_base_ + number : 0, id_name_});
 }
 
 }  // namespace weir::client

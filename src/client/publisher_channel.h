@@ -19,7 +19,7 @@ class PublisherChannel final : public Channel {
  private:
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
-  std::string advertisement_;
+  std::string advertisement_, id_name_;
   std::uint64_t id_base_ = 0;
   std::function<void(const PublishAnswer&)> on_answer_;
 };

@@ -41,9 +41,7 @@ int wait_for_events(int epoll, std::span<epoll_event> events, Duration timeout) 
 
 }  // namespace
 
-Reactor::Reactor()
-    : epoll_(checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-      scratch_(std::make_unique_for_overwrite<char[]>(kScratchBytes)) {}
+Reactor::Reactor() : epoll_(checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
 
 Reactor::~Reactor() {
   if (bell_ >= 0) ::close(bell_);

@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/buffer.h"
 #include "base/time.h"
 
 namespace weir::client {
@@ -67,11 +68,10 @@ class Reactor {
   /// Changes the epoll events that a socket is watched for. With none it is not watched.
   void watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after);
   /// Where all actors read to, so that an idle connection holds no buffer.
-  std::span<char> scratch() { return {scratch_.get(), kScratchBytes}; }
+  Buffer& scratch() { return scratch_; }
 
  private:
   using ActorList = boost::intrusive::list<Actor, Uncounted>;
-  static constexpr std::size_t kScratchBytes = 256 << 10;
 
   bool run_awake();
   void run(Actor& actor, int readable_fd);
@@ -80,7 +80,7 @@ class Reactor {
   void finish_turns();
 
   int epoll_, bell_ = -1;
-  std::unique_ptr<char[]> scratch_;
+  Buffer scratch_;
   std::vector<Actor*> watchers_;  ///< By file descriptor.
   ActorList awake_;
   boost::intrusive::multiset<Actor, Uncounted> alarms_;

@@ -14,14 +14,17 @@ namespace {
 
 using Candidates = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
+std::string host_of(std::string_view address) {
+  const std::string_view host = address.substr(0, address.rfind(':'));
+  return std::string(host.starts_with('[') && host.ends_with(']') ? host.substr(1, host.size() - 2) : host);
+}
+
 Candidates resolve(std::string_view address) {
   addrinfo* found = nullptr;
   if (const std::size_t colon = address.rfind(':'); colon != std::string_view::npos) {
-    std::string host(address.substr(0, colon));
     const std::string port(address.substr(colon + 1));
-    if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
     const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-    if (getaddrinfo(host.c_str(), port.c_str(), &hints, &found) != 0) found = nullptr;
+    if (getaddrinfo(host_of(address).c_str(), port.c_str(), &hints, &found) != 0) found = nullptr;
   }
   return {found, freeaddrinfo};
 }
@@ -38,7 +41,7 @@ bool try_later() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
 
-Socket::Socket(std::string_view address) {
+Socket::Socket(std::string_view address, const tls::Context& context) {
   const Candidates candidates = resolve(address);
   const addrinfo* target = prefer_ipv4(candidates.get());
   if (!target) return;
@@ -47,22 +50,31 @@ Socket::Socket(std::string_view address) {
   const int yes = 1;
   ::setsockopt(fd_, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
   if (::connect(fd_, target->ai_addr, target->ai_addrlen) != 0 && errno != EINPROGRESS) ::close(std::exchange(fd_, -1));
+  if (context && fd_ >= 0) tls_ = std::make_unique<tls::Stream>(context, host_of(address));
 }
 
 Socket::~Socket() {
   if (fd_ >= 0) ::close(fd_);
 }
 
-Socket::Received Socket::receive(std::span<char> into) {
-  const ssize_t count = ::recv(fd_, into.data(), into.size(), 0);
-  if (count > 0) return {Bytes(into.data(), count)};
+Socket::Received Socket::receive(Buffer& scratch) {
+  constexpr std::size_t kMost = 256 << 10;
+  scratch.clear();
+  const ssize_t count = tls_ ? tls_->receive(fd_, scratch, kMost) : ::recv(fd_, scratch.room(kMost), kMost, 0);
+  if (count > 0 && !tls_) scratch.commit(count);
+  if (count > 0) return {scratch.view()};
   return {.closed = count == 0 || !try_later()};
 }
 
 void Socket::send(Buffer& output) {
-  const ssize_t count = ::send(fd_, output.data(), output.size(), MSG_NOSIGNAL);
-  if (count >= 0) return output.consume(count);
-  if (try_later()) return;
+  if (tls_) {
+    if (tls_->send(fd_, output) >= 0) return;
+    tls_->outgoing().clear();
+  } else {
+    const ssize_t count = ::send(fd_, output.data(), output.size(), MSG_NOSIGNAL);
+    if (count >= 0) return output.consume(count);
+    if (try_later()) return;
+  }
   output.clear();
   ::shutdown(fd_, SHUT_RDWR);  // Nothing may follow bytes that were dropped.
 }

@@ -1,17 +1,17 @@
 #pragma once
 
-#include <span>
 #include <string_view>
 
 #include "base/buffer.h"
+#include "tls/stream.h"
 
 namespace weir::client {
 
-/// A TCP connection that never blocks. All bytes pass through receive() and send(), so this is where TLS would go.
+/// A TCP connection that never blocks, with TLS if the context is for that.
 class Socket {
  public:
   /// Starts connecting to HOST:PORT or [IPV6]:PORT. Only looking up a host's name may block.
-  explicit Socket(std::string_view address);
+  Socket(std::string_view address, const tls::Context& context);
   ~Socket();
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
@@ -23,14 +23,20 @@ class Socket {
     Bytes bytes;
     bool closed = false;
   };
-  Received receive(std::span<char> into);
+  /// The bytes replace whatever `scratch` held.
+  Received receive(Buffer& scratch);
 
   /// Sends and consumes what it can. If the connection is broken it drops all, and leaves receive() to report that,
   /// after the broker's last words.
   void send(Buffer& output);
 
+  bool has_to_send(const Buffer& output) const { return tls_ ? tls_->has_to_send(output) : !output.empty(); }
+  /// Null for plain TCP.
+  const tls::Stream* tls() const { return tls_.get(); }
+
  private:
   int fd_ = -1;
+  std::unique_ptr<tls::Stream> tls_;
 };
 
 }  // namespace weir::client

@@ -1,1 +1,1 @@
-weir_library(cluster USES weir_wire weir_ports)
+weir_library(cluster USES weir_firm weir_wire weir_ports)

@@ -6,6 +6,7 @@
 
 #include "cluster/layout.h"
 #include "cluster/settings.h"
+#include "firm/account.h"
 
 namespace weir {
 
@@ -32,6 +33,9 @@ struct Context {
   Roster roster;
   Layout layout;
   std::uint64_t roster_revision = 0;
+
+  std::string operator_hash;  ///< Empty in a cluster without security.
+  Accounts accounts;
 
   Instant now;
   Instant next_turn = kNever;

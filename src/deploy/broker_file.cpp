@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "firm/credential.h"
+
 namespace weir::deploy {
 namespace {
 
@@ -62,6 +64,15 @@ std::vector<os::Address> read_etcd(Table& table) {
   return members;
 }
 
+server::Security read_security(Table table, const std::filesystem::path& folder) {
+  for (const char* key : {"ca", "certificate", "key", "operator_hash"}) table.require(key);
+  server::Security security{{folder / table.text("ca"), folder / table.text("certificate"), folder / table.text("key")},
+                            table.text("operator_hash")};
+  if (!is_hash(security.operator_hash)) table.complain("operator_hash", "must be a SHA-256, in hexadecimal");
+  table.refuse_unknown_keys();
+  return security;
+}
+
 }  // namespace
 
 std::string read_name(Table& table, const std::string& key, std::string otherwise) {
@@ -97,6 +108,8 @@ Result<server::Config> read_broker_file(const std::filesystem::path& file,
   config.data = file.parent_path() / table.text("data");
   config.cluster = read_name(table, "cluster", config.cluster);
   config.etcd = read_etcd(table);
+  config.insecure = table.boolean("insecure");
+  if (table.has("security")) config.security = read_security(table.table("security"), file.parent_path());
   Overrides overrides = read_overrides(table);
   auto founders = find_founders(table, file.parent_path());
   table.refuse_unknown_keys();

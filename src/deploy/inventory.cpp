@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "deploy/broker_file.h"
 
@@ -12,6 +13,7 @@ namespace {
 constexpr std::uint16_t kBrokerPorts = raw(server::Service::peer) + 1, kEtcdPorts = 2;
 constexpr std::uint16_t kPortsBetweenBrokers = 10;
 constexpr std::size_t kEtcdMembers = 3;
+constexpr std::array<std::string_view, 3> kSecurityNames{"tls", "loopback", "none"};
 
 /// "rack{08..10}" is rack08, rack09 and rack10. Anything else is itself.
 std::vector<std::string> expand(const std::string& pattern) {
@@ -79,6 +81,13 @@ void place_etcd(Inventory& inventory, std::uint16_t port) {
   std::ranges::stable_sort(inventory.etcd, {}, &Inventory::EtcdMember::site);
 }
 
+Inventory::Security read_security(Table& file) {
+  const auto found = std::ranges::find(kSecurityNames, file.text("security", "tls"));
+  if (found != kSecurityNames.end()) return Inventory::Security(found - kSecurityNames.begin());
+  file.complain("security", "must be tls, loopback or none");
+  return Inventory::Security::tls;
+}
+
 void check_ports(const Inventory& inventory, Table& file) {
   std::set<std::string> taken;
   const auto take = [&](os::Address address, int count) {
@@ -101,6 +110,7 @@ void Inventory::add_broker(os::Address address) {
 Result<Inventory> read_inventory(Table file, std::uint16_t port) {
   Inventory inventory;
   inventory.cluster = read_name(file, "cluster", inventory.cluster);
+  inventory.security = read_security(file);
   inventory.data = file.text("data", inventory.data);
   inventory.etcd_program = file.text("etcd_program", inventory.etcd_program);
   const std::uint16_t port_in_file = file.integer("port", 1, kHighestBasePort, server::kDefaultPort);
@@ -122,6 +132,7 @@ Result<Inventory> read_inventory(Table file, std::uint16_t port) {
 std::string to_toml(const Inventory& inventory) {
   std::string text = fmt::format("cluster = {}\ndata = {}\netcd_program = {}\n", quote(inventory.cluster),
                                  quote(inventory.data.string()), quote(inventory.etcd_program));
+  text += fmt::format("security = {}\n", quote(kSecurityNames[raw(inventory.security)]));
   for (std::uint32_t site = 0; site < inventory.sites.size(); ++site) {
     std::vector<std::string> brokers, etcd;
     for (const auto& broker : inventory.brokers) {
@@ -139,7 +150,7 @@ std::string to_toml(const Inventory& inventory) {
 Inventory local_inventory(std::uint32_t brokers, std::uint32_t sites, std::uint16_t port) {
   constexpr std::uint32_t kEtcdHost = 200, kBrokerHosts = kEtcdHost - 1;
   sites = std::min(sites, brokers);
-  Inventory inventory{.shape = Shape::suggested(brokers, sites)};
+  Inventory inventory{.security = Inventory::Security::loopback, .shape = Shape::suggested(brokers, sites)};
   for (std::uint32_t site = 0; site < sites; ++site) {
     inventory.sites.emplace_back(1, 'a' + site);
     for (std::uint32_t n = 0; n * sites + site < brokers; ++n) {

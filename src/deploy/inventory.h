@@ -13,7 +13,14 @@ struct Inventory {
     bool operator==(const EtcdMember&) const = default;
   };
 
+  enum class Security {
+    tls,
+    loopback,  ///< None, and brokers refuse to listen where other machines could reach them.
+    none,
+  };
+
   std::string cluster = "weir";
+  Security security = Security::tls;
   std::filesystem::path data = "/var/lib/weir";  ///< Each process has a folder of its own name in it.
   std::string etcd_program = "etcd";
   std::vector<std::string> sites;
@@ -34,7 +41,7 @@ Result<Inventory> read_inventory(Table file, std::uint16_t port = 0);
 /// With every default spelled out, so that reading it again gives the same cluster.
 std::string to_toml(const Inventory& inventory);
 
-/// A cluster on this machine, with a loopback address for each process.
+/// A cluster on this machine, with a loopback address for each process and no other security.
 Inventory local_inventory(std::uint32_t brokers, std::uint32_t sites, std::uint16_t port);
 
 }  // namespace weir::deploy

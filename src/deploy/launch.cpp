@@ -25,6 +25,17 @@ std::optional<Error> check_ports(const std::vector<Job>& jobs) {
   return std::nullopt;
 }
 
+/// A broker would refuse by itself, but etcd would not.
+std::optional<Error> check_exposure(const Inventory& inventory, const std::vector<Job>& jobs) {
+  if (inventory.security != Inventory::Security::loopback) return std::nullopt;
+  for (const Job& job : jobs) {
+    const auto endpoint = os::Endpoint::numeric(job.listens_on.front());
+    if (endpoint && endpoint->is_loopback()) continue;
+    return Error{Code::invalid_config, job.name + " would listen beyond loopback without security: give --insecure"};
+  }
+  return std::nullopt;
+}
+
 fs::path log_of(const fs::path& folder, const std::string& name) { return folder / "logs" / (name + ".log"); }
 
 Error died_early(const Children::Exit& exit, const fs::path& folder) {
@@ -37,7 +48,11 @@ Error died_early(const Children::Exit& exit, const fs::path& folder) {
 }
 
 std::optional<Error> await_readiness(Children& children, const Inventory& inventory, const fs::path& folder) {
-  const Readiness readiness(inventory.brokers);
+  const Result<tls::Context> tls = inventory.security == Inventory::Security::tls
+                                       ? tls::Context::load(tls::Context::Side::caller, {Secrets(folder).authority()})
+                                       : tls::Context();
+  if (!tls) return tls.error();
+  const Readiness readiness(inventory.brokers, *tls);
   Instant next_report = Instant::clock::now() + 10s;
   for (auto awaited = readiness.awaited(); !awaited.empty(); awaited = readiness.awaited()) {
     const auto exits = children.wait(20ms);
@@ -67,6 +82,10 @@ std::optional<Error> supervise_cluster(const Plan& plan, const Inventory& invent
   if (auto error = await_readiness(children, inventory, folder)) return error;
   if (children.told_to_stop()) return std::nullopt;
   if (auto error = plan.write_cluster_json(children.pids())) return error;
+  if (plan.is_secure()) {
+    os::log("secure", fmt::format("to be its operator: export WEIR_CA={} WEIR_CREDENTIAL=@{}",
+                                  plan.secrets().authority().string(), plan.secrets().operator_credential().string()));
+  }
   os::log("ready", fmt::format("{} brokers in {} sites; try: weir status --server {}", inventory.brokers.size(),
                                inventory.sites.size(), inventory.brokers.front().address.text()));
   while (!children.told_to_stop()) report_exits(children, 1h);
@@ -92,6 +111,7 @@ std::optional<Error> run_node(const Inventory& inventory, const fs::path& folder
   std::vector<Job> jobs = Plan(inventory, folder).jobs();
   std::erase_if(jobs, [&](const Job& job) { return job.host != host; });
   if (jobs.empty()) return Error{Code::invalid_config, fmt::format("the plan has nothing for the host '{}'", host)};
+  if (auto error = check_exposure(inventory, jobs)) return error;
   if (auto error = check_ports(jobs)) return error;
 
   Children children;

@@ -29,7 +29,14 @@ os::Address peer_of(const Inventory::EtcdMember& member) {
   return {member.client.host, static_cast<std::uint16_t>(member.client.port + 1)};
 }
 
-std::string url(const os::Address& address) { return "http://" + address.text(); }
+/// Members and brokers alike must show a certificate from the cluster's authority.
+void add_tls_options(std::vector<std::string>& command, const tls::Files& files) {
+  for (const std::string side : {"--", "--peer-"}) {
+    command.insert(command.end(),
+                   {side + "cert-file=" + files.certificate.string(), side + "key-file=" + files.key.string(),
+                    side + "trusted-ca-file=" + files.authority.string(), side + "client-cert-auth=true"});
+  }
+}
 
 std::string shell_script(const Job& job) {
   std::string script = fmt::format("#!/bin/sh\n# Run this on {}.\nexec", job.host);
@@ -67,8 +74,10 @@ std::optional<Error> Plan::write() const {
   } else {
     files.emplace_back(kFoundersFile, founders_file());
   }
+  const Result<std::string> operator_hash = is_secure() ? secrets().write(inventory_) : std::string();
+  if (!operator_hash) return operator_hash.error();
   for (const auto& broker : inventory_.brokers)
-    files.emplace_back("brokers/" + broker.name + ".toml", broker_file(broker));
+    files.emplace_back("brokers/" + broker.name + ".toml", broker_file(broker, *operator_hash));
   for (std::size_t index = 0; index < inventory_.etcd.size(); ++index) {
     files.emplace_back("etcd/" + inventory_.name_of_etcd(index) + ".sh", shell_script(etcd_job(index)));
   }
@@ -86,6 +95,8 @@ std::optional<Error> Plan::check_against(const Inventory& earlier) const {
                                                    (folder_ / kInventoryFile).string())};
   };
   if (earlier.cluster != inventory_.cluster) return refuse("the cluster is named " + inventory_.cluster);
+  if ((earlier.security == Inventory::Security::tls) != is_secure())
+    return refuse(is_secure() ? "the cluster would be secure" : "the cluster would have no security");
   if (earlier.sites != inventory_.sites) return refuse("the sites are " + quote_all(inventory_.sites));
   if (earlier.etcd != inventory_.etcd) return refuse("etcd would run elsewhere (list its hosts to keep them)");
   for (const server::Place& broker : inventory_.brokers) {
@@ -97,7 +108,15 @@ std::optional<Error> Plan::check_against(const Inventory& earlier) const {
   return std::nullopt;
 }
 
-std::string Plan::broker_file(const server::Place& broker) const {
+std::string Plan::security_lines(const std::string& name, const std::string& operator_hash) const {
+  if (!is_secure()) return inventory_.security == Inventory::Security::none ? "insecure = true\n" : "";
+  const tls::Files files = Secrets("..").files_of(name);
+  return fmt::format("\n[security]\nca = {}\ncertificate = {}\nkey = {}\noperator_hash = {}\n",
+                     quote(files.authority.string()), quote(files.certificate.string()), quote(files.key.string()),
+                     quote(operator_hash));
+}
+
+std::string Plan::broker_file(const server::Place& broker, const std::string& operator_hash) const {
   auto members = inventory_.etcd;
   std::ranges::stable_partition(members, [&](const auto& member) { return member.site == broker.site; });
   std::vector<std::string> etcd;
@@ -107,7 +126,7 @@ std::string Plan::broker_file(const server::Place& broker) const {
          fmt::format("data = {}\ncluster = {}\netcd = {}\nfounders = \"../{}\"\n",
                      quote((inventory_.data / broker.name).string()), quote(inventory_.cluster), quote_all(etcd),
                      kFoundersFile) +
-         to_toml(inventory_.settings);
+         security_lines(broker.name, operator_hash) + to_toml(inventory_.settings);
 }
 
 std::string Plan::founders_file() const {
@@ -124,6 +143,7 @@ Job Plan::broker_job(const server::Place& broker) const {
           broker.address.host,
           {os::own_program(), "broker", "--config", folder_ / "brokers" / (broker.name + ".toml"), "--data",
            inventory_.data / broker.name}};
+  if (inventory_.security == Inventory::Security::none) job.command.push_back("--insecure");
   for (const Service service : {Service::client, Service::http, Service::peer}) {
     job.listens_on.push_back(to_listen_on(address_of(service, broker.address)));
   }
@@ -131,13 +151,14 @@ Job Plan::broker_job(const server::Place& broker) const {
 }
 
 Job Plan::etcd_job(std::size_t index) const {
+  const auto url = [&](const os::Address& address) { return (is_secure() ? "https://" : "http://") + address.text(); };
   std::vector<std::string> everyone;
   for (const auto& member : inventory_.etcd) {
     everyone.push_back(inventory_.name_of_etcd(everyone.size()) + '=' + url(peer_of(member)));
   }
   const std::string name = inventory_.name_of_etcd(index);
   const os::Address client = inventory_.etcd[index].client, peer = peer_of(inventory_.etcd[index]);
-  return {
+  Job job{
       name,
       client.host,
       {inventory_.etcd_program, "--name=" + name, "--data-dir=" + (inventory_.data / name).string(),
@@ -148,6 +169,8 @@ Job Plan::etcd_job(std::size_t index) const {
        "--heartbeat-interval=50", "--election-timeout=400", "--pre-vote=true", "--auto-compaction-mode=periodic",
        "--auto-compaction-retention=10m", "--snapshot-count=10000", "--logger=zap", "--log-level=warn"},
       {to_listen_on(client), to_listen_on(peer)}};
+  if (is_secure()) add_tls_options(job.command, secrets().files_of(name));
+  return job;
 }
 
 std::vector<Job> Plan::jobs() const {

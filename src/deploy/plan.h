@@ -1,6 +1,6 @@
 #pragma once
 
-#include "deploy/inventory.h"
+#include "deploy/secrets.h"
 
 namespace weir::deploy {
 
@@ -18,6 +18,7 @@ struct Job {
 ///     founders.toml        the brokers that the cluster was first planned with
 ///     brokers/NAME.toml    for `weir broker --config`
 ///     etcd/NAME.sh         starts one etcd member
+///     tls/, private/       in a secure cluster (secrets.h); private/ is not to be copied
 class Plan {
  public:
   Plan(Inventory inventory, const std::filesystem::path& folder);
@@ -29,6 +30,9 @@ class Plan {
   /// what would not fit that cluster.
   [[nodiscard]] std::optional<Error> write() const;
 
+  bool is_secure() const { return inventory_.security == Inventory::Security::tls; }
+  Secrets secrets() const { return Secrets(folder_); }
+
   /// The etcd members first.
   std::vector<Job> jobs() const;
 
@@ -37,7 +41,8 @@ class Plan {
 
  private:
   std::optional<Error> check_against(const Inventory& earlier) const;
-  std::string broker_file(const server::Place& broker) const;
+  std::string broker_file(const server::Place& broker, const std::string& operator_hash) const;
+  std::string security_lines(const std::string& name, const std::string& operator_hash) const;
   std::string founders_file() const;
   Job broker_job(const server::Place& broker) const;
   Job etcd_job(std::size_t index) const;

@@ -2,7 +2,8 @@
 
 namespace weir::deploy {
 
-Readiness::Readiness(const std::vector<server::Place>& brokers) : pause_(50ms + 1ms * brokers.size()) {
+Readiness::Readiness(const std::vector<server::Place>& brokers, tls::Context tls)
+    : pause_(50ms + 1ms * brokers.size()), http_(std::nullopt, std::move(tls)) {
   for (const server::Place& broker : brokers) awaited_.insert(broker.name);
   for (const server::Place& broker : brokers) http_.run([this, broker] { ask(broker); });
 }

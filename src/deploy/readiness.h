@@ -11,7 +11,7 @@ namespace weir::deploy {
 /// Asks each broker's /readyz, in the background, until it says yes.
 class Readiness {
  public:
-  explicit Readiness(const std::vector<server::Place>& brokers);
+  Readiness(const std::vector<server::Place>& brokers, tls::Context tls);
   ~Readiness() { http_.stop(); }
 
   /// The names of those that have not said yes so far.

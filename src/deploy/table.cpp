@@ -86,6 +86,12 @@ std::int64_t Table::integer(const std::string& key, std::int64_t least, std::int
   return otherwise;
 }
 
+bool Table::boolean(const std::string& key) {
+  const Node node = find(key);
+  if (node && !node.is_boolean()) complain(key, "must be true or false");
+  return node.value_or(false);
+}
+
 std::vector<std::string> Table::texts(const std::string& key) {
   const Node node = find(key);
   std::vector<std::string> texts;

@@ -24,6 +24,8 @@ class Table {
 
   std::string text(const std::string& key, std::string otherwise = "");
   std::int64_t integer(const std::string& key, std::int64_t least, std::int64_t most, std::int64_t otherwise);
+  /// False if it is missing.
+  bool boolean(const std::string& key);
   std::vector<std::string> texts(const std::string& key);
   /// An empty one if it is missing.
   Table table(const std::string& key);

@@ -4,7 +4,7 @@ namespace weir::etcd {
 
 EtcdDirectory::EtcdDirectory(Options options)
     : options_(std::move(options)),
-      http_(options_.source),
+      http_(options_.source, options_.tls),
       members_(http_, options_.members, options_.notice, [this] { on_moved(); }),
       transactions_(http_, members_, std::bind_front(&EtcdDirectory::on_finished, this)) {
   http_.run([this] { members_.keep_checking(); });

@@ -17,6 +17,7 @@ class EtcdDirectory final : public Directory {
     /// Has a task run on the caller's thread. It is called from another.
     std::function<void(std::function<void()>)> post;
     Members::Notice notice;  ///< Also called from another thread.
+    tls::Context tls;
   };
 
   explicit EtcdDirectory(Options options);

@@ -7,6 +7,7 @@
 #include <map>
 #include <thread>
 
+#include "http/transport.h"
 #include "os/process.h"
 #include "os/resolver.h"
 
@@ -20,8 +21,9 @@ using boost::system::error_code;
 struct Client::Parts {
   asio::io_context io{1};
   std::optional<os::Endpoint> source;
+  tls::Context tls;
   os::Resolver resolver;
-  std::map<std::string, std::vector<tcp::socket>> idle;
+  std::map<std::string, std::vector<std::unique_ptr<Transport>>> idle;
   std::thread thread;
 };
 
@@ -29,7 +31,7 @@ struct Client::Parts {
 class Client::Exchange : public std::enable_shared_from_this<Exchange> {
  public:
   Exchange(Parts& parts, Request request, Done done)
-      : parts_(parts), request_(std::move(request)), done_(std::move(done)), socket_(parts.io), timer_(parts.io) {
+      : parts_(parts), request_(std::move(request)), done_(std::move(done)), timer_(parts.io) {
     message_.method(request_.body.empty() ? beast::http::verb::get : beast::http::verb::post);
     message_.target(request_.target);
     message_.set(beast::http::field::host, request_.server.text());
@@ -59,13 +61,13 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     over_ = true;
     timer_.cancel();
     error_code ignored;
-    socket_.close(ignored);
+    if (socket_) socket_->socket().close(ignored);
   }
 
  private:
   static constexpr std::size_t kMostIdle = 4;
 
-  std::vector<tcp::socket>& idle() { return parts_.idle[request_.server.text()]; }
+  std::vector<std::unique_ptr<Transport>>& idle() { return parts_.idle[request_.server.text()]; }
 
   /// A completion handler that goes on to `step` if all is well.
   auto then(void (Exchange::*step)()) {
@@ -81,16 +83,19 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     tcp::endpoint endpoint;
     std::memcpy(endpoint.data(), target->get(), target->length);
     error_code failure;
-    if (socket_.assign(endpoint.protocol(), *made, failure)) return fail();
+    socket_ = std::make_unique<Transport>(tcp::socket(parts_.io));
+    if (socket_->socket().assign(endpoint.protocol(), *made, failure)) return fail();
     made.release();
-    socket_.async_connect(endpoint, then(&Exchange::write));
+    socket_->socket().async_connect(endpoint, then(&Exchange::secure));
   }
 
-  void write() { beast::http::async_write(socket_, message_, then(&Exchange::read)); }
+  void secure() { socket_->secure(parts_.tls, request_.server.host, then(&Exchange::write)); }
+
+  void write() { beast::http::async_write(*socket_, message_, then(&Exchange::read)); }
 
   void read() {
     input_.reserve(16 << 10);  // Beast reads no more at a time than the buffer has room for.
-    beast::http::async_read_some(socket_, input_, parser_, then(&Exchange::on_read));
+    beast::http::async_read_some(*socket_, input_, parser_, then(&Exchange::on_read));
   }
 
   void on_read() {
@@ -121,7 +126,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   Parts& parts_;
   Request request_;
   Done done_;
-  tcp::socket socket_;
+  std::unique_ptr<Transport> socket_;
   asio::steady_timer timer_;
   beast::http::request<beast::http::string_body> message_;
   beast::flat_buffer input_;
@@ -129,8 +134,9 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   bool over_ = false;
 };
 
-Client::Client(std::optional<os::Endpoint> source) : parts_(std::make_unique<Parts>()) {
+Client::Client(std::optional<os::Endpoint> source, tls::Context tls) : parts_(std::make_unique<Parts>()) {
   parts_->source = source;
+  parts_->tls = std::move(tls);
   parts_->thread = std::thread([&io = parts_->io] {
     os::name_this_thread("weir-http-out");
     const auto keep_running = asio::make_work_guard(io);

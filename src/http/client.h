@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "os/socket.h"
+#include "tls/context.h"
 
 namespace weir::http {
 
@@ -26,7 +27,7 @@ class Client {
   using Cancel = std::function<void()>;
 
   /// Connections are made from `source`, if given.
-  explicit Client(std::optional<os::Endpoint> source = std::nullopt);
+  explicit Client(std::optional<os::Endpoint> source = std::nullopt, tls::Context tls = {});
   ~Client();
 
   void run(std::function<void()> task);

@@ -1,5 +1,7 @@
 #include "http/server.h"
 
+#include <openssl/evp.h>
+
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -7,6 +9,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "http/transport.h"
 #include "os/process.h"
 
 namespace weir::http {
@@ -23,10 +26,22 @@ constexpr std::size_t kMostBodyBytes = 1 << 20;
 constexpr Duration kCallerPatience = 10s;
 constexpr Duration kHandlerPatience = 3s;
 
+std::string credential_in(const std::string& authorization) {
+  const std::size_t space = authorization.find(' ');
+  const std::string scheme = authorization.substr(0, space), token = authorization.substr(space + 1);
+  if (beast::iequals(scheme, "Bearer")) return token;
+  if (!beast::iequals(scheme, "Basic")) return "";
+  std::vector<unsigned char> decoded(token.size() + 1);
+  EVP_DecodeBlock(decoded.data(), reinterpret_cast<const unsigned char*>(token.data()), token.size());
+  const std::string user_and_password(decoded.begin(), std::ranges::find(decoded, 0));
+  return user_and_password.substr(user_and_password.find(':') + 1);
+}
+
 }  // namespace
 
 struct Server::Parts {
   Handler handler;
+  tls::Context tls;
   std::size_t visits = 0;
   /// Shared with every Respond, since one may outlive the server.
   std::shared_ptr<asio::io_context> io = std::make_shared<asio::io_context>(1);
@@ -41,6 +56,12 @@ struct Server::Parts {
 class Server::Visit : public std::enable_shared_from_this<Visit> {
  public:
   Visit(Parts& parts, tcp::socket socket) : parts_(parts), socket_(std::move(socket)), timer_(*parts.io) {}
+
+  void start() {
+    allow(kCallerPatience);
+    socket_.secure(parts_.tls, {},
+                   [self = shared_from_this()](error_code failure) { failure ? self->close() : self->read(); });
+  }
 
   void read() {
     parser_.emplace().body_limit(kMostBodyBytes);
@@ -64,7 +85,8 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
     const std::string target(message.target());
     const std::size_t mark = std::min(target.find('?'), target.size());
     Request request{std::string(message.method_string()), target.substr(0, mark),
-                    target.substr(std::min(mark + 1, target.size())), std::move(message.body())};
+                    target.substr(std::min(mark + 1, target.size())), std::move(message.body()),
+                    credential_in(std::string(message[beast::http::field::authorization]))};
     handling_ = true;
     allow(kHandlerPatience);
     parts_.handler(std::move(request),
@@ -82,6 +104,7 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
     output_.result(response.status);
     output_.keep_alive(parser_->keep_alive());
     output_.set(beast::http::field::content_type, response.content_type);
+    if (response.status == 401) output_.set(beast::http::field::www_authenticate, R"(Basic realm="Weir")");
     output_.body() = std::move(response.body);
     output_.prepare_payload();
     if (parser_->get().method() == beast::http::verb::head) output_.body().clear();
@@ -93,14 +116,14 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
 
   void close() {
     timer_.cancel();
-    if (!socket_.is_open()) return;
+    if (!socket_.socket().is_open()) return;
     error_code ignored;
-    socket_.close(ignored);
+    socket_.socket().close(ignored);
     --parts_.visits;
   }
 
   Parts& parts_;
-  tcp::socket socket_;
+  Transport socket_;
   asio::steady_timer timer_;
   beast::flat_buffer input_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
@@ -117,14 +140,15 @@ void Server::Parts::accept() {
     }
     if (visits < kMostVisits) {
       ++visits;
-      std::make_shared<Visit>(*this, std::move(socket))->read();
+      std::make_shared<Visit>(*this, std::move(socket))->start();
     }
     accept();
   });
 }
 
-Server::Server(os::Descriptor listener, Handler handler) : parts_(std::make_unique<Parts>()) {
+Server::Server(os::Descriptor listener, tls::Context tls, Handler handler) : parts_(std::make_unique<Parts>()) {
   parts_->handler = std::move(handler);
+  parts_->tls = std::move(tls);
   parts_->acceptor.assign(tcp::v6(), listener.release());  // Asio only takes the size of a peer's address from this.
   parts_->accept();
   parts_->thread = std::thread([&io = *parts_->io] {

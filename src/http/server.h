@@ -5,6 +5,7 @@
 #include <string>
 
 #include "os/descriptor.h"
+#include "tls/context.h"
 
 namespace weir::http {
 
@@ -13,6 +14,7 @@ class Server {
  public:
   struct Request {
     std::string method, path, query, body;
+    std::string credential;  ///< A bearer token, or the password of basic authentication.
   };
   struct Response {
     int status = 200;
@@ -23,7 +25,7 @@ class Server {
   using Respond = std::function<void(Response)>;
   using Handler = std::function<void(Request, Respond)>;
 
-  Server(os::Descriptor listener, Handler handler);
+  Server(os::Descriptor listener, tls::Context tls, Handler handler);
   ~Server();
 
  private:

@@ -19,9 +19,9 @@ Result<std::string> read_file(const std::filesystem::path& path) {
   }
 }
 
-std::optional<Error> replace_file(const std::filesystem::path& path, std::string_view contents) {
+std::optional<Error> replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
   const std::string draft = path.string() + ".new";
-  const Descriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  const Descriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
   if (!file) return last_error("cannot create " + draft);
   while (!contents.empty()) {
     const ssize_t count = write(*file, contents.data(), contents.size());

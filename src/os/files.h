@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <optional>
 
@@ -11,7 +13,8 @@ namespace weir::os {
 Result<std::string> read_file(const std::filesystem::path& path);
 
 /// Readers see the old contents or the new, never a part.
-[[nodiscard]] std::optional<Error> replace_file(const std::filesystem::path& path, std::string_view contents);
+[[nodiscard]] std::optional<Error> replace_file(const std::filesystem::path& path, std::string_view contents,
+                                                mode_t mode = 0644);
 
 [[nodiscard]] std::optional<Error> make_folder(const std::filesystem::path& path);
 

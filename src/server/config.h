@@ -5,6 +5,7 @@
 #include "cluster/roster.h"
 #include "cluster/settings.h"
 #include "os/socket.h"
+#include "tls/context.h"
 
 namespace weir::server {
 
@@ -34,6 +35,11 @@ struct Tuning : Settings {
   std::uint32_t turn_pace_us = 500;  ///< Least time between the turns of a busy event loop.
 };
 
+struct Security {
+  tls::Files files;
+  std::string operator_hash;
+};
+
 /// All that one broker's process is told.
 struct Config {
   Place place;
@@ -43,6 +49,8 @@ struct Config {
   std::vector<os::Address> etcd;  ///< Nearest first.
   Roster founders;                ///< No members if the broker may only join a cluster that exists.
   Tuning tuning;
+  std::optional<Security> security;
+  bool insecure = false;  ///< It may listen beyond loopback even without security.
 };
 
 }  // namespace weir::server

@@ -3,17 +3,19 @@
 #include "base/buffer.h"
 #include "broker/broker.h"
 #include "os/descriptor.h"
+#include "tls/stream.h"
 
 namespace weir::server {
 
 /// One socket and the bytes on their way in and out. receive() and send() are the only places where bytes cross to
-/// the kernel, and so where a layer that transforms them belongs.
+/// the kernel, and so the only ones that know of TLS.
 struct Connection {
   ConnectionId id{};
   Buffer output;
   Port port = Port::client;
   os::Descriptor socket;  ///< Empty while a host name is being resolved.
   Buffer input;           ///< Only what could not be reported when read: part of a frame, or frames after a pause.
+  std::unique_ptr<tls::Stream> tls;  ///< Null for plain TCP.
 
   bool readable = false;  ///< The kernel may hold bytes, or an end, that it will not announce again.
   bool writable = false;  ///< The kernel took all of the last write, or has since announced room.
@@ -24,6 +26,9 @@ struct Connection {
   bool unreported = false;  ///< `input` may hold whole frames.
   bool has_spoken = false;
   bool queued_to_read = false, queued_to_write = false;
+
+  std::size_t backlog() const { return output.size() + (tls ? tls->outgoing().size() : 0); }
+  bool has_to_send() const { return tls ? tls->has_to_send(output) : !output.empty(); }
 
   /// Appends one read of at most `most` bytes. Returns false at the end of the stream.
   bool receive(Buffer& into, std::size_t most);

@@ -19,6 +19,14 @@ json::object object_in(std::string_view text) {
 }  // namespace
 
 void Endpoints::answer(const http::Server::Request& request, http::Server::Respond respond) {
+  if (request.path == "/healthz" || request.path == "/readyz") return route(request, std::move(respond));
+  authenticate_(request.credential, [this, request, respond](Result<Rights> rights) {
+    if (!rights) return respond({rights.error().code == Code::unavailable ? 503 : 401, rights.error().message + '\n'});
+    rights->administer ? route(request, respond) : respond({403, "that takes the right to administer\n"});
+  });
+}
+
+void Endpoints::route(const http::Server::Request& request, http::Server::Respond respond) {
   if (request.method != "GET" && request.method != "HEAD") return respond({405, "only GET is allowed\n"});
   if (request.path == "/healthz") return respond({200, "ok\n"});
   if (request.path == "/readyz") {
@@ -51,6 +59,7 @@ std::string Endpoints::with_shell_figures(std::string_view report) const {
                                  {"accepted", counters.accepted},
                                  {"turned_away", counters.turned_away},
                                  {"accept_failures", counters.accept_failures},
+                                 {"tls_failures", counters.tls_failures},
                                  {"dropped_for_garbage", counters.dropped_for_garbage},
                                  {"dropped_for_silence", counters.dropped_for_silence}};
   return json::serialize(status) + '\n';

@@ -32,11 +32,12 @@ Result<Claims> claim(const Config& config) {
   return claims;
 }
 
-TcpNetwork::Options network_options(const os::Descriptor& listener) {
+TcpNetwork::Options network_options(const os::Descriptor& listener, Tls tls) {
   const std::size_t files = os::raise_open_file_limit(), reserve = std::min<std::size_t>(files / 2, 640);
   return {.source = os::Endpoint::numeric({os::local_address(listener).host, 0}),
           .most_connections = files - reserve,
-          .more_for_peers = reserve / 2};
+          .more_for_peers = reserve / 2,
+          .tls = std::move(tls)};
 }
 
 BrokerOptions broker_options(const Config& config) {
@@ -45,7 +46,8 @@ BrokerOptions broker_options(const Config& config) {
           .founders = config.founders,
           .settings = config.tuning,
           .seed = std::uint64_t{random()} << 32 | random(),
-          .notice = os::log};
+          .notice = os::log,
+          .operator_hash = config.security ? config.security->operator_hash : ""};
 }
 
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
@@ -56,12 +58,13 @@ class Shell final : public Protocol {
         disk_(std::move(claims.folder),
               [this](std::uint64_t token) { loop_.post([this, token] { broker_.on_flushed(token); }); }),
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
-                    std::bind_front(&EventLoop::post, &loop_), os::log}),
+                    std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
         broker_(broker_options(config), loop_.network(), disk_, directory_, Instant::clock::now()),
-        endpoints_(loop_, std::bind_front(&Broker::ask, &broker_)),
-        http_(std::move(claims.http), [this](http::Server::Request request, http::Server::Respond respond) {
-          loop_.post([=, this] { endpoints_.answer(request, respond); });
-        }) {
+        endpoints_(loop_, std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_)),
+        http_(std::move(claims.http), network.tls.for_clients,
+              [this](http::Server::Request request, http::Server::Respond respond) {
+                loop_.post([=, this] { endpoints_.answer(request, respond); });
+              }) {
     loop_.network().listen(std::move(claims.peer), Port::peer);
     loop_.network().listen(std::move(claims.client), Port::client);
   }
@@ -97,9 +100,11 @@ void on_stop_signal(int) {
 
 std::optional<Error> serve(const Config& config) {
   for (const int number : {SIGINT, SIGTERM, SIGALRM}) std::signal(number, on_stop_signal);
+  const auto tls = prepare_security(config);
+  if (!tls) return tls.error();
   auto claims = claim(config);
   if (!claims) return claims.error();
-  const TcpNetwork::Options network = network_options(claims->peer);
+  const TcpNetwork::Options network = network_options(claims->peer, *tls);
   Shell shell(config, std::move(*claims), network);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
                                  network.most_connections, config.place.address.text()));

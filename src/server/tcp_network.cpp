@@ -1,6 +1,7 @@
 #include "server/tcp_network.h"
 
-#include "wire/frame.h"
+#include "os/process.h"
+#include "wire/client_messages.h"
 
 namespace weir::server {
 namespace {
@@ -43,6 +44,8 @@ void TcpNetwork::attach(Connection& connection, os::Descriptor socket) {
 ConnectionId TcpNetwork::dial(std::string_view text) {
   Connection& connection = add(Port::peer);
   const auto address = os::Address::parse(text);
+  if (address && options_.tls.as_caller)
+    connection.tls = std::make_unique<tls::Stream>(options_.tls.as_caller, address->host);
   const auto target = address ? resolver_.known(*address) : std::nullopt;
   if (target || !address) return connect(connection, target), connection.id;
   resolver_.resolve(*address, [this, id = connection.id](std::optional<os::Endpoint> resolved) {
@@ -80,6 +83,8 @@ void TcpNetwork::accept_from(Listener& listener, Receiver& receiver, Instant now
     }
     ++counters_.accepted;
     Connection& connection = add(listener.port);
+    if (const tls::Context& tls = listener.port == Port::peer ? options_.tls.for_peers : options_.tls.for_clients)
+      connection.tls = std::make_unique<tls::Stream>(tls);
     connection.writable = true;
     attach(connection, std::move(socket));
     newcomers_.push_back({connection.id, now + options_.first_frame_patience});
@@ -106,8 +111,23 @@ void TcpNetwork::close(ConnectionId id) {
 }
 
 void TcpNetwork::drop(Connection& connection, Receiver& receiver) {
+  if (connection.tls && !connection.tls->failure().empty()) on_tls_failure(connection);
   close(connection.id);
   receiver.on_closed(connection.id);
+}
+
+void TcpNetwork::on_tls_failure(Connection& connection) {
+  ++counters_.tls_failures;
+  // Anyone can cause these, and so must not be able to fill the log with them.
+  if (const Instant now = Instant::clock::now(); now >= next_tls_complaint_) {
+    next_tls_complaint_ = now + 1s;
+    os::log("tls_failed",
+            (connection.port == Port::peer ? "with a peer: " : "with a client: ") + connection.tls->failure());
+  }
+  if (connection.port != Port::client || !connection.tls->peer_is_plain()) return;
+  wire::write(
+      connection.tls->outgoing(),
+      wire::Ended{0, Code::unauthenticated, "this cluster needs TLS and a credential (WEIR_CA, WEIR_CREDENTIAL)"});
 }
 
 // ---- Input ----
@@ -127,7 +147,7 @@ void TcpNetwork::note(const epoll_event& event) {
   }
   if (event.events & EPOLLOUT) {
     connection->writable = true;
-    if (!connection->output.empty()) queue_to_write(*connection);
+    if (connection->has_to_send()) queue_to_write(*connection);
   }
 }
 
@@ -190,6 +210,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
   if (!connection.unreported) {
     const std::size_t before = bytes.size();
     if (!connection.receive(bytes, kReadBytes)) return drop(connection, receiver);
+    if (connection.tls && connection.has_to_send()) output(connection.id);  // The handshake has moved on.
     ++counters_.reads;
     counters_.bytes_read += bytes.size() - before;
   }
@@ -230,7 +251,7 @@ Buffer& TcpNetwork::output(ConnectionId id) {
 
 std::size_t TcpNetwork::backlog(ConnectionId id) const {
   const Connection* connection = find(id);
-  return connection ? connection->output.size() : 0;
+  return connection ? connection->backlog() : 0;
 }
 
 void TcpNetwork::queue_to_write(Connection& connection) {

@@ -9,6 +9,7 @@
 #include "server/connection.h"
 #include "server/inbox.h"
 #include "server/poller.h"
+#include "server/security.h"
 
 namespace weir::server {
 
@@ -31,11 +32,13 @@ class TcpNetwork final : public Network {
     Duration first_frame_patience = 10s;
     /// Once a turn has spent this long on clients' input, the rest of them go first in the next.
     Duration client_read_budget = 2ms;
+    Tls tls;
   };
 
   struct Counters {
     std::uint64_t reads = 0, writes = 0, bytes_read = 0, bytes_written = 0;
     std::uint64_t accepted = 0, turned_away = 0, accept_failures = 0, dropped_for_garbage = 0, dropped_for_silence = 0;
+    std::uint64_t tls_failures = 0;
   };
 
   /// Poller tags below this are free for others.
@@ -87,6 +90,7 @@ class TcpNetwork final : public Network {
   void read(Connection& connection, Receiver& receiver);
   bool report_frames(Connection& connection, Buffer& bytes, Receiver& receiver);
   void drop(Connection& connection, Receiver& receiver);
+  void on_tls_failure(Connection& connection);
   void write(Connection& connection);
 
   Poller& poller_;
@@ -106,6 +110,7 @@ class TcpNetwork final : public Network {
   Buffer shared_input_, discarded_;
   BufferPool pool_;
   Counters counters_;
+  Instant next_tls_complaint_;
 };
 
 }  // namespace weir::server

@@ -8,12 +8,16 @@ namespace {
 /// Filters parsed or indexed in one turn. It keeps turns short when a whole firm arrives at once.
 constexpr int kFiltersPerTurn = 600;
 
-Error reason_for(Code code) {
+}  // namespace
+
+Error Edge::reason_for(Code code) {
   switch (code) {
     case Code::session_expired:
       return {code, "the session was away or behind for too long, and has missed events; delete it to start afresh"};
     case Code::data_lost:
       return {code, "both copies of a log that the session needs were lost; delete it to start afresh"};
+    case Code::entitlement_changed:
+      return {code, "the firm's entitlement has changed since the session was made; delete it to start afresh"};
     case Code::fenced:
       return {code, "another process has opened this session"};
     case Code::session_deleted:
@@ -22,8 +26,6 @@ Error reason_for(Code code) {
       return {code, std::string(name_of(code))};
   }
 }
-
-}  // namespace
 
 Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
     : context_(board.context),
@@ -83,6 +85,7 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   session.channel = seat.channel;
   session.line = &line;
   session.group = &group;
+  session.account = context_.accounts.owner_of(open.name);
   session.client_has = open.answered;
   session.is_ahead_of_sent = open.resuming;
 
@@ -99,13 +102,15 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
     return group.flush();
   }
   if (record && record->ended != Code::ok) return end(session, reason_for(record->ended));
+  if (record && session.account && !check_entitlement(session, *record)) return;
   if (open.resuming && record && record->instance != open.instance) return end(session, reason_for(Code::fenced));
   if (open.resuming && !record)
     return end(session, reason_for(group.replica().placement().era ? Code::data_lost : Code::session_deleted));
 
   const Registry::Number number = record ? record->number : group.registry().unused_number();
   if (Session* holder = group.attached(number)) displace(*holder, open);
-  group.note(Registry::Claimed{number, open.name, open.instance, tie.revision});
+  const std::uint64_t entitlement = session.account ? session.account->firm.entitlement_version : 0;
+  group.note(Registry::Claimed{number, open.name, open.instance, tie.revision, entitlement});
   if (!record && tie.predates_loss) {
     group.note(Registry::Ended{number, Code::data_lost});
     end(session, reason_for(Code::data_lost));
@@ -147,7 +152,7 @@ void Edge::join(int& budget) {
     const auto& selectors = session.record->selectors;
     for (auto next = std::next(selectors.begin(), session.versions.size()); next != selectors.end(); ++next) {
       if (--budget < 0) return;
-      const auto parsed = Filter::parse(next->second);
+      const auto parsed = session.compile(next->second);
       const Filter filter = parsed ? *parsed : Filter();
       const Version version = session.versions[next->first] = dispatcher_.announce(session, next->first, filter);
       dispatcher_.index(version, filter, Dispatcher::Phase::steady);

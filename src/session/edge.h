@@ -51,6 +51,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   using State = Session::State;
 
   // edge.cpp
+  static Error reason_for(Code code);
   Session* find(Seat seat) const;
   const Cut& cut();
   Cut reached(const Session& session);
@@ -78,6 +79,13 @@ class Edge : private Consumer, private CatchUp::Listener {
   void claim(Session& session, Claim::Kind kind, Cut cut);
   void send_checkpoints();
   void settle(const Claim& claim);
+
+  // edge_quotas.cpp
+  /// If it returns false, the session has been dealt with.
+  bool check_entitlement(Session& session, const Registry::Session& record);
+  std::uint64_t count_subscriptions(const Account& account) const;
+  Error charge(Account& account, wire::Op op);
+  void enforce_lag_quotas(Group& group);
 
   // edge_upkeep.cpp
   bool has_room(const Line& line) const override;

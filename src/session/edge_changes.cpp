@@ -63,12 +63,13 @@ void Edge::admit(Session& session, Change& change) {
   if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
   if (change.op != wire::Op::subscribe && !exists) return refuse(Code::unknown_subscription, " does not exist");
+  if (session.account && (change.error = charge(*session.account, change.op)).code != Code::ok) return;
 
   if (change.op == wire::Op::unsubscribe) {
     change.replaces = current->second;
     session.versions.erase(current);
   } else {
-    auto filter = Filter::parse(change.selector);
+    auto filter = session.compile(change.selector);
     if (!filter) return void(change.error = filter.error());
     change.filter = std::move(*filter);
     change.brings = dispatcher_.announce(session, change.id, change.filter);

@@ -44,6 +44,7 @@ void Edge::do_chores() {
   tick_clock();
   for (auto& [id, group] : groups_) {
     expire_sessions(group);
+    enforce_lag_quotas(group);
     group.find_floor(*cut(), [&, id = id](const Positions& floor) {
       for (flow::Stream stream = 0; stream < floor.size(); ++stream) intake_.add_floor({id, stream, floor[stream]});
     });

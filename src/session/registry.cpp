@@ -9,7 +9,7 @@ const Registry::Session* Registry::find(std::string_view name) const {
 
 void Registry::apply(const Claimed& note) {
   auto [found, is_new] =
-      sessions_.try_emplace(note.session, Session{note.session, std::string(note.name), 0, note.tie});
+      sessions_.try_emplace(note.session, Session{note.session, std::string(note.name), 0, note.tie, note.entitlement});
   Session& session = found->second;
   if (is_new) by_name_.emplace(session.name, &session);
   // A new process numbers its changes from one again.
@@ -54,7 +54,7 @@ void Registry::reset(Bytes snapshot) {
 
 void Registry::write_snapshot(Buffer& out) const {
   for (const auto& [number, session] : sessions_) {
-    wire::write(out, Claimed{number, session.name, session.instance, session.tie});
+    wire::write(out, Claimed{number, session.name, session.instance, session.tie, session.entitlement});
     wire::write(out, Took{number, session.outcomes.taken, 0});
     for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
     for (const auto& [id, selector] : session.selectors) wire::write(out, Put{number, id, selector});

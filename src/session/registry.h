@@ -19,9 +19,10 @@ class Registry : public Machine {
     Number number = 0;
     std::string name;
     std::uint64_t instance = 0;
-    std::uint64_t tie = 0;  ///< The revision of the directory's tie from the name to this group.
-    Code ended = Code::ok;  ///< If not ok, this is a tombstone, kept so that the gap can never pass unnoticed.
-    Cut cursor;             ///< Null until its first change: before that it is owed nothing.
+    std::uint64_t tie = 0;          ///< The revision of the directory's tie from the name to this group.
+    std::uint64_t entitlement = 0;  ///< The version of its firm's entitlement under which it was made.
+    Code ended = Code::ok;          ///< If not ok, this is a tombstone, kept so that the gap can never pass unnoticed.
+    Cut cursor;                     ///< Null until its first change: before that it is owed nothing.
     Outcomes outcomes;
     boost::unordered_flat_map<wire::SubscriptionId, std::string> selectors;
   };
@@ -33,7 +34,7 @@ class Registry : public Machine {
     static constexpr auto kType = Note::claimed;
     Number session;
     Bytes name;
-    std::uint64_t instance, tie;
+    std::uint64_t instance, tie, entitlement;
   };
   /// Sets the cut that the following Reached notes mean.
   struct At {

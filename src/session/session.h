@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "filter/filter.h"
+#include "firm/account.h"
 #include "session/registry.h"
 
 namespace weir {
@@ -50,6 +51,7 @@ struct Session : std::enable_shared_from_this<Session> {
   std::uint32_t first_match = 0;
 
   Group* group = nullptr;
+  Account* account = nullptr;  ///< Null in a cluster without security.
   const Registry::Session* record = nullptr;
   /// Its subscriptions as they will be when all admitted changes have taken effect.
   boost::unordered_flat_map<wire::SubscriptionId, Version> versions;
@@ -62,12 +64,15 @@ struct Session : std::enable_shared_from_this<Session> {
 
   /// Everything up to here has been sent. It is not kept up to date while events flow freely.
   Cut sent;
-  bool is_ahead_of_sent = false;  ///< The client may also have later events, until it has caught up.
+  bool is_ahead_of_sent = false;        ///< The client may also have later events, until it has caught up.
   const Positions* replayed = nullptr;  ///< How far its replay has got.
   Buffer held;                          ///< Whole frames.
 
   bool is_active() const { return state != State::ending && state != State::gone; }
   Seat seat() const;
+  Result<Filter> compile(Bytes selector) const {
+    return account ? account->entitlement.confine(selector) : Filter::parse(selector);
+  }
 };
 
 using SessionRef = std::shared_ptr<Session>;

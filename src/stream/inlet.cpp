@@ -14,8 +14,8 @@ Inlet::Inlet(Context& context, Network& network, Replica& replica)
 
 Inlet::~Inlet() { send_all_elsewhere(); }
 
-void Inlet::open(Seat seat, const wire::Open& open) {
-  Channel channel{std::string(open.name)};
+void Inlet::open(Seat seat, const wire::Open& open, const Account* account) {
+  Channel channel{std::string(open.name), account};
   channel.answered = open.answered;
   if (!open.advertisement.empty()) {
     auto filter = Filter::parse(open.advertisement);
@@ -67,13 +67,15 @@ void Inlet::finish_opening(Seat seat) {
   channel.id_base = publisher.id_base;
   channel.taken = publisher.outcomes.taken;
   wire::write(network_.output(seat.connection),
-              wire::Opened{seat.channel, replica_.id(), channel.taken, channel.id_base});
+              wire::Opened{seat.channel, replica_.id(), channel.taken, channel.id_base, channel.name});
   answer(seat, channel.taken);
 }
 
 Error Inlet::admit(const Channel& channel, Bytes event, bool is_full) const {
   if (is_full) return {Code::disk_full, "a disk that holds this stream is nearly full"};
   Error error = validate_event(event);
+  if (error.code == Code::ok && channel.account && !channel.account->entitlement.accepts(EventView(event)))
+    return {Code::forbidden, "the event is outside the firm's entitlement"};
   if (error.code == Code::ok && channel.advertisement && !channel.advertisement->accepts(EventView(event)))
     return {Code::outside_advertisement, "the event does not satisfy the publisher's advertisement"};
   return error;

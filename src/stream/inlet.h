@@ -19,8 +19,8 @@ class Inlet {
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stranded(); }
   std::size_t publishers() const { return channels_.size(); }
 
-  /// Only while is_accepting().
-  void open(Seat seat, const wire::Open& open);
+  /// Only while is_accepting(). The account is null in a cluster without security.
+  void open(Seat seat, const wire::Open& open, const Account* account);
   /// Returns false if the seat is not this inlet's.
   bool publish(Seat seat, const wire::Publish& publish);
   void close(Seat seat, const wire::Close& close);
@@ -30,6 +30,7 @@ class Inlet {
  private:
   struct Channel {
     std::string name;
+    const Account* account = nullptr;
     std::optional<Filter> advertisement;
     bool is_open = false;
     std::uint64_t id_base = 0, taken = 0, answered = 0;

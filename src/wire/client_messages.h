@@ -128,6 +128,7 @@ struct Opened {
   LogId log = kNoLog;
   std::uint64_t taken = 0;    ///< The broker has all requests up to this one. Go on from the next.
   std::uint64_t id_base = 0;  ///< A publisher's request n is the event NAME:(id_base + n).
+  Bytes id_name;  ///< That NAME, which in a secure cluster may be a pseudonym. Empty: the name that was opened.
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the

@@ -1,0 +1,181 @@
+// weir firm: who may use a secure cluster, and on what terms.
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_to.hpp>
+
+#include "admin/survey.h"
+#include "base/time.h"
+#include "cli/client_flags.h"
+#include "firm/credential.h"
+
+namespace weir::cli {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kTimeout = 20s, kRefreshTimeout = 3s;
+
+struct FirmFlags : ClientFlags {
+  std::string name, id, entitlement;
+  bool unrestricted = false;
+  std::vector<std::string> rights;
+  std::int64_t connections = -1, subscriptions = -1, changes_per_second = -1, lag_seconds = -1;
+
+  json::object request(std::string_view action) const {
+    json::object request{{"op", "firm"}, {"action", action}, {"name", name}, {"id", id}};
+    if (!rights.empty()) request["rights"] = json::array(rights.begin(), rights.end());
+    if (unrestricted || !entitlement.empty()) request["entitlement"] = entitlement;
+    for (const auto& [field, quota] : {std::pair("connections", connections),
+                                       {"subscriptions", subscriptions},
+                                       {"changes_per_second", changes_per_second},
+                                       {"lag_seconds", lag_seconds}})
+      if (quota >= 0) request[field] = quota;
+    return request;
+  }
+};
+
+FirmFlags& declare_firm(Command& command) {
+  auto& flags = command.state<FirmFlags>();
+  flags.declare(command);
+  command.option("FIRM", flags.name, "The firm's name").required();
+  return flags;
+}
+
+void declare_terms(Command& command, FirmFlags& flags) {
+  command.option("--rights", flags.rights, "What it may do")
+      .comma_separated()
+      .one_of({"publish", "subscribe", "administer", "public-names"});
+  command.option("--entitlement", flags.entitlement, "All that it may receive and publish").value_name("FILTER");
+  const auto quota = [&](const char* name, std::int64_t& value, const std::string& help) {
+    command.option(name, value, help + "; 0 for no limit, -1 to leave it").range(-1, 1e9);
+  };
+  quota("--max-connections", flags.connections, "At each broker");
+  quota("--max-subscriptions", flags.subscriptions, "At each broker");
+  quota("--max-changes", flags.changes_per_second, "For each second, at each broker");
+  quota("--max-lag", flags.lag_seconds, "Seconds that a session may be away or behind");
+}
+
+/// The credential is made here and printed once. The cluster gets only its hash.
+int issue(const FirmFlags& flags, std::string_view action) {
+  const std::string credential = new_credential(flags.name), hash = hash_of(credential);
+  json::object request = flags.request(action);
+  request["hash"] = hash;
+  request["pseudonym_key"] = hash_of(new_credential(flags.name));
+  if (const auto reply = admin::ask(flags.options(), request, kTimeout); !reply) return fail(reply.error());
+  const json::object line{{"firm", flags.name}, {"credential", credential}, {"id", hash.substr(0, 8)}};
+  fmt::print("{}\n", flags.json ? json::serialize(line) : credential);
+  return 0;
+}
+
+/// Has every broker read the firm's record afresh, and names those that could not be seen to.
+std::vector<std::string> spread(const FirmFlags& flags, const admin::Health& roster) {
+  Loop loop;
+  std::vector<Client> clients;
+  std::vector<std::string> unconfirmed;
+  std::size_t answers = 0;
+  ClientOptions options = flags.options();
+  for (const admin::BrokerHealth& broker : roster.brokers) {
+    if (broker.retired) continue;
+    options.servers = {broker.client};
+    clients.emplace_back(loop, options)
+        .ask(json::serialize(flags.request("refresh")), kRefreshTimeout, [&](Result<std::string> reply) {
+          // To be refused is proof too: the credential that was just revoked may be our own.
+          if (reply ? *reply != "{}" : reply.error().code != Code::unauthenticated) unconfirmed.push_back(broker.name);
+          ++answers;
+        });
+  }
+  while (answers < clients.size()) loop.poll(kRefreshTimeout);
+  return unconfirmed;
+}
+
+int change(const FirmFlags& flags, std::string_view action) {
+  const auto members = admin::ask(flags.options(), json::object{{"op", "roster"}}, kTimeout);
+  if (!members) return fail(members.error());
+  if (const auto reply = admin::ask(flags.options(), flags.request(action), kTimeout); !reply)
+    return fail(reply.error());
+  const auto unconfirmed = spread(flags, admin::Health::from_roster(members));
+  if (flags.json) {
+    const json::object line{{"firm", flags.name}, {"unconfirmed", json::array(unconfirmed.begin(), unconfirmed.end())}};
+    fmt::print("{}\n", json::serialize(line));
+  } else if (unconfirmed.empty()) {
+    fmt::print("The change to {} is in force at every broker.\n", flags.name);
+  } else {
+    fmt::print("The change to {} is saved, but holds at these brokers only once they reach etcd: {}\n", flags.name,
+               fmt::join(unconfirmed, ", "));
+  }
+  return unconfirmed.empty() ? 0 : 1;
+}
+
+void print(const json::object& firm) {
+  const auto list = [&](const char* field, const char* if_empty) {
+    const auto words = json::value_to<std::vector<std::string>>(firm.at(field));
+    return words.empty() ? if_empty : fmt::format("{}", fmt::join(words, ", "));
+  };
+  fmt::print("{}\n  credentials: {}\n  rights: {}\n", firm.at("name").as_string().c_str(),
+             list("credentials", "revoked"), list("rights", "none"));
+  if (const json::string& selector = firm.at("entitlement").as_string(); !selector.empty())
+    fmt::print("  entitlement: {}\n", selector.c_str());
+  for (const auto& field : firm)
+    if (field.value().is_int64() && field.value() != 0)
+      fmt::print("  most {}: {}\n", field.key_c_str(), field.value().get_int64());
+}
+
+int list(const FirmFlags& flags) {
+  const auto reply = admin::ask(flags.options(), flags.request("list"), kTimeout);
+  if (!reply) return fail(reply.error());
+  if (flags.json) return fmt::print("{}\n", json::serialize(*reply)), 0;
+  for (const json::value& firm : reply->at("firms").as_array()) print(firm.as_object());
+  return 0;
+}
+
+void declare_add(Command command) {
+  FirmFlags& flags = declare_firm(command);
+  declare_terms(command, flags);
+  command.examples(R"(weir firm add acme > acme.credential
+weir firm add acme --rights publish,subscribe --entitlement "venue = 'north'" --max-subscriptions 5000)");
+  command.run([&] {
+    if (flags.rights.empty()) flags.rights = {"subscribe"};
+    return issue(flags, "add");
+  });
+}
+
+void declare_set(Command command) {
+  FirmFlags& flags = declare_firm(command);
+  declare_terms(command, flags);
+  command.flag("--no-entitlement", flags.unrestricted, "Let it receive and publish anything");
+  command.examples("weir firm set acme --max-changes 2000");
+  command.run([&] { return change(flags, "set"); });
+}
+
+void declare_issue(Command command) {
+  FirmFlags& flags = declare_firm(command);
+  command.examples("weir firm issue acme > acme.credential");
+  command.run([&] { return issue(flags, "issue"); });
+}
+
+void declare_revoke(Command command) {
+  FirmFlags& flags = declare_firm(command);
+  command.option("ID", flags.id, "One credential, as weir firm list shows it (default: all)");
+  command.examples("weir firm revoke acme\nweir firm revoke acme 5f3a09c1");
+  command.run([&] { return change(flags, "revoke"); });
+}
+
+void declare_list(Command command) {
+  auto& flags = command.state<FirmFlags>();
+  flags.declare(command);
+  command.examples("weir firm list");
+  command.run([&] { return list(flags); });
+}
+
+const Registration registration("firm", "Manage the firms of a secure cluster", [](Command& group) {
+  declare_add(group.subcommand("add", "Add a firm, and print its credential. By default it may only subscribe"));
+  declare_list(group.subcommand("list", "Show every firm's rights, entitlement and quotas"));
+  declare_set(group.subcommand("set", "Change a firm's terms. A new entitlement ends all its sessions"));
+  declare_issue(group.subcommand("issue", "Print a further credential for a firm"));
+  declare_revoke(group.subcommand("revoke", "Revoke a firm's credentials, and cut the connections that use them"));
+});
+
+}  // namespace
+}  // namespace weir::cli

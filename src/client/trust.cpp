@@ -1,0 +1,50 @@
+#include "client/trust.h"
+
+#include <fstream>
+#include <map>
+#include <mutex>
+
+namespace weir::client {
+namespace {
+
+std::string variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value ? value : "";
+}
+
+/// Only the environment may name a file: an option could hold whatever a gateway's own client sent.
+Result<std::string> credential_in_environment() {
+  std::string credential = variable("WEIR_CREDENTIAL");
+  if (!credential.starts_with('@')) return credential;
+  const std::string file = credential.substr(1);
+  if (std::ifstream(file) >> credential) return credential;
+  return Error{Code::invalid_config, "cannot read a credential from " + file};
+}
+
+Result<tls::Context> trusting(const std::string& authority) {
+  static std::mutex mutex;
+  static std::map<std::pair<std::string, std::filesystem::file_time_type>, tls::Context> contexts;
+  std::error_code reported_below;
+  const std::pair version(authority, std::filesystem::last_write_time(authority, reported_below));
+  const std::lock_guard lock(mutex);
+  if (const auto found = contexts.find(version); found != contexts.end()) return found->second;
+  auto context = tls::Context::load(tls::Context::Side::caller, {authority});
+  if (context) contexts.emplace(version, *context);
+  return context;
+}
+
+}  // namespace
+
+Result<tls::Context> settle_trust(ClientOptions& options) {
+  if (options.ca.empty()) options.ca = variable("WEIR_CA");
+  if (options.credential.empty()) {
+    auto credential = credential_in_environment();
+    if (!credential) return credential.error();
+    options.credential = std::move(*credential);
+  }
+  if (!options.ca.empty()) return trusting(options.ca);
+  if (options.credential.empty()) return tls::Context();
+  return Error{Code::invalid_config, "a credential is sent only over TLS: name the cluster's authority too (WEIR_CA)"};
+}
+
+}  // namespace weir::client

@@ -1,0 +1,33 @@
+#include "server/security.h"
+
+namespace weir::server {
+namespace {
+
+Result<Tls> load(const tls::Files& files) {
+  using Side = tls::Context::Side;
+  Tls tls;
+  for (const auto& [side, context] : {std::pair(Side::open_server, &tls.for_clients),
+                                      {Side::mutual_server, &tls.for_peers},
+                                      {Side::caller, &tls.as_caller}}) {
+    const auto loaded = tls::Context::load(side, files);
+    if (!loaded) return loaded.error();
+    *context = *loaded;
+  }
+  return tls;
+}
+
+}  // namespace
+
+Result<Tls> prepare_security(const Config& config) {
+  if (config.security) return load(config.security->files);
+  if (config.insecure) return Tls{};
+  const auto endpoint = os::Endpoint::resolve({config.listen_host, config.place.address.port});
+  if (!endpoint) return endpoint.error();
+  if (endpoint->is_loopback()) return Tls{};
+  return Error{Code::invalid_config,
+               "refusing to listen on " + config.listen_host +
+                   " without security, where anyone could read, publish and administer: add a [security] table "
+                   "(weir plan makes one), or give --insecure"};
+}
+
+}  // namespace weir::server

@@ -1,0 +1,197 @@
+"""Each firm keeps to its rights, entitlement and quotas, and out of the others' way."""
+
+import json
+import signal
+import unittest
+
+from harness import stop, wait_until, weir
+from secure_harness import SecureTest, acting_as
+
+
+class FirmTest(SecureTest):
+    def setUp(self):
+        super().setUp()
+        self.up_secure(brokers=3)
+
+    def home_of(self, session):
+        """The broker that has that session open."""
+        while (line := session.lines.get(timeout=90)).get("state") != "connected":
+            pass
+        return line["broker"]
+
+
+class Rights(FirmTest):
+    def test_each_right_must_be_granted(self):
+        reader, writer = self.firm("add", "reader"), self.firm("add", "writer", "--rights", "publish")
+        self.assert_fatal(self.session(writer, "s"), "forbidden")
+        with acting_as(reader):
+            self.assert_refused(weir("pub", "--server", self.server, stdin='{"n": 1}\n'), "no right to publish")
+            for command in (["status"], ["drain", "a1"], ["firm", "list"], ["firm", "add", "friend"],
+                            ["firm", "set", "reader", "--rights", "administer"]):
+                self.assert_refused(weir(*command, "--server", self.server), "right to administer")
+        subscriber = self.listen(reader, "s")
+        self.assertEqual(self.answers(writer, [{"n": 2}])[0]["type"], "ack")
+        self.assertEqual(subscriber.events(1), [{"n": 2}])
+        self.firm("set", "reader", "--rights", "publish")
+        self.assert_fatal(subscriber, "forbidden")
+
+    def test_revoking_cuts_those_who_use_that_credential_at_every_broker(self):
+        old = self.firm("add", "acme")
+        new = json.loads(self.firm("issue", "acme", "--json"))
+        leaving = [self.listen(old, f"old-{name}", via=name) for name in self.brokers]
+        staying = self.listen(new["credential"], "new")
+        listed = {firm["name"]: firm for firm in json.loads(self.firm("list", "--json"))["firms"]}
+        self.assertEqual(listed["acme"]["credentials"][1], new["id"])
+        self.firm("revoke", "acme", listed["acme"]["credentials"][0])
+        self.publish("a1", [{"n": 1}])
+        for subscriber in [*leaving, self.session(old, "again")]:
+            self.assert_fatal(subscriber, "unauthenticated")
+        self.assertEqual(staying.events(1), [{"n": 1}])
+        self.firm("revoke", "acme")
+        self.assert_fatal(staying, "unauthenticated")
+
+    def test_the_first_operator_credential_can_be_replaced_but_not_lost(self):
+        self.assert_refused(weir("firm", "revoke", "operator", "--server", self.server), "must keep a credential")
+        self.assert_refused(weir("firm", "add", "operator", "--server", self.server), "exists already")
+        new = self.firm("issue", "operator")
+        self.firm("revoke", "operator", json.loads(self.firm("list", "--json"))["firms"][0]["credentials"][0])
+        stop(self.process)
+        self.up()
+        self.assert_refused(weir("firm", "list", "--server", self.server), "unauthenticated")
+        with acting_as(new):
+            self.assertIn("administer", self.firm("list"))
+
+
+class Entitlements(FirmTest):
+    NORTH, SOUTH = {"venue": "north", "n": 1}, {"venue": "south", "n": 2}
+
+    def test_it_confines_subscriptions_through_changes_and_failover(self):
+        acme = self.firm("add", "acme", "--entitlement", "venue = 'north'")
+        subscriber = self.session(acme, "s")
+        home = self.home_of(subscriber)
+        self.assertEqual(subscriber.change("subscribe", 1, "n > 0) OR (n > 0")["code"], "invalid_filter")
+        self.assertEqual(subscriber.change("subscribe", 1, "venue = 'south'")["type"], "ack")
+        self.assertEqual(subscriber.change("modify", 1, "venue = 'south' OR n > 0")["type"], "ack")
+        self.publish("a1", [self.SOUTH, {"n": 3}, self.NORTH])
+        self.assertEqual(subscriber.events(1), [self.NORTH])
+        self.await_health()
+        self.kill(home)
+        self.publish(next(name for name in self.brokers if name != home), [self.SOUTH, self.NORTH])
+        self.assertEqual(subscriber.events(1), [self.NORTH])
+
+    def test_it_bounds_what_is_published(self):
+        acme = self.firm("add", "acme", "--rights", "publish", "--entitlement", "venue = 'north'")
+        subscriber = self.listen(self.operator, "s")
+        answers = self.answers(acme, [self.SOUTH, {"n": 3}, self.NORTH])
+        self.assertEqual([answer.get("code") for answer in answers], ["forbidden", "forbidden", None])
+        self.assertEqual(subscriber.events(1), [self.NORTH])
+
+    def test_changing_it_ends_every_session_until_that_is_deleted(self):
+        acme = self.firm("add", "acme", "--entitlement", "venue = 'north'")
+        present, away = self.listen(acme, "present"), self.listen(acme, "away")
+        stop(away.process)
+        self.assert_refused(weir("firm", "set", "acme", "--entitlement", "n >", "-s", self.server), "invalid_filter")
+        self.firm("set", "acme", "--max-changes", 1000)  # Other terms leave sessions alone.
+        self.publish("a1", [self.NORTH])
+        self.assertEqual(present.events(1), [self.NORTH])
+        self.firm("set", "acme", "--entitlement", "venue = 'south'")
+        self.publish("a1", [self.NORTH, self.SOUTH])
+        self.assert_fatal(present, "entitlement_changed")
+        for _ in range(2):
+            self.assert_fatal(self.session(acme, "away"), "entitlement_changed")
+        with acting_as(acme):
+            self.assertEqual(weir("session", "delete", "away", "--server", self.server).returncode, 0)
+        afresh = self.listen(acme, "away")
+        self.publish("a1", [self.NORTH, self.SOUTH])
+        self.assertEqual(afresh.events(1), [self.SOUTH])
+
+
+class Isolation(FirmTest):
+    def setUp(self):
+        super().setUp()
+        self.acme, self.rival = (self.firm("add", name, "--rights", "publish,subscribe") for name in ("acme", "rival"))
+
+    def test_no_firm_can_resume_fence_or_delete_the_session_of_another(self):
+        victim = self.listen(self.acme, "algo", "n = 1")
+        # Subscription 1 would be a duplicate if any of these had reached the victim's session.
+        others = [self.listen(credential, name, "n = 2")
+                  for credential in (self.rival, self.operator) for name in ("algo", "acme/algo", "../acme/algo")]
+        self.publish("a1", [{"n": 1}, {"n": 2}])
+        self.assertEqual([other.events(1) for other in others], [[{"n": 2}]] * 6)
+        with acting_as(self.rival):
+            for name in ("algo", "acme/algo"):
+                self.assertEqual(weir("session", "delete", name, "--server", self.server).returncode, 0)
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(victim.events(2), [{"n": 1}] * 2)
+        self.assertEqual(weir("session", "delete", "acme/algo", "--server", self.server).returncode, 0)
+        self.assert_fatal(victim, "session_deleted")
+
+    def test_publishers_of_one_name_stay_apart_and_the_name_stays_secret(self):
+        subscriber = self.listen(self.rival, "s")
+        ids = []
+        for credential in (self.acme, self.rival, self.operator, self.acme):
+            ids.append(self.answers(credential, [{"n": len(ids)}], name="secret-desk")[0]["id"])
+            self.assertEqual(subscriber.next()["id"], ids[-1])
+        names, numbers = zip(*(event_id.split(":") for event_id in ids))
+        self.assertEqual(numbers, ("1", "1", "1", "2"))
+        self.assertEqual((len(set(names)), names[2], names[3]), (3, "secret-desk", names[0]))
+        self.assertNotRegex(names[0], "acme|secret")
+        self.assertFalse(self.answers(self.rival, [{"n": 9}], name=names[0])[0]["id"].startswith(names[0]))
+        self.assert_refused(weir("pub", "-s", self.server, "--name", names[0], stdin='{"n": 9}\n'), "invalid_name")
+
+
+class Quotas(FirmTest):
+    def test_subscriptions_count_across_sessions_even_when_away(self):
+        acme = self.firm("add", "acme", "--max-subscriptions", 3)
+        stop(self.listen(acme, "away").process)
+        subscriber = self.listen(acme, "present")
+        steps = [("subscribe", 2, None), ("subscribe", 3, "quota_exceeded"), ("modify", 2, None),
+                 ("unsubscribe", 2, None), ("subscribe", 3, None), ("subscribe", 4, "quota_exceeded")]
+        for op, number, code in steps:
+            self.assertEqual(subscriber.change(op, number, op != "unsubscribe" and "n > 0").get("code"), code)
+        self.listen(self.firm("add", "rival", "--max-subscriptions", 3), "s")
+        self.assertEqual(weir("session", "delete", "acme/away", "--server", self.server).returncode, 0)
+        self.assertEqual(subscriber.change("subscribe", 4, "n > 0")["type"], "ack")
+
+    def test_changes_beyond_the_rate_are_refused_and_leave_the_filter_alone(self):
+        subscriber = self.listen(self.firm("add", "acme", "--max-changes", 5), "s", "n = 0")
+        numbers = range(1, 1001)
+        subscriber.process.stdin.writelines(
+            json.dumps({"op": "modify", "id": 1, "filter": f"n = {n}"}) + "\n" for n in numbers)
+        subscriber.process.stdin.flush()
+        codes = {n: subscriber.next().get("code") for n in numbers}
+        self.assertEqual(set(codes.values()), {None, "quota_exceeded"})
+        self.publish("a1", [{"n": n} for n in numbers])
+        self.assertEqual(subscriber.events(1), [{"n": max(n for n in numbers if not codes[n])}])
+        self.assertEqual(subscriber.change("unsubscribe", 1)["type"], "ack")
+
+    def test_connections(self):
+        acme = self.firm("add", "acme", "--max-connections", 1)
+        first = self.listen(acme, "first")
+        self.assert_fatal(self.session(acme, "second"), "quota_exceeded")
+        stop(first.process)
+        self.listen(acme, "second")
+
+    def test_a_session_that_lags_or_stays_away_too_long_is_ended(self):
+        acme = self.firm("add", "acme", "--max-lag", 2)
+        keen, frozen, away = (self.listen(acme, name) for name in ("keen", "frozen", "away"))
+        patient = self.listen(self.firm("add", "rival"), "patient")
+        stop(patient.process)
+        stop(away.process)
+        frozen.process.send_signal(signal.SIGSTOP)
+        self.addCleanup(frozen.process.send_signal, signal.SIGCONT)
+        self.publish("a1", [{"n": 1}])
+
+        def expired():
+            logs = "".join(log.read_text() for log in self.plan.glob("logs/a*.log"))
+            return {line.split()[-1] for line in logs.splitlines() if "session_expired" in line}
+
+        wait_until(lambda: len(expired()) >= 2, "sessions to expire")
+        self.assertEqual(expired(), {"acme/frozen", "acme/away"})
+        self.assert_fatal(self.session(acme, "away"), "session_expired")
+        self.assertEqual(keen.events(1), [{"n": 1}])
+        self.assertEqual(self.session(self.firm("issue", "rival"), "patient").events(1), [{"n": 1}])
+
+
+if __name__ == "__main__":
+    unittest.main()

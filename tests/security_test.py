@@ -1,0 +1,130 @@
+"""Strangers are kept out of every port of a secure cluster."""
+
+import base64
+import json
+import os
+import ssl
+import unittest
+from unittest import mock
+
+from harness import WEIR, connect, http_get, weir
+from secure_harness import SecureTest, acting_as
+
+INVENTORY = """site = [{name = "east", brokers = ["127.7.1.{1..2}"]}, {name = "west", brokers = ["127.7.2.1"]},
+                       {name = "home", brokers = ["localhost"]}]"""
+
+
+class PlanningTest(SecureTest):
+    def make_plan(self, name, *options):
+        (self.folder / "sites.toml").write_text(INVENTORY)
+        return weir("plan", self.folder / "sites.toml", "--out", self.folder / name, "--base-port", self.port, *options)
+
+
+class Strangers(PlanningTest):
+    def setUp(self):
+        super().setUp()
+        self.up_secure()
+
+    def other_cluster(self):
+        self.make_plan("other")
+        return self.folder / "other" / "tls"
+
+    def test_a_client_needs_tls_and_a_good_credential(self):
+        acme = self.firm("add", "acme")
+        for credential in (acme[:-4] + "0000", "nobody" + acme[4:], "operator" + acme[4:], "nonsense"):
+            self.assert_fatal(self.session(credential, "s"), "unauthenticated")
+        with acting_as(""):
+            self.assert_refused(weir("sub", "--server", self.server, "TRUE"), "needs a credential")
+        with mock.patch.dict(os.environ, WEIR_CA="", WEIR_CREDENTIAL=""):
+            self.assert_refused(weir("sub", "--server", self.server, "TRUE"), "needs TLS")
+        self.listen(acme, "s")
+
+    def test_a_client_keeps_its_credential_from_a_broker_that_it_cannot_trust(self):
+        attempt = ("sub", "--server", self.server, "TRUE")
+        self.assert_refused(weir(*attempt, "--ca", self.other_cluster() / "ca.pem"), "TLS with the broker failed")
+        self.assert_refused(weir(*attempt, "--ca", self.folder / "nowhere.pem"), "nowhere.pem")
+        with mock.patch.dict(os.environ, WEIR_CA=""):
+            self.assert_refused(weir(*attempt), "only over TLS")
+
+    def test_the_peer_port_needs_a_certificate_of_this_cluster(self):
+        address = self.brokers["a1"]["peer"]
+
+        def call(identity):
+            with self.tls(identity).wrap_socket(connect(address), server_hostname=address.split(":")[0]) as peer:
+                peer.sendall(b"\1\0\0\0\0")  # No greeting, so one that was let in is simply hung up on.
+                return peer.recv(100)
+
+        self.assertEqual(call(self.plan / "tls" / "a2"), b"")
+        self.assertRaisesRegex(ssl.SSLError, "certificate required|EOF", call, None)
+        self.assertRaisesRegex(ssl.SSLError, "unknown ca|EOF", call, self.other_cluster() / "east-1")
+        with connect(address) as plain:
+            plain.sendall(b"\1\0\0\0\0")
+            self.assertEqual(plain.recv(100), b"")
+        status = self.https(self.brokers["a1"]["http"], "/status", f"Bearer {self.operator}")[1]
+        self.assertEqual(json.loads(status)["shell"]["tls_failures"], 3)
+
+    def test_etcd_needs_a_certificate_of_this_cluster_and_holds_no_secret(self):
+        acme = self.firm("add", "acme")
+        host, port = self.etcd[0]["client"].split(":")
+        stranger, member = self.other_cluster() / "east-1", self.plan / "tls" / "a1"
+        for address in (f"{host}:{port}", f"{host}:{int(port) + 1}"):
+            self.assertRaises(OSError, self.https, address, "/version")
+            self.assertRaises(OSError, self.https, address, "/version", identity=stranger)
+        everything = json.dumps({"key": "AA==", "range_end": "AA=="}).encode()
+        reply = json.loads(self.https(f"{host}:{port}", "/v3/kv/range", identity=member, body=everything)[1])
+        stored = b"".join(base64.b64decode(pair["key"]) + base64.b64decode(pair["value"]) for pair in reply["kvs"])
+        self.assertIn(b"firms/acme", stored)
+        self.assertNotIn(acme.partition(".")[2].encode(), stored)
+
+    def test_http_tells_only_administrators_more_than_health(self):
+        acme = self.firm("add", "acme", "--rights", "publish,subscribe")
+        address = self.brokers["a1"]["http"]
+        self.assertRaises(Exception, http_get, address, "/healthz")
+        self.assertEqual(self.https(address, "/healthz"), (200, "ok\n"))
+        for path in ("/status", "/metrics", "/healthz/../status"):
+            self.assertEqual(self.https(address, path)[0], 401)
+            self.assertEqual(self.https(address, path, f"Bearer {self.operator[:-4]}0000")[0], 401)
+            self.assertEqual(self.https(address, path, f"Bearer {acme}")[0], 403)
+        self.assertEqual(self.https(address, "/status", f"Bearer {self.operator}")[0], 200)
+        basic = base64.b64encode(f"anyone:{self.operator}".encode()).decode()
+        self.assertEqual(self.https(address, "/status", f"Basic {basic}")[0], 200)
+
+
+class Deployment(PlanningTest):
+    def test_a_plan_is_secure_and_stays_so_when_it_is_made_again(self):
+        self.assertEqual(self.make_plan("plan").returncode, 0)
+        plan = self.folder / "plan"
+        self.trust(plan)
+        self.adopt(plan / "cluster.json")
+        for secret in [*plan.glob("private/*"), *plan.glob("tls/*.key")]:
+            self.assertEqual(secret.stat().st_mode & 0o077, 0, secret)
+        self.assert_refused(self.make_plan("plan", "--insecure"), "would have no security")
+
+        for host in ("localhost", "127.7.2.1", "127.7.1.1", "127.7.1.2"):
+            self.spawn(WEIR, "node", "--plan", plan, "--host", host, "--data", self.folder / host)
+        self.await_health()
+        subscriber = self.subscribe("home-1", "watcher", "n > 0")
+        events = [{"n": n, "$payload": "x" * 50_000} for n in range(1, 400)]  # More than sockets hold.
+        self.publish("west-1", events)
+        self.assertEqual(subscriber.events(len(events)), events)
+
+        certificate = (plan / "tls" / "west-1.pem").read_text()
+        self.assertEqual(self.make_plan("plan").returncode, 0)
+        self.assertNotEqual((plan / "tls" / "west-1.pem").read_text(), certificate)
+        self.assertEqual(self.https(self.etcd[0]["client"], "/version", identity=plan / "tls" / "west-1")[0], 200)
+        self.assertEqual((plan / "private" / "operator.credential").read_text().strip(), self.operator)
+
+    def test_a_broker_without_security_stays_on_loopback_unless_told(self):
+        config = self.folder / "a1.toml"
+        lines = f'name = "a1"\nport = {self.port}\ndata = "data"\netcd = ["127.0.0.1:{self.port + 4}"]\n'
+        config.write_text(lines)
+        self.assertEqual(weir("broker", "--config", config, "--check").returncode, 0)
+        config.write_text(lines + 'listen = "0.0.0.0"\n')
+        self.assert_refused(weir("broker", "--config", config), "--insecure")
+        self.assertEqual(weir("broker", "--config", config, "--check", "--insecure").returncode, 0)
+        self.make_plan("open", "--insecure")
+        self.assertEqual(weir("broker", "--config", self.folder / "open/brokers/home-1.toml", "--check").returncode, 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
