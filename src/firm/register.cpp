@@ -30,6 +30,9 @@ Register::Register(Directory& directory, Accounts& accounts, std::string operato
 void Register::adopt(const std::string& name, const Directory::Value& value) {
   Account* known = accounts_.named(name);
   if (known ? value.revision <= known->revision : value.revision == 0 && name != kOperator) return;
+  // A change may cut off the very caller who made it, and the watch may tell of it before the write's own answer does.
+  for (Write& write : writes_)
+    if (write.done && write.bytes == value.bytes) std::exchange(write.done, nullptr)({});
   // A record that cannot be understood lets nobody in.
   Firm firm = value.revision ? decoded<Firm>(value.bytes).value_or(Firm{})
                              : Firm{{operator_hash_}, operator_hash_, {true, true, true, true}};
@@ -79,14 +82,16 @@ void Register::amend(const std::string& name, Amendment amendment, std::function
     if (Error error = amendment(firm); error.code != Code::ok) return done(error);
     if (const auto parsed = Bound::parse(firm.entitlement); !parsed) return done(parsed.error());
     firm.entitlement_version += account && firm.entitlement != account->firm.entitlement;
-    directory_.swap(kPrefix + name, account ? account->revision : 0, encoded(firm),
-                    [=, this](const Directory::Answer& answer) {
-                      if (!answer.reached) return done(kUnreachable);
-                      if (!answer.swapped) return amend(name, amendment, done);
-                      // First, since the change may cut off the very caller who is waiting to hear of it.
-                      done({});
-                      adopt(name, answer.value);
-                    });
+    const auto write = writes_.insert(writes_.end(), {encoded(firm), done});
+    const auto on_answer = [=, this](const Directory::Answer& answer) {
+      if (answer.reached) adopt(name, answer.value);
+      const bool is_owed = write->done != nullptr;
+      writes_.erase(write);
+      if (!is_owed) return;
+      if (!answer.reached) return done(kUnreachable);
+      answer.swapped ? done({}) : amend(name, amendment, done);
+    };
+    directory_.swap(kPrefix + name, account ? account->revision : 0, write->bytes, on_answer);
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <vector>
+#include <list>
 
 #include "firm/account.h"
 #include "ports/directory.h"
@@ -29,6 +29,12 @@ class Register {
   void amend(const std::string& firm, Amendment amendment, std::function<void(Error)> done);
 
  private:
+  /// A record on its way to the directory.
+  struct Write {
+    std::string bytes;
+    std::function<void(Error)> done;  ///< Null once it has been called.
+  };
+
   void adopt(const std::string& name, const Directory::Value& value);
 
   Directory& directory_;
@@ -36,6 +42,7 @@ class Register {
   const std::string operator_hash_;
   const OnChanged on_changed_;
   std::size_t checks_ = 0;
+  std::list<Write> writes_;
 };
 
 }  // namespace weir
