@@ -60,7 +60,7 @@ Instant Driver::turn(Instant now, int readable_fd) {
 }
 
 void Driver::read(Connection& connection) {
-  const Socket::Received received = connection.socket.receive(reactor_.scratch());
+  const Socket::Received received = connection.socket.receive(reactor_.input());
   if (received.closed) return fail(connection);
   has_trusted_ |= !received.bytes.empty();
   const Bytes rest = pass_frames(connection, complete_partial(connection, received.bytes));

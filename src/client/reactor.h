@@ -67,8 +67,8 @@ class Reactor {
 
   /// Changes the epoll events that a socket is watched for. With none it is not watched.
   void watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after);
-  /// Where all actors read to, so that an idle connection holds no buffer.
-  Buffer& scratch() { return scratch_; }
+  /// Where all actors read to, after clearing it, so that an idle connection holds no buffer.
+  Buffer& input() { return input_; }
 
  private:
   using ActorList = boost::intrusive::list<Actor, Uncounted>;
@@ -80,7 +80,7 @@ class Reactor {
   void finish_turns();
 
   int epoll_, bell_ = -1;
-  Buffer scratch_;
+  Buffer input_;
   std::vector<Actor*> watchers_;  ///< By file descriptor.
   ActorList awake_;
   boost::intrusive::multiset<Actor, Uncounted> alarms_;

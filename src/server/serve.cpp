@@ -100,6 +100,8 @@ void on_stop_signal(int) {
 
 std::optional<Error> serve(const Config& config) {
   for (const int number : {SIGINT, SIGTERM, SIGALRM}) std::signal(number, on_stop_signal);
+  // Or a native client in this process, calling for a stranger with no credential, would use ours.
+  for (const char* variable : {"WEIR_CREDENTIAL", "WEIR_CA"}) unsetenv(variable);
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
   auto claims = claim(config);
