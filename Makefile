@@ -3,7 +3,7 @@
 # make demo      plays a synthetic feed through a three-site cluster on this machine
 # make install   installs weir and the client library under PREFIX
 # make format    lays out the sources
-# The first four install whatever packages.txt lists that is missing.
+# The first four install whatever packages.txt lists that is missing, and `make test` also tests/packages.txt.
 
 BUILD ?= build
 PREFIX ?= /usr/local
@@ -23,6 +23,7 @@ all: configure
 	cmake --build $(BUILD) -j $(JOBS)
 
 test: all
+	@scripts/install-packages tests/packages.txt
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
 
 demo: weir

@@ -4,35 +4,12 @@
 
 #include <map>
 
+#include "admin/fields.h"
+
 namespace weir::admin {
 namespace {
 
 namespace json = boost::json;
-
-// Replies come from outside: a field that is missing or of the wrong type reads as empty, zero or false.
-const json::value& field(const json::value& object, std::string_view key) {
-  static const json::value kNothing;
-  const json::value* found = object.is_object() ? object.get_object().if_contains(key) : nullptr;
-  return found ? *found : kNothing;
-}
-
-std::string text(const json::value& object, std::string_view key) {
-  const json::string* found = field(object, key).if_string();
-  return found ? std::string(*found) : std::string();
-}
-
-std::uint64_t number(const json::value& object, std::string_view key) {
-  json::error_code ignored;
-  return field(object, key).to_number<std::uint64_t>(ignored);
-}
-
-bool flag(const json::value& object, std::string_view key) { return field(object, key) == json::value(true); }
-
-const json::array& list(const json::value& object, std::string_view key) {
-  static const json::array kNone;
-  const json::array* found = field(object, key).if_array();
-  return found ? *found : kNone;
-}
 
 struct Claim {
   const BrokerHealth* broker;
@@ -77,6 +54,10 @@ std::size_t BrokerHealth::count(std::string_view role) const {
   return std::ranges::count(copies, role, &LogCopy::role);
 }
 
+std::string_view BrokerHealth::state() const {
+  return retired ? "retired" : !up ? "down" : !ready ? "not ready" : draining ? "draining" : "up";
+}
+
 void BrokerHealth::take_report(const Result<json::value>& reply) {
   up = reply && text(*reply, "broker") == name;
   if (!up) {
@@ -87,7 +68,8 @@ void BrokerHealth::take_report(const Result<json::value>& reply) {
   ready = flag(report, "ready");
   for (const json::value& copy : list(report, "logs")) {
     copies.push_back({text(copy, "log"), text(copy, "role"), text(copy, "partner"), text(copy, "state"),
-                      number(copy, "epoch"), flag(copy, "complete"), flag(copy, "settled")});
+                      number(copy, "epoch"), flag(copy, "complete"), flag(copy, "settled"),
+                      number(copy, "entries_kept")});
   }
 }
 

@@ -13,6 +13,7 @@ struct LogCopy {
   std::string log, role, partner, state;
   std::uint64_t epoch = 0;
   bool complete = false, settled = false;
+  std::uint64_t entries_kept = 0;
 
   bool holds_role() const { return role == "primary" || role == "backup"; }
 };
@@ -28,6 +29,7 @@ struct BrokerHealth {
   std::vector<LogCopy> copies;
   boost::json::value report;  ///< Whole, with its links, counters and gauges. Null unless it is up.
 
+  std::string_view state() const;
   std::size_t count(std::string_view role) const;
   /// Takes the reply to {"op":"report"}.
   void take_report(const Result<boost::json::value>& reply);

@@ -2,7 +2,6 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
-#include <map>
 
 namespace weir::admin {
 namespace {
@@ -35,35 +34,82 @@ Result<json::value> interpret(const Result<std::string>& reply) {
   return parsed;
 }
 
-void gather_reports(std::vector<BrokerHealth>& brokers, ClientOptions options, Timeout timeout) {
-  Loop loop;
-  std::map<const BrokerHealth*, Client> asking;
-  for (BrokerHealth& broker : brokers) {
-    if (broker.retired) continue;
-    while (asking.size() == kMaxConnections) loop.poll(timeout);
-    options.servers = {broker.client};
-    Client& client = asking.try_emplace(&broker, loop, options).first->second;
-    client.ask(R"({"op":"report"})", timeout, [&](Result<std::string> reply) {
-      broker.take_report(interpret(reply));
-      asking.erase(&broker);
-    });
-  }
-  while (!asking.empty()) loop.poll(timeout);
-}
-
 }  // namespace
 
-Result<json::value> ask(const ClientOptions& cluster, const json::value& question, Timeout timeout) {
+Reply ask(const ClientOptions& cluster, const json::value& question, Timeout timeout) {
   Loop loop;
   return interpret(Client(loop, cluster).ask(json::serialize(question), timeout));
 }
 
 Health survey(const ClientOptions& cluster, Timeout timeout) {
-  Health health = Health::from_roster(ask(cluster, json::object{{"op", "roster"}}, timeout));
-  if (health.brokers.empty()) return health;
-  gather_reports(health.brokers, cluster, timeout);
+  Observer observer(cluster, timeout);
+  const Error error = observer.refresh_roster();
+  return error.code == Code::ok ? observer.look() : Health::from_roster(error);
+}
+
+void Observer::ask_for_roster() {
+  if (std::exchange(awaits_roster_, true)) return;
+  if (!any_) {
+    ClientOptions options = cluster_;
+    for (const BrokerHealth& broker : roster_.brokers) options.servers.push_back(broker.client);
+    any_.emplace(loop_, std::move(options));
+  }
+  any_->ask(R"({"op":"roster"})", timeout_, [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
+}
+
+Error Observer::take_roster() {
+  awaits_roster_ = false;
+  const Reply reply = *std::exchange(new_roster_, std::nullopt);
+  Health fresh = Health::from_roster(reply);
+  if (fresh.brokers.size() != roster_.brokers.size()) any_.reset();
+  if (!reply) return reply.error();
+  if (fresh.brokers.empty()) return {Code::protocol_error, "it names no brokers or no logs"};
+  roster_ = std::move(fresh);
+  return {};
+}
+
+Error Observer::refresh_roster() {
+  ask_for_roster();
+  while (!new_roster_) loop_.poll(timeout_);
+  return take_roster();
+}
+
+Health Observer::look() {
+  if (new_roster_) take_roster();
+  if (std::exchange(has_looked_, true)) ask_for_roster();
+  Health health = roster_;
+  ask_all(json::object{{"op", "report"}},
+          [&](std::size_t place, const Reply& reply) { health.brokers[place].take_report(reply); });
   health.judge();
   return health;
+}
+
+Client& Observer::client_for(const BrokerHealth& broker) {
+  ClientOptions options = cluster_;
+  options.servers = {broker.client};
+  return clients_.try_emplace(broker.client, loop_, std::move(options)).first->second;
+}
+
+Reply Observer::ask(const BrokerHealth& broker, const json::value& question) {
+  return interpret(client_for(broker).ask(json::serialize(question), timeout_));
+}
+
+void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& heard) {
+  const std::string written = json::serialize(question);
+  const bool keeps_connections = roster_.brokers.size() <= kMaxConnections;
+  std::size_t unanswered = 0;
+  for (std::size_t place = 0; place < roster_.brokers.size(); ++place) {
+    const BrokerHealth& broker = roster_.brokers[place];
+    if (broker.retired) continue;
+    while (unanswered == kMaxConnections) loop_.poll(timeout_);
+    ++unanswered;
+    client_for(broker).ask(written, timeout_, [&, place](Result<std::string> reply) {
+      heard(place, interpret(reply));
+      --unanswered;
+      if (!keeps_connections) clients_.erase(broker.client);
+    });
+  }
+  while (unanswered > 0) loop_.poll(timeout_);
 }
 
 }  // namespace weir::admin

@@ -1,9 +1,12 @@
 #include "broker/admin.h"
 
+#include <boost/algorithm/hex.hpp>
 #include <boost/json.hpp>
 
+#include "broker/explain.h"
 #include "broker/firm_admin.h"
 #include "broker/report.h"
+#include "filter/event.h"
 
 namespace weir {
 namespace {
@@ -62,19 +65,50 @@ void firms(const json::object& request, Roles& roles, Reply reply) {
   });
 }
 
+std::uint64_t number(const json::object& request, std::string_view field) {
+  json::error_code ignored;
+  const json::value* value = request.if_contains(field);
+  return value ? value->to_number<std::uint64_t>(ignored) : 0;
+}
+
+Result<json::object> explain(const json::object& request, Roles& roles) {
+  const std::string hex = text(request, "event"), session = text(request, "session");
+  if (hex.size() % 2 || hex.find_first_not_of("0123456789ABCDEFabcdef") != hex.npos)
+    return Error{Code::invalid_request, "the event must be in hexadecimal"};
+  const std::string bytes = boost::algorithm::unhex(hex);
+  if (Error error = validate_event(bytes); error.code != Code::ok) return error;
+  const EventView event(bytes);
+  if (!request.contains("stream")) return locate(roles, event, session, text(request, "publisher"));
+  if (number(request, "stream") >= roles.host.context.roster.shape.streams)
+    return Error{Code::invalid_request, "there is no such stream"};
+  const flow::Stream stream = number(request, "stream");
+  if (!request.contains("flow")) return explain_at_edge(roles, event, stream, session);
+  return explain_at_parent(roles, event, stream, text(request, "child"), number(request, "flow"));
+}
+
+std::string report(Roles* roles, const AddToReport& add_to_report) {
+  json::object report = roles ? report_of(*roles) : empty_report();
+  if (add_to_report) add_to_report(report);
+  return json::serialize(report);
+}
+
 }  // namespace
 
-void answer_operator(std::string_view question, Membership& membership, Roles* roles, Reply reply) {
+void answer_operator(std::string_view question, Membership& membership, Roles* roles, const AddToReport& add_to_report,
+                     Reply reply) {
   json::error_code malformed;
   const json::value parsed = json::parse(question, malformed);
   if (!parsed.is_object()) return reply(outcome({Code::invalid_request, "expected a JSON object"}));
   const json::object& request = parsed.get_object();
   const std::string op = text(request, "op");
 
-  if (!roles && op == "report") return reply(R"({"ready":false,"logs":[],"links":[],"counters":{},"gauges":{}})");
+  if (op == "report") return reply(report(roles, add_to_report));
   if (!roles) return reply(outcome({Code::unavailable, "this broker has not reached etcd yet"}));
-  if (op == "report") return reply(json::serialize(report_of(*roles)));
   if (op == "firm") return firms(request, *roles, std::move(reply));
+  if (op == "explain") {
+    const Result<json::object> hop = explain(request, *roles);
+    return reply(hop ? json::serialize(*hop) : outcome(hop.error()));
+  }
   if (op == "drain") return drain(request, membership, std::move(reply));
   if (op == "recover") return reply(outcome(recover(request, *roles)));
   if (op != "roster") return reply(outcome({Code::invalid_request, "unknown op: " + op}));

@@ -8,6 +8,7 @@ struct Broker::Parts {
   Parts(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now)
       : context{.settings = options.settings,
                 .operator_hash = std::move(options.operator_hash),
+                .started = now,
                 .now = now,
                 .random = std::mt19937_64(options.seed),
                 .listener = std::move(options.notice)},
@@ -17,6 +18,7 @@ struct Broker::Parts {
         peers(context, network),
         placements(context, directory),
         journal(context, disk),
+        add_to_report(std::move(options.add_to_report)),
         next_chores(now) {}
 
   Context context;
@@ -27,6 +29,7 @@ struct Broker::Parts {
   Placements placements;
   Journal journal;
   Host host{context, peers, placements, journal};
+  AddToReport add_to_report;
 
   Logs::Found found;
   std::optional<Roles> roles;  ///< Once enrolled.
@@ -105,7 +108,8 @@ void Broker::on_closed(ConnectionId connection) {
 void Broker::on_flushed(std::uint64_t token) { parts_->journal.on_flushed(token); }
 
 void Broker::ask(std::string_view json, std::function<void(std::string)> reply) {
-  answer_operator(json, parts_->membership, parts_->roles ? &*parts_->roles : nullptr, std::move(reply));
+  answer_operator(json, parts_->membership, parts_->roles ? &*parts_->roles : nullptr, parts_->add_to_report,
+                  std::move(reply));
 }
 
 void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> verdict) {

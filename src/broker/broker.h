@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/json/fwd.hpp>
 #include <functional>
 #include <memory>
 
@@ -23,6 +24,8 @@ struct BrokerOptions {
   std::function<void(std::string_view what, std::string_view detail)> notice;
   /// Of the first operator's credential (firm/credential.h). If it is empty, clients need none and may do anything.
   std::string operator_hash;
+  /// Adds what only the shell knows, such as processor time, to each report.
+  std::function<void(boost::json::object& report)> add_to_report;
 };
 
 enum class Port { peer, client };

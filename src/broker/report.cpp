@@ -38,6 +38,7 @@ json::array links_of(Roles& roles) {
       links.push_back({{"peer", context.name_of(child->link.peer)},
                        {"role", role},
                        {"lane", lane},
+                       {"flow", child->flow},
                        {"forwarded", child->forwarded},
                        {"withheld", child->offered - child->forwarded},
                        {"entries", child->entry_count}});
@@ -53,6 +54,8 @@ json::object counters_of(const Context& context) {
   const Counters& counters = context.counters;
   json::object all{{"events_published", counters.events_published},
                    {"events_refused", counters.events_refused},
+                   {"events_forwarded", counters.events_forwarded},
+                   {"events_withheld", counters.events_withheld},
                    {"events_pulled", counters.events_pulled},
                    {"events_wanted", counters.events_wanted},
                    {"events_replayed", counters.events_replayed},
@@ -63,7 +66,7 @@ json::object counters_of(const Context& context) {
                    {"edge_summary_updates", counters.edge_summary_updates},
                    {"relay_summary_updates", counters.relay_summary_updates},
                    {"bytes_between_sites", counters.bytes_between_sites}};
-  for (const auto& [what, count] : context.noticed) all[what] = count;
+  for (const auto& [what, kind] : context.notices.kinds()) all[what] = kind.count;
   return all;
 }
 
@@ -85,11 +88,6 @@ json::object gauges_of(Roles& roles) {
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
 }
 
-std::string_view state_of(const Session* session) {
-  static constexpr std::array kNames{"opening", "joining", "behind", "catching up", "live", "ending", "gone"};
-  return session ? kNames[raw(session->state)] : "away";
-}
-
 json::array slowest_of(const Edge& edge) {
   constexpr std::size_t kShown = 5;
   std::vector<std::tuple<Duration, std::string_view, std::string_view>> lagging;
@@ -104,7 +102,51 @@ json::array slowest_of(const Edge& edge) {
   return slowest;
 }
 
+/// Only the buckets from the first that is used to the last.
+json::object histogram_of(const Durations& durations) {
+  const auto& buckets = durations.buckets;
+  const auto first = std::ranges::find_if(buckets, std::identity{});
+  const auto last = std::max(first, std::find_if(buckets.rbegin(), buckets.rend(), std::identity{}).base());
+  return {{"first", first - buckets.begin()}, {"counts", json::array(first, last)}, {"sum_us", durations.total / 1us}};
+}
+
+json::object timings_of(const Timings& timings) {
+  return {{"publish", histogram_of(timings.publish)},
+          {"change", histogram_of(timings.change)},
+          {"fence", histogram_of(timings.fence)},
+          {"flush", histogram_of(timings.flush)}};
+}
+
+json::object notices_of(const Notices& notices) {
+  json::object counts;
+  for (const auto& [what, kind] : notices.kinds()) counts[what] = kind.count;
+  return counts;
+}
+
+json::array news_of(const Context& context) {
+  constexpr Duration kFresh = 60s;
+  json::array news;
+  for (const auto& [what, kind] : context.notices.kinds())
+    for (const auto& [number, when, detail] : kind.latest)
+      if (const Duration age = context.now - when; age < kFresh)
+        news.push_back({{"number", number}, {"age_ms", age / 1ms}, {"what", what}, {"detail", detail}});
+  return news;
+}
+
 }  // namespace
+
+std::string_view state_of(const Session* session) {
+  static constexpr std::array kNames{"opening", "joining", "behind", "catching up", "live", "ending", "gone"};
+  return session ? kNames[raw(session->state)] : "away";
+}
+
+json::object empty_report() {
+  return {{"ready", false},
+          {"logs", json::array()},
+          {"links", json::array()},
+          {"counters", json::object()},
+          {"gauges", json::object()}};
+}
 
 json::object report_of(Roles& roles) {
   const Context& context = roles.host.context;
@@ -117,10 +159,15 @@ json::object report_of(Roles& roles) {
           {"site", self.site},
           {"ready", logs_are_settled && roles.edge.intake().is_attached()},
           {"draining", self.draining},
+          {"incarnation", std::to_string(roles.host.peers.incarnation())},
+          {"uptime_ms", (context.now - context.started) / 1ms},
           {"logs", logs_of(roles)},
           {"links", links_of(roles)},
           {"counters", counters_of(context)},
           {"gauges", gauges_of(roles)},
+          {"timings", timings_of(context.timings)},
+          {"notices", notices_of(context.notices)},
+          {"news", news_of(context)},
           {"slowest", slowest_of(roles.edge)}};
 }
 

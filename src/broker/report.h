@@ -8,5 +8,10 @@ namespace weir {
 
 /// What this broker holds, and how it is doing.
 boost::json::object report_of(Roles& roles);
+/// For a broker that has not reached etcd yet.
+boost::json::object empty_report();
+
+/// Such as "live", or "away" for null.
+std::string_view state_of(const Session* session);
 
 }  // namespace weir

@@ -4,6 +4,7 @@
 
 #include "admin/survey.h"
 #include "cli/client_flags.h"
+#include "cli/tables.h"
 
 namespace weir::cli {
 namespace {
@@ -31,6 +32,10 @@ void print_for_people(const admin::Health& health) {
               broker.client);
   }
   if (!health.brokers.empty()) fmt::print("\n");
+  const admin::Pulse pulse = admin::Pulse::between({}, health);
+  for (const std::string& table :
+       {stream_table(pulse, pulse.streams.size()), slow_session_table(pulse, pulse.slowest.size())})
+    if (!table.empty()) fmt::print("{}\n", table);
   if (health.healthy()) {
     return fmt::print("Healthy: {} brokers are up, and all {} logs have two complete copies.\n", serving, health.logs);
   }

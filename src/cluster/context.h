@@ -1,10 +1,11 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <random>
 
+#include "base/durations.h"
 #include "cluster/layout.h"
+#include "cluster/notices.h"
 #include "cluster/settings.h"
 #include "firm/account.h"
 
@@ -14,8 +15,10 @@ namespace weir {
 struct Counters {
   std::uint64_t events_published = 0;
   std::uint64_t events_refused = 0;
-  std::uint64_t events_pulled = 0;  ///< Arrived at this edge.
-  std::uint64_t events_wanted = 0;  ///< Of those, the ones that some filter here accepted.
+  std::uint64_t events_forwarded = 0;  ///< By streams and relays here, once for each child that was sent one.
+  std::uint64_t events_withheld = 0;   ///< Once for each child whose summary spared it one.
+  std::uint64_t events_pulled = 0;     ///< Arrived at this edge.
+  std::uint64_t events_wanted = 0;     ///< Of those, the ones that some filter here accepted.
   std::uint64_t events_replayed = 0;
   std::uint64_t deliveries = 0;
   std::uint64_t deliveries_held = 0;
@@ -24,6 +27,14 @@ struct Counters {
   std::uint64_t edge_summary_updates = 0;
   std::uint64_t relay_summary_updates = 0;  ///< Summed over this broker's relays, so once for each lane.
   std::uint64_t bytes_between_sites = 0;    ///< Received from brokers in other sites.
+};
+
+/// Each of these starts and ends on this broker's own clock, so it means the same however machines' clocks differ.
+struct Timings {
+  Durations publish;  ///< For each event: from its entry being appended until that is saved.
+  Durations change;   ///< From a change's arrival to its acknowledgement.
+  Durations fence;    ///< From this edge to every stream's primary and backup, and back the way that events come.
+  Durations flush;    ///< Of the journal.
 };
 
 /// What every part of one broker shares: who it is, what time it is, and when it next needs a turn.
@@ -37,13 +48,14 @@ struct Context {
   std::string operator_hash;  ///< Empty in a cluster without security.
   Accounts accounts;
 
-  Instant now;
+  Instant started, now;
   Instant next_turn = kNever;
   bool chores = false;  ///< True once in each heartbeat: the time for work that is never urgent.
 
   std::mt19937_64 random;
   Counters counters;
-  std::map<std::string, std::uint64_t, std::less<>> noticed;
+  Timings timings;
+  Notices notices;
   std::function<void(std::string_view what, std::string_view detail)> listener;
 
   void wake_at(Instant when) { next_turn = std::min(next_turn, when); }
@@ -55,7 +67,7 @@ struct Context {
   }
 
   void notice(std::string_view what, std::string_view detail = {}) {
-    ++noticed[std::string(what)];
+    notices.add(what, detail, now);
     if (listener) listener(what, detail);
   }
 

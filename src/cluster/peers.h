@@ -33,6 +33,8 @@ class Peers {
   bool is_steady(BrokerId peer) const;
   bool is_alive(Link link) const { return link && link.connection == slots_[raw(link.peer)].established; }
   std::size_t count() const;
+  /// Different for every start of a process.
+  std::uint64_t incarnation() const { return incarnation_; }
 
   Buffer& output(Link link);
   std::size_t backlog(Link link) const;

@@ -94,6 +94,12 @@ void Journal::hand_over() {
   if (!unsent_.empty()) disk_.append(segment_, std::exchange(unsent_, {}));
 }
 
+void Journal::on_flushed(Mark mark) {
+  flushed_ = mark;
+  bytes_flushed_ = bytes_requested_;
+  context_.timings.flush.record(context_.now - flush_began_);
+}
+
 void Journal::work() {
   for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front())
     disk_.remove(doomed_.front().first);
@@ -102,6 +108,7 @@ void Journal::work() {
   hand_over();
   disk_.flush(requested_ = written_);
   bytes_requested_ = bytes_written_;
+  flush_began_ = context_.now;
   next_flush_ = context_.now + context_.settings.flush_tick;
 }
 

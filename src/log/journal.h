@@ -52,7 +52,7 @@ class Journal {
   std::size_t segment_count() const { return live_records_.size(); }
   bool is_nearly_full() const { return disk_.free_bytes() < context_.settings.disk_reserve_bytes; }
 
-  void on_flushed(Mark mark) { flushed_ = mark, bytes_flushed_ = bytes_requested_; }
+  void on_flushed(Mark mark);
   void work();
 
  private:
@@ -67,7 +67,7 @@ class Journal {
   Buffer unsent_;
   Mark written_ = 0, requested_ = 0, flushed_ = 0;
   std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0;
-  Instant next_flush_;
+  Instant flush_began_, next_flush_;
   std::map<std::uint64_t, std::uint64_t> live_records_;  ///< By segment.
   std::deque<std::pair<std::uint64_t, Mark>> doomed_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <optional>
 #include <string_view>
@@ -16,6 +17,10 @@ void log(std::string_view what, std::string_view detail);
 
 /// Raises the limit on open files as far as is allowed, and returns it.
 std::size_t raise_open_file_limit();
+
+/// Of all this process's threads, in the kernel and out of it.
+std::chrono::microseconds processor_time();
+std::size_t resident_bytes();
 
 /// The name that top and perf show for the calling thread.
 void name_this_thread(const char* name);

@@ -60,6 +60,7 @@ void Audience::drop(Child::Entry& entry) {
 
 void Audience::choose(Child& child, bool unfiltered) {
   events_at_choice_ = events_;
+  child.forwarded_at_choice_ = child.forwarded;
   chosen_.push_back(&child);
   if (unfiltered)
     unfiltered_.push_back(&child);
@@ -70,7 +71,11 @@ void Audience::choose(Child& child, bool unfiltered) {
 void Audience::clear_choice() {
   for (Child* child : chosen_) {
     seats_[child->slot].filtered = nullptr;
-    child->offered += events_ - events_at_choice_;
+    const std::uint64_t offered = events_ - events_at_choice_;
+    const std::uint64_t forwarded = child->forwarded - child->forwarded_at_choice_;
+    child->offered += offered;
+    context_.counters.events_forwarded += forwarded;
+    context_.counters.events_withheld += offered - forwarded;
   }
   chosen_.clear();
   unfiltered_.clear();
@@ -88,6 +93,12 @@ void Audience::forward(const flow::Event& event, const BatchMatcher::Tags& slots
     Seat& seat = seats_[slot];
     if (seat.filtered && std::exchange(seat.last_event, events_) != events_) copy_for(*seat.filtered);
   }
+}
+
+bool Audience::wants(const Child& child, EventView event) {
+  std::vector<std::uint32_t> slots;
+  index_.match(event.bytes(), slots);
+  return std::ranges::count(slots, child.slot) > 0;
 }
 
 void Audience::work() {

@@ -38,6 +38,7 @@ struct Child {
   };
   static constexpr Index::Handle kNone = ~0u;
   std::vector<Entry> entries_;
+  std::uint64_t forwarded_at_choice_ = 0;
 };
 
 /// The children of a stream's primary or of a relay, with all their summaries in one index.
@@ -71,6 +72,9 @@ class Audience {
 
   std::uint64_t offered() const { return events_; }
   std::uint64_t wanted() const { return events_wanted_; }
+
+  /// Whether the child's summary, as it stands here, admits the event. For explanations.
+  bool wants(const Child& child, EventView event);
 
   /// Lets go of children whose links have died, and of their entries a slice at a time.
   void work();

@@ -5,6 +5,9 @@
 #include "route/entries.h"
 
 namespace weir {
+namespace {
+constexpr std::size_t kMostTimedFences = 1024;
+}
 
 Intake::Intake(Switchboard& board, Consumer& consumer)
     : Intake(board, consumer, std::nullopt, board.context.layout.relay_tiers(board.context.self),
@@ -65,6 +68,7 @@ void Intake::push(std::uint64_t pulled, std::uint64_t wanted) {
     connect(context.layout.relay_tiers(context.self));
   narrowing_.observe(pulled, wanted);
   narrow();
+  time_fences();
   for (const auto& uplink : uplinks_)
     if (uplink->tend()) request_fence();
 
@@ -75,11 +79,19 @@ void Intake::push(std::uint64_t pulled, std::uint64_t wanted) {
     sent_ = requested_;
     next_fence_ = context.now + tick_;
     context.counters.fences += !lane_;
+    if (!lane_ && timed_.size() < kMostTimedFences) timed_.emplace_back(sent_, context.now);
   }
   if (!context.chores) return;
   send_changes();  // Narrowing has no fence of its own.
   for (const auto& uplink : uplinks_) uplink->send_floors(floors_);
   floors_.clear();
+}
+
+void Intake::time_fences() {
+  Context& context = board_.context;
+  const flow::FenceNumber done = timed_.empty() ? 0 : passed();
+  for (; !timed_.empty() && timed_.front().first <= done; timed_.pop_front())
+    context.timings.fence.record(context.now - timed_.front().second);
 }
 
 void Intake::send_changes() {

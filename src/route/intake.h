@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "route/narrowing.h"
 #include "route/uplink.h"
 
@@ -17,6 +19,7 @@ class Intake {
   const Summary& summary() const { return *summary_; }
   Position cursor(flow::Stream stream) const { return taps_[stream]->cursor(); }
   bool is_attached() const;
+  const std::vector<std::unique_ptr<Uplink>>& uplinks() const { return uplinks_; }
 
   /// Asks for a fence, and returns its number. It is always one that has not left yet: one already on its way may have
   /// had a marker cut before an event that the caller is owed.
@@ -38,6 +41,7 @@ class Intake {
   void connect(std::uint32_t parent_tier);
   void narrow();
   void send_changes();
+  void time_fences();
 
   Switchboard& board_;
   const std::optional<std::uint32_t> lane_;
@@ -48,6 +52,7 @@ class Intake {
   std::uint32_t parent_tier_ = 0, roster_size_ = 0;
   flow::FenceNumber requested_ = 0, sent_ = 0;
   Instant next_fence_;
+  std::deque<std::pair<flow::FenceNumber, Instant>> timed_;  ///< An edge's fences that are on their way.
   Narrowing narrowing_;
   std::vector<flow::Floor> floors_;
   Buffer encoded_;

@@ -34,6 +34,7 @@ class ChildEnd {
 
   bool is_attached() const { return board_.peers.is_alive(link_); }
   Link link() const { return link_; }
+  flow::Id id() const { return id_; }
 
   virtual void on(const flow::Batch& batch) = 0;
   virtual void on(const flow::Advertisement&) {}
@@ -45,7 +46,6 @@ class ChildEnd {
   void attach(Link link, std::uint32_t tier, std::uint32_t number, Position from, Position until);
   void detach();
 
-  flow::Id id() const { return id_; }
   template <class Message>
   void send(const Message& message) {
     board_.peers.send(link_, message);

@@ -2,6 +2,9 @@
 
 #include <boost/json.hpp>
 
+#include "admin/metrics.h"
+#include "os/process.h"
+
 namespace weir::server {
 namespace {
 
@@ -35,23 +38,27 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
     });
   }
   if (request.path == "/status") {
-    return ask_(kReport, [this, respond](std::string report) {
-      respond({200, with_shell_figures(report), "application/json"});
+    return ask_(kReport, [respond](std::string report) { respond({200, report + '\n', "application/json"}); });
+  }
+  if (request.path == "/metrics") {
+    return ask_(kReport, [respond](std::string report) {
+      respond({200, admin::metrics_of(object_in(report)), "text/plain; version=0.0.4; charset=utf-8"});
     });
   }
-  respond({404, "try /healthz, /readyz or /status\n"});
+  respond({404, "try /healthz, /readyz, /metrics or /status\n"});
 }
 
-std::string Endpoints::with_shell_figures(std::string_view report) const {
-  const Durations& turns = loop_.turns();
-  const TcpNetwork::Counters& counters = loop_.network().counters();
-  json::object status = object_in(report);
-  status["shell"] = json::object{{"turns", turns.count},
+void add_shell_figures(const EventLoop& loop, json::object& report) {
+  const Durations& turns = loop.turns();
+  const TcpNetwork::Counters& counters = loop.network().counters();
+  report["shell"] = json::object{{"processor_us", os::processor_time().count()},
+                                 {"resident_bytes", os::resident_bytes()},
+                                 {"turns", turns.count},
                                  {"busy_us", turns.total / 1us},
                                  {"turn_p50_us", turns.bound(0.5) / 1us},
                                  {"turn_p99_us", turns.bound(0.99) / 1us},
                                  {"turn_max_us", turns.longest / 1us},
-                                 {"connections", loop_.network().connections()},
+                                 {"connections", loop.network().connections()},
                                  {"reads", counters.reads},
                                  {"writes", counters.writes},
                                  {"bytes_read", counters.bytes_read},
@@ -62,7 +69,6 @@ std::string Endpoints::with_shell_figures(std::string_view report) const {
                                  {"tls_failures", counters.tls_failures},
                                  {"dropped_for_garbage", counters.dropped_for_garbage},
                                  {"dropped_for_silence", counters.dropped_for_silence}};
-  return json::serialize(status) + '\n';
 }
 
 }  // namespace weir::server

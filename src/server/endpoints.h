@@ -15,19 +15,19 @@ class Endpoints {
   /// Broker::authenticate.
   using Authenticate = std::function<void(std::string credential, std::function<void(Result<Rights>)> verdict)>;
 
-  Endpoints(const EventLoop& loop, Ask ask, Authenticate authenticate)
-      : loop_(loop), ask_(std::move(ask)), authenticate_(std::move(authenticate)) {}
+  Endpoints(Ask ask, Authenticate authenticate) : ask_(std::move(ask)), authenticate_(std::move(authenticate)) {}
 
   /// Call it on the loop's thread. All but /healthz and /readyz takes the right to administer.
   void answer(const http::Server::Request& request, http::Server::Respond respond);
 
  private:
   void route(const http::Server::Request& request, http::Server::Respond respond);
-  std::string with_shell_figures(std::string_view report) const;
 
-  const EventLoop& loop_;
   Ask ask_;
   Authenticate authenticate_;
 };
+
+/// Adds what the process and its event loop have done to a broker's report.
+void add_shell_figures(const EventLoop& loop, boost::json::object& report);
 
 }  // namespace weir::server

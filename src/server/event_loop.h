@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "server/durations.h"
+#include "base/durations.h"
 #include "server/pacer.h"
 #include "server/tcp_network.h"
 

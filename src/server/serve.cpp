@@ -40,14 +40,15 @@ TcpNetwork::Options network_options(const os::Descriptor& listener, Tls tls) {
           .tls = std::move(tls)};
 }
 
-BrokerOptions broker_options(const Config& config) {
+BrokerOptions broker_options(const Config& config, const EventLoop& loop) {
   std::random_device random;
   return {.self = config.place.member(),
           .founders = config.founders,
           .settings = config.tuning,
           .seed = std::uint64_t{random()} << 32 | random(),
           .notice = os::log,
-          .operator_hash = config.security ? config.security->operator_hash : ""};
+          .operator_hash = config.security ? config.security->operator_hash : "",
+          .add_to_report = std::bind_front(add_shell_figures, std::cref(loop))};
 }
 
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
@@ -59,8 +60,8 @@ class Shell final : public Protocol {
               [this](std::uint64_t token) { loop_.post([this, token] { broker_.on_flushed(token); }); }),
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                     std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
-        broker_(broker_options(config), loop_.network(), disk_, directory_, Instant::clock::now()),
-        endpoints_(loop_, std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_)),
+        broker_(broker_options(config, loop_), loop_.network(), disk_, directory_, Instant::clock::now()),
+        endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_)),
         http_(std::move(claims.http), network.tls.for_clients,
               [this](http::Server::Request request, http::Server::Respond respond) {
                 loop_.post([=, this] { endpoints_.answer(request, respond); });

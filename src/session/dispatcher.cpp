@@ -35,6 +35,18 @@ void Dispatcher::withdraw(Version version) {
     summary_.remove(member);
 }
 
+std::vector<wire::SubscriptionId> Dispatcher::accepting(const Session& session, Bytes event) {
+  std::vector<Version> matches;
+  index_.match(event, matches);
+  std::vector<wire::SubscriptionId> ids;
+  for (const Version version : matches) {
+    const Entry& entry = versions_[version];
+    if (entry.session == &session && (entry.phase == Phase::steady || entry.phase == Phase::leaving))
+      ids.push_back(entry.id);
+  }
+  return ids;
+}
+
 void Dispatcher::sort_by_session(const BatchMatcher::Tags& matches) {
   sessions_.clear();
   if (matches_.size() < matches.size()) matches_.resize(2 * matches.size());

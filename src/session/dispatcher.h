@@ -31,6 +31,8 @@ class Dispatcher {
   /// Stops the summary from covering it.
   void withdraw(Version version);
   std::size_t size() const { return index_.size(); }
+  /// The session's subscriptions in force that accept the event. For explanations.
+  std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
   /// A batch holds only a few events, so a turn's are gathered and then matched together.
   void gather_live(const flow::Batch& batch);

@@ -42,6 +42,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   // ---- For reports ----
 
   const Intake& intake() const { return intake_; }
+  Dispatcher& dispatcher() { return dispatcher_; }
   std::size_t filters() const { return dispatcher_.size(); }
   std::size_t backlog_bytes() const { return backlog_bytes_; }
   /// How long ago, roughly, the edge was where that cursor is.

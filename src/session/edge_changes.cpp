@@ -18,7 +18,8 @@ void Edge::change(Seat seat, const wire::Change& change) {
     return end(*session, {Code::protocol_error, "changes were sent out of turn"});
   session->client_has = change.answered;
   // One byte too many is enough for the parser to refuse it.
-  session->changes.push_back({change.op, change.id, std::string(change.selector.substr(0, kMaxSelectorBytes + 1))});
+  session->changes.push_back(
+      {change.op, change.id, std::string(change.selector.substr(0, kMaxSelectorBytes + 1)), context_.now});
   if (!std::exchange(session->is_queued_to_admit, true)) to_admit_.push_back(session->shared_from_this());
 }
 
@@ -143,6 +144,7 @@ void Edge::close_window(Session& session) {
   session.admitted -= session.window;
   for (; session.window > 0; --session.window, session.changes.pop_front()) {
     const Change& change = session.changes.front();
+    context_.timings.change.record(context_.now - change.arrived);
     if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
     if (change.brings != kNoVersion) dispatcher_.set_phase(change.brings, Phase::steady);
   }

@@ -21,6 +21,7 @@ struct Change {
   wire::Op op;
   wire::SubscriptionId id;
   std::string selector;
+  Instant arrived;
 
   // Known once it has been admitted.
   std::uint64_t fence = 0;

@@ -101,6 +101,7 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
       continue;
     }
     ++context_.counters.events_published;
+    ++event_count_;
     events_.append_varint(publication.size());
     publication.write(events_);
   }
@@ -126,7 +127,9 @@ void Inlet::append(std::function<void()> saved) {
   entry_.append(events_.view());
   notes_.clear();
   events_.clear();
-  replica_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved)] {
+  replica_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),
+                                  began = context_.now, events = std::exchange(event_count_, 0)] {
+    context_.timings.publish.record(context_.now - began, events);
     for (const auto& [seat, through] : answers) answer(seat, through);
     if (saved) saved();
   });

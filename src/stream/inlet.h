@@ -55,6 +55,7 @@ class Inlet {
 
   // The entry being gathered.
   Buffer notes_, events_, entry_;
+  std::uint64_t event_count_ = 0;
   std::vector<std::pair<Seat, std::uint64_t>> answers_;
 };
 

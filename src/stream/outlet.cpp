@@ -58,15 +58,17 @@ Position Outlet::limit_of(const Reading& child) const {
   return child.until ? std::min(child.until, replica_.committed()) : replica_.committed();
 }
 
+bool Outlet::is_filtered(const Child& child) const {
+  const auto& reading = static_cast<const Reading&>(child);
+  // When in doubt, forward: entries that the old advertisement kept away may match what is being published now.
+  return reading.until ? reading.steered.has_value() : reading.steered == ledger_.advertised_terms();
+}
+
 /// Reads one chunk of the log for children that are all at the same place, so that each event is matched once.
 void Outlet::read_for(const std::vector<Reading*>& children) {
   Chain& chain = replica_.chain();
   const Position limit = limit_of(*children.front());
-  for (Reading* child : children) {
-    // When in doubt, forward: entries that the old advertisement kept away may match what is being published now.
-    const bool is_filtered = child->until ? child->steered.has_value() : child->steered == ledger_.advertised_terms();
-    audience_.choose(*child, !is_filtered);
-  }
+  for (Reading* child : children) audience_.choose(*child, !is_filtered(*child));
   std::size_t bytes = 0;
   Position cursor = children.front()->cursor;
   for (auto entry = chain.after(cursor); bytes < context_.settings.chunk_bytes; ++entry) {

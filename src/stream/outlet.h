@@ -20,6 +20,8 @@ class Outlet : public Parent {
   void on(Child& child, const flow::Floors& floors) override;
   void on(Child& child, const flow::Steered& steered) override;
   void on(Child& child, const flow::More&) override { ++static_cast<Reading&>(child).credit; }
+  /// False while the child is sent everything, because its entries were chosen under an older advertisement.
+  bool is_filtered(const Child& child) const;
   void work();
 
  private:

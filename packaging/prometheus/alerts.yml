@@ -1,0 +1,54 @@
+# Example alerts for brokers scraped under the job name "weir". docs/monitoring.md says what to do about each.
+groups:
+  - name: weir
+    rules:
+      - alert: WeirBrokerDown
+        expr: up{job="weir"} == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+
+      - alert: WeirLogHasOneCopy
+        expr: min by (log) (weir_log_settled{role!="spare"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.log }} would not survive another crash"}
+
+      - alert: WeirBrokerNotReady
+        expr: weir_ready == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is running, but not serving in full"}
+
+      - alert: WeirDiskNearlyFull
+        expr: weir_disk_nearly_full == 1
+        labels: {severity: critical}
+        annotations: {summary: "Streams on {{ $labels.instance }} refuse events for lack of disk"}
+
+      - alert: WeirSessionsEnded
+        expr: increase(weir_notices_total{what=~"data_lost|session_expired"}[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Sessions on {{ $labels.instance }} were ended with {{ $labels.what }}"}
+
+      - alert: WeirSessionLagging
+        expr: weir_session_lag_seconds > 120
+        labels: {severity: warning}
+        annotations: {summary: "A session on {{ $labels.instance }} is over two minutes behind"}
+
+      - alert: WeirChangesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(weir_change_seconds_bucket[2m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "One change in a hundred takes over 50 ms"}
+
+      - alert: WeirDiskSlow
+        expr: histogram_quantile(0.99, rate(weir_flush_seconds_bucket[2m])) > 0.025
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "One flush in a hundred on {{ $labels.instance }} takes over 25 ms"}
+
+      - alert: WeirLoopSaturated
+        expr: rate(weir_loop_busy_seconds_total[2m]) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has little room left for a burst or a failover"}

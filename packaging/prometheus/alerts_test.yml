@@ -1,0 +1,40 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a failover that heals is quiet, and one that does not is loud
+    interval: 30s
+    input_series:
+      - {series: 'weir_log_settled{log="stream-0",role="primary"}', values: 1 0 1 1 1 1 1}
+      - {series: 'weir_log_settled{log="stream-0",role="spare"}', values: 0x6}
+      - {series: 'weir_log_settled{log="stream-1",role="primary"}', values: 1 0x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: WeirLogHasOneCopy
+        exp_alerts:
+          - exp_labels: {severity: critical, log: stream-1}
+            exp_annotations: {summary: stream-1 would not survive another crash}
+
+  - name: the first session to expire is noticed
+    interval: 1m
+    input_series:
+      - {series: 'weir_notices_total{instance="a1",what="session_expired"}', values: 0 0 1 1}
+      - {series: 'weir_notices_total{instance="a1",what="took_over"}', values: 0 0 1 1}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: WeirSessionsEnded
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a1, what: session_expired}
+            exp_annotations: {summary: Sessions on a1 were ended with session_expired}
+
+  - name: two slow changes in a hundred are too many
+    interval: 1m
+    input_series:
+      - {series: 'weir_change_seconds_bucket{le="0.049152"}', values: 0+98x10}
+      - {series: 'weir_change_seconds_bucket{le="0.065536"}', values: 0+100x10}
+      - {series: 'weir_change_seconds_bucket{le="+Inf"}', values: 0+100x10}
+    alert_rule_test:
+      - eval_time: 9m
+        alertname: WeirChangesSlow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: One change in a hundred takes over 50 ms}

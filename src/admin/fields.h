@@ -1,0 +1,59 @@
+#pragma once
+
+// Replies come from outside: a field that is missing or of the wrong type reads as empty, zero or false.
+
+#include <boost/json/value.hpp>
+#include <string>
+
+#include "base/durations.h"
+
+namespace weir::admin {
+
+inline const boost::json::value& field(const boost::json::value& object, std::string_view key) {
+  static const boost::json::value kNothing;
+  const boost::json::value* found = object.is_object() ? object.get_object().if_contains(key) : nullptr;
+  return found ? *found : kNothing;
+}
+
+inline std::string text(const boost::json::value& object, std::string_view key) {
+  const boost::json::string* found = field(object, key).if_string();
+  return found ? std::string(*found) : std::string();
+}
+
+inline std::uint64_t number(const boost::json::value& value) {
+  boost::json::error_code ignored;
+  return value.to_number<std::uint64_t>(ignored);
+}
+
+inline std::uint64_t number(const boost::json::value& object, std::string_view key) {
+  return number(field(object, key));
+}
+
+inline bool flag(const boost::json::value& object, std::string_view key) {
+  return field(object, key) == boost::json::value(true);
+}
+
+inline const boost::json::array& list(const boost::json::value& object, std::string_view key) {
+  static const boost::json::array kNone;
+  const boost::json::array* found = field(object, key).if_array();
+  return found ? *found : kNone;
+}
+
+inline const boost::json::object& table(const boost::json::value& object, std::string_view key) {
+  static const boost::json::object kNone;
+  const boost::json::object* found = field(object, key).if_object();
+  return found ? *found : kNone;
+}
+
+/// One of a report's timings.
+inline Durations histogram(const boost::json::value& report, std::string_view timing) {
+  const boost::json::value& written = field(field(report, "timings"), timing);
+  Durations durations;
+  std::uint64_t bucket = number(written, "first");
+  for (const boost::json::value& count : list(written, "counts"))
+    if (bucket < Durations::kBuckets) durations.count += durations.buckets[bucket++] = number(count);
+  durations.total = 1us * number(written, "sum_us");
+  return durations;
+}
+
+}  // namespace weir::admin

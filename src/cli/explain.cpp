@@ -1,0 +1,60 @@
+#include "admin/explain.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "admin/fields.h"
+#include "cli/client_flags.h"
+#include "jsonl/read.h"
+
+namespace weir::cli {
+namespace {
+
+using namespace admin;
+
+struct ExplainFlags : ClientFlags {
+  std::string session, publisher, event;
+};
+
+void print_for_people(const boost::json::value& explanation) {
+  for (const boost::json::value& hop : list(explanation, "hops")) {
+    const std::string role = text(hop, "role") == "stream" ? text(explanation, "stream") : text(hop, "role");
+    const char* mark = !flag(hop, "reached") ? "    " : flag(hop, "passes") ? "pass" : "STOP";
+    fmt::print("{}  {} on {} (site {}){} {}\n", mark, role, text(hop, "broker"), number(hop, "site"),
+               flag(hop, "reached") ? "" : ", which it does not reach,", text(hop, "verdict"));
+    for (const boost::json::value& reason : list(hop, "reasons"))
+      fmt::print("        {}\n", reason.as_string().c_str());
+  }
+  const std::string outcome = text(explanation, "outcome");
+  fmt::print("\nPublished now, the event would {}.\n", outcome == "delivered" ? "be delivered"
+                                                       : outcome == "kept"
+                                                           ? "be kept in the stream's log until the session catches up"
+                                                           : "not be delivered");
+}
+
+int run(const ExplainFlags& flags) {
+  jsonl::EventReader reader;
+  const Result<EventView> event = reader.read(flags.event);
+  if (!event) return fail(event.error());
+  Observer cluster(flags.options(), kSurveyTimeout);
+  const Reply explanation = explain(cluster, {flags.session, std::string(event->bytes()), flags.publisher});
+  if (!explanation) return fail(explanation.error());
+  flags.json ? fmt::print("{}\n", boost::json::serialize(*explanation)) : print_for_people(*explanation);
+  return 0;
+}
+
+const Registration registration(
+    "explain", "Say, hop by hop, why an event would reach a session or not", [](Command& command) {
+      auto& flags = command.state<ExplainFlags>();
+      flags.declare(command);
+      command.option("EVENT", flags.event, "Its attributes, as a JSON object. It is not published").required();
+      command.option("--session", flags.session, "The session's name").value_name("NAME").required();
+      command.option("--publisher", flags.publisher, "Follow this publisher's stream (default: the first that fits)")
+          .value_name("NAME");
+      command.examples(R"(weir explain --session alarms '{"room": "lab", "celsius": 21.5}')");
+      command.run([&] { return run(flags); });
+    });
+
+}  // namespace
+}  // namespace weir::cli
