@@ -61,6 +61,66 @@ TEST_F(Operation, APowerCutEverywhereLosesNothingAcknowledged) {
   }
 }
 
+TEST_F(Operation, ABrokerBackWithAnOldDiskDoesNotLeadWhileItsPartnerIsAway) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+  primary().drive().back_up();
+  const std::vector<std::uint64_t> missed = publish_bulk(feed, "red", 10);
+
+  backup().process().pause();
+  primary().crash();
+  primary().drive().damage(Damage::rolled_back);
+  primary().start();
+  const Publication& late = feed.publish({"blue"});
+  pass(20s);
+  EXPECT_EQ(late.answered, kNotYet);
+
+  backup().process().resume();
+  Subscriber& again = successor(desk);
+  acknowledged(again.unsubscribe(1));
+  EXPECT_EQ(again.received(), missed);
+}
+
+TEST_F(Operation, WhileASiteIsDownOtherSitesEventsFlowAndChangesWait) {
+  begin();
+  Publisher &far = publisher("far", "a3"), &near = publisher("near", "b1");
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).crash(Crash::power_cut);
+  const Publication& stranded = far.publish({"red"});
+  const Change& change = desk.subscribe(2, topic_is("blue"));
+  pass(20s);
+  until_received(desk, acknowledged(near.publish({"red"})));
+  EXPECT_EQ(stranded.answered, kNotYet);
+  EXPECT_EQ(change.answered, kNotYet);
+
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).start();
+  until_received(desk, acknowledged(stranded));
+  acknowledged(change);
+}
+
+TEST_F(Operation, WhenASiteIsGoneForGoodTheOperatorRestartsItsLogsElsewhere) {
+  begin();
+  Subscriber& desk = subscriber();
+  desk.life().may_end_with = Code::data_lost;
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  for (const char* name : {"a1", "a2", "a3", "a4"}) kill_for_good(broker(name));
+  pass(5s);
+  for (const char* log : {kStream, "sessions-a1-0", "sessions-a2-0", "sessions-a3-0", "sessions-a4-0"})
+    command(broker("b2"), fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
+  until_whole();
+  EXPECT_EQ(ending_of(desk), Code::data_lost);
+
+  Subscriber& fresh = subscriber("fresh");
+  acknowledged(fresh.subscribe(1, topic_is("red")));
+  until_received(fresh, acknowledged(publisher("feed", "b1").publish({"red"})));
+}
+
 TEST_F(Operation, WithoutEtcdExistingClientsCarryOn) {
   begin();
   Publisher& feed = publisher();
