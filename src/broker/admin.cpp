@@ -49,13 +49,18 @@ void drain(const json::object& request, Membership& membership, Reply reply) {
   membership.amend(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
 }
 
-Error recover(const json::object& request, Roles& roles) {
+void recover(const json::object& request, Roles& roles, Reply reply) {
   const Roster& roster = roles.host.context.roster;
-  const json::value* empty = request.if_contains("empty");
-  for (std::uint32_t log = 0; log < roster.log_count(); ++log)
-    if (roster.name_of(LogId{log}) == text(request, "log"))
-      return roles.logs.replica(LogId{log})->force(empty && *empty == true);
-  return {Code::invalid_request, "there is no log named " + text(request, "log")};
+  std::uint32_t log = 0;
+  while (log < roster.log_count() && roster.name_of(LogId{log}) != text(request, "log")) ++log;
+  if (log == roster.log_count())
+    return reply(outcome({Code::invalid_request, "there is no log named " + text(request, "log")}));
+  // The operator's word holds for one placement, and this broker may never have had reason to read the current one.
+  const bool empty = request.contains("empty") && request.at("empty") == true;
+  roles.host.placements.read(LogId{log}, [=, &roles](bool reached) {
+    reply(outcome(reached ? roles.logs.replica(LogId{log})->force(empty)
+                          : Error{Code::unavailable, "etcd did not answer"}));
+  });
 }
 
 void firms(const json::object& request, Roles& roles, Reply reply) {
@@ -110,7 +115,7 @@ void answer_operator(std::string_view question, Membership& membership, Roles* r
     return reply(hop ? json::serialize(*hop) : outcome(hop.error()));
   }
   if (op == "drain") return drain(request, membership, std::move(reply));
-  if (op == "recover") return reply(outcome(recover(request, *roles)));
+  if (op == "recover") return recover(request, *roles, std::move(reply));
   if (op != "roster") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
   membership.refresh([roles, reply = std::move(reply)](bool reached) {
     reply(reached ? describe(roles->host.context.roster) : outcome({Code::unavailable, "etcd did not answer"}));

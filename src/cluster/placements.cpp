@@ -52,6 +52,13 @@ void Placements::refresh(LogId log) {
   });
 }
 
+void Placements::read(LogId log, std::function<void(bool)> done) {
+  directory_.get(key_of(log), [this, log, done = std::move(done)](const Directory::Answer& answer) {
+    if (answer.reached) learn(log, answer.value);
+    done(answer.reached);
+  });
+}
+
 void Placements::propose(LogId log, const Placement& next) {
   Known& known = known_[log];
   if (known.swapping || !context_.due(known.next_swap)) return;

@@ -35,6 +35,8 @@ class Placements {
 
   /// Reads the placement again soon. Call it as often as you like: reads are spaced out while nothing changes.
   void refresh(LogId log);
+  /// Reads it now, and says whether the directory answered.
+  void read(LogId log, std::function<void(bool reached)> done);
   /// When the latest successful read began.
   Instant read_at(LogId log) { return known_[log].read_at; }
 

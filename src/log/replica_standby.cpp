@@ -127,6 +127,7 @@ void Replica::on(Link from, const Begin& begin) {
 }
 
 Error Replica::force(bool empty) {
+  hear(placements_.of(id()));
   if (leading_ || following_ || proposal_ || (trusted_ && chain().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
   if (!empty && (!chain().is_complete() || chain().head() < std::max({placement_.saved, chain().saved(), kFirstEntry})))
