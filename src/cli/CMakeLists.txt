@@ -13,6 +13,8 @@ endforeach()
 target_link_libraries(weir_program PRIVATE Threads::Threads)
 if(NOT WEIR_SANITIZE)
   target_link_options(weir_program PRIVATE -static-libstdc++ -static-libgcc)
+  find_library(JEMALLOC libjemalloc_pic.a REQUIRED)
+  target_link_libraries(weir_program PRIVATE ${JEMALLOC})
 endif()
 
 install(TARGETS weir_program)

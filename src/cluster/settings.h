@@ -24,7 +24,7 @@ struct Settings {
   Duration edge_tick = 4ms;       ///< Least time between an edge's fences.
   Duration relay_tick = 1ms;      ///< Least time between a relay's fences.
   Duration flush_tick = 2ms;      ///< Least time between flushes of the disk.
-  Duration checkpoint = 100ms;    ///< Least time between a connection's routine checkpoints.
+  Duration checkpoint = 250ms;    ///< Least time between a connection's routine checkpoints.
   Duration floor_tick = 1s;       ///< How often session groups tell the streams what may be trimmed.
   Duration session_limit = 5min;  ///< A session absent or behind for longer is ended.
 

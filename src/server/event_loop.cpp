@@ -1,5 +1,7 @@
 #include "server/event_loop.h"
 
+#include <fmt/core.h>
+
 #include <thread>
 
 #include "os/process.h"
@@ -43,12 +45,17 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   protocol.begin_turn(start);
   if (has_mail) inbox_.run_all();
   network_.report_input(protocol, start);
+  const Instant read = Instant::clock::now();
   const Instant next = protocol.end_turn();
+  const Instant worked = Instant::clock::now();
   network_.send_output();
 
   const Duration taken = Instant::clock::now() - start;
   turns_.record(taken);
-  if (taken > kStall) os::log("long_turn", std::to_string(taken / 1ms) + " ms");
+  if (taken > kStall) {
+    os::log("long_turn", fmt::format("{} ms: {} on input, {} on work, the rest on output", taken / 1ms,
+                                     (read - start) / 1ms, (worked - read) / 1ms));
+  }
   return next;
 }
 

@@ -54,10 +54,8 @@ void Edge::send_elsewhere(const Group& group) {
 }
 
 Session* Edge::find(Seat seat) const {
-  const auto line = lines_.find(seat.connection);
-  if (line == lines_.end()) return nullptr;
-  const auto found = line->second.sessions.find(seat.channel);
-  return found == line->second.sessions.end() ? nullptr : found->second.get();
+  const auto found = seats_.find(seat);
+  return found == seats_.end() ? nullptr : found->second;
 }
 
 const Cut& Edge::cut() {
@@ -82,6 +80,7 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   Line& line = lines_[seat.connection];
   line.connection = seat.connection;
   Session& session = *(line.sessions[seat.channel] = std::make_shared<Session>());
+  seats_[seat] = &session;
   session.channel = seat.channel;
   session.line = &line;
   session.group = &group;
@@ -230,6 +229,7 @@ void Edge::remove(Session& session) {
   stop_delivering(session);
   session.group->detach(session, clock_);
   session.state = State::gone;
+  seats_.erase(session.seat());
   session.line->sessions.erase(session.channel);
 }
 
@@ -272,6 +272,7 @@ void Edge::work() {
   const bool more_are_coming = !to_install_.empty() && context_.now - joins_began_ < context_.settings.heartbeat;
   if (catch_up_.has_waiting() && !more_are_coming) catch_up_.start(cut());
   if (context_.chores) do_chores();
+  checkpoint_lines();
   send_checkpoints();
   for (auto& [id, group] : groups_) group.flush();
   intake_.push(context_.counters.events_pulled, context_.counters.events_wanted);

@@ -94,6 +94,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   void check_backlog(Line& line);
   void do_chores();
   void checkpoint_lines();
+  void checkpoint(Line& line);
   void tick_clock();
   void expire_sessions(Group& group);
 
@@ -105,6 +106,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   CatchUp catch_up_;
   std::map<LogId, Group> groups_;
   std::map<ConnectionId, Line> lines_;
+  boost::unordered_flat_map<Seat, Session*> seats_;
   Cut cut_;  ///< Null if a cursor has moved since it was made.
 
   std::deque<SessionRef> to_install_, to_join_, to_admit_, to_wake_;
@@ -114,6 +116,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   Instant joins_began_;
   std::size_t backlog_bytes_ = 0;
   ConnectionId last_routine_{};
+  Instant next_routine_;
 
   /// The time that counts against sessions. It stops while fences do not get through.
   Duration clock_{};

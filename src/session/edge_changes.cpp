@@ -7,7 +7,7 @@
 namespace weir {
 namespace {
 using Phase = Dispatcher::Phase;
-constexpr std::size_t kMostChangesInAWindow = 256;
+constexpr std::size_t kMostChangesInAWindow = 256, kChangesWorthKeepingRoomFor = 4;
 }  // namespace
 
 void Edge::change(Seat seat, const wire::Change& change) {
@@ -142,12 +142,14 @@ void Edge::close_window(Session& session) {
                                   through);
   session.answered = through;
   session.admitted -= session.window;
-  for (; session.window > 0; --session.window, session.changes.pop_front()) {
-    const Change& change = session.changes.front();
+  const std::span window(session.changes.data(), std::exchange(session.window, 0));
+  for (const Change& change : window) {
     context_.timings.change.record(context_.now - change.arrived);
     if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
     if (change.brings != kNoVersion) dispatcher_.set_phase(change.brings, Phase::steady);
   }
+  session.changes.erase(session.changes.begin(), session.changes.begin() + window.size());
+  if (session.changes.empty() && session.changes.capacity() > kChangesWorthKeepingRoomFor) session.changes.shrink_to_fit();
   dispatcher_.release(session);
   wake(session);
 }

@@ -5,7 +5,7 @@
 namespace weir {
 namespace {
 /// With many connections each is checkpointed less often, which only makes a replay after a failover longer.
-constexpr int kRoutineCheckpointsAtOnce = 128;
+constexpr Duration kLeastBetweenRoutineCheckpoints = 1ms;
 }  // namespace
 
 std::size_t Edge::backlog_limit() const {
@@ -36,7 +36,6 @@ bool Edge::was_recently_written(ConnectionId connection) const {
 void Edge::do_chores() {
   for (auto& [connection, line] : lines_)
     if (line.backlog) check_backlog(line);
-  checkpoint_lines();
   for (const auto& [id, group] : groups_)
     if (group.replica().is_stranded()) send_elsewhere(group);
   if (context_.now < next_tick_) return;
@@ -51,25 +50,29 @@ void Edge::do_chores() {
   }
 }
 
+/// Goes round the lines at an even pace, in whatever turns there are: all at once would make one long turn.
 void Edge::checkpoint_lines() {
-  auto next = lines_.upper_bound(last_routine_);
-  for (std::size_t visited = 0, sent = 0; visited < lines_.size() && sent < kRoutineCheckpointsAtOnce;
-       ++visited, ++next) {
+  if (lines_.empty() || context_.now < next_routine_) return;
+  const Duration round = context_.settings.checkpoint;
+  const Duration spacing = std::max<Duration>(round / lines_.size(), kLeastBetweenRoutineCheckpoints);
+  next_routine_ = std::max(next_routine_, context_.now - round);
+  for (auto next = lines_.upper_bound(last_routine_); next_routine_ <= context_.now; ++next, next_routine_ += spacing) {
     if (next == lines_.end()) next = lines_.begin();
-    Line& line = next->second;
-    last_routine_ = line.connection;
-    // A client that is not answering needs no more questions. One that is only busy changing filters still does.
-    const bool is_silent = std::ranges::any_of(line.awaiting, [](const Line::Checkpoint& checkpoint) {
-      return std::ranges::count(checkpoint.claims, Claim::Kind::routine, &Claim::kind) > 0;
-    });
-    if (is_silent || context_.now < line.next_routine) continue;
-    line.next_routine = context_.now + context_.settings.checkpoint;
-    for (const auto& [channel, session] : line.sessions) {
-      if (!session->is_active() || !session->sent || session->window || !session->record->cursor) continue;
-      if (Cut cut = reached(*session); is_short_of(*session->record->cursor, *cut))
-        claim(*session, Claim::Kind::routine, std::move(cut));
-    }
-    sent += line.has_unconfirmed;
+    last_routine_ = next->first;
+    checkpoint(next->second);
+  }
+}
+
+void Edge::checkpoint(Line& line) {
+  // A client that is not answering needs no more questions. One that is only busy changing filters still does.
+  const bool is_silent = std::ranges::any_of(line.awaiting, [](const Line::Checkpoint& checkpoint) {
+    return std::ranges::count(checkpoint.claims, Claim::Kind::routine, &Claim::kind) > 0;
+  });
+  if (is_silent) return;
+  for (const auto& [channel, session] : line.sessions) {
+    if (!session->is_active() || !session->sent || session->window || !session->record->cursor) continue;
+    if (Cut cut = reached(*session); is_short_of(*session->record->cursor, *cut))
+      claim(*session, Claim::Kind::routine, std::move(cut));
   }
 }
 

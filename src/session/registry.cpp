@@ -11,19 +11,14 @@ void Registry::apply(const Claimed& note) {
   auto [found, is_new] =
       sessions_.try_emplace(note.session, Session{note.session, std::string(note.name), 0, note.tie, note.entitlement});
   Session& session = found->second;
-  if (is_new) by_name_.emplace(session.name, &session);
+  if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
   // A new process numbers its changes from one again.
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
 }
 
 template <class AboutOne>
 void Registry::apply(const AboutOne& note) {
-  if (!latest_ || latest_->number != note.session) {
-    const auto found = sessions_.find(note.session);
-    if (found == sessions_.end()) return;
-    latest_ = &found->second;
-  }
-  apply(*latest_, note);
+  if (const auto found = by_number_.find(note.session); found != by_number_.end()) apply(*found->second, note);
 }
 
 void Registry::apply(Session& session, const Ended& note) {
@@ -34,7 +29,7 @@ void Registry::apply(Session& session, const Ended& note) {
 }
 
 void Registry::apply(Session& session, const Erased&) {
-  latest_ = nullptr;
+  by_number_.erase(session.number);
   by_name_.erase(session.name);
   sessions_.erase(Number{session.number});
 }
@@ -46,7 +41,7 @@ void Registry::apply(Position, Bytes entry) {
 }
 
 void Registry::reset(Bytes snapshot) {
-  latest_ = nullptr;
+  by_number_.clear();
   by_name_.clear();
   sessions_.clear();
   apply(0, snapshot);

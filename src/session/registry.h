@@ -99,7 +99,7 @@ class Registry : public Machine {
 
   std::map<Number, Session> sessions_;
   std::map<std::string_view, Session*> by_name_;
-  Session* latest_ = nullptr;  ///< Notes come in runs about one session.
+  boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   Cut at_;
 };
 

@@ -56,7 +56,7 @@ struct Session : std::enable_shared_from_this<Session> {
   const Registry::Session* record = nullptr;
   /// Its subscriptions as they will be when all admitted changes have taken effect.
   boost::unordered_flat_map<wire::SubscriptionId, Version> versions;
-  std::deque<Change> changes;
+  std::vector<Change> changes;
   std::size_t admitted = 0;      ///< How many of the first `changes`.
   std::uint64_t answered = 0;    ///< The number of the last change that is no longer in `changes`.
   std::uint64_t client_has = 0;  ///< The last answer that the client says it got.
@@ -104,7 +104,7 @@ struct Line {
   };
   std::vector<Claim> gathering;
   std::deque<Checkpoint> awaiting;
-  Instant next_routine, written_at;
+  Instant written_at;
 };
 
 inline Seat Session::seat() const { return {line->connection, channel}; }

@@ -14,6 +14,7 @@ struct Seat {
   wire::Channel channel = 0;
 
   friend auto operator<=>(const Seat&, const Seat&) = default;
+  friend std::size_t hash_value(const Seat& seat) { return raw(seat.connection) * 0x9e3779b1 + seat.channel; }
 };
 
 struct Refusal {
