@@ -16,12 +16,14 @@ Copy::Copy(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<M
 void Copy::append(Position position, Bytes body) {
   chain_->append(position, body);
   machine_->apply(position, body);
+  if (draft_) draft_->bytes.append(body);
   unflushed_.emplace_back(position, host_.journal.written());
 }
 
 void Copy::install(Position position, Bytes snapshot) {
   chain_->write_snapshot(position, snapshot);
   machine_->reset(snapshot);
+  draft_.reset();
   flushed_ = 0;
   unflushed_ = {{position, host_.journal.written()}};
 }
@@ -35,6 +37,7 @@ void Copy::write_snapshot() {
 void Copy::discard() {
   chain_->discard();
   machine_->reset({});
+  draft_.reset();
   flushed_ = 0;
   unflushed_.clear();
 }
@@ -44,7 +47,17 @@ void Copy::work() {
   for (; !unflushed_.empty() && unflushed_.front().second <= host_.journal.flushed(); unflushed_.pop_front())
     flushed_ = unflushed_.front().first;
   chain_->evict(context.roster.is_stream(id_) ? context.settings.cache_bytes : 0);
-  if (context.chores && chain_->wants_snapshot(context.settings.segment_bytes)) write_snapshot();
+  if (context.chores && !draft_ && chain_->wants_snapshot(context.settings.segment_bytes)) draft_.emplace();
+  if (draft_) compact();
+}
+
+void Copy::compact() {
+  Context& context = host_.context;
+  if (!context.due(draft_->next_part)) return;
+  context.wake_at(draft_->next_part = context.now + 4ms);
+  if (!machine_->write_snapshot_part(draft_->bytes, draft_->cursor)) return;
+  chain_->write_snapshot(chain_->head(), draft_->bytes.view());
+  draft_.reset();
 }
 
 }  // namespace weir

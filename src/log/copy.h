@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "cluster/peers.h"
 #include "cluster/placements.h"
@@ -37,10 +38,19 @@ class Copy {
   void work();
 
  private:
+  void compact();
+
   Host& host_;
   const LogId id_;
   const std::unique_ptr<Chain> chain_;
   const std::unique_ptr<Machine> machine_;
+  /// A snapshot in the making. A large state cannot be written out in one turn.
+  struct Draft {
+    Buffer bytes;
+    std::uint64_t cursor = 0;
+    Instant next_part;
+  };
+  std::optional<Draft> draft_;
   Position flushed_;
   std::deque<std::pair<Position, Journal::Mark>> unflushed_;
 };

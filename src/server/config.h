@@ -32,7 +32,7 @@ struct Place {
 
 /// The protocol's settings, and those that only the shell has.
 struct Tuning : Settings {
-  std::uint32_t turn_pace_us = 500;  ///< Least time between the turns of a busy event loop.
+  std::uint32_t turn_pace_us = 1000;  ///< Least time between the turns of a busy event loop.
 };
 
 struct Security {

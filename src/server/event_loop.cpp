@@ -40,15 +40,13 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
     event.data.u64 == kInboxTag ? void(has_mail = true) : network_.note(event);
   }
   const Instant start = Instant::clock::now();
-  pacer_.on_turn(start);
-
   protocol.begin_turn(start);
   if (has_mail) inbox_.run_all();
   network_.report_input(protocol, start);
   const Instant read = Instant::clock::now();
   const Instant next = protocol.end_turn();
   const Instant worked = Instant::clock::now();
-  network_.send_output();
+  pacer_.on_turn(start, network_.send_output(worked));
 
   const Duration taken = Instant::clock::now() - start;
   turns_.record(taken);

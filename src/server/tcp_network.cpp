@@ -11,6 +11,7 @@ constexpr std::size_t kReadBytes = 256 << 10;
 /// A longer remainder is not worth copying to the shared buffer and back.
 constexpr std::size_t kShortRemainderBytes = 32 << 10;
 constexpr int kAcceptsPerTurn = 128;
+constexpr Duration kRestPerClientWrite = 50us, kLongestClientRest = 4ms;
 
 std::size_t slot_of(ConnectionId id) { return raw(id) & ((1 << kSlotBits) - 1); }
 
@@ -154,6 +155,7 @@ void TcpNetwork::note(const epoll_event& event) {
 Instant TcpNetwork::due() const {
   if (!to_read_[0].empty() || !to_read_[1].empty()) return Instant();
   Instant due = newcomers_.empty() ? kNever : newcomers_.front().deadline;
+  if (!to_write_[raw(Port::client)].empty()) due = std::min(due, next_client_writes_);
   for (const Listener& listener : listeners_) due = std::min(due, listener.due);
   return due;
 }
@@ -258,12 +260,22 @@ void TcpNetwork::queue_to_write(Connection& connection) {
   if (!std::exchange(connection.queued_to_write, true)) to_write_[raw(connection.port)].push_back(&connection);
 }
 
-void TcpNetwork::send_output() {
-  for (const Port port : {Port::peer, Port::client}) {
-    for (Connection* connection : to_write_[raw(port)]) write(*connection);
-    to_write_[raw(port)].clear();
-  }
+std::size_t TcpNetwork::send_output(Instant now) {
+  const std::size_t to_peers = write_queued(Port::peer);
+  // A write costs as much as hundreds of deliveries, so the more clients there are to write to, the less often.
+  if (now >= next_client_writes_)
+    next_client_writes_ =
+        now + std::min<Duration>(write_queued(Port::client) * kRestPerClientWrite, kLongestClientRest);
   discarded_.release();
+  return to_peers;
+}
+
+std::size_t TcpNetwork::write_queued(Port port) {
+  auto& queue = to_write_[raw(port)];
+  const std::size_t count = queue.size();
+  for (Connection* connection : queue) write(*connection);
+  queue.clear();
+  return count;
 }
 
 void TcpNetwork::write(Connection& connection) {

@@ -51,7 +51,8 @@ class TcpNetwork final : public Network {
   // A turn calls these three in this order.
   void note(const epoll_event& event);
   void report_input(Receiver& receiver, Instant now);
-  void send_output();
+  /// Returns how many peers were written to. Clients may be left for a later turn.
+  std::size_t send_output(Instant now);
 
   /// When a turn is needed even if the poller says nothing. In the past if there is input left over.
   Instant due() const;
@@ -91,6 +92,7 @@ class TcpNetwork final : public Network {
   bool report_frames(Connection& connection, Buffer& bytes, Receiver& receiver);
   void drop(Connection& connection, Receiver& receiver);
   void on_tls_failure(Connection& connection);
+  std::size_t write_queued(Port port);
   void write(Connection& connection);
 
   Poller& poller_;
@@ -109,6 +111,7 @@ class TcpNetwork final : public Network {
   std::deque<Newcomer> newcomers_;
   Buffer shared_input_, discarded_;
   BufferPool pool_;
+  Instant next_client_writes_;
   Counters counters_;
   Instant next_tls_complaint_;
 };

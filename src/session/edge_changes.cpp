@@ -149,7 +149,8 @@ void Edge::close_window(Session& session) {
     if (change.brings != kNoVersion) dispatcher_.set_phase(change.brings, Phase::steady);
   }
   session.changes.erase(session.changes.begin(), session.changes.begin() + window.size());
-  if (session.changes.empty() && session.changes.capacity() > kChangesWorthKeepingRoomFor) session.changes.shrink_to_fit();
+  if (session.changes.empty() && session.changes.capacity() > kChangesWorthKeepingRoomFor)
+    session.changes.shrink_to_fit();
   dispatcher_.release(session);
   wake(session);
 }

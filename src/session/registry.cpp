@@ -1,5 +1,7 @@
 #include "session/registry.h"
 
+#include "base/prefetch.h"
+
 namespace weir {
 
 const Registry::Session* Registry::find(std::string_view name) const {
@@ -47,17 +49,33 @@ void Registry::reset(Bytes snapshot) {
   apply(0, snapshot);
 }
 
+void Registry::restate(Buffer& out, const Session& session) {
+  const Number number = session.number;
+  wire::write(out, Erased{number});  // Whatever the entries within a snapshot have made of it so far.
+  wire::write(out, Claimed{number, session.name, session.instance, session.tie, session.entitlement});
+  wire::write(out, Took{number, session.outcomes.taken, 0});
+  for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
+  for (const auto& [id, selector] : session.selectors) prefetch(selector.data(), selector.size() % 256);
+  for (const auto& [id, selector] : session.selectors) wire::write(out, Put{number, id, selector});
+  if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
+  if (!session.cursor) return;
+  wire::write(out, At{*session.cursor});
+  wire::write(out, Reached{number});
+}
+
 void Registry::write_snapshot(Buffer& out) const {
-  for (const auto& [number, session] : sessions_) {
-    wire::write(out, Claimed{number, session.name, session.instance, session.tie, session.entitlement});
-    wire::write(out, Took{number, session.outcomes.taken, 0});
-    for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
-    for (const auto& [id, selector] : session.selectors) wire::write(out, Put{number, id, selector});
-    if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
-    if (!session.cursor) continue;
-    wire::write(out, At{*session.cursor});
-    wire::write(out, Reached{number});
+  for (const auto& [number, session] : sessions_) restate(out, session);
+}
+
+bool Registry::write_snapshot_part(Buffer& out, std::uint64_t& cursor) const {
+  constexpr std::size_t kSessions = 8, kBytes = 32 << 10;
+  auto next = sessions_.lower_bound(cursor);
+  for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {
+    cursor = next->first;
+    if (count++ == kSessions || out.size() > end) return false;
+    restate(out, next->second);
   }
+  return true;
 }
 
 }  // namespace weir

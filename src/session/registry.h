@@ -83,8 +83,10 @@ class Registry : public Machine {
   void reset(Bytes snapshot) override;
   void apply(Position, Bytes entry) override;
   void write_snapshot(Buffer& out) const override;
+  bool write_snapshot_part(Buffer& out, std::uint64_t& cursor) const override;
 
  private:
+  static void restate(Buffer& out, const Session& session);
   void apply(const Claimed& note);
   void apply(const At& note) { at_ = cut_at(note.cut); }
   template <class AboutOne>
