@@ -46,6 +46,13 @@ class Strangers(PlanningTest):
         with mock.patch.dict(os.environ, WEIR_CA=""):
             self.assert_refused(weir(*attempt), "only over TLS")
 
+    def test_a_stranger_cannot_start_with_a_large_frame(self):
+        with self.tls().wrap_socket(connect(self.server), server_hostname=self.server.split(":")[0]) as stranger:
+            stranger.sendall((1 << 20).to_bytes(4, "little"))
+            self.assertEqual(stranger.recv(100), b"")
+        status = self.https(self.brokers["a1"]["http"], "/status", f"Bearer {self.operator}")[1]
+        self.assertEqual(json.loads(status)["shell"]["dropped_for_garbage"], 1)
+
     def test_the_peer_port_needs_a_certificate_of_this_cluster(self):
         address = self.brokers["a1"]["peer"]
 

@@ -10,6 +10,8 @@ constexpr int kSlotBits = 24;
 constexpr std::size_t kReadBytes = 256 << 10;
 /// A longer remainder is not worth copying to the shared buffer and back.
 constexpr std::size_t kShortRemainderBytes = 32 << 10;
+/// So that strangers cannot make a secure broker hold much for them.
+constexpr std::size_t kMostHelloBytes = 4 << 10;
 constexpr int kAcceptsPerTurn = 128;
 constexpr Duration kRestPerClientWrite = 50us, kLongestClientRest = 4ms;
 
@@ -229,6 +231,8 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
 bool TcpNetwork::report_frames(Connection& connection, Buffer& bytes, Receiver& receiver) {
   const std::size_t limit = connection.port == Port::peer ? wire::kMaxPeerFrameBytes : wire::kMaxClientFrameBytes;
   Bytes rest = bytes.view(), frame;
+  const bool is_stranger = !connection.has_spoken && connection.tls && rest.size() >= wire::kLengthBytes;
+  if (is_stranger && load<std::uint32_t>(rest.data()) > kMostHelloBytes) return false;
   auto split = wire::Split::incomplete;
   while (!connection.paused && !connection.closed &&
          (split = wire::split_frame(rest, frame, limit)) == wire::Split::frame) {

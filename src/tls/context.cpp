@@ -35,6 +35,7 @@ std::string take_complaint() {
 }
 
 Result<Context> Context::load(Side side, const Files& files) {
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);  // Other threads may be using it while the process exits.
   Context context;
   context.side_ = side;
   context.native_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);

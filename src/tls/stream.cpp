@@ -68,7 +68,7 @@ bool Stream::open(Bytes sealed, Buffer& plain) {
     over_ = peer_is_plain_ = true;
     failure_ = "the other side does not speak TLS";
   }
-  if (!established_) ERR_clear_error();
+  ERR_clear_error();  // Or one that the application left on this thread would be taken for ours.
   // OpenSSL reads no further than the record in hand, and there is room for all of that, so it never sits on one.
   for (incoming_ = sealed; !over_ && !incoming_.empty();) {
     const int count = SSL_read(ssl_, plain.room(kRecordBytes), kRecordBytes);
