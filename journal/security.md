@@ -1,0 +1,62 @@
+# Security
+
+The firms compete, their filters are trade secrets, and the path without security had to stay as fast as it was.
+[docs/security.md](../docs/security.md) says what was built. The options below were weighed by argument; only those
+that were chosen were built, so there are no figures for the others.
+
+## TLS turns bytes into bytes
+
+OpenSSL can own a socket, but then a read may want a write, and it may sit on bytes that epoll will never announce. Both
+event loops would have had to learn that. Instead it reads from a span and appends to a buffer, and everything read is
+decrypted at once. The loops still make one read a turn, and without TLS they pay one test of a null pointer. A turn's
+output is sealed together, so its many small frames share records. TLS 1.2 is allowed because etcd 3.4 has nothing newer.
+
+## A credential, and not a client certificate
+
+STOMP clients and browsers all have a password field, and revoking is a write to etcd where certificates would need lists.
+The credential starts with the firm's name, so a broker that does not know it can ask etcd about that one firm. That matters
+because `unauthenticated` ends a client for good, and so must never come from a stale view. Known credentials are accepted
+from memory, so clients fail over while etcd is down; the price is that a broker cut off from etcd is late to hear of a
+revocation. `weir firm revoke` therefore asks every broker to confirm, and fails if one cannot.
+
+## Names
+
+Sessions are kept as `FIRM/NAME`, with the prefix added at the door, so there is no check of ownership to forget. The same for
+publishers would have put every firm's desk names in front of all subscribers, in event IDs. Dropping the firm from the ID
+is worse: clients drop repeats by name and number, so a rival's `feed` with higher numbers would silently suppress yours.
+Rewriting IDs for each receiver would cost the hot path. So the door swaps the name for a keyed hash of 96 bits, and nothing
+behind it knows the difference. The house's own feeds want readable IDs, which is the `public-names` right.
+
+## Entitlements
+
+| Way | Why not |
+|---|---|
+| Join as text | `a) OR (b` breaks out unless it is parsed twice, and every logged filter carries a copy |
+| Test at delivery | It costs every delivery, and a firm with a narrow entitlement could still pull the whole feed to its edge |
+| **Join the programs** | Chosen. The index and summaries see the narrowed filter, and one that is already inside is left alone |
+
+A change of entitlement could have been applied in place. But sessions resume from a cut under the filters now in force, so
+a wider one would replay events from before the firm was entitled, and a narrower one would drop events that were owed,
+both without a word. Telling the client once is not enough either, as that message can be lost. So a session records the
+version that it was made under, and any other makes it a tombstone, as expiry does. That is blunt: it would be kinder to
+pass the change through a window like any other, which needs a new kind of acknowledgement in every client.
+
+## Quotas
+
+They hold at each broker, because that is where the resources are, and a count across the cluster would put agreement on the
+path of every change. A refusal goes through the same window and log as an invalid filter. Subscriptions are recounted from
+the registries instead of being tracked, since groups move between brokers and a drifting count would refuse wrongly for ever.
+
+## What went wrong
+
+Revoking one's own credential passed its test once, and then failed. The command was answered before the change was applied,
+but etcd's watch can report a write ahead of the write's own answer, and that cut the caller off first. The register now
+recognises its own write by whichever way it comes.
+
+## Measured
+
+- The referee, with all eleven faults and security on (`scripts/weir-secured`), one run: no violation in 623,304 deliveries
+  ([output](../bench/results/security_referee.txt)).
+- `bench/tls_cost` at 5% of the load on 6 brokers, three rounds, on a machine busy with other work
+  ([output](../bench/results/tls_cost_small.txt)): the brokers used 2.90 cores without security and 3.08 with it, and the
+  clients 6.2 and 7.4 s of CPU. The p99 of delivery ran from 6 to 193 ms without and from 4 to 13 ms with, which is noise.
