@@ -102,7 +102,8 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
   if (invite.placement.revision < placement_.revision || leading_ || proposal_) return false;
   if (invite.forced) return true;
   // When two invite each other at once, one must not give way, or both would, and again each time they retried.
-  if (recruit_ && recruit_->link().peer == from.peer && context_.self < from.peer) return false;
+  const bool we_go_first = placement_.revision ? placement_.primary == context_.self : context_.self < from.peer;
+  if (recruit_ && recruit_->link().peer == from.peer && we_go_first) return false;
   if (placement_.revision == 0) return chain().head() <= kFirstEntry;
   return placement_.names(from.peer);
 }
