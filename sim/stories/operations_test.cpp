@@ -161,6 +161,16 @@ TEST_F(Operation, TwoHoldersCutOffFromEachOtherAloneDoNotTakeTurns) {
   EXPECT_EQ(cluster->census().find(kStream, "primary")->epoch, before);
 }
 
+TEST_F(Operation, AFrameThatTakesLongerThanTheSilenceIsNotTakenForOne) {
+  plan.network.window_bytes = 2048;
+  plan.network.in_site = plan.network.between_sites = 4ms;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  until_received(desk, acknowledged(feed.publish({.topic = "red", .payload_bytes = 700'000})));
+}
+
 TEST_F(Operation, AFullDiskRefusesPublishesAndLaterResumes) {
   begin();
   Publisher& feed = publisher();

@@ -124,6 +124,11 @@ std::size_t Process::backlog(ConnectionId connection) const {
   return socket ? socket->unsent.size() : 0;
 }
 
+std::size_t Process::partial_bytes(ConnectionId connection) const {
+  const Socket* socket = find(connection);
+  return socket ? socket->received.size() : 0;
+}
+
 void Process::pause_input(ConnectionId connection, bool paused) {
   Socket* socket = find(connection);
   if (socket && std::exchange(socket->input_paused, paused) && !paused) wake();

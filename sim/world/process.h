@@ -44,6 +44,7 @@ class Process : public Network {
   ConnectionId dial(std::string_view address) override;
   Buffer& output(ConnectionId connection) override;
   std::size_t backlog(ConnectionId connection) const override;
+  std::size_t partial_bytes(ConnectionId connection) const override;
   void pause_input(ConnectionId connection, bool paused) override;
   void close(ConnectionId connection) override;
 

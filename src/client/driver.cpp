@@ -144,6 +144,11 @@ Buffer& Driver::output(ConnectionId id) {
   return connection ? connection->output : discarded_;
 }
 
+std::size_t Driver::partial_bytes(ConnectionId id) const {
+  const Connection* connection = find(id);
+  return connection ? connection->partial.size() : 0;
+}
+
 std::size_t Driver::backlog(ConnectionId id) const {
   const Connection* connection = find(id);
   return connection ? connection->output.size() : 0;

@@ -45,6 +45,7 @@ class Driver final : public Reactor::Actor, private Network {
   ConnectionId dial(std::string_view address) override;
   Buffer& output(ConnectionId id) override;
   std::size_t backlog(ConnectionId id) const override;
+  std::size_t partial_bytes(ConnectionId id) const override;
   void pause_input(ConnectionId id, bool paused) override;
   void close(ConnectionId id) override;
 

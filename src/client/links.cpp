@@ -38,6 +38,9 @@ std::unique_ptr<Link> Links::remove(Link& link) {
 Link* Links::find_silent(Instant now) {
   if (paused_) return nullptr;
   for (const auto& link : links_) {
+    if (now < link->vigil.due()) continue;
+    const std::size_t partial_bytes = network_.partial_bytes(link->connection);
+    if (std::exchange(link->partial_bytes, partial_bytes) != partial_bytes && partial_bytes) link->vigil.heard(now);
     if (link->vigil.expired(now)) return link.get();
   }
   return nullptr;

@@ -50,6 +50,7 @@ struct Link {
   boost::unordered_flat_map<wire::Channel, Channel*> channels;         ///< Open, or being opened.
   wire::Channel last_channel = 0;
   std::size_t questions = 0;
+  std::size_t partial_bytes = 0;  ///< At the vigil's last look.
   std::vector<Unconfirmed> unconfirmed;
   Instant unused_since = kNever;
   std::string address, broker;

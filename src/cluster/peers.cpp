@@ -166,6 +166,8 @@ void Peers::tend(BrokerId peer, Slot& state) {
     if (now - state.wanted_at > kLinger) state.down = false;  // What we knew is too old to act on.
     return;
   }
+  const std::size_t partial_bytes = network_.partial_bytes(state.established);
+  if (std::exchange(state.partial_bytes, partial_bytes) < partial_bytes) state.heard_at = now;
   if (now - state.heard_at > silence) return fail(peer, state.established, "silent");
   if (now - std::max(state.wanted_at, state.wanted_by_peer_at) > kLinger) return hang_up(state.established);
   wire::write(network_.output(state.established), Heartbeat{now - state.wanted_at < kLinger / 2});

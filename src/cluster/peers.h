@@ -66,6 +66,7 @@ class Peers {
     std::uint64_t incarnation = 0;
     bool down = false, dialled_by_us = false;
     Instant since, heard_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
+    std::size_t partial_bytes = 0;
     int failures = 0;
   };
   struct Greeting;

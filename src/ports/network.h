@@ -20,6 +20,9 @@ class Network {
   /// How many bytes are waiting because the other side has not taken them.
   virtual std::size_t backlog(ConnectionId connection) const = 0;
 
+  /// How much of a frame that is still arriving has come. On a slow link it is the only sign of life for a while.
+  virtual std::size_t partial_bytes(ConnectionId) const { return 0; }
+
   /// Stops or resumes reporting the connection's frames, from the next one on. This is how overload pushes back.
   virtual void pause_input(ConnectionId connection, bool paused) = 0;
 

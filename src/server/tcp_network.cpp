@@ -255,6 +255,11 @@ Buffer& TcpNetwork::output(ConnectionId id) {
   return connection->output;
 }
 
+std::size_t TcpNetwork::partial_bytes(ConnectionId id) const {
+  const Connection* connection = find(id);
+  return connection ? connection->input.size() : 0;
+}
+
 std::size_t TcpNetwork::backlog(ConnectionId id) const {
   const Connection* connection = find(id);
   return connection ? connection->backlog() : 0;

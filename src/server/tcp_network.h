@@ -63,6 +63,7 @@ class TcpNetwork final : public Network {
   ConnectionId dial(std::string_view address) override;
   Buffer& output(ConnectionId connection) override;
   std::size_t backlog(ConnectionId connection) const override;
+  std::size_t partial_bytes(ConnectionId connection) const override;
   void pause_input(ConnectionId connection, bool paused) override;
   void close(ConnectionId connection) override;
 
