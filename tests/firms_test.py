@@ -79,6 +79,16 @@ class Entitlements(FirmTest):
         self.publish(next(name for name in self.brokers if name != home), [self.SOUTH, self.NORTH])
         self.assertEqual(subscriber.events(1), [self.NORTH])
 
+    def test_explain_knows_of_it_and_only_administrators_may_ask(self):
+        acme = self.firm("add", "acme", "--rights", "publish,subscribe", "--entitlement", "venue = 'north'")
+        stop(self.listen(acme, "s", "n > 0").process)
+        self.answers(acme, [self.NORTH], name="desk")
+        question = ("explain", "--server", self.server, "--session", "acme/s", "--publisher", "acme/desk", "--json")
+        for event, passes in ((self.NORTH, True), (self.SOUTH, False)):
+            self.assertEqual(json.loads(weir(*question, json.dumps(event)).stdout)["hops"][-1]["passes"], passes)
+        with acting_as(self.firm("add", "rival")):
+            self.assert_refused(weir(*question, json.dumps(self.NORTH)), "right to administer")
+
     def test_it_bounds_what_is_published(self):
         acme = self.firm("add", "acme", "--rights", "publish", "--entitlement", "venue = 'north'")
         subscriber = self.listen(self.operator, "s")
@@ -164,6 +174,21 @@ class Quotas(FirmTest):
         self.publish("a1", [{"n": n} for n in numbers])
         self.assertEqual(subscriber.events(1), [{"n": max(n for n in numbers if not codes[n])}])
         self.assertEqual(subscriber.change("unsubscribe", 1)["type"], "ack")
+
+    def test_refusals_stay_true_through_a_failover(self):
+        subscriber = self.session(self.firm("add", "acme", "--max-subscriptions", 2000), "s")
+        home = self.home_of(subscriber)
+        self.await_health()
+        numbers = range(1, 6001)
+        subscriber.process.stdin.writelines(
+            json.dumps({"op": "subscribe", "id": n, "filter": "n = 1"}) + "\n" for n in numbers)
+        subscriber.process.stdin.flush()
+        codes = [subscriber.next().get("code") for _ in range(1900)]
+        self.kill(home)
+        codes += [subscriber.next().get("code") for _ in numbers[len(codes):]]
+        self.assertEqual(codes, [None] * 2000 + ["quota_exceeded"] * 4000)
+        self.publish(next(name for name in self.brokers if name != home), [{"n": 1}])
+        self.assertEqual(subscriber.next()["subscriptions"], list(numbers[:2000]))
 
     def test_connections(self):
         acme = self.firm("add", "acme", "--max-connections", 1)

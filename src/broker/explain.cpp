@@ -66,14 +66,15 @@ json::object describe_subscription(const Registry::Session& record, wire::Subscr
 
 /// Reads the session's logged selectors: for the nearest miss and, as a session that is away is not in the index, for
 /// those that will accept the event when it is replayed.
-std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Registry::Session& record, EventView event) {
+std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Registry::Session& record,
+                                                 const Account* account, EventView event) {
   std::vector<wire::SubscriptionId> accepting;
   Nearest nearest(event);
   std::size_t bytes = 0, examined = 0;
   for (const auto& [id, selector] : record.selectors) {
     if (std::exchange(bytes, bytes + selector.size()) > kMostSelectorBytesRead) break;
     ++examined;
-    const auto filter = Filter::parse(selector);
+    const auto filter = account ? account->entitlement.confine(selector) : Filter::parse(selector);
     if (!filter) continue;
     if (filter->accepts(event)) accepting.push_back(id);
     for (const Term& term : filter->terms())
@@ -82,6 +83,15 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Regist
   if (nearest.term() && !nearest.accepts()) hop["nearest"].as_object()["unmet"] = to_text(nearest.unmet());
   hop["examined"] = examined;
   return accepting;
+}
+
+/// An operator may give a publisher as FIRM/NAME, or as it appears in event IDs.
+std::string known_name(Accounts& accounts, std::string_view publisher) {
+  const std::size_t slash = publisher.find('/');
+  const Account* account = slash == publisher.npos ? nullptr : accounts.named(publisher.substr(0, slash));
+  if (!account) return std::string(publisher);
+  const auto name = account->publisher_name(publisher.substr(slash + 1));
+  return name ? *name : "";
 }
 
 const Child* find_child(Audience& audience, BrokerId broker, flow::Id flow) {
@@ -93,11 +103,12 @@ const Child* find_child(Audience& audience, BrokerId broker, flow::Id flow) {
 }  // namespace
 
 json::object locate(Roles& roles, EventView event, std::string_view session, std::string_view publisher) {
+  const std::string known_as = known_name(roles.host.context.accounts, publisher);
   json::array streams;
   for (const auto& [log, stream] : roles.logs.streams()) {
     streams.push_back({{"stream", raw(log)},
                        {"advertises", advertises(ledger_of(roles, log), event)},
-                       {"has_publisher", stream.inlet.knows(publisher)}});
+                       {"has_publisher", stream.inlet.knows(known_as)}});
   }
   return {{"has_session", find_session(roles, session).record != nullptr}, {"streams", std::move(streams)}};
 }
@@ -108,7 +119,8 @@ Result<json::object> explain_at_edge(Roles& roles, EventView event, flow::Stream
   json::object hop{{"role", "edge"},
                    {"state", record->ended == Code::ok ? state_of(attached) : name_of(record->ended)},
                    {"subscriptions", record->selectors.size()}};
-  std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, event);
+  const Account* account = roles.host.context.accounts.owner_of(session);
+  std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, event);
   if (attached && attached->is_active() && attached->state > Session::State::joining)
     accepting = roles.edge.dispatcher().accepting(*attached, event.bytes());
   std::ranges::sort(accepting);
