@@ -84,7 +84,10 @@ Violations check_once(const History& history) {
       for (const Receipt& receipt : tenure.receipts)
         if (!has.insert(receipt.serial).second)
           found.push_back({"once", fmt::format("{} got e{} again @{}", session.name, receipt.serial, receipt.at)});
-      if (tenure.ending == Code::closed) had = std::move(has);
+      if (tenure.ending != Code::closed) continue;
+      // One that was delivered but not yet saved may be lost in a power cut, and published again after the close.
+      for (const Receipt& receipt : tenure.receipts)
+        if (receipt.intact && history.events[receipt.serial].answered < tenure.left) had.insert(receipt.serial);
     }
   }
   return found;

@@ -15,7 +15,7 @@ using Violations = std::vector<Violation>;
 /// "genuine": what arrives was published, unaltered and not refused; IDs rise, and none names two events.
 Violations check_genuine(const History& history);
 
-/// "once": no process gets an event twice, nor one that an earlier process got before closing cleanly.
+/// "once": no process gets an event twice, nor an acknowledged one that an earlier process got and closed cleanly.
 Violations check_once(const History& history);
 
 /// "order": each session gets each publisher's events in the order published, across restarts of either.

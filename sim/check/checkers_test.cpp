@@ -95,6 +95,17 @@ TEST_F(Checkers, CatchARepeatExceptAfterAKill) {
   EXPECT_THAT(broken(), ElementsAre("once"));
 }
 
+TEST_F(Checkers, CatchARepeatAfterACleanClose) {
+  subscribe("red");
+  const Publication& event = publish("red");
+  deliver(event);
+  subscriber().asked_to_close = true;
+  subscriber().ending = Code::closed;
+  restart_subscriber();
+  deliver(event);
+  EXPECT_THAT(broken(), ElementsAre("once"));
+}
+
 TEST_F(Checkers, CatchAReorderingEvenAcrossARestart) {
   subscribe("red");
   const Publication &first = publish("red"), &second = publish("red");

@@ -1,0 +1,44 @@
+# Bugs found by simulation
+
+A seed replays a failure only at the commit before its fix (`git log --grep "seed N"` finds that), and only roughly where
+the simulator changed in between.
+
+The broker's first version passed 99 of the first 100 seeds. None of the bugs below gave a wrong delivery or lost saved
+data: they stopped a log or a client, kept disk space, or repeated events after a clean close. Most needed thousands of
+seeds, so the 1,000 in CI guard against regressions and are no substitute for a long run after a change to `src/log`.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 8 | With one broker dead and another cut off, changes were never answered | A site's only broker lists just two others as partners, and those were the two | Any broker may stand in |
+| 8233 | A drain never finished | The same short list, in planned moves, which the first fix had missed | The list goes on through the whole roster |
+| 955, 1009 | With only etcd down, publishes were not answered | etcd went in the middle of a hand-over, and writers were held back until its outcome was known | They resume after a heartbeat. A dismissed child is told who leads |
+| 361, 2680 | Repeats after a clean close | The session closed just after reconnecting, when the client was ahead of the cut that was logged | Closing waits until it has caught up |
+| 18 | A stream was never trimmed again | A session with no filters shared a slow connection and "fell behind". That gave it a cut, which nothing advanced or expired | Such a session cannot fall behind |
+| 837 | Trimmed history stayed on disk | Only the first entry's segment was looked at, and history is fetched newest first. On a full disk nothing would have been written to age it | Look at all trimmed entries |
+| 1230 | Segments were kept for good after damage | Entries that led to no head were not released with their log | Release them |
+| 6265, 9702 | A fenced publisher waited for ever | Its refusal waited for the log, the broker stopped leading, and nothing answered its Open | It is sent elsewhere with the rest |
+| 10484 | After a power cut in a new cluster, a log never came back | Its founder had been half recruited by another, and lacked the first entry, so neither copy could ever be complete | A founder starts afresh |
+| 17410 | Two holders both stayed "taking over" | Each invited the other and gave way to the other, and they retried in step | One does not give way |
+| 18153 | The same, with one of them leading | The fix above chose by broker id, so a backup could turn down its primary | The primary's invitation stands |
+| 15541 | A catch-up never finished, and a link flapped | On a slow link one frame took longer than the silence, with the heartbeats behind it, and was asked for again each time | Part of a frame is a sign of life, for clients too |
+| A story | `weir recover` said that all was well, and did nothing | A broker that had never held the log forgot the order when it learned the placement | Read the placement first |
+
+## Where the simulator was wrong
+
+- **Its first faults were too polite.** It caught `narrow_before_swap` in 1 seed of 100, and `answer_fence_without_backup`
+  in none of 500: a primary that is cut off from everyone misleads nobody. Split brains, cuts into any two halves and
+  brief stalls were added, and the second bug was then caught in 2 of 500. Planted bugs are how one knows.
+- **The bound on disk use was a guess** (four segments and 32 KiB), and failed sound runs, because a log rewrites its
+  snapshot only to free 64 times as much. It was replaced by two exact checks: no log keeps any entry, and no disk keeps
+  more segments than that rule allows. Those found seeds 18, 837 and 1230, which the guess had hidden among false alarms.
+- **"No repeats after a clean close" is not quite true** (seed 40719). An event can be delivered, lost unflushed in a power
+  cut, and published again after the close. The checker now exempts events that were unacknowledged at the close, and
+  `docs/promises.md` says so.
+- **A storm could leave a broker draining**, so that a later drain had nowhere to go (seed 2896). That round now first
+  makes the others active.
+
+## From the Spin model
+
+The first model of a relay lost an event with no shortcut on. After a takeover the relay attached to the new primary,
+whose marker answered no child's fence and so was not passed on. What had been committed in between went unnoticed until
+the next event. It is kept as the shortcut `KEEP_QUIET_AFTER_REATTACHING`, and is why half of all seeds end in silence.
