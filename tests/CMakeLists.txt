@@ -1,4 +1,6 @@
 # End-to-end tests, which run build/weir and etcd as real processes.
+# Debian's Python packages are seen only by Debian's interpreter, which need not be the first on the PATH.
+find_program(Python3_EXECUTABLE python3 HINTS /usr/bin)
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
 file(GLOB scripts CONFIGURE_DEPENDS *_test.py)
 foreach(script ${scripts})

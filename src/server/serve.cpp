@@ -6,6 +6,7 @@
 #include <random>
 
 #include "etcd/etcd_directory.h"
+#include "gateway/gateway.h"
 #include "os/files.h"
 #include "os/process.h"
 #include "server/endpoints.h"
@@ -16,15 +17,17 @@ namespace {
 
 /// What can be refused to a broker, and so is got before anything starts.
 struct Claims {
-  os::Descriptor folder, client, peer, http;
+  os::Descriptor folder, client, peer, http, stomp;
 };
 
 Result<Claims> claim(const Config& config) {
   auto folder = os::lock_folder(config.data);
   if (!folder) return folder.error();
   Claims claims{std::move(*folder)};
-  for (const auto& [service, socket] :
-       {std::pair(Service::client, &claims.client), {Service::peer, &claims.peer}, {Service::http, &claims.http}}) {
+  for (const auto& [service, socket] : {std::pair(Service::client, &claims.client),
+                                        {Service::peer, &claims.peer},
+                                        {Service::http, &claims.http},
+                                        {Service::stomp, &claims.stomp}}) {
     auto listener = os::listen_on(address_of(service, {config.listen_host, config.place.address.port}));
     if (!listener) return listener.error();
     *socket = std::move(*listener);
@@ -32,8 +35,12 @@ Result<Claims> claim(const Config& config) {
   return claims;
 }
 
+/// The gateway's share of the files that the process may have open.
+std::size_t files_for_stomp() { return os::raise_open_file_limit() / 4; }
+
 TcpNetwork::Options network_options(const os::Descriptor& listener, Tls tls) {
-  const std::size_t files = os::raise_open_file_limit(), reserve = std::min<std::size_t>(files / 2, 640);
+  const std::size_t files = os::raise_open_file_limit() - files_for_stomp();
+  const std::size_t reserve = std::min<std::size_t>(files / 2, 640);
   return {.source = os::Endpoint::numeric({os::local_address(listener).host, 0}),
           .most_connections = files - reserve,
           .more_for_peers = reserve / 2,
@@ -51,6 +58,14 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop) {
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop))};
 }
 
+gateway::Options gateway_options(const Config& config, const Tls& tls) {
+  return {.broker = config.place.name,
+          .cluster = {.servers = {config.place.address.text()},
+                      .ca = config.security ? config.security->files.authority.string() : ""},
+          .tls = tls.for_clients,
+          .most_descriptors = files_for_stomp()};
+}
+
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
 class Shell final : public Protocol {
  public:
@@ -65,7 +80,8 @@ class Shell final : public Protocol {
         http_(std::move(claims.http), network.tls.for_clients,
               [this](http::Server::Request request, http::Server::Respond respond) {
                 loop_.post([=, this] { endpoints_.answer(request, respond); });
-              }) {
+              }),
+        gateway_(std::move(claims.stomp), gateway_options(config, network.tls)) {
     loop_.network().listen(std::move(claims.peer), Port::peer);
     loop_.network().listen(std::move(claims.client), Port::client);
   }
@@ -85,6 +101,7 @@ class Shell final : public Protocol {
   Broker broker_;
   Endpoints endpoints_;
   http::Server http_;
+  gateway::Gateway gateway_;
 };
 
 std::atomic<EventLoop*> running_loop;

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <deque>
+
+#include "client/reactor.h"
+#include "gateway/gateway.h"
+
+namespace weir::gateway {
+
+/// What all of a gateway's visits share.
+struct Commons {
+  /// A native client's connections to a broker or two, and the other end of one of them.
+  static constexpr std::size_t kDescriptorsPerClient = 2;
+
+  Options options;
+  std::shared_ptr<client::Reactor> reactor = std::make_shared<client::Reactor>();
+  Buffer input;  ///< Where every visit reads to.
+  std::size_t descriptors = 0;
+  std::size_t names_made = 0;
+  std::deque<std::string> spare_names;
+
+  bool has_room_for(std::size_t more) const { return descriptors + more <= options.most_descriptors; }
+};
+
+}  // namespace weir::gateway

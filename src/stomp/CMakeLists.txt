@@ -1,0 +1,1 @@
+weir_library(stomp USES weir_client)

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "stomp/caller.h"
+#include "stomp/progress.h"
+
+namespace weir::stomp {
+
+/// A SUBSCRIBE frame, once it has been checked.
+struct Subscription {
+  std::string id, destination;
+  AckMode ack = AckMode::automatic;
+};
+
+/// One native session, whose deliveries become MESSAGE frames. A connection has one temporary feed for all its plain
+/// subscriptions, and one for each durable subscription. Each is a native client of its own, since checkpoints and
+/// pauses belong to a client, and one subscription's missing ACKs must not hold up the others.
+class Feed {
+ public:
+  /// With an empty name it is temporary. Null if the host has no room.
+  static std::unique_ptr<Feed> open(Caller& caller, std::string name, AckMode ack);
+
+  // ---- Changes. Each needs has_room(). ----
+
+  bool has_room() const { return session_->room() == Queued::yes; }
+  SubscriptionId subscribe(Subscription subscription, Bytes filter, Receipt receipt);
+  void replace(SubscriptionId number, std::string destination, Bytes filter, Receipt receipt);
+  void unsubscribe(SubscriptionId number, Receipt receipt);
+  const Subscription& subscription(SubscriptionId number) const { return subscriptions_.at(number); }
+
+  void acknowledge(const std::string& message_id) { progress_.on_acknowledged(message_id); }
+
+  // ---- The end. A temporary session is deleted either way. ----
+
+  /// A client that `is_listening` until the receipt gets all up to the point from which it will resume.
+  void leave(Receipt receipt, bool is_listening);
+  void erase(Receipt receipt);
+
+  /// Returns when it is next due.
+  Instant advance(Instant now);
+
+  const std::string& name() const { return name_; }
+  bool is_durable() const { return !name_.empty(); }
+  bool is_leaving() const { return is_leaving_; }
+  bool is_over() const { return is_over_; }
+  /// Whether a change is under way that will finish with no word from the client.
+  bool is_changing() const { return !is_leaving_ && !changes_.empty() && progress_.outstanding() == 0; }
+
+ private:
+  struct Change {
+    Receipt receipt;
+    bool may_exist = false;
+  };
+
+  Feed(Caller& caller, std::string name, AckMode ack) : caller_(caller), name_(std::move(name)), progress_(ack) {}
+
+  client::SessionChannel& session() { return native_->wake(), *session_; }
+  void change(ChangeOp op, SubscriptionId number, Bytes filter, Change change);
+  void on_checkpoint(Checkpoint checkpoint);
+  void on_event(const Delivery& delivery);
+  void on_answer(const ChangeAnswer& answer);
+  void on_ended(const Ending& ending);
+  void forward(const Subscription& subscription, const std::string& message_id, Bytes attributes, EventView event);
+  bool can_forward() const { return is_forwarding_ && !caller_.failure() && !caller_.line.is_closed(); }
+
+  Caller& caller_;
+  const std::string name_;
+  std::unique_ptr<Native> native_;
+  client::SessionChannel* session_ = nullptr;
+  std::map<SubscriptionId, Subscription> subscriptions_;
+  SubscriptionId last_number_ = 0;
+  std::deque<Change> changes_;  ///< Unanswered, in order.
+  Progress progress_;
+  Receipt last_receipt_;
+  bool is_forwarding_ = true, is_paused_ = false, is_leaving_ = false, is_erasing_ = false, is_over_ = false;
+  Instant abandon_at_ = kNever;
+};
+
+}  // namespace weir::stomp

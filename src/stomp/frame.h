@@ -1,0 +1,68 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "weir/error.h"
+
+namespace weir::stomp {
+
+/// They differ in how headers are escaped. The frames that agree on a version are themselves written as in 1.0.
+enum class Version : std::uint8_t { v1_0, v1_1, v1_2 };
+
+struct Header {
+  std::string name, value;
+  bool operator==(const Header&) const = default;
+};
+
+struct Frame {
+  std::string command;
+  std::vector<Header> headers;  ///< Unescaped. Of a repeated name only the first is kept, as the standard says.
+  std::string body;
+
+  std::optional<Bytes> find(Bytes name) const;
+  bool operator==(const Frame&) const = default;
+};
+
+struct FrameLimits {
+  std::size_t headers, head_bytes, body_bytes;
+};
+
+/// Takes frames from a stream that arrives in pieces of any size, in time linear in its length.
+class Decoder {
+ public:
+  Decoder(Version version, FrameLimits limits) : version_(version), limits_(limits) {}
+
+  /// Consumes `input` up to the end of the next frame, and yields nothing if that has not come yet. It skips
+  /// heart-beats. After an error the stream has no meaning.
+  Result<std::optional<Frame>> next(Buffer& input);
+
+  /// As much as has been read of the frame in progress.
+  const Frame& partial() const { return frame_; }
+
+ private:
+  Error read_head(Buffer& input);
+  Error add_header(Bytes line);
+  Error end_head();
+  std::size_t seek(Bytes input, char wanted);
+
+  Version version_;
+  FrameLimits limits_;
+  Frame frame_;
+  bool in_body_ = false;
+  std::optional<std::size_t> content_length_;
+  std::size_t header_lines_ = 0, head_bytes_ = 0;
+  std::size_t searched_ = 0;  ///< So much of the input is known not to hold the byte that is awaited.
+};
+
+/// Appends one line. What the version cannot express is altered, so that no value can pass for a header or a frame.
+void write_header(std::string& out, Version version, Bytes name, Bytes value);
+
+std::string encode(const Frame& frame, Version version);
+
+/// The whole of `text` as a decimal number without a sign.
+std::optional<std::uint64_t> read_count(Bytes text);
+
+}  // namespace weir::stomp

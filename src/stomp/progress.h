@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <string>
+#include <unordered_map>
+
+#include "base/buffer.h"
+#include "weir/client_options.h"
+
+namespace weir::stomp {
+
+/// A SUBSCRIBE frame's `ack` header.
+enum class AckMode : std::uint8_t { automatic, cumulative, individual };
+
+/// Works out which checkpoints of a durable subscription may be confirmed: those before which every message has left
+/// this process and, unless acknowledgement is automatic, has been acknowledged.
+class Progress {
+ public:
+  explicit Progress(AckMode mode) : mode_(mode) {}
+
+  void on_forwarded(const std::string& message_id);
+  /// An event was not passed on, so no checkpoint from now on may be confirmed.
+  void on_dropped() { has_dropped_ = true; }
+  void on_checkpoint(Checkpoint checkpoint, std::uint64_t bytes_written);
+  /// An id that is unknown, or was acknowledged before, changes nothing.
+  void on_acknowledged(const std::string& message_id);
+
+  /// The latest that has become safe since the last call.
+  std::optional<Checkpoint> take_safe(std::uint64_t bytes_sent);
+
+  AckMode mode() const { return mode_; }
+  /// Messages from the oldest unacknowledged one on.
+  std::size_t outstanding() const { return window_.size(); }
+  /// Whether something delivered will never be confirmed, unless the client acknowledges it.
+  bool is_incomplete() const { return has_dropped_ || !window_.empty(); }
+  bool is_holding_back() const { return !marks_.empty(); }
+
+ private:
+  struct Mark {
+    Checkpoint checkpoint;
+    std::uint64_t messages, bytes;
+  };
+
+  AckMode mode_;
+  bool has_dropped_ = false;
+  std::uint64_t finished_ = 0;                               ///< How many messages come before the window.
+  std::deque<std::string> window_;                           ///< Their ids.
+  std::unordered_map<Bytes, std::uint64_t> unacknowledged_;  ///< Ids in the window, and their places in the order.
+  std::deque<Mark> marks_;
+};
+
+}  // namespace weir::stomp

@@ -1,0 +1,298 @@
+"""Debian's python3-stomp, and bare sockets, against a running cluster."""
+
+import queue
+import unittest
+
+import stomp
+
+from harness import PATIENCE, WeirTest, connect
+from secure_harness import SecureTest
+
+
+class Caller(stomp.ConnectionListener):
+    """A stomp.py connection whose frames are read in the order in which they came."""
+
+    def __init__(self, address, kind=stomp.Connection12, headers=None, passcode=None, prepare=None, **options):
+        host, port = address.rsplit(":", 1)
+        self.frames, self.beats, self.is_leaving = queue.Queue(), 0, False
+        self.wire = kind([(host, int(port))], **options)
+        self.wire.set_listener("", self)
+        if prepare:
+            prepare(self.wire)
+        self.wire.connect(passcode=passcode, headers=headers or {})
+        self.greeting = self.next()
+
+    def on_connected(self, frame):
+        self.frames.put(frame)
+
+    on_message = on_receipt = on_error = on_connected
+
+    def on_disconnected(self):
+        if not self.is_leaving:  # stomp.py hangs up on seeing the last receipt, before it passes that on.
+            self.frames.put(stomp.utils.Frame("closed"))
+
+    def on_heartbeat(self):
+        self.beats += 1
+
+    def next(self):
+        return self.frames.get(timeout=PATIENCE)
+
+    def until_receipt(self):
+        """The messages that come before the next receipt."""
+        messages = []
+        while (frame := self.next()).cmd == "MESSAGE":
+            messages.append(frame)
+        assert frame.cmd == "RECEIPT", frame
+        return messages
+
+    def messages(self, count):
+        frames = [self.next() for _ in range(count)]
+        assert all(frame.cmd == "MESSAGE" for frame in frames), [str(frame) for frame in frames]
+        return frames
+
+    def subscribe(self, destination, selector="", id="1", ack="auto", **headers):
+        self.wire.subscribe(destination, id, ack, headers={"selector": selector, "receipt": "r"} | headers)
+        return self.until_receipt()
+
+    def send(self, destination, body="", **headers):
+        self.wire.send(destination, body, headers={"receipt": "r"} | headers)
+        return self.until_receipt()
+
+    def send_numbers(self, numbers):
+        for n in numbers:
+            self.wire.send("/topic/n", "", n=str(n), receipt="r")
+        for _ in numbers:
+            self.until_receipt()
+
+    def disconnect(self):
+        self.is_leaving = True
+        self.wire.disconnect()
+        return self.until_receipt()
+
+
+def numbers(messages):
+    return [int(message.headers["n"]) for message in messages]
+
+
+DURABLE = {"activemq.subscriptionName": "my feed"}
+
+
+class StompTest(WeirTest):
+    def call(self, via, *arguments, **options):
+        caller = Caller(self.brokers[via]["stomp"], *arguments, **options)
+        self.addCleanup(caller.wire.transport.disconnect_socket)
+        return caller
+
+    def exchange(self, frames):
+        """All that a broker says to these bytes, up to its closing the connection."""
+        with connect(self.brokers["a1"]["stomp"]) as line:
+            line.sendall(frames)
+            return line.makefile("rb").read()
+
+
+class OneCluster(StompTest):
+    """These share a cluster, to save starting one each. They keep apart by their destinations."""
+
+    def test_stomp(self):
+        self.up()
+        for name in dir(self):
+            if name.startswith("check_that_"):
+                with self.subTest(name):
+                    getattr(self, name)()
+
+    def check_that_headers_come_through_unchanged_and_numbers_compare_as_numbers(self):
+        reader, writer = self.call("b1", auto_decode=False), self.call("c2")
+        reader.subscribe("/topic/quotes", "price > 100 AND account = '007' AND order = '42' AND firm = TRUE")
+        headers = {"price": "101.50", "account": "007", "order": "42", "firm": "true", "odd": "a:b\nc\\ é"}
+        writer.send("/topic/quotes", "too low", **headers | {"price": "99.75"})
+        writer.send("/topic/quotes", "another account", **headers | {"account": "7"})
+        writer.send("/topic/other", "elsewhere", **headers)
+        writer.send("/topic/quotes", b"\x00binary\xff", **headers)
+        [message] = reader.messages(1)
+        self.assertEqual(message.body, b"\x00binary\xff")
+        self.assertRegex(message.headers.pop("message-id"), r":\d+$")
+        self.assertEqual(message.headers,
+                         headers | {"destination": "/topic/quotes", "subscription": "1", "content-length": "8"})
+
+    def check_that_stomp_and_native_clients_reach_each_other(self):
+        native, caller = self.subscribe("c1", "native", "destination = '/topic/out' AND size >= 2.5"), self.call("a2")
+        caller.subscribe("/topic/>", "room = 'lab'", id="any")
+        caller.subscribe("/topic/site.*.heat", id="heat")
+        caller.send("/topic/out", "hello", size="3", ratio="0.5", name="x")
+        self.assertEqual(native.events(1),
+                         [{"destination": "/topic/out", "size": 3, "ratio": 0.5, "name": "x", "$payload": "hello"}])
+        self.publish("b2", [{"room": "lab", "celsius": 21.0, "$payload": "warm"},
+                            {"destination": "/topic/site.a.b.heat"}, {"destination": "/topic/site.a.heat"}])
+        first, second = caller.messages(2)
+        self.assertEqual((first.headers["subscription"], first.headers["celsius"], first.body), ("any", "21.0", "warm"))
+        self.assertEqual((second.headers["subscription"], second.headers["destination"]), ("heat", "/topic/site.a.heat"))
+
+    def check_that_a_send_comes_after_the_subscribe_before_it_in_every_version(self):
+        for kind, version in (stomp.Connection10, "1.0"), (stomp.Connection11, "1.1"), (stomp.Connection12, "1.2"):
+            caller = self.call("a1", kind, passcode="guest")
+            self.assertEqual(caller.greeting.headers["version"], version)
+            caller.wire.subscribe("/topic/echo" + version, id="1")
+            caller.wire.send("/topic/echo" + version, "at once")
+            self.assertEqual(caller.messages(1)[0].body, "at once")
+
+    def check_that_the_receipt_of_a_replace_is_where_one_filter_gives_way_to_the_other(self):
+        reader, writer = self.call("b2"), self.call("a1")
+        reader.subscribe("/topic/flips", "side IN ('both', 'old')")
+        sent = [("both", "old", "new")[n % 3] for n in range(3000)] + ["both"]
+        for n, side in enumerate(sent[:-1]):
+            writer.wire.send("/topic/flips", "", n=str(n), side=side)
+            if n == 1000:
+                reader.wire.subscribe("/topic/flips", "1", selector="side IN ('both', 'new')", replace="true", receipt="r")
+        before, after = numbers(reader.until_receipt()), []
+        writer.send("/topic/flips", n="3000", side="both")
+        while after[-1:] != [3000]:
+            after += numbers(reader.messages(1))
+        seam = before[-1] + 1 if before else 0
+        self.assertIn(before + after, [[n for n, side in enumerate(sent) if side != ("new" if n < cut else "old")]
+                                       for cut in range(seam, after[0] + 1)])
+
+        reader.wire.unsubscribe("1", receipt="r")
+        self.assertEqual(reader.until_receipt(), [])
+        writer.send("/topic/flips", n="0", side="both")
+        self.assertEqual(reader.subscribe("/topic/nothing"), [])
+
+    def check_that_a_reader_that_stalls_misses_nothing(self):
+        writer = self.call("c1")
+        with connect(self.brokers["a2"]["stomp"]) as line, line.makefile("rb") as lines:
+            line.sendall(b"CONNECT\n\n\0SUBSCRIBE\ndestination:/topic/big\nreceipt:r\n\n\0")
+            while lines.readline() != b"receipt-id:r\n":
+                pass
+            for n in range(80):  # More than the gateway would ever hold for one connection.
+                writer.wire.send("/topic/big", b"x" * (1 << 20) + b"\n", n=str(n))
+            writer.disconnect()
+            seen = (int(text[2:]) for text in lines if text.startswith(b"n:"))
+            self.assertEqual([next(seen) for _ in range(80)], list(range(80)))
+
+    def check_that_what_was_sent_just_before_hanging_up_is_still_saved(self):
+        reader = self.call("b1")
+        reader.subscribe("/topic/hasty")
+        with connect(self.brokers["a1"]["stomp"]) as line:
+            line.sendall(b"CONNECT\n\n\0" + b"".join(b"SEND\ndestination:/topic/hasty\nn:%d\n\n\0" % n for n in range(50)))
+        self.assertEqual(numbers(reader.messages(50)), list(range(50)))
+
+    def check_that_heart_beats_go_both_ways(self):
+        lively = self.call("a1", heartbeats=(100, 100), heart_beat_receive_scale=100)
+        self.assertEqual(lively.greeting.headers["heart-beat"], "100,100")
+        reply = self.exchange(b"CONNECT\naccept-version:1.2\nheart-beat:200,100\n\n\0")
+        self.assertRegex(reply, rb"(?s)^CONNECTED.*\0\n+ERROR.*heart-beats have stopped")
+        self.assertGreater(lively.beats, 1)
+        lively.send("/topic/alive")  # It has outlived one that was allowed a longer silence.
+
+    def check_that_what_is_not_supported_gets_a_clear_error(self):
+        for frame, code, words in [
+            ("BEGIN\ntransaction:t", "invalid_request", "transactions are not supported"),
+            ("NACK\nid:1", "invalid_request", "NACK is not supported"),
+            ("SEND\ndestination:/queue/jobs", "invalid_request", "queues are not supported"),
+            ("SEND", "invalid_request", "needs a destination"),
+            ("SEND\ndestination:x\n" + "n" * 300 + ":1", "invalid_event", "name"),
+            ("SEND\ndestination:x\ncontent-length:99999999", "event_too_large", "at most"),
+            ("SEND\ndestination:x\nbad:\\t", "protocol_error", "backslash"),
+            ("SUBSCRIBE\nid:1\ndestination:x\nselector:a = 1) OR (b = 2", "invalid_filter", "     ^"),
+            ("SUBSCRIBE\nid:1\ndestination:x\nactivemq.subscriptionName:s", "invalid_request", "client-id"),
+            ("SUBSCRIBE\nid:live\ndestination:x", "duplicate_subscription", "replace:true"),
+            ("UNSUBSCRIBE\nid:9", "unknown_subscription", "no subscription"),
+            ("DANCE", "protocol_error", "not a STOMP command"),
+        ]:
+            command, _, headers = (frame + "\n").partition("\n")
+            reply = self.exchange(b"STOMP\naccept-version:1.2\n\n\0SUBSCRIBE\nid:live\ndestination:y\n\n\0"
+                                  + f"{command}\nreceipt:77\n{headers}\n\0".encode()).decode()
+            self.assertRegex(reply, f"(?s)\0ERROR\n.*code:{code}\n.*receipt-id:77\n.*\0$", frame)
+            self.assertIn(words, reply)
+        self.assertIn(b"must be CONNECT", self.exchange(b"SEND\ndestination:x\n\n\0"))
+        self.assertIn(b"version:1.0,1.1,1.2", self.exchange(b"CONNECT\naccept-version:2.0\n\n\0"))
+        self.assertIn(b" 426 ", self.exchange(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"))
+
+    def check_that_a_durable_subscription_resumes_at_any_broker_until_it_is_deleted(self):
+        writer, identity = self.call("a1"), {"client-id": "desk:1"}
+        first = self.call("b1", headers=identity)
+        first.subscribe("/topic/n", "n < 100", **DURABLE)
+        writer.send_numbers(range(5))
+        self.assertEqual(numbers(first.messages(5) + first.disconnect()), list(range(5)))
+        writer.send_numbers([5, 6, 100])
+
+        second = self.call("c1", headers=identity)
+        self.assertEqual(numbers(second.subscribe("/topic/n", "n < 100", **DURABLE)), [5, 6])
+        third = self.call("a2", headers=identity)
+        third.subscribe("/topic/n", "n < 100", **DURABLE)
+        self.assertEqual(second.next().headers["code"], "fenced")
+
+        third.wire.unsubscribe("1", headers=DURABLE | {"receipt": "r"})
+        third.until_receipt()
+        writer.send_numbers([7])
+        self.assertEqual(third.subscribe("/topic/n", "n < 100", **DURABLE), [])
+
+    def check_that_what_was_not_acknowledged_comes_again(self):
+        writer, identity = self.call("a1"), {"client-id": "careful"}
+        first = self.call("b1", headers=identity)
+        first.subscribe("/topic/n", ack="client-individual", **DURABLE)
+        writer.send_numbers(range(3))
+        for message in first.messages(3):
+            first.wire.ack(message.headers["ack"])
+        first.subscribe("/topic/n", ack="client-individual", replace="true")  # A change logs how far it has got.
+        writer.send_numbers(range(3, 6))
+        unfinished = first.messages(3)
+        first.wire.ack(unfinished[2].headers["ack"])
+        first.disconnect()
+
+        second = self.call("c2", headers=identity)
+        second.wire.subscribe("/topic/n", "1", "client", headers=DURABLE | {"receipt": "r"})
+        again = second.messages(3)
+        self.assertEqual([m.headers["message-id"] for m in again], [m.headers["message-id"] for m in unfinished])
+        second.wire.ack(again[2].headers["ack"])
+        self.assertEqual(second.until_receipt() + second.disconnect(), [])
+        self.assertEqual(self.call("a2", headers=identity).subscribe("/topic/n", **DURABLE), [])
+
+
+class Failover(StompTest):
+    def test_a_durable_subscriber_whose_broker_is_killed_misses_nothing(self):
+        self.up()
+        writer, identity = self.call("a1"), {"client-id": "desk"}
+        bystander, victim = self.call("c1"), self.call("b1", headers=identity)
+        bystander.subscribe("/topic/n")
+        victim.subscribe("/topic/n", ack="client", **DURABLE)
+        writer.send_numbers(range(100))
+        seen = victim.messages(100)
+        victim.wire.ack(seen[49].headers["ack"])
+        self.kill("b1")
+        writer.send_numbers(range(100, 200))
+
+        resumed = numbers(self.call("b2", headers=identity).subscribe("/topic/n", **DURABLE))
+        self.assertLessEqual(resumed[0], 50)
+        self.assertEqual(resumed, list(range(resumed[0], 200)))
+        self.assertEqual(numbers(bystander.messages(200)), list(range(200)))
+
+
+class Secure(SecureTest, StompTest):
+    def call_as(self, credential, **options):
+        def use_tls(wire):
+            wire.set_ssl([(self.brokers["a1"]["host"], self.port + 1)], ca_certs=self.ca)
+
+        return self.call("a1", passcode=credential, prepare=use_tls, **options)
+
+    def test_the_port_needs_tls_and_the_passcode_is_the_credential_of_a_firm(self):
+        self.up_secure()
+        acme = self.firm("add", "acme", "--rights", "subscribe", "--entitlement", "venue = 'X'")
+        self.assertIn(b"this port needs TLS", self.exchange(b"CONNECT\n\n\0"))
+        for wrong in None, acme + "0":
+            self.assertEqual(self.call_as(wrong).greeting.headers.get("code"), "unauthenticated")
+
+        reader, writer = self.call_as(acme), self.call_as(self.operator)
+        reader.subscribe("/topic/>")
+        writer.send("/topic/q", "not for acme", venue="Y")
+        writer.send("/topic/q", "long " * 200_000, venue="X")
+        self.assertEqual(reader.messages(1)[0].body, "long " * 200_000)
+
+        trespasser = self.call_as(acme)
+        trespasser.wire.send("/topic/q", "", venue="X")
+        self.assertEqual(trespasser.next().headers["code"], "forbidden")
+        self.firm("revoke", "acme")
+        self.assertEqual(reader.next().headers["code"], "unauthenticated")
+
+
+if __name__ == "__main__":
+    unittest.main()
