@@ -25,6 +25,15 @@ struct Introduction {
   std::string prefix;
 };
 
+/// Short, because a publisher's name travels with each of its events.
+std::string fresh_prefix() {
+  constexpr std::string_view kLetters = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
+  std::random_device random;
+  std::string prefix(5, ' ');
+  for (char& letter : prefix) letter = kLetters[random() % kLetters.size()];
+  return prefix;
+}
+
 KeepWaiting while_gathering(const Options& options) {
   return [&options, limit = local_time() + kTimeToGather] { return *options.interrupts == 0 && local_time() < limit; };
 }
@@ -38,9 +47,8 @@ Result<Workload> playable_workload(const Recipe& recipe) {
 
 /// `made` is null unless the workload is known before the shards have met.
 Result<Outcome> run_in_team(Options options, Team& team, const Workload* made) {
-  const std::string prefix = fmt::format("b{:07x}", std::random_device()() >> 4);
   const int site = options.site.value_or(team.count() >= kSites ? team.index() % kSites : kAnySite);
-  const auto met = team.exchange(Introduction{site, options.recipe, prefix}, while_gathering(options));
+  const auto met = team.exchange(Introduction{site, options.recipe, fresh_prefix()}, while_gathering(options));
   if (!met) return met.error();
   std::vector<int> sites;
   for (const Introduction& shard : *met) sites.push_back(shard.site);

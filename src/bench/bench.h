@@ -15,9 +15,9 @@ struct Options {
   bool advertise = false;
   double check_share = -1;  ///< Of sessions to audit. If negative, all in a small run and 2% in a large one.
 
-  int threads = 0;    ///< For each process. Zero follows the load.
-  int processes = 0;  ///< On this machine. Zero means as many as the limit on open files calls for.
-  Micros quantum = 500;
+  int threads = 0;      ///< For each process. Zero follows the load.
+  int processes = 0;    ///< On this machine. Zero means as many as the limit on open files calls for.
+  Micros quantum = -1;  ///< How often a thread sends and reads. If negative, it follows the number of threads.
   double patience_seconds = 120;  ///< How long to wait while nothing at all is answered or delivered.
   double watch_seconds = 0;       ///< How often to sample the brokers during the run, if at all.
   bool quiet = false;

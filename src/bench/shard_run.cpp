@@ -16,6 +16,8 @@ using std::chrono::microseconds;
 constexpr Micros kNoticeOfStart = 300 * kMillisecond;
 constexpr Micros kLongestWithoutLiveAudit = 200 * kSecond;
 constexpr std::size_t kSessionsInSmallRun = 3'500;
+constexpr Micros kQuantum = 500;
+constexpr std::size_t kFewThreads = 4;  // With more, their writes and wake-ups are a large part of the machine's work.
 constexpr double kAuditedShare = 0.02;
 constexpr double kSessionsPerThread = 2'000, kEventsPerThread = 32'000;  // Under half busy, to leave room for bursts.
 constexpr double kTestimonyBudgetBytes = 4e8, kBytesPerAckStep = 3;      // All that the reference has to send.
@@ -52,7 +54,6 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, Team& team,
       stage_{.workload = workload,
              .clock = team.clock(),
              .prefix = prefix,
-             .quantum = options.quantum,
              .advertise = options.advertise,
              .live_audit = team.count() == 1 && workload.length > kLongestWithoutLiveAudit,
              .ack_logs = std::vector<AckLog>(workload.publishers.size()),
@@ -60,6 +61,7 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, Team& team,
       outcome_{prefix, options.recipe.seed, describe(options.recipe), team.count()},
       figures_{team.index(), shard_sites[team.index()], thread_count(), placement_.subscribers.size()},
       progress_(stage_, outcome_.tally, options.quiet) {
+  stage_.quantum = options.quantum >= 0 ? options.quantum : figures_.threads > kFewThreads ? 2 * kQuantum : kQuantum;
   choose_audited();
   if (team.index() == 0) brokers_.emplace(options.brokers);
 }

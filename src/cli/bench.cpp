@@ -143,7 +143,8 @@ const Registration registration("bench", "Load a cluster, verify what arrives, a
       .range(-1, 1);
   command.option("--threads", options.threads, "In each process; 0 follows the load").range(0, 1024);
   command.option("--processes", options.processes, "0 is as many as the limit on open files calls for").range(0, 256);
-  command.option("--quantum-us", options.quantum, "How often a thread sends what is due").range(0, 10'000);
+  command.option("--quantum-us", options.quantum, "How often a thread sends and reads; -1 follows the load")
+      .range(-1, 10'000);
   command.option("--patience", options.patience_seconds, "Seconds of utter silence after which to give up")
       .range(0, 1e6);
   command.option("--watch", options.watch_seconds, "Sample the brokers this often, in seconds").range(0, 1e6);

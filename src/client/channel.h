@@ -51,7 +51,7 @@ class Channel {
   enum class Wish : std::uint8_t { run, close, erase, release };
 
   Wish wish() const { return wish_; }
-  void wish_for(Wish wish);
+  virtual void wish_for(Wish wish);
   /// Whether what brokers say on the channel is still passed on.
   bool listening() const { return wish_ <= Wish::close; }
   std::uint64_t serial() const { return identity_.serial; }

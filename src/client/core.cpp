@@ -105,7 +105,8 @@ bool Core::Parts::handle(Link& link, const wire::Opened& opened) {
   if (channel->search.current.link == &link) return false;
   if (!channel->listening()) return !channel->search.erasing;
   if (!channel->on_opened(opened)) return false;
-  if (auto* session = dynamic_cast<SessionChannel*>(channel)) link.sessions.emplace(opened.channel, session);
+  if (auto* session = dynamic_cast<SessionChannel*>(channel))
+    link.sessions.emplace(opened.channel, &session->listener());
   finder.on_opened(*channel, link, opened);
   return true;
 }
@@ -213,7 +214,7 @@ void Core::Parts::leave_if_deaf(Channel& channel) {
 }
 
 void Core::Parts::destroy(Channel& channel) {
-  if (auto* session = dynamic_cast<SessionChannel*>(&channel)) inbox.remove_column(session->column());
+  if (auto* session = dynamic_cast<SessionChannel*>(&channel)) inbox.remove(session->listener());
   channels.extract(channel.serial());  // Its callbacks may own other channels, so it dies outside the map.
 }
 
@@ -236,6 +237,7 @@ void Core::begin_turn(Instant now) { parts_->now = now; }
 Instant Core::end_turn() {
   Parts& parts = *parts_;
   const Instant now = parts.now;
+  parts.inbox.end_turn();
   while (Link* link = parts.links.find_silent(now)) {
     parts.lose(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"}, /*timed_out=*/true);
   }
@@ -271,7 +273,7 @@ PublisherChannel& Core::open_publisher(PublisherOptions options) {
 SessionChannel& Core::open_session(SessionOptions options) {
   const bool temporary = options.name.empty();
   if (temporary) options.name = parts_->made_up_name("sub");
-  return parts_->adopt(std::make_unique<SessionChannel>(std::move(options), temporary, parts_->inbox.add_column(),
+  return parts_->adopt(std::make_unique<SessionChannel>(std::move(options), temporary, parts_->inbox,
                                                         parts_->new_identity(), parts_->agenda));
 }
 

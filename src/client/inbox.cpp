@@ -1,30 +1,21 @@
 #include "client/inbox.h"
 
-#include "client/session_channel.h"
+#include "client/channel.h"
 #include "wire/publication.h"
 
 namespace weir::client {
 
-std::uint32_t Inbox::add_column() {
-  if (free_columns_.empty()) return columns_++;
+Listener& Inbox::add(std::function<void(const Delivery&)> on_event) {
+  if (free_columns_.empty()) return listeners_.emplace_back(Listener{std::move(on_event), columns_++});
   const std::uint32_t column = free_columns_.back();
   free_columns_.pop_back();
-  return column;
+  return listeners_[column] = {std::move(on_event), column};
 }
 
-void Inbox::remove_column(std::uint32_t column) {
-  free_columns_.push_back(column);
-  if (free_columns_.size() == columns_) return rows_.clear();
-  for (auto& [publisher, row] : rows_) {
-    if (column < row.size()) row[column] = 0;
-  }
-}
-
-Inbox::Row& Inbox::row_of(Bytes publisher) {
-  auto found = rows_.find(publisher);
-  if (found == rows_.end()) found = rows_.emplace(publisher, Row()).first;
-  if (found->second.size() < columns_) found->second.resize(columns_, 0);
-  return found->second;
+void Inbox::remove(Listener& listener) {
+  const auto on_event = std::exchange(listener.on_event, nullptr);  // It may own other sessions, so it dies last.
+  free_columns_.push_back(listener.column);
+  free_columns_.size() == columns_ ? repeats_.clear() : repeats_.clear_column(listener.column);
 }
 
 inline bool Inbox::read_subscriptions(Reader& in, std::span<const SubscriptionId>& subscriptions) {
@@ -42,7 +33,9 @@ bool Inbox::deliver(const Link& link, Bytes body) {
   if (publication.publisher.empty()) return false;  // The event needs no check: a view is safe on any bytes.
 
   // Callbacks only queue work, so neither the row nor the link's sessions change under this loop.
-  std::uint64_t* const highest = row_of(publication.publisher).data();
+  Repeats::Row& row = repeats_.row_of(publication.publisher, columns_);
+  const bool new_to_all = publication.number > row.top;
+  const std::uint16_t frame = ++frame_;
   Delivery delivery{publication.publisher, publication.number, EventView(publication.event)};
   while (!in.empty()) {
     wire::Channel number;
@@ -55,10 +48,11 @@ bool Inbox::deliver(const Link& link, Bytes body) {
         return false;
       continue;
     }
-    const SessionChannel& session = *found->second;
-    if (publication.number <= highest[session.column()] || !session.listening()) continue;
-    highest[session.column()] = publication.number;
-    session.deliver(delivery);
+    Listener& listener = *found->second;
+    const bool surely_new = std::exchange(listener.last_frame, frame) != frame && new_to_all;
+    if (!listener.listening || (!surely_new && repeats_.has_had(row, listener.column, publication.number))) continue;
+    repeats_.note(row, listener.column, publication.number);
+    if (listener.on_event) listener.on_event(delivery);
   }
   return true;
 }

@@ -1,38 +1,39 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <string>
-#include <vector>
+#include <deque>
 
 #include "client/links.h"
+#include "client/repeats.h"
 
 namespace weir::client {
 
+/// All of a session that a delivery needs. Those of one client lie side by side, to take few cache lines.
+struct Listener {
+  std::function<void(const Delivery&)> on_event;
+  std::uint32_t column = 0;      ///< In the table of repeats.
+  std::uint16_t last_frame = 0;  ///< Wraps round, so it can only show that a frame has not yet named this session.
+  bool listening = true;
+};
+
 /// Hands events to sessions, and drops those that a session has had already.
-///
-/// It keeps the highest number delivered in a table with a row for each publisher and a column for each session, so
-/// one frame costs one look-up by name and then stays within one short row.
 class Inbox {
  public:
-  std::uint32_t add_column();
-  void remove_column(std::uint32_t column);
+  /// The listener stays where it is until it is removed.
+  Listener& add(std::function<void(const Delivery&)> on_event);
+  void remove(Listener& listener);
 
   /// Takes the body of a `deliveries` frame. Returns false if it is malformed.
   bool deliver(const Link& link, Bytes body);
+  void end_turn() { repeats_.settle(); }
 
  private:
-  using Row = std::vector<std::uint64_t>;
-  struct Hash : std::hash<Bytes> {
-    using is_transparent = void;
-    using is_avalanching = void;
-  };
-
-  Row& row_of(Bytes publisher);
   bool read_subscriptions(Reader& in, std::span<const SubscriptionId>& subscriptions);
 
-  boost::unordered_flat_map<std::string, Row, Hash, std::equal_to<>> rows_;
   std::vector<SubscriptionId> subscriptions_;
   std::uint32_t columns_ = 0;
+  std::uint16_t frame_ = 0;
+  Repeats repeats_;
+  std::deque<Listener> listeners_;  ///< By column.
   std::vector<std::uint32_t> free_columns_;
 };
 

@@ -95,8 +95,6 @@ Duration Reactor::idle_for() const {
 void Reactor::poll(Duration timeout) {
   Lock held = lock();
   if (in_turn_) return;
-  // Turns may have made the very callback that the caller is waiting for.
-  if (run_awake() && !threaded_) timeout = 0s;
   if (timeout > 0s) timeout = std::min(timeout, idle_for());
 
   epoll_event events[kEventsPerPoll];
@@ -110,10 +108,18 @@ void Reactor::poll(Duration timeout) {
     // The socket may have been closed since, and its number even used again: reading it then finds nothing.
     const std::size_t fd = event.data.fd;
     Actor* actor = fd < watchers_.size() ? watchers_[fd] : nullptr;
-    if (actor) run(*actor, event.events == EPOLLOUT ? -1 : event.data.fd);
+    if (actor) event.events == EPOLLOUT ? wake(*actor) : wake_to_read(*actor, event.data.fd);
   }
   wake_alarmed();
   run_awake();
+  if (!awake_.empty()) run_awake();  // What callbacks have asked of other actors.
+}
+
+/// An actor that has both something to send and something to read gets one turn, and so makes one write.
+void Reactor::wake_to_read(Actor& actor, int fd) {
+  if (actor.readable_fd_ >= 0) run(actor);
+  actor.readable_fd_ = fd;
+  wake(actor);
 }
 
 void Reactor::wake_alarmed() {
@@ -125,20 +131,18 @@ void Reactor::wake_alarmed() {
   }
 }
 
-bool Reactor::run_awake() {
+void Reactor::run_awake() {
   ActorList batch;  // Those that wake meanwhile wait, so that sockets are not starved.
   batch.swap(awake_);
-  const bool any = !batch.empty();
-  while (!batch.empty()) run(batch.front(), -1);
+  while (!batch.empty()) run(batch.front());
   finish_turns();
-  return any;
 }
 
-void Reactor::run(Actor& actor, int readable_fd) {
+void Reactor::run(Actor& actor) {
   actor.list_base_hook::unlink();
   if (actor.retired_) return;
   in_turn_ = true;
-  const Instant due = actor.turn(now(), readable_fd);
+  const Instant due = actor.turn(now(), std::exchange(actor.readable_fd_, -1));
   in_turn_ = false;
   // An alarm that is too early costs one empty turn, which is cheaper than moving it after every frame.
   if (due >= actor.alarm_) return;

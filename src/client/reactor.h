@@ -32,6 +32,7 @@ class Reactor {
    private:
     friend Reactor;
     Instant alarm_ = kNever;
+    int readable_fd_ = -1;
     bool retired_ = false;
   };
 
@@ -73,8 +74,9 @@ class Reactor {
  private:
   using ActorList = boost::intrusive::list<Actor, Uncounted>;
 
-  bool run_awake();
-  void run(Actor& actor, int readable_fd);
+  void wake_to_read(Actor& actor, int fd);
+  void run_awake();
+  void run(Actor& actor);
   void wake_alarmed();
   void ring();
   void finish_turns();

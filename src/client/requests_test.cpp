@@ -1,3 +1,6 @@
+#include <map>
+#include <random>
+
 #include "client/core_fixture.h"
 
 namespace weir::client {
@@ -133,6 +136,30 @@ TEST_F(Subscribing, DropsRepeatsForEachSessionAndPublisherApart) {
   deliver("b", "q", 4, {{1, {1}}});
   deliver("b", "p", 6, {{1, {2}}});
   EXPECT_EQ(told(), (Lines{"s gets p:5 for 1,2", "t gets p:5 for 3", "s gets q:4 for 1", "s gets p:6 for 2"}));
+}
+
+TEST_F(Subscribing, DropsExactlyTheRepeatsHoweverSessionsLagOrFramesRepeatThem) {
+  constexpr wire::Channel kSessions = 20;
+  for (wire::Channel channel = 1; channel <= kSessions; ++channel) session(std::to_string(channel));
+  open_at_a(kSessions);
+  std::mt19937 random(1);
+  std::map<std::pair<wire::Channel, std::string>, std::uint64_t> highest;
+  for (std::uint64_t newest = 10; newest < 5'000;) {
+    Buffer frames;
+    Lines expected;
+    for (int frame = random() % 40; frame >= 0; --frame) {
+      const std::string publisher = std::to_string(random() % (1 + newest / 200));
+      const std::uint64_t number = random() % 4 ? ++newest : newest - random() % 10;
+      std::vector<Recipient> to(1 + random() % 5, {0, {1}});
+      for (auto& [channel, subscriptions] : to) {
+        std::uint64_t& had = highest[{channel = 1 + random() % kSessions, publisher}];
+        if (number > had) expected.push_back(fmt::format("{} gets {}:{} for 1", channel, publisher, had = number));
+      }
+      write_deliveries(frames, {publisher, number, event.bytes()}, to);
+    }
+    stage.feed("a", frames.view());
+    ASSERT_EQ(told(), expected);
+  }
 }
 
 TEST_F(Subscribing, ANewSessionDoesNotInheritWhatAnOldOneHasHad) {

@@ -5,11 +5,9 @@ namespace weir::client {
 static_assert(raw(ChangeOp::subscribe) == raw(wire::Op::subscribe) && raw(ChangeOp::modify) == raw(wire::Op::modify) &&
               raw(ChangeOp::unsubscribe) == raw(wire::Op::unsubscribe));
 
-SessionChannel::SessionChannel(SessionOptions options, bool temporary, std::uint32_t column, Identity identity,
-                               Agenda& agenda)
+SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity, Agenda& agenda)
     : Channel(options, options.window_changes, identity, agenda),
-      on_event_(std::move(options.on_event)),
-      column_(column),
+      listener_(inbox.add(std::move(options.on_event))),
       temporary_(temporary),
       on_answer_(std::move(options.on_answer)) {}
 
@@ -23,6 +21,11 @@ Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag 
   outbox_.push(request, filter, /*sized=*/false);
   touch();
   return Queued::yes;
+}
+
+void SessionChannel::wish_for(Wish wish) {
+  Channel::wish_for(wish);
+  listener_.listening = listening();
 }
 
 wire::Open SessionChannel::open_message() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/channel.h"
+#include "client/inbox.h"
 
 namespace weir::client {
 
@@ -8,7 +9,7 @@ namespace weir::client {
 class SessionChannel final : public Channel {
  public:
   /// A `temporary` session is deleted when it is closed.
-  SessionChannel(SessionOptions options, bool temporary, std::uint32_t column, Identity identity, Agenda& agenda);
+  SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity, Agenda& agenda);
 
   /// `filter` is ignored when unsubscribing.
   Queued change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag = 0);
@@ -18,12 +19,9 @@ class SessionChannel final : public Channel {
   // ---- For the core ----
 
   bool temporary() const { return temporary_; }
-  /// Its place in the table of repeats.
-  std::uint32_t column() const { return column_; }
-  void deliver(const Delivery& delivery) const {
-    if (on_event_) on_event_(delivery);
-  }
+  Listener& listener() const { return listener_; }
 
+  void wish_for(Wish wish) override;
   wire::Open open_message() const override;
   bool on_opened(const wire::Opened& opened) override;
   void send(Buffer& out, wire::Channel number) override;
@@ -31,8 +29,7 @@ class SessionChannel final : public Channel {
  private:
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
-  std::function<void(const Delivery&)> on_event_;
-  std::uint32_t column_;
+  Listener& listener_;
   bool temporary_;
   bool close_sent_ = false;
   std::function<void(const ChangeAnswer&)> on_answer_;

@@ -16,19 +16,25 @@ Intake::Intake(const Stage& stage, Tally& tally)
 void Intake::take(Recipient& recipient, const Delivery& delivery) {
   if (taken_.size() == kBatch) flush();
   if (!is_open(delivery) && !open(delivery)) return;
-  prefetch(&recipient, 128);
+  prefetch(&recipient);
   taken_.push_back({&recipient, std::uint32_t(events_.size() - 1), std::uint32_t(ids_.size()),
                     std::uint32_t(delivery.subscriptions.size())});
   for (const std::int64_t id : delivery.subscriptions) ids_.push_back(id);
 }
 
+void Intake::flush_for(const Recipient& recipient) {
+  if (std::ranges::find(taken_, &recipient, &Taken::recipient) != taken_.end()) flush();
+}
+
 void Intake::flush() {
-  for (const Taken& taken : taken_) taken.recipient->check.prefetch_tables(events_[taken.event].stamp, ids_of(taken));
+  const Micros now = stage_.clock.now();
+  for (const Taken& taken : taken_) taken.recipient->check.prefetch_tables(events_[taken.event], ids_of(taken));
   for (const Taken& taken : taken_) taken.recipient->check.prefetch_filters(ids_of(taken));
   std::int64_t second = -1;
   Histogram* of_second = nullptr;
   for (const Taken& taken : taken_) {
-    const auto& [stamp, latency] = events_[taken.event];
+    const Stamp& stamp = events_[taken.event];
+    const Micros latency = now - stamp.due();
     auto& [site, slow, check] = *taken.recipient;
     check.delivered(stamp, row_of(taken.event), ids_of(taken), tally_.findings);
     if (slow) {
@@ -51,7 +57,6 @@ bool Intake::is_open(const Delivery& delivery) const {
 
 bool Intake::open(const Delivery& delivery) {
   if (!delivery.publisher.starts_with(stage_.prefix)) return ++tally_.foreign_deliveries, false;
-  const Micros now = stage_.clock.now();
   if (const std::size_t bytes = delivery.event.bytes().size(); texts_.size() + bytes > texts_.capacity())
     flush(), texts_.reserve(kTextBytes + bytes);
   Stamp stamp;
@@ -59,7 +64,7 @@ bool Intake::open(const Delivery& delivery) {
     tally_.findings.note(Wrong::altered, "event {}:{}", delivery.publisher, delivery.number);
     return false;
   }
-  events_.push_back({stamp, now - stamp.due()});
+  events_.push_back(stamp);
   last_bytes_ = delivery.event.bytes(), last_number_ = delivery.number, last_publisher_ = delivery.publisher;
   return true;
 }

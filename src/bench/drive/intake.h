@@ -8,8 +8,9 @@ namespace weir::bench {
 
 /// Times and checks the deliveries of one thread.
 ///
-/// Each delivery is timed at once but checked a little later, among others. A check is a chain of four cache misses
-/// into the filters of 30,000 sessions, and in a batch those of different deliveries overlap.
+/// Deliveries are checked in small batches. A check is a chain of four cache misses into the filters of 30,000
+/// sessions, and in a batch those of different deliveries overlap. A batch is timed when it is full, so a delivery may
+/// seem a little later than it was, but never earlier.
 class Intake {
  public:
   struct alignas(64) Recipient {
@@ -22,14 +23,12 @@ class Intake {
 
   void take(Recipient& recipient, const Delivery& delivery);
 
-  /// Checks and counts all that was taken. It must come before any answer to a change is applied.
+  /// Checks and counts all that was taken.
   void flush();
+  /// Must come before an answer to one of the recipient's changes is applied.
+  void flush_for(const Recipient& recipient);
 
  private:
-  struct Opened {
-    Stamp stamp;
-    Micros latency;
-  };
   struct Taken {
     Recipient* recipient;
     std::uint32_t event, first_id, ids;
@@ -54,7 +53,7 @@ class Intake {
 
   std::vector<Taken> taken_;
   std::vector<std::int64_t> ids_;
-  std::vector<Opened> events_;
+  std::vector<Stamp> events_;
   std::vector<Datum> rows_;
   std::vector<char> texts_;  ///< Never reallocated while rows point into it.
 

@@ -62,7 +62,7 @@ void Watcher::send(ChangeOp op, std::int64_t id, std::string_view selector, Micr
 }
 
 void Watcher::on_answer(const ChangeAnswer& answer) {
-  desk_.intake.flush();
+  desk_.intake.flush_for(as_recipient_);
   Tally& tally = desk_.tally;
   const Micros now = desk_.stage.clock.now(), due = check_.answered(answer.code == Code::ok, now);
   --desk_.unanswered;

@@ -10,6 +10,7 @@ using std::chrono::microseconds;
 constexpr Micros kLongestTurn = 10 * kMillisecond, kHandInEvery = 50 * kMillisecond;
 constexpr std::size_t kStandingInFlight = 32'000;
 constexpr int kMostChangesInOneTurn = 2'000;
+constexpr std::uint64_t kBusyDeliveries = 32;  // In one look at the sockets.
 
 }  // namespace
 
@@ -111,12 +112,14 @@ void Worker::read_until(Micros deadline) {
   deadline = local_time() + left;
   do {
     const Micros began = local_time();
+    const std::uint64_t deliveries = tally_.deliveries;
     loop_.poll(microseconds(std::max<Micros>(left, 0)));
     desk_.intake.flush();
     const Micros now = stage_.clock.now();
     for (Feeder& feeder : feeders_) feeder.note_answers(now);
     // Being woken for every packet costs more than all the checking. A short rest lets a few gather.
-    const Micros rest = std::min(began + stage_.quantum / 2, deadline) - local_time();
+    const Micros period = tally_.deliveries - deliveries < kBusyDeliveries ? stage_.quantum / 2 : stage_.quantum;
+    const Micros rest = std::min(began + period, deadline) - local_time();
     if (rest > 0) std::this_thread::sleep_for(microseconds(rest));
     left = deadline - local_time();
   } while (left > 0);

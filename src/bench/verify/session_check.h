@@ -21,7 +21,7 @@ class SessionCheck {
 
   /// `ledger` is null unless the session is to be audited.
   SessionCheck(std::string name, std::size_t publishers, Ledger* ledger)
-      : latest_(publishers), ledger_(ledger), name_(std::move(name)) {}
+      : latest_(std::make_unique<std::uint32_t[]>(publishers)), ledger_(ledger), name_(std::move(name)) {}
 
   const std::string& name() const { return name_; }
   bool audited() const { return ledger_ != nullptr; }
@@ -45,7 +45,8 @@ class SessionCheck {
  private:
   bool all_accept(std::span<const std::int64_t> subscriptions, Row event) const;
 
-  std::vector<std::uint32_t> latest_;  ///< By publisher.
+  // A delivery needs only the first four, which fit in a cache line.
+  std::unique_ptr<std::uint32_t[]> latest_;  ///< By publisher.
   FilterTable in_force_;
   Ledger* ledger_;
   std::uint32_t acks_ = 0;
