@@ -14,6 +14,12 @@ INVENTORY = """site = [{name = "east", brokers = ["127.7.1.{1..2}"]}, {name = "w
                        {name = "home", brokers = ["localhost"]}]"""
 
 
+def masked(text):
+    """One WebSocket frame, whose mask of zeros changes nothing."""
+    length = bytes([0x80 | len(text)]) if len(text) < 126 else b"\xfe" + len(text).to_bytes(2, "big")
+    return b"\x81" + length + bytes(4) + text
+
+
 class PlanningTest(SecureTest):
     def make_plan(self, name, *options):
         (self.folder / "sites.toml").write_text(INVENTORY)
@@ -52,6 +58,27 @@ class Strangers(PlanningTest):
             self.assertEqual(stranger.recv(100), b"")
         status = self.https(self.brokers["a1"]["http"], "/status", f"Bearer {self.operator}")[1]
         self.assertEqual(json.loads(status)["shell"]["dropped_for_garbage"], 1)
+
+    def test_websockets_need_tls_and_a_credential_too(self):
+        address = self.brokers["a1"]["stomp"]
+        upgrade = (b"GET / HTTP/1.1\r\nHost: weir\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                   b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: " + base64.b64encode(bytes(16)) + b"\r\n\r\n")
+
+        def greet(passcode):
+            frame = f"CONNECT\naccept-version:1.2\npasscode:{passcode}\n\n\0".encode()
+            with self.tls().wrap_socket(connect(address), server_hostname=address.split(":")[0]) as caller:
+                caller.sendall(upgrade + masked(frame))
+                heard = b""
+                while b"\n\n" not in heard and (more := caller.recv(4096)):
+                    heard += more
+                return heard
+
+        self.assertIn(b"CONNECTED", greet(self.firm("add", "acme")))
+        for passcode in ("", "acme." + "0" * 32, "@" + str(self.plan / "private" / "operator.credential")):
+            self.assertIn(b"code:unauthenticated", greet(passcode))
+        with connect(address) as plain:
+            plain.sendall(upgrade)
+            self.assertNotIn(b" 101 ", plain.recv(4096))
 
     def test_the_peer_port_needs_a_certificate_of_this_cluster(self):
         address = self.brokers["a1"]["peer"]
