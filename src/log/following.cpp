@@ -4,8 +4,8 @@ namespace weir {
 
 using namespace replication;
 
-Following::Following(Copy& copy, Link link, Ticket ticket) : copy_(copy), link_(link), ticket_(ticket) {
-  copy_.host().peers.send(link_, Accept{copy_.id(), ticket_, copy_.chain().head()});
+Following::Following(Copy& copy, Link link, Ticket ticket, bool is_party) : copy_(copy), link_(link), ticket_(ticket) {
+  copy_.host().peers.send(link_, Accept{copy_.id(), ticket_, copy_.chain().head(), is_party});
 }
 
 void Following::on(const Begin& begin) {

@@ -8,7 +8,7 @@ namespace weir {
 /// The follower's end of a pairing: takes what the source sends, and reports how far it has got.
 class Following {
  public:
-  Following(Copy& copy, Link link, replication::Ticket ticket);
+  Following(Copy& copy, Link link, replication::Ticket ticket, bool is_party);
 
   Link link() const { return link_; }
   replication::Ticket ticket() const { return ticket_; }

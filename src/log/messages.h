@@ -28,6 +28,7 @@ struct Accept {
   LogId log;
   Ticket ticket;
   Position head;
+  bool is_party;  ///< This very process was one of the two that the inviter's placement was made for.
 };
 
 struct SnapshotPart {

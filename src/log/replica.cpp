@@ -61,7 +61,7 @@ void Replica::adopt(const Placement& next) {
   placement_ = next;
   proposal_.reset();
   forced_era_.reset();
-  trusted_ = is_our_proposal || we_were_recruited;
+  trusted_ = is_party_ = is_our_proposal || we_were_recruited;
   partner_restarted_ = false;
   since_ = context_.now;
   next_invite_ = next_offer_ = {};
@@ -153,6 +153,13 @@ Follower* Replica::follower(Link link, Ticket ticket) {
 }
 
 void Replica::on(Link from, const Accept& accept) {
+  // A new process cannot know whether the last one deposed us, or asked to with a swap that is still on its way. It
+  // counts as a recruit, so that nothing commits until a swap of our own has ruled both out.
+  if (backup_ && backup_->is(from, accept.ticket) && !accept.is_party) {
+    if (proposal_) return backup_->part(placement_);
+    dismiss_recruit();
+    recruit_ = std::move(backup_);
+  }
   if (Follower* paired = follower(from, accept.ticket)) return paired->on(accept);
   peers_.send(from, Part{id(), accept.ticket, placement_});
 }

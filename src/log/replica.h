@@ -130,7 +130,8 @@ class Replica {
   Placement placement_;
   std::optional<Placement> proposal_;  ///< Sent to the directory, and so possibly in force already.
   bool trusted_ = false, leading_ = false;
-  Instant since_;  ///< When the placement, or our pairing under it, last changed.
+  bool is_party_ = false;  ///< This process, and not an earlier one on this broker, entered into the placement.
+  Instant since_;          ///< When the placement, or our pairing under it, last changed.
   std::vector<BrokerId> holders_;
   std::uint64_t holders_revision_ = 0;
 

@@ -72,8 +72,8 @@ void Replica::keep_backup() {
   }
   handing_over_ = false;
   if (const Link link = peers_.reach(placement_.backup)) {
-    // The same backup, back on a new link or in a new process, needs no new epoch, and so no directory.
-    if (!context_.due(next_invite_)) return;
+    // The same process, back on a new link, needs no new epoch, and so no directory.
+    if ((recruit_ && recruit_->link().peer == link.peer) || !context_.due(next_invite_)) return;
     if (!proposal_) dismiss_recruit();
     backup_ = std::make_unique<Follower>(copy_, link, placement_, false);
   } else if (!recruit_ && !proposal_) {

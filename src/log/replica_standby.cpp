@@ -101,6 +101,8 @@ void Replica::on(Link, const Release& release) {
 bool Replica::may_accept(Link from, const Invite& invite) const {
   if (invite.placement.revision < placement_.revision || leading_ || proposal_) return false;
   if (invite.forced) return true;
+  // After a restart our disk may know of a later epoch than we do, and a deposed primary must not overwrite it.
+  if (epoch_of(chain().head()) > invite.placement.epoch) return false;
   // When two invite each other at once, one must not give way, or both would, and again each time they retried.
   const bool we_go_first = placement_.revision ? placement_.primary == context_.self : context_.self < from.peer;
   if (recruit_ && recruit_->link().peer == from.peer && we_go_first) return false;
@@ -115,7 +117,7 @@ void Replica::on(Link from, const Invite& invite) {
   if (std::exchange(forced_era_, std::nullopt)) trusted_ = false;
   in_step_under_ = 0;
   partner_restarted_ = false;
-  following_.emplace(copy_, from, invite.ticket);
+  following_.emplace(copy_, from, invite.ticket, is_party_);
 }
 
 void Replica::on(Link from, const Begin& begin) {
