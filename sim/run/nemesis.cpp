@@ -7,13 +7,16 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
 #define KIND(name, ...) \
   { #name, &Nemesis::name, __VA_ARGS__ }
   const Kind all[] = {
-      KIND(crash_broker, 8, true), KIND(power_cut, 2, true), KIND(pause_broker, 5),  KIND(isolate_broker, 4),
-      KIND(cut_pair, 5),           KIND(cut_site, 2),        KIND(cut_client, 2),    KIND(reset_connections, 4),
-      KIND(delay_host, 2),         KIND(jump_clock, 1),      KIND(skew_clock, 1),    KIND(slow_disk, 2),
-      KIND(full_disk, 1),          KIND(etcd_down, 1),       KIND(etcd_flaky, 2),    KIND(etcd_slow, 2),
-      KIND(kill_app, 4),           KIND(pause_app, 2),       KIND(stop_reading, 2),  KIND(reopen_name, 2),
-      KIND(usurp_name, 2),         KIND(erase_session, 1),   KIND(drain_briefly, 1), KIND(cut_anyhow, 4),
-      KIND(stall_links, 4),        KIND(back_up_disk, 1),
+      KIND(crash_broker, 8, true), KIND(power_cut, 2, true),   KIND(pause_broker, 5),
+      KIND(isolate_broker, 4),     KIND(cut_pair, 5),          KIND(cut_site, 2),
+      KIND(cut_client, 2),         KIND(reset_connections, 4), KIND(delay_host, 2),
+      KIND(jump_clock, 1),         KIND(skew_clock, 1),        KIND(slow_disk, 2),
+      KIND(full_disk, 1),          KIND(etcd_down, 1),         KIND(etcd_flaky, 2),
+      KIND(etcd_slow, 2),          KIND(etcd_late_swaps, 2),   KIND(restart_broker, 4, true),
+      KIND(kill_app, 4),           KIND(pause_app, 2),         KIND(stop_reading, 2),
+      KIND(reopen_name, 2),        KIND(usurp_name, 2),        KIND(erase_session, 1),
+      KIND(drain_briefly, 1),      KIND(cut_anyhow, 4),        KIND(stall_links, 4),
+      KIND(back_up_disk, 1),
   };
 #undef KIND
   const unsigned share = random_.one_of({20, 50, 100});
@@ -50,7 +53,23 @@ void Nemesis::split_brain() {
     for (const Workload::Seat& seat : workload_.seats()) std::erase(misled, seat.host), std::erase(others, seat.host);
   world_.note("nemesis", "keeps {} and {} others from {}", primary->broker, misled.size() - 1, primary->partner);
   cluster_.cut(misled, others);
-  world_.run_for(cluster_.plan().settings.silence * random_.between(3, 8));
+  const Duration silence = cluster_.plan().settings.silence;
+  Machine& usurper = cluster_.machine(primary->partner);
+  const bool restarts = random_.percent(50) && !cluster_.plan().settings.acknowledge_before_flush;
+  if (restarts && random_.percent(50)) cluster_.etcd().waylay_swaps(usurper.host());
+  world_.run_for(silence * random_.between(3, 8));
+  if (restarts) {
+    // The backup forgets that it took over, or tried to, and the old primary finds it again before anyone else.
+    const std::vector<Host*> host{&usurper.host()};
+    cluster_.etcd().stop_waylaying();
+    cluster_.etcd().host().lag = random_.scaled(1ms, silence);
+    usurper.crash();
+    cluster_.mend(misled, host);
+    usurper.start();
+    world_.run_for(random_.scaled(silence / 2, 3 * silence));
+    cluster_.etcd().host().lag = {};
+    cluster_.etcd().let_swaps_through();
+  }
   cluster_.mend(misled, others);
 }
 
@@ -105,6 +124,13 @@ Nemesis::Undo Nemesis::crash_broker() {
   Machine& machine = victim();
   machine.crash(random_.one_of({Crash::killed, Crash::power_cut}));
   return [&machine] { machine.start(); };
+}
+
+/// So quickly that the rest of the cluster is still as it left it.
+Nemesis::Undo Nemesis::restart_broker() {
+  Machine& machine = victim();
+  if (machine.up()) machine.crash(), machine.start();
+  return {};
 }
 
 Nemesis::Undo Nemesis::power_cut() {
@@ -250,6 +276,13 @@ Nemesis::Undo Nemesis::etcd_down() {
 Nemesis::Undo Nemesis::etcd_flaky() {
   cluster_.etcd().set_flaky(random_.one_of({30, 60, 90}));
   return [this] { cluster_.etcd().set_flaky(0); };
+}
+
+Nemesis::Undo Nemesis::etcd_late_swaps() {
+  Etcd& etcd = cluster_.etcd();
+  etcd.waylay_swaps(victim().host());
+  undo_later([&etcd] { etcd.stop_waylaying(); });
+  return [&etcd] { etcd.let_swaps_through(); };
 }
 
 Nemesis::Undo Nemesis::etcd_slow() {

@@ -53,6 +53,8 @@ class Nemesis {
   Undo etcd_down();
   Undo etcd_flaky();
   Undo etcd_slow();
+  Undo etcd_late_swaps();
+  Undo restart_broker();
   Undo kill_app();
   Undo pause_app();
   Undo stop_reading();

@@ -90,6 +90,60 @@ TEST_F(Trap, ADeposedPrimaryAnswersNoFenceAndAcknowledgesNothing) {
   EXPECT_THAT(desk.received(), ElementsAre(red.serial));
 }
 
+TEST_F(Trap, ARestartedBackupDoesNotGiveADeposedPrimaryItsPlaceBack) {
+  begin();
+  Publisher &misled = publisher("misled"), &feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  // The backup takes over, and then restarts, remembering nothing of it. Only the old primary is there to ask.
+  misled.app().pause();
+  primary().process().pause();
+  isolate(primary());
+  acknowledged(feed.publish({"red"}));
+  backup().crash();
+  const std::vector<Host*> stale{&backup().host(), &misled.app().host()};
+  for (Machine* machine : cluster->machines())
+    machine == &primary() ? cluster->mend(stale, {&machine->host()}) : cluster->cut(stale, {&machine->host()});
+  backup().start();
+  // It has time to read the roster, but not the placement.
+  for (bool enrolled = false; !enrolled; pass(70us))
+    backup().process().ask(R"({"op":"report"})",
+                           [&](std::string report) { enrolled = report.find("site") != report.npos; });
+  cluster->cut({&backup().host()}, {&cluster->etcd().host()});
+
+  primary().process().resume();
+  misled.app().resume();
+  const Publication& late = misled.publish({"red"});
+  pass(10s);
+  EXPECT_EQ(late.answered, kNotYet);
+  release_all();
+}
+
+TEST_F(Trap, ATakeoverMayTakeEffectAfterTheBrokerThatAskedForItHasRestarted) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+
+  // The backup proposes itself and a stand-in, and dies with that swap still on its way.
+  cluster->etcd().waylay_swaps(backup().host());
+  primary().process().pause();
+  pass(1200ms);
+  ASSERT_GT(cluster->etcd().waylaid(), 0);
+  backup().crash();
+  cluster->etcd().stop_waylaying();
+  backup().start();
+  pass(10ms);
+  primary().process().resume();
+
+  // The stand-in has not got this, so the swap must no longer be able to make it the only trusted holder.
+  const Publication& red = acknowledged(feed.publish({"red"}));
+  cluster->etcd().let_swaps_through();
+  until_received(successor(desk), red);
+}
+
 TEST_F(Trap, AnEntryBeingRetractedCoversNothingNew) {
   begin();
   Publisher& feed = publisher();

@@ -17,11 +17,18 @@ void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, D
     if (matches) etcd.write(key, bytes);
     return Answer{true, matches, etcd.value_of(key)};
   };
-  etcd_.request(process_, operation, std::move(done));
+  if (&process_.host() != etcd_.waylaid_host_) return etcd_.request(process_, operation, std::move(done));
+  etcd_.waylaid_.push_back(operation);
+  process_.world().after(500ms, [this, done] { process_.post([done] { done({}); }); });
 }
 
 void Etcd::Client::watch(std::string prefix, Changed changed) {
   etcd_.schedule(etcd_.watches_.emplace_back(Watch{&process_, std::move(prefix), std::move(changed)}));
+}
+
+void Etcd::let_swaps_through() {
+  stop_waylaying();
+  for (const Operation& operation : std::exchange(waylaid_, {})) operation();
 }
 
 bool Etcd::reachable(Process& process) const {

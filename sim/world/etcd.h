@@ -18,6 +18,11 @@ class Etcd {
   void set_down(bool down) { down_ = down; }
   /// So many operations in a hundred time out. Such a swap may have happened, may happen later, or may never.
   void set_flaky(unsigned percent) { flaky_percent_ = percent; }
+  /// Swaps from that host time out, and wait somewhere on the way until they are let through.
+  void waylay_swaps(const Host& from) { waylaid_host_ = &from; }
+  void stop_waylaying() { waylaid_host_ = nullptr; }
+  std::size_t waylaid() const { return waylaid_.size(); }
+  void let_swaps_through();
   void set_watch_lag(Duration lag) { watch_lag_ = lag; }
 
   /// What one process sees of it. It lasts until the run ends.
@@ -60,6 +65,8 @@ class Etcd {
   Directory::Revision revision_ = 1;
   std::deque<Client> clients_;
   std::deque<Watch> watches_;
+  const Host* waylaid_host_ = nullptr;
+  std::vector<Operation> waylaid_;
   bool down_ = false;
   unsigned flaky_percent_ = 0;
   Duration watch_lag_{};
