@@ -105,11 +105,10 @@ TEST_F(Trap, ARestartedBackupDoesNotGiveADeposedPrimaryItsPlaceBack) {
   const std::vector<Host*> stale{&backup().host(), &misled.app().host()};
   for (Machine* machine : cluster->machines())
     machine == &primary() ? cluster->mend(stale, {&machine->host()}) : cluster->cut(stale, {&machine->host()});
-  backup().start();
   // It has time to read the roster, but not the placement.
-  for (bool enrolled = false; !enrolled; pass(70us))
-    backup().process().ask(R"({"op":"report"})",
-                           [&](std::string report) { enrolled = report.find("site") != report.npos; });
+  cluster->etcd().set_watch_lag(10s);
+  backup().start();
+  world.run_until([&] { return backup().process().turns() == 2; }, 1s, 1us);
   cluster->cut({&backup().host()}, {&cluster->etcd().host()});
 
   primary().process().resume();
