@@ -3,9 +3,32 @@
 A seed replays a failure only at the commit before its fix (`git log --grep "seed N"` finds that), and only roughly where
 the simulator changed in between.
 
-The broker's first version passed 99 of the first 100 seeds. None of the bugs below gave a wrong delivery or lost saved
-data: they stopped a log or a client, kept disk space, or repeated events after a clean close. Most needed thousands of
-seeds, so the 1,000 in CI guard against regressions and are no substitute for a long run after a change to `src/log`.
+The broker's first version passed 99 of the first 100 seeds. Most bugs needed thousands of seeds, and the worst needed
+57,201, so the 1,000 in CI guard against regressions and are no substitute for a long run after a change to `src/log`.
+
+## The one that lost acknowledged work
+
+Seed 57201 ended a session with `protocol_error`: a broker had told it that 63 changes were done when 86 had been
+acknowledged. That broker was a paused primary, deposed long before. Its old backup had taken over, crashed, and come back
+knowing nothing, and the primary had taken it back *under the old epoch*, a shortcut meant to spare etcd. The two then
+committed as if nothing had happened.
+
+Thinking it through gave a second way in. The backup's dead process may have left a swap on its way to etcd, which lands
+after the pair has acknowledged more and promotes a stand-in that lacks it. So reading the placement afresh would not have
+been enough. Both ways were written as stories, and each lost an acknowledged event
+(`Trap.ARestartedBackupDoesNotGive...`, `Trap.ATakeoverMayTakeEffect...`).
+
+Now only the very process that entered into a placement may rejoin under it. Any other is a recruit, and needs a swap. The
+price is that a backup's restart stalls its logs while etcd is down. A broker also refuses to be overwritten or released by
+a placement older than the entries on its disk. The seeds were then taught both tricks, and the old code failed 15 of 1,000.
+
+The same reasoning found, with no seed, that a recruit could be told to discard its copy by a primary not yet aware of being
+deposed, and then be trusted with nothing when the new placement arrived. Discarding now withdraws that trust. No test
+reaches this one.
+
+## The rest
+
+These stopped a log or a client, kept disk space, or repeated events after a clean close.
 
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|

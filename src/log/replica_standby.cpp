@@ -95,7 +95,11 @@ void Replica::on(Link from, const Offer& theirs) {
 
 void Replica::on(Link, const Release& release) {
   const bool is_spare = !placement_.names(context_.self) && !following_ && !trusted_;
-  if (is_spare && release.placement.revision == placement_.revision) copy_.discard();
+  // The sender may have been deposed, with us as the new backup, and neither of us know it yet.
+  if (!is_spare || release.placement.revision != placement_.revision || epoch_of(chain().head()) > placement_.epoch)
+    return;
+  copy_.discard();
+  in_step_under_ = 0;  // Should such a placement turn up after all, an empty copy must not be trusted.
 }
 
 bool Replica::may_accept(Link from, const Invite& invite) const {
