@@ -4,7 +4,7 @@ project(weir VERSION 0.1.0 LANGUAGES CXX)
 include(cmake/Weir.cmake)
 
 # Each folder is a library that may use only those named before it.
-foreach(folder base filter match summary wire ports tls firm cluster log route stream session broker client stomp jsonl admin os http etcd gateway server deploy bench cli)
+foreach(folder base filter match summary wire ports tls firm cluster log route stream session broker client stomp jsonl admin os http etcd gateway console server deploy bench cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
     add_subdirectory(src/${folder})
   endif()

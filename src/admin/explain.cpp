@@ -66,14 +66,14 @@ void narrate_forwarding(json::value& hop, const json::value& child, json::array&
   const bool passes = flag(hop, "passes"), admits = flag(summary, "admits");
   hop.as_object()["verdict"] =
       fmt::format("{} the {} on {}", passes ? "forwards it to" : "keeps it from", text(child, "role"), name);
-  const std::string entry =
-      fmt::format("entry {} of the {} in that summary", number(summary, "entry"), number(summary, "entries"));
+  const std::string entry = fmt::format("entry {}", number(summary, "entry"));
   if (admits) {
-    reasons.emplace_back(fmt::format("{} admits it: {}", entry, text(summary, "text")));
+    reasons.emplace_back(fmt::format("{} of that summary admits it: {}", entry, text(summary, "text")));
   } else if (field(summary, "text").is_null()) {
     reasons.emplace_back("that summary is empty");
   } else {
-    reasons.emplace_back(fmt::format("no entry admits it; the nearest is {}: {}", entry, text(summary, "text")));
+    reasons.emplace_back(fmt::format("no entry of {} admits it; the nearest is {}: {}", number(summary, "entries"),
+                                     entry, text(summary, "text")));
     reasons.emplace_back("which needs: " + text(summary, "unmet"));
   }
   const bool is_stream = text(hop, "role") == "stream";

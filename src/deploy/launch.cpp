@@ -86,6 +86,8 @@ std::optional<Error> supervise_cluster(const Plan& plan, const Inventory& invent
     os::log("secure", fmt::format("to be its operator: export WEIR_CA={} WEIR_CREDENTIAL=@{}",
                                   plan.secrets().authority().string(), plan.secrets().operator_credential().string()));
   }
+  os::log("console", fmt::format("{}://{}/", plan.is_secure() ? "https" : "http",
+                                 inventory.brokers.front().member().http_address));
   os::log("ready", fmt::format("{} brokers in {} sites; try: weir status --server {}", inventory.brokers.size(),
                                inventory.sites.size(), inventory.brokers.front().address.text()));
   while (!children.told_to_stop()) report_exits(children, 1h);

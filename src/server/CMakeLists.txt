@@ -1,1 +1,1 @@
-weir_library(server USES weir_broker weir_etcd weir_admin weir_gateway)
+weir_library(server USES weir_broker weir_etcd weir_console weir_gateway)

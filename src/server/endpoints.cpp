@@ -30,6 +30,7 @@ void Endpoints::answer(const http::Server::Request& request, http::Server::Respo
 }
 
 void Endpoints::route(const http::Server::Request& request, http::Server::Respond respond) {
+  if (console_.answer(request, respond)) return;
   if (request.method != "GET" && request.method != "HEAD") return respond({405, "only GET is allowed\n"});
   if (request.path == "/healthz") return respond({200, "ok\n"});
   if (request.path == "/readyz") {
@@ -45,7 +46,7 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
       respond({200, admin::metrics_of(object_in(report)), "text/plain; version=0.0.4; charset=utf-8"});
     });
   }
-  respond({404, "try /healthz, /readyz, /metrics or /status\n"});
+  respond({404, "try /, /healthz, /readyz, /metrics or /status\n"});
 }
 
 void add_shell_figures(const EventLoop& loop, json::object& report) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "http/server.h"
+#include "console/console.h"
 #include "server/event_loop.h"
 
 namespace weir::server {
@@ -15,7 +15,8 @@ class Endpoints {
   /// Broker::authenticate.
   using Authenticate = std::function<void(std::string credential, std::function<void(Result<Rights>)> verdict)>;
 
-  Endpoints(Ask ask, Authenticate authenticate) : ask_(std::move(ask)), authenticate_(std::move(authenticate)) {}
+  Endpoints(Ask ask, Authenticate authenticate, ClientOptions own_broker)
+      : ask_(std::move(ask)), authenticate_(std::move(authenticate)), console_(std::move(own_broker)) {}
 
   /// Call it on the loop's thread. All but /healthz and /readyz takes the right to administer.
   void answer(const http::Server::Request& request, http::Server::Respond respond);
@@ -25,6 +26,7 @@ class Endpoints {
 
   Ask ask_;
   Authenticate authenticate_;
+  console::Console console_;
 };
 
 /// Adds what the process and its event loop have done to a broker's report.

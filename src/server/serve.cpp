@@ -58,10 +58,13 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop) {
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop))};
 }
 
+ClientOptions as_own_client(const Config& config) {
+  return {.servers = {config.place.address.text()}, .ca = config.security ? config.security->files.authority : ""};
+}
+
 gateway::Options gateway_options(const Config& config, const Tls& tls) {
   return {.broker = config.place.name,
-          .cluster = {.servers = {config.place.address.text()},
-                      .ca = config.security ? config.security->files.authority.string() : ""},
+          .cluster = as_own_client(config),
           .tls = tls.for_clients,
           .most_descriptors = files_for_stomp()};
 }
@@ -76,7 +79,8 @@ class Shell final : public Protocol {
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                     std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
         broker_(broker_options(config, loop_), loop_.network(), disk_, directory_, Instant::clock::now()),
-        endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_)),
+        endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
+                   as_own_client(config)),
         http_(std::move(claims.http), network.tls.for_clients,
               [this](http::Server::Request request, http::Server::Respond respond) {
                 loop_.post([=, this] { endpoints_.answer(request, respond); });

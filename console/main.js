@@ -1,0 +1,74 @@
+// Asks for the cluster's pulse once a second (src/admin/pulse.h), and hands it to each part of the page.
+
+import { bytes, call, count, html, showTab, sleep } from "./common.js";
+import { Explainer } from "./explain.js";
+import { NetworkMap } from "./map.js";
+import { News } from "./news.js";
+import { Plots } from "./plots.js";
+import { showTables } from "./tables.js";
+import { Trial } from "./trial.js";
+
+const part = (id) => document.getElementById(id);
+
+const map = new NetworkMap(part("map"));
+const plots = new Plots(part("plots"));
+const news = new News(part("news"));
+const explainer = new Explainer(part("explain"), (path) => map.trace(path));
+new Trial(part("trial"), (question) => explainer.ask(question));
+
+for (const tab of document.querySelectorAll('[role="tab"]')) {
+  tab.onclick = () => {
+    showTab(tab.getAttribute("aria-controls"));
+    if (part("explain").hidden) map.trace([]);
+  };
+}
+
+function showHeader({ brokers, logs, sound_logs, problems, total, has_rates }) {
+  const up = brokers.filter((broker) => broker.state !== "down").length;
+  const [verdict, detail] = part("health").children;
+  part("health").className = problems.length ? "bad" : "good";
+  part("health").title = problems.slice(0, 20).join("\n");
+  verdict.textContent = problems.length ? "Not healthy" : "Healthy";
+  detail.textContent = `${up} of ${brokers.length} brokers up · ${sound_logs} of ${logs} logs have two copies`;
+  const rate = (value) => (has_rates ? value : "–");
+  const totals = {
+    "events/s": rate(count(total.published)),
+    "deliveries/s": rate(count(total.deliveries)),
+    "changes/s": rate(count(total.changes)),
+    sessions: count(total.sessions),
+    filters: count(total.subscriptions),
+    cores: rate(total.cores.toFixed(1)),
+    memory: bytes(total.memory_bytes),
+  };
+  part("totals").replaceChildren(
+    ...Object.entries(totals).map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value))));
+}
+
+function showLost(error, brokers) {
+  const others = brokers.filter((broker) => broker.state === "up" && broker.http !== location.host).slice(0, 6);
+  part("health").className = "";
+  part("health").firstChild.textContent = "Unknown";
+  part("lost").replaceChildren(
+    `No news from the broker that serves this page (${error.message.trim()}). Still trying.`,
+    others.length ? " Every broker has the same console:" : "",
+    ...others.map((broker) => html("a", { href: `//${broker.http}/` }, broker.name)));
+}
+
+function show(pulse) {
+  const { takeovers, losses } = news.update(pulse);
+  showHeader(pulse);
+  showTables(pulse);
+  map.update(pulse, takeovers);
+  plots.update(pulse, losses > 0 || takeovers.length > 0);
+}
+
+for (let brokers = []; ; ) {
+  const second = sleep(1000);
+  const pulse = await call("pulse").catch((error) => showLost(error, brokers));
+  part("lost").hidden = Boolean(pulse);
+  if (pulse) {
+    brokers = pulse.brokers;
+    show(pulse);
+  }
+  await second;
+}

@@ -1,0 +1,131 @@
+// Sites and brokers. Pointing at a broker picks out its links, and a click keeps it chosen.
+
+import { bytes, count, html, millis, percent, plural, svg } from "./common.js";
+import { around, arrange, toward } from "./geometry.js";
+import { Traffic } from "./traffic.js";
+
+const TAKEOVER_SHOWN_MS = 8000;
+const sum = (items, read) => items.reduce((total, item) => total + read(item), 0);
+
+function halfAndHalf() {
+  const stop = (colour) => svg("stop", { offset: 0.5, "stop-color": `var(${colour})` });
+  return svg("linearGradient", { id: "stream-and-relay" }, stop("--teal"), stop("--amber"));
+}
+
+function factsAbout({ streams, relays, groups, backups, busy, figures }) {
+  return {
+    leads: `${plural(streams, "stream")}, ${plural(groups, "group")}`,
+    also: `${plural(relays, "relay")}, ${plural(backups, "backup")}`,
+    sessions: count(figures.sessions),
+    filters: `${count(figures.subscriptions)} in ${count(figures.summary_entries)} entries`,
+    "pulled/s": `${count(figures.pulled)}, ${count(figures.wanted)} wanted`,
+    "delivered/s": count(figures.deliveries),
+    "disk flush p99": millis(figures.flush.p99_ms),
+    "change p99": millis(figures.change.p99_ms),
+    load: `${percent(busy)} busy, ${bytes(figures.memory_bytes)}`,
+  };
+}
+
+export class NetworkMap {
+  constructor(root) {
+    Object.assign(this, { root, card: root.querySelector("aside"), traffic: new Traffic(root.querySelector("canvas")) });
+    Object.assign(this, { pulse: null, path: [], pointedAt: null, pinned: null, tookOverAt: new Map() });
+    [this.ground, this.nodes] = [svg("g"), svg("g")];
+    root.querySelector("svg").append(halfAndHalf(), this.ground, this.nodes);
+    root.onclick = (event) => this.choose({ pinned: event.target.closest(".broker")?.dataset.name });
+    new ResizeObserver(() => this.draw()).observe(root);
+  }
+
+  update(pulse, takeovers) {
+    for (const name of takeovers) this.tookOverAt.set(name, performance.now());
+    this.choose({ pulse });
+  }
+
+  /** Picks out the links along a list of brokers. */
+  trace(path) {
+    this.choose({ path });
+  }
+
+  choose(change) {
+    Object.assign(this, change);
+    this.draw();
+  }
+
+  draw() {
+    if (!this.pulse) return;
+    const chosen = this.pulse.brokers.find(({ name }) => name === (this.pointedAt ?? this.pinned));
+    this.place();
+    this.ground.replaceChildren(...this.drawSites(), ...this.drawTrunks());
+    this.pulse.brokers.forEach((broker, n) => this.paint(this.nodes.children[n], broker, broker === chosen));
+    this.traffic.show(this.pulse.links, this.places, ({ from, to }) => {
+      if (chosen) return from === chosen.name || to === chosen.name;
+      return this.path.length ? this.path.some((name, n) => name === from && this.path[n + 1] === to) : null;
+    });
+    this.describe(chosen);
+  }
+
+  /** The brokers' elements last as long as the layout does, so that they keep focus and their animations run on. */
+  place() {
+    const { clientWidth: width, clientHeight: height } = this.root;
+    const layout = [width, height, ...this.pulse.brokers.map(({ name }) => name)].join();
+    if (layout === this.layout) return;
+    Object.assign(this, { layout }, arrange(this.pulse.brokers, width, height));
+    this.nodes.replaceChildren(...this.pulse.brokers.map(({ name }) => this.makeNode(name)));
+  }
+
+  makeNode(name) {
+    const { x, y, size, angle, hasLabel } = this.places.get(name), arm = size * 0.36;
+    const label = around({ x: 0, y: 0 }, size + 10 + 1.8 * name.length * Math.abs(Math.cos(angle)), angle);
+    const node = svg("g", { transform: `translate(${x} ${y})`, "data-name": name, tabindex: 0, role: "img" },
+      svg("circle", { class: "ripple", r: size }),
+      svg("circle", { class: "track", r: size }),
+      svg("circle", { class: "busy", r: size, pathLength: 1, "stroke-dasharray": "0 1" }),
+      svg("circle", { class: "core", r: size * 0.58 }),
+      svg("path", { class: "cross", d: `M${-arm} ${-arm}L${arm} ${arm}M${-arm} ${arm}L${arm} ${-arm}` }),
+      svg("text", { ...label, class: hasLabel ? "" : "crowded" }, name));
+    node.onpointerenter = node.onfocus = () => this.choose({ pointedAt: name });
+    node.onpointerleave = node.onblur = () => this.choose({ pointedAt: null });
+    return node;
+  }
+
+  paint(node, { name, state, streams, relays, busy }, isChosen) {
+    const tookOver = performance.now() - this.tookOverAt.get(name) < TAKEOVER_SHOWN_MS;
+    const kinds = [state.replace(" ", "-"), streams && "stream", relays && "relay", tookOver && "taking-over",
+                   (isChosen || this.path.includes(name)) && "chosen"];
+    node.setAttribute("class", ["broker", ...kinds.filter(Boolean)].join(" "));
+    node.setAttribute("aria-label", `${name} is ${state}`);
+    node.querySelector(".busy").setAttribute("stroke-dasharray", `${busy} 1`);
+  }
+
+  drawSites() {
+    return [...this.sites].flatMap(([number, { x, y, radius }]) => {
+      const sessions = sum(this.pulse.brokers.filter(({ site }) => site === number), ({ figures }) => figures.sessions);
+      return [svg("circle", { class: "site", cx: x, cy: y, r: radius }),
+              svg("text", { class: "caption name", x, y: y - 8 }, `Site ${number}`),
+              svg("text", { class: "caption", x, y: y + 10 }, plural(sessions, "session"))];
+    });
+  }
+
+  /** A label for each pair of sites, unless there are so many that the labels would hide the map. */
+  drawTrunks() {
+    const sites = this.sites.size <= 3 ? [...this.sites.values()] : [];
+    return sites.flatMap((a, n) => sites.slice(n + 1).map((b) => {
+      const joins = (link) => [a, b].every((site) => [link.from, link.to].some((end) => this.places.get(end)?.site === site));
+      const links = this.pulse.links.filter(joins), { x, y } = toward(a, b, 0.5);
+      const forwarded = sum(links, (link) => link.forwarded), withheld = sum(links, (link) => link.withheld);
+      return svg("g", { class: "trunk", transform: `translate(${x} ${y})` },
+        svg("rect", { x: -42, y: -19, width: 84, height: 38, rx: 8 }),
+        svg("text", { class: "rate", y: -7 }, `${count(forwarded)}/s`),
+        svg("text", { y: 8 }, forwarded + withheld ? `${percent(withheld / (forwarded + withheld))} saved` : "quiet"));
+    }));
+  }
+
+  describe(broker) {
+    this.card.hidden = !broker;
+    if (!broker) return;
+    const facts = Object.entries(broker.state === "down" ? {} : factsAbout(broker));
+    this.card.className = this.places.get(broker.name).x < this.root.clientWidth / 2 ? "right" : "";
+    this.card.replaceChildren(html("h2", {}, broker.name, html("small", {}, `${broker.state} · ${broker.http}`)),
+      html("dl", {}, ...facts.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)])));
+  }
+}

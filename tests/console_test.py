@@ -1,0 +1,109 @@
+"""The web console, in a real browser."""
+
+import json
+import unittest
+
+from browser import Browser
+from harness import WeirTest, wait_until, weir
+from secure_harness import SecureTest
+
+FILTER = "#trial input"
+
+
+class Console(WeirTest):
+    def visit(self, broker):
+        self.page = Browser(self)
+        self.page.open(f"http://{self.brokers[broker]['http']}/")
+        self.page.await_text("#health", "Healthy")
+        return self.page
+
+    def test_a_filter_is_tried_modified_in_place_explained_and_cleared_away(self):
+        self.up("--brokers", 3)
+        page = self.visit("a1")
+        self.assertEqual(page.texts(".caption.name"), ["Site 0", "Site 1", "Site 2"])
+        page.enter(FILTER, "n < 2")
+        page.await_text("#trial li", "subscribed")
+        self.publish("b1", [{"n": 8}, {"n": 1, "note": "<img src=x>"}])
+        page.await_text("#trial .event", 'n 1note "<img src=x>"')
+
+        page.enter(FILTER, "n >>> 5")
+        page.await_text("#trial .error", "^")
+        page.enter(FILTER, "n > 5")
+        page.await_text("#trial li", "modified")
+        self.publish("b1", [{"n": 0}, {"n": 2**53 + 1}])
+        page.await_text("#trial .event", "n 9007199254740993")
+        self.assertEqual([line.split()[0] for line in page.texts("#trial li")], ["feed:4n", "↑", "feed:2n", "↑"])
+
+        page.click("#trial .event")
+        page.await_text("#explain output", "would be delivered")
+        self.assertIn("accepted by subscription 1: n > 5", page.texts("#explain li")[-1])
+        page.enter("#explain [name=event]", '{"n": 5}')
+        page.await_text("#explain li", "which needs: n > 5")
+
+        page.await_text("#totals div", "sessions1")
+        page.click("[aria-controls=trial]")
+        page.click("#trial [name=stop]")
+        page.await_text("#totals div", "sessions0")
+        self.assertEqual(page.errors(), [])
+
+    def test_traffic_and_latency_are_plotted(self):
+        self.up("--brokers", 3)
+        self.subscribe("a1", "all", "n > 0")
+        page = self.visit("c1")
+
+        def is_shown():
+            self.publish("b1", [{"n": 1}, {"n": 0}] * 50)
+            published, _, p99 = page.texts(".plot b")[:3]
+            return published not in "–0" and p99.endswith("s") and any(rate != "0/s" for rate in page.texts(".trunk .rate"))
+
+        wait_until(is_shown, "a rate, a latency and a busy link")
+        self.assertEqual(page.errors(), [])
+
+    def test_a_failover_is_shown_and_a_page_whose_broker_dies_says_so(self):
+        self.up("--brokers", 4, "--sites", 1)
+        page = self.visit("a3")
+        self.kill("a1")
+        page.await_text(".broker.down", "a1")
+        page.await_text("#news li", "took overstream-0")
+        page.await_text("#health", "Not healthy3 of 4 brokers up")
+        self.assertEqual(page.errors(), [])
+        self.kill("a3")
+        page.await_text("#lost a", "a4")
+        self.assertEqual(page.texts("#health b"), ["Unknown"])
+
+
+class SecureConsole(SecureTest):
+    def post(self, credential, path, **body):
+        status, text = self.https(self.brokers["a1"]["http"], path, credential and f"Bearer {credential}",
+                                  body=json.dumps(body).encode())
+        return status, json.loads(text) if status in (200, 400) else text
+
+    def test_it_works_for_the_operator(self):
+        self.up_secure()
+        page = Browser(self)
+        page.open(f"https://operator:{self.operator}@{self.brokers['a1']['http']}/")
+        page.await_text("#health", "Healthy")
+        page.enter(FILTER, "n = 1")
+        page.await_text("#trial li", "subscribed")
+        self.publish("a2", [{"n": 1}])
+        page.await_text("#trial .event", "n 1")
+        page.click("#trial .event")
+        page.await_text("#explain output", "would be delivered")
+
+    def test_it_gives_nobody_more_rights_than_they_have(self):
+        self.up_secure()
+        member, auditor = self.firm("add", "member"), self.firm("add", "auditor", "--rights", "administer")
+        for path in ("/api/pulse", "/api/explain", "/api/trial/open"):
+            self.assertEqual([self.post(who, path)[0] for who in (None, member)], [401, 403], path)
+        self.listen(member, "desk")
+        for command in (["top", "-n", 1], ["explain", "--session", "member/desk", "{}"]):
+            self.assert_refused(weir(*command, "--server", self.server, "--credential", member), "forbidden")
+
+        operators = self.post(self.operator, "/api/trial/open")[1]["key"]
+        self.assertEqual(self.post(auditor, "/api/trial/read", key=operators)[1]["code"], "closed")
+        own = self.post(auditor, "/api/trial/open")[1]["key"]
+        wait_until(lambda: self.post(auditor, "/api/trial/read", key=own)[1].get("code") == "forbidden", "a refusal")
+
+
+if __name__ == "__main__":
+    unittest.main()
