@@ -105,6 +105,17 @@ class Explain(WeirTest):
         near_miss = self.ask("alarms", {"room": "lab", "celsius": 29.5}).stdout
         self.assertRegex(near_miss, r"(?s)STOP.*which needs: celsius >= 30\n.*would not be delivered")
 
+    def test_it_finds_the_entry_in_a_summary_that_takes_several_questions_to_read(self):
+        many = self.resume("a1", "many")
+        changes = [{"op": "subscribe", "id": n, "filter": f"room = 'r{n}' AND celsius >= 30"} for n in range(2500)]
+        print(*map(json.dumps, changes), sep="\n", file=many.process.stdin, flush=True)
+        self.assertEqual({many.next()["type"] for _ in changes}, {"ack"})
+        for room in ("r0", "r1300", "r2499"):
+            for celsius, admits in ((35, True), (-1000, False)):
+                summary = self.explain("many", {"room": room, "celsius": celsius})["hops"][-1]["summary"]
+                self.assertGreater(summary["entries"], 2048)
+                self.assertEqual((summary["admits"], f"'{room}'" in summary["text"]), (admits, True), summary)
+
     def test_an_event_for_an_absent_session_is_kept(self):
         stop(self.subscribe("a1", "absent", "n = 1").process)
         wait_until(lambda: self.explain("absent", {"n": 1})["outcome"] == "kept", "the session to be away")

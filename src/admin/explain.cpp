@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/json/serialize.hpp>
+#include <cmath>
 
 #include "admin/fields.h"
 
@@ -42,11 +43,33 @@ Result<Ends> locate(Observer& cluster, const Inquiry& inquiry, const json::objec
                fmt::format("found no {}, but not every broker answered: {}", missing, trouble.message)};
 }
 
+/// Further than any entry, for a slice that has none.
+std::vector<double> distance_of(const json::value& summary) {
+  std::vector<double> distance;
+  json::error_code ignored;
+  for (const json::value& part : list(summary, "distance")) distance.push_back(part.to_number<double>(ignored));
+  return distance.empty() ? std::vector{HUGE_VAL} : distance;
+}
+
+/// A broker reads only a slice of its summary for each question, so that its events never wait long.
+Reply ask_hop(Observer& cluster, const BrokerHealth& broker, json::object question) {
+  Reply hop = cluster.ask(broker, question);
+  for (std::uint64_t next = hop ? number(field(*hop, "summary"), "next") : 0; next > 0;) {
+    question["first_entry"] = next;
+    const Reply more = cluster.ask(broker, question);
+    if (!more) return more;
+    const json::value& slice = field(*more, "summary");
+    if (distance_of(slice) < distance_of(field(*hop, "summary"))) hop->as_object()["summary"] = slice;
+    next = number(slice, "next") > next ? number(slice, "next") : 0;
+  }
+  return hop;
+}
+
 /// From the edge up.
 Result<std::vector<json::value>> climb(Observer& cluster, const BrokerHealth* broker, json::object question) {
   std::vector<json::value> hops;
   while (broker && hops.size() < kMostHops) {
-    Reply hop = cluster.ask(*broker, question);
+    Reply hop = ask_hop(cluster, *broker, question);
     if (!hop) return Error{hop.error().code, broker->name + ": " + hop.error().message};
     hop->as_object()["broker"] = broker->name;
     hop->as_object()["site"] = broker->site;
@@ -72,8 +95,8 @@ void narrate_forwarding(json::value& hop, const json::value& child, json::array&
   } else if (field(summary, "text").is_null()) {
     reasons.emplace_back("that summary is empty");
   } else {
-    reasons.emplace_back(fmt::format("no entry of {} admits it; the nearest is {}: {}", number(summary, "entries"),
-                                     entry, text(summary, "text")));
+    reasons.emplace_back(
+        fmt::format("nothing in that summary admits it; the nearest is {}: {}", entry, text(summary, "text")));
     reasons.emplace_back("which needs: " + text(summary, "unmet"));
   }
   const bool is_stream = text(hop, "role") == "stream";

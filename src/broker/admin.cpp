@@ -86,9 +86,9 @@ Result<json::object> explain(const json::object& request, Roles& roles) {
   if (!request.contains("stream")) return locate(roles, event, session, text(request, "publisher"));
   if (number(request, "stream") >= roles.host.context.roster.shape.streams)
     return Error{Code::invalid_request, "there is no such stream"};
-  const flow::Stream stream = number(request, "stream");
-  if (!request.contains("flow")) return explain_at_edge(roles, event, stream, session);
-  return explain_at_parent(roles, event, stream, text(request, "child"), number(request, "flow"));
+  const Probe probe{event, flow::Stream(number(request, "stream")), Summary::EntryId(number(request, "first_entry"))};
+  if (!request.contains("flow")) return explain_at_edge(roles, probe, session);
+  return explain_at_parent(roles, probe, text(request, "child"), number(request, "flow"));
 }
 
 std::string report(Roles* roles, const AddToReport& add_to_report) {

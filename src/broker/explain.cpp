@@ -10,8 +10,9 @@ namespace {
 
 namespace json = boost::json;
 
-/// Events wait while a broker explains, so the search for a session's nearest miss is bounded.
-constexpr std::size_t kMostSelectorBytesRead = 64 << 10;
+/// Events wait while a broker explains, so each question gets only a little reading.
+constexpr std::size_t kMostSelectorBytesRead = 32 << 10;
+constexpr Summary::EntryId kEntriesReadAtOnce = 1024;
 constexpr std::size_t kMostMatchesShown = 20, kMostSelectorBytesShown = 1000;
 
 struct Found {
@@ -36,24 +37,28 @@ const Ledger& ledger_of(Roles& roles, LogId stream) {
   return static_cast<const Ledger&>(roles.logs.replica(stream)->machine());
 }
 
-/// The entry that admits the event, or else the one that comes nearest.
-json::object judge_summary(const Summary& summary, EventView event) {
-  Nearest nearest(event);
+/// Of one slice of the summary, the entry that admits the event, or else the one that comes nearest.
+json::object judge_summary(const Summary& summary, const Probe& probe) {
+  Nearest nearest(probe.event);
   json::object verdict{{"entries", summary.entries()}};
-  summary.for_each_entry([&](Summary::EntryId id, const Term& term) {
+  const Summary::EntryId end = probe.first_entry + kEntriesReadAtOnce;
+  const bool has_more = summary.inspect(probe.first_entry, end, [&](Summary::EntryId id, const Term& term) {
     if (!nearest.accepts() && nearest.consider(term)) verdict["entry"] = id;
   });
   verdict["admits"] = nearest.accepts();
-  if (nearest.term()) verdict["text"] = to_text(*nearest.term());
-  if (nearest.term() && !nearest.accepts()) verdict["unmet"] = to_text(nearest.unmet());
+  if (has_more && !nearest.accepts()) verdict["next"] = end;
+  if (!nearest.term()) return verdict;
+  const auto [sets, ranges, gap] = nearest.distance();
+  verdict["distance"] = json::array{sets, ranges, gap};
+  verdict["text"] = to_text(*nearest.term());
+  if (!nearest.accepts()) verdict["unmet"] = to_text(nearest.unmet());
   return verdict;
 }
 
-void add_upstream(json::object& hop, const Context& context, const Intake& intake, EventView event,
-                  flow::Stream stream) {
-  hop["summary"] = judge_summary(intake.summary(), event);
+void add_upstream(json::object& hop, const Context& context, const Intake& intake, const Probe& probe) {
+  hop["summary"] = judge_summary(intake.summary(), probe);
   for (const auto& uplink : intake.uplinks())
-    if (uplink->carries(stream) && uplink->is_attached())
+    if (uplink->carries(probe.stream) && uplink->is_attached())
       hop["parent"] = json::object{{"broker", context.name_of(uplink->link().peer)}, {"flow", uplink->id()}};
 }
 
@@ -113,7 +118,9 @@ json::object locate(Roles& roles, EventView event, std::string_view session, std
   return {{"has_session", find_session(roles, session).record != nullptr}, {"streams", std::move(streams)}};
 }
 
-Result<json::object> explain_at_edge(Roles& roles, EventView event, flow::Stream stream, std::string_view session) {
+Result<json::object> explain_at_edge(Roles& roles, const Probe& probe, std::string_view session) {
+  const EventView event = probe.event;
+  if (probe.first_entry > 0) return json::object{{"summary", judge_summary(roles.edge.intake().summary(), probe)}};
   const auto [record, attached] = find_session(roles, session);
   if (!record) return Error{Code::unavailable, "the session has just moved"};
   json::object hop{{"role", "edge"},
@@ -131,19 +138,19 @@ Result<json::object> explain_at_edge(Roles& roles, EventView event, flow::Stream
   hop["passes"] = !accepting.empty();
   hop["accepting"] = accepting.size();
   hop["matches"] = std::move(matches);
-  add_upstream(hop, roles.host.context, roles.edge.intake(), event, stream);
+  add_upstream(hop, roles.host.context, roles.edge.intake(), probe);
   return hop;
 }
 
-Result<json::object> explain_at_parent(Roles& roles, EventView event, flow::Stream stream, std::string_view child_name,
-                                       flow::Id flow) {
+Result<json::object> explain_at_parent(Roles& roles, const Probe& probe, std::string_view child_name, flow::Id flow) {
+  const EventView event = probe.event;
   const Context& context = roles.host.context;
   const BrokerId broker = context.roster.find(child_name);
   for (auto& [place, relay] : roles.relays) {
     const Child* child = find_child(relay.audience(), broker, flow);
     if (!child) continue;
     json::object hop{{"role", "relay"}, {"lane", place.second}, {"passes", relay.audience().wants(*child, event)}};
-    add_upstream(hop, context, relay.intake(), event, stream);
+    add_upstream(hop, context, relay.intake(), probe);
     return hop;
   }
   for (auto& [log, led] : roles.logs.streams()) {

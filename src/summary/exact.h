@@ -25,6 +25,9 @@ class ExactSummary final : public Summary {
 
   void take_changes(const Put& put, const Drop& drop) override { ledger_.take_changes(renderer(), put, drop); }
   void for_each_entry(const Put& put) const override { ledger_.for_each_entry(renderer(), put); }
+  bool inspect(EntryId first, EntryId end, const Put& put) const override {
+    return ledger_.inspect(first, end, renderer(), put);
+  }
   Instant work(Instant) override { return kNever; }
 
   std::size_t entries() const override { return ledger_.entries(); }

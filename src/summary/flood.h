@@ -19,6 +19,9 @@ class FloodSummary final : public Summary {
 
   void take_changes(const Put& put, const Drop& drop) override { ledger_.take_changes(renderer(), put, drop); }
   void for_each_entry(const Put& put) const override { ledger_.for_each_entry(renderer(), put); }
+  bool inspect(EntryId first, EntryId end, const Put& put) const override {
+    return ledger_.inspect(first, end, renderer(), put);
+  }
 
   Instant work(Instant) override {
     if (members_ == 0 && entry_) ledger_.close(*entry_), entry_.reset();

@@ -45,13 +45,19 @@ void Ledger::take_changes(const Render& render, const Summary::Put& put, const S
 }
 
 void Ledger::for_each_entry(const Render& render, const Summary::Put& put) const {
-  for (EntryId id = 0; id < records_.end(); ++id) {
+  inspect(0, records_.end(), render, [&](EntryId id, const Term& term) {
+    put(id, term);
+    records_[id].shown = true;
+  });
+}
+
+bool Ledger::inspect(EntryId first, EntryId end, const Render& render, const Summary::Put& put) const {
+  for (EntryId id = first; id < end && id < records_.end(); ++id) {
     const Record& record = records_[id];
-    if (record.pending == Pending::vacancy || record.pending == Pending::withheld || record.pending == Pending::drop)
-      continue;
-    put(id, render(record.owner, id));
-    record.shown = true;
+    if (record.pending != Pending::vacancy && record.pending != Pending::withheld && record.pending != Pending::drop)
+      put(id, render(record.owner, id));
   }
+  return end < records_.end();
 }
 
 }  // namespace weir::summary

@@ -31,6 +31,7 @@ class Ledger {
 
   void take_changes(const Render& render, const Summary::Put& put, const Summary::Drop& drop);
   void for_each_entry(const Render& render, const Summary::Put& put) const;
+  bool inspect(EntryId first, EntryId end, const Render& render, const Summary::Put& put) const;
 
   std::size_t entries() const { return entries_; }
   Summary::Counters counters() const { return counters_; }

@@ -31,6 +31,9 @@ class MergedSummary final : public Summary {
 
   void take_changes(const Put& put, const Drop& drop) override;
   void for_each_entry(const Put& put) const override;
+  bool inspect(EntryId first, EntryId end, const Put& put) const override {
+    return ledger_.inspect(first, end, renderer(), put);
+  }
   Instant work(Instant now) override;
   bool is_resting() const override { return step_ == Step::idle; }
 

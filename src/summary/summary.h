@@ -46,6 +46,8 @@ class Summary {
   /// Reports entries that cover every member, for a receiver that starts from nothing. It may be called between two
   /// calls of take_changes; the next one can then drop an id that was not reported here, which the receiver ignores.
   virtual void for_each_entry(const Put& put) const = 0;
+  /// Shows the entries with ids in [first, end) to somebody who is not a receiver. Returns whether there may be more.
+  virtual bool inspect(EntryId first, EntryId end, const Put& put) const = 0;
 
   /// Does one short slice of narrowing, and returns when to call again: kNever once nothing is left to narrow. Any
   /// change of members can end that, so call it again after one. Calling it early costs nothing and does nothing.
