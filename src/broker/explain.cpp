@@ -57,9 +57,10 @@ json::object judge_summary(const Summary& summary, const Probe& probe) {
 
 void add_upstream(json::object& hop, const Context& context, const Intake& intake, const Probe& probe) {
   hop["summary"] = judge_summary(intake.summary(), probe);
-  for (const auto& uplink : intake.uplinks())
-    if (uplink->carries(probe.stream) && uplink->is_attached())
-      hop["parent"] = json::object{{"broker", context.name_of(uplink->link().peer)}, {"flow", uplink->id()}};
+  intake.uplinks().for_each([&](const Uplink& uplink) {
+    if (uplink.carries(probe.stream) && uplink.is_attached())
+      hop["parent"] = json::object{{"broker", context.name_of(uplink.link().peer)}, {"flow", uplink.id()}};
+  });
 }
 
 json::object describe_subscription(const Registry::Session& record, wire::SubscriptionId id) {
@@ -146,10 +147,12 @@ Result<json::object> explain_at_parent(Roles& roles, const Probe& probe, std::st
   const EventView event = probe.event;
   const Context& context = roles.host.context;
   const BrokerId broker = context.roster.find(child_name);
-  for (auto& [place, relay] : roles.relays) {
+  for (auto& [tier, relay] : roles.relays) {
     const Child* child = find_child(relay.audience(), broker, flow);
     if (!child) continue;
-    json::object hop{{"role", "relay"}, {"lane", place.second}, {"passes", relay.audience().wants(*child, event)}};
+    json::object hop{{"role", "relay"},
+                     {"lane", probe.stream % context.roster.shape.lanes},
+                     {"passes", relay.audience().wants(*child, event)}};
     add_upstream(hop, context, relay.intake(), probe);
     return hop;
   }

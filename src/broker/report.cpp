@@ -32,12 +32,12 @@ json::array logs_of(Roles& roles) {
 json::array links_of(Roles& roles) {
   const Context& context = roles.host.context;
   json::array links;
-  const auto add = [&](Audience& audience, std::string_view role, std::uint32_t lane) {
+  const auto add = [&](Audience& audience, std::string_view role, auto lane_of) {
     for (const auto& child : audience.children()) {
       if (!child) continue;
       links.push_back({{"peer", context.name_of(child->link.peer)},
                        {"role", role},
-                       {"lane", lane},
+                       {"lane", lane_of(*child)},
                        {"flow", child->flow},
                        {"forwarded", child->forwarded},
                        {"withheld", child->offered - child->forwarded},
@@ -45,8 +45,11 @@ json::array links_of(Roles& roles) {
     }
   };
   for (auto& [log, stream] : roles.logs.streams())
-    add(stream.outlet.audience(), "stream", raw(log) % context.roster.shape.lanes);
-  for (auto& [place, relay] : roles.relays) add(relay.audience(), "relay", place.second);
+    add(stream.outlet.audience(), "stream",
+        [&, log = log](const Child&) { return raw(log) % context.roster.shape.lanes; });
+  for (auto& [tier, relay] : roles.relays)  // A flow that carries several lanes is listed under the first.
+    add(relay.audience(), "relay",
+        [&relay = relay](const Child& child) { return std::countr_zero(relay.lanes_of(child)); });
   return links;
 }
 

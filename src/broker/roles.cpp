@@ -22,7 +22,7 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
     host.peers.cut(from, "it spoke of a log that is not in our roster yet");
   };
   const bool understood = wire::dispatch<Batch, Advertisement, Dismiss>(frame, to_child) ||
-                          wire::dispatch<Fence, Entries, Steered, More, Floors, Detach>(frame, to_parent) ||
+                          wire::dispatch<Fence, Entries, Steered, More, Floors, Lanes, Detach>(frame, to_parent) ||
                           replication::dispatch(frame, to_replica) ||
                           wire::dispatch<Attach>(frame, [&](const Attach& message) { attach(from, message); });
   if (!understood) host.peers.cut(from, "it sent a malformed frame");
@@ -30,20 +30,19 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
 
 void Roles::attach(Link from, const flow::Attach& attach) {
   if (attach.tier == 0) {
-    const auto stream = logs.streams().find(LogId{attach.number});
+    const auto stream = logs.streams().find(LogId{attach.stream});
     if (stream != logs.streams().end()) return stream->second.outlet.on(from, attach);
-    if (const LogId log{attach.number}; host.context.roster.is_stream(log))
+    if (const LogId log{attach.stream}; host.context.roster.is_stream(log))
       return host.peers.send(from, flow::Dismiss{attach.flow, log, host.placements.of(log)});
-  } else if (attach.tier <= 2 && attach.number < host.context.roster.shape.lanes) {
-    Relay& relay = relays.try_emplace({attach.tier, attach.number}, board, attach.number, attach.tier).first->second;
-    return relay.on(from, attach);
+  } else if (attach.tier <= 2) {
+    return relays.try_emplace(attach.tier, board, attach.tier).first->second.on(from, attach);
   }
   host.peers.send(from, flow::Dismiss{attach.flow});
 }
 
 template <class Message>
 void Roles::pass_to_parent(Link from, const Message& message) {
-  for (auto& [place, relay] : relays)
+  for (auto& [tier, relay] : relays)
     if (relay.receive(from, message)) return;
   for (auto& [log, stream] : logs.streams())
     if (stream.outlet.receive(from, message)) return;
@@ -51,7 +50,7 @@ void Roles::pass_to_parent(Link from, const Message& message) {
 
 void Roles::work() {
   logs.work();
-  for (auto& [place, relay] : relays) relay.work();
+  for (auto& [tier, relay] : relays) relay.work();
   if (host.context.chores) std::erase_if(relays, [](auto& relay) { return relay.second.is_idle(); });
   edge.work();
   door.work();

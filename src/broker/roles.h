@@ -14,7 +14,7 @@ struct Roles {
 
   Host& host;
   Switchboard board;
-  std::map<std::pair<std::uint32_t, std::uint32_t>, Relay> relays;  ///< By tier and lane.
+  std::map<std::uint32_t, Relay> relays;  ///< By tier.
   Edge edge;
   Logs logs;
   Door door;

@@ -111,7 +111,7 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
     const bool just_answered = raw(state.established) && state.dialled_by_us &&
                                state.incarnation == greeting.incarnation &&
                                context_.now - state.since < context_.settings.silence;
-    const bool just_dialled = raw(state.dialling) && context_.now - state.dialled_at < context_.settings.heartbeat;
+    const bool just_dialled = raw(state.dialling) && context_.now - state.dialled_at < context_.settings.silence / 2;
     if (context_.self < peer && (just_dialled || just_answered)) return hang_up(connection);
     hang_up(state.dialling);
     greet(connection, peer);

@@ -88,7 +88,7 @@ Shape read_shape(Table& parent, std::uint32_t brokers, std::uint32_t sites) {
   Table table = parent.table("shape");
   Shape shape = Shape::suggested(brokers, sites);
   shape.streams = table.integer("streams", 1, 1024, shape.streams);
-  shape.lanes = table.integer("lanes", 1, shape.streams, std::min(shape.lanes, shape.streams));
+  shape.lanes = table.integer("lanes", 1, std::min(shape.streams, 64u), std::min(shape.lanes, shape.streams));
   shape.groups_per_broker = table.integer("groups_per_broker", 1, 64, shape.groups_per_broker);
   table.refuse_unknown_keys();
   return shape;

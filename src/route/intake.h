@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "route/narrowing.h"
-#include "route/uplink.h"
+#include "route/uplinks.h"
 
 namespace weir {
 
@@ -12,14 +12,16 @@ class Intake {
  public:
   /// An edge's: every lane, from the nearest tier of relays.
   Intake(Switchboard& board, Consumer& consumer);
-  /// A relay's: one lane, from the tier above its own.
-  Intake(Switchboard& board, Consumer& consumer, std::uint32_t lane, std::uint32_t tier);
+  /// A relay's: no lanes yet, from the tier above its own.
+  Intake(Switchboard& board, Consumer& consumer, std::uint32_t tier);
+
+  void want(flow::LaneSet lanes);
 
   Summary& summary() { return *summary_; }
   const Summary& summary() const { return *summary_; }
   Position cursor(flow::Stream stream) const { return taps_[stream]->cursor(); }
   bool is_attached() const;
-  const std::vector<std::unique_ptr<Uplink>>& uplinks() const { return uplinks_; }
+  const Uplinks& uplinks() const { return uplinks_; }
 
   /// Asks for a fence, and returns its number. It is always one that has not left yet: one already on its way may have
   /// had a marker cut before an event that the caller is owed.
@@ -37,19 +39,20 @@ class Intake {
   void push(std::uint64_t pulled, std::uint64_t wanted);
 
  private:
-  Intake(Switchboard& board, Consumer& consumer, std::optional<std::uint32_t> lane, std::uint32_t tier, Duration tick);
-  void connect(std::uint32_t parent_tier);
+  bool is_edge() const { return !relay_tier_; }
+  std::uint32_t parent_tier() const;
   void narrow();
   void send_changes();
   void time_fences();
 
   Switchboard& board_;
-  const std::optional<std::uint32_t> lane_;
-  const Duration tick_;
+  Consumer& consumer_;
+  const std::uint32_t relay_tier_;  ///< Zero at an edge.
   const std::unique_ptr<Summary> summary_;
-  std::vector<std::unique_ptr<Tap>> taps_;  ///< By stream; null for those of other lanes.
-  std::vector<std::unique_ptr<Uplink>> uplinks_;
-  std::uint32_t parent_tier_ = 0, roster_size_ = 0;
+  flow::LaneSet lanes_ = 0;
+  Taps taps_;
+  Uplinks uplinks_{board_, *summary_, taps_};
+  std::uint32_t roster_size_ = 0;
   flow::FenceNumber requested_ = 0, sent_ = 0;
   Instant next_fence_;
   std::deque<std::pair<flow::FenceNumber, Instant>> timed_;  ///< An edge's fences that are on their way.

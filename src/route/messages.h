@@ -16,6 +16,11 @@ using Stream = std::uint32_t;
 /// A child numbers its fences 1, 2, 3... A later one stands for all before it.
 using FenceNumber = std::uint64_t;
 
+/// A bit for each lane.
+using LaneSet = std::uint64_t;
+inline constexpr std::uint32_t kMostLanes = 64;
+inline LaneSet lane_of(Stream stream, std::uint32_t lanes) { return LaneSet{1} << stream % lanes; }
+
 /// How many batches of a replay may be on their way at once.
 inline constexpr std::uint32_t kReplayWindow = 8;
 
@@ -24,11 +29,18 @@ inline constexpr std::uint32_t kReplayWindow = 8;
 struct Attach {
   static constexpr auto kType = PeerType::attach;
   Id flow;
-  std::uint32_t tier;    ///< Zero for a stream's primary, otherwise the tier of relay.
-  std::uint32_t number;  ///< The stream, or the lane.
-  /// For a primary only, since a relay has no log. Zero: from the first fence's marker.
-  Position from;
+  std::uint32_t tier;  ///< Zero for a stream's primary, otherwise the tier of relay.
+  // The rest is for a primary only. A relay has no log, and is told what to carry by Lanes.
+  Stream stream;
+  Position from;   ///< Zero: from the first fence's marker.
   Position until;  ///< If not zero this is a replay, which ends there.
+};
+
+/// What a relay is to carry from now on. A lane that is new starts at the next fence's marker.
+struct Lanes {
+  static constexpr auto kType = PeerType::lanes;
+  Id flow;
+  LaneSet lanes;
 };
 
 /// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put the term.

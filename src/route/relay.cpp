@@ -2,11 +2,9 @@
 
 namespace weir {
 
-Relay::Relay(Switchboard& board, std::uint32_t lane, std::uint32_t tier)
+Relay::Relay(Switchboard& board, std::uint32_t tier)
     : Parent(board.context, board.peers),
-      lane_(lane),
-      lanes_(context_.roster.shape.lanes),
-      intake_(board, *this, lane, tier),
+      intake_(board, *this, tier),
       audience_(context_, peers_, &intake_.summary()) {}
 
 template <class Visit>
@@ -17,7 +15,7 @@ void Relay::for_each_child(Visit&& visit) {
 
 void Relay::on(Link from, const flow::Attach& attach) {
   auto child = std::make_unique<Subscriber>();
-  child->streams.resize((context_.roster.shape.streams - lane_ + lanes_ - 1) / lanes_);
+  child->streams.resize(context_.roster.shape.streams);
   audience_.add(std::move(child), from, attach.flow);
 }
 
@@ -30,14 +28,27 @@ void Relay::on(Child&, const flow::Floors& floors) {
   for (const flow::Floor& floor : floors.floors) intake_.add_floor(floor);
 }
 
+void Relay::on(Child& asking, const flow::Lanes& lanes) {
+  Subscriber& child = static_cast<Subscriber&>(asking);
+  child.lanes = lanes.lanes;
+  for (flow::Stream stream = 0; stream < child.streams.size(); ++stream)
+    if (!(child.lanes & lane_of(stream))) child.streams[stream] = {};
+  want_lanes();
+}
+
+void Relay::want_lanes() {
+  flow::LaneSet lanes = 0;
+  for_each_child([&](const Subscriber& child) { lanes |= child.lanes; });
+  intake_.want(lanes & ~flow::LaneSet{0} >> (flow::kMostLanes - context_.roster.shape.lanes));
+}
+
 bool Relay::is_congested(const Child& child) const {
   return peers_.backlog(child.link) > context_.settings.link_backlog_bytes;
 }
 
 void Relay::consume(const flow::Batch& batch) {
-  const std::size_t place = batch.stream / lanes_;
   for_each_child([&](Subscriber& child) {
-    Progress& progress = child.streams[place];
+    Progress& progress = child.streams[batch.stream];
     if (progress.from == 0) return;
     // A slow child must not cost us memory or the others time. It will see the gap, and read it from the log.
     if (is_congested(child))
@@ -51,7 +62,8 @@ void Relay::consume(const flow::Batch& batch) {
   audience_.clear_choice();
 
   for_each_child([&](Subscriber& child) {
-    Progress& progress = child.streams[place];
+    Progress& progress = child.streams[batch.stream];
+    if (!(child.lanes & lane_of(batch.stream))) return;
     const bool was_started = progress.from != 0;
     for (const Child::Waiting& waiting : child.waiting) {
       if (waiting.condition > batch.marker) break;
@@ -65,7 +77,7 @@ void Relay::consume(const flow::Batch& batch) {
 }
 
 void Relay::send(Subscriber& child, flow::Stream stream, bool lost) {
-  Progress& progress = child.streams[stream / lanes_];
+  Progress& progress = child.streams[stream];
   const Position to = intake_.cursor(stream);
   peers_.send(child.link,
               flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, child.events.view()});
@@ -77,12 +89,13 @@ void Relay::send(Subscriber& child, flow::Stream stream, bool lost) {
 /// Batches with no events: they carry markers, and move cursors on so that the logs can be trimmed.
 void Relay::send_news(Subscriber& child) {
   if (is_congested(child)) return;
-  for (std::size_t place = 0; place < child.streams.size(); ++place)
-    if (child.streams[place].has_news) send(child, lane_ + place * lanes_);
+  for (flow::Stream stream = 0; stream < child.streams.size(); ++stream)
+    if (child.streams[stream].has_news) send(child, stream);
 }
 
 void Relay::work() {
   audience_.work();
+  if (context_.chores) want_lanes();
   intake_.pull();
   const flow::FenceNumber passed = intake_.passed();
   if (std::exchange(passed_, passed) != passed || context_.chores) {

@@ -5,12 +5,12 @@
 
 namespace weir {
 
-/// Pulls one lane into a site once, under a summary of all its children's, and hands each child its share.
+/// Pulls a lane (or a few) into a site once, under a summary of all its children's, and hands each child its share.
 /// It keeps nothing that matters: any broker becomes a relay by being attached to, and stops when its last child
 /// leaves.
 class Relay : public Parent, private Consumer {
  public:
-  Relay(Switchboard& board, std::uint32_t lane, std::uint32_t tier);
+  Relay(Switchboard& board, std::uint32_t tier);
 
   Audience& audience() override { return audience_; }
   const Intake& intake() const { return intake_; }
@@ -18,6 +18,8 @@ class Relay : public Parent, private Consumer {
   void on(Link from, const flow::Attach& attach) override;
   void on(Child& child, const flow::Fence& fence) override;
   void on(Child& child, const flow::Floors& floors) override;
+  void on(Child& child, const flow::Lanes& lanes) override;
+  flow::LaneSet lanes_of(const Child& child) const { return static_cast<const Subscriber&>(child).lanes; }
   void work();
 
  private:
@@ -30,7 +32,8 @@ class Relay : public Parent, private Consumer {
     bool has_news = false;
   };
   struct Subscriber : Child {
-    std::vector<Progress> streams;  ///< By place in the lane.
+    flow::LaneSet lanes = 0;
+    std::vector<Progress> streams;
   };
 
   void consume(const flow::Batch& batch) override;
@@ -40,7 +43,8 @@ class Relay : public Parent, private Consumer {
   template <class Visit>
   void for_each_child(Visit&& visit);
 
-  const std::uint32_t lane_, lanes_;
+  flow::LaneSet lane_of(flow::Stream stream) const { return flow::lane_of(stream, context_.roster.shape.lanes); }
+  void want_lanes();
   Intake intake_;
   Audience audience_;
   flow::FenceNumber passed_ = 0;

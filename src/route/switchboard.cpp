@@ -17,12 +17,12 @@ Link ChildEnd::find_primary(flow::Stream stream) {
   return link && board_.context.due(retry_at_) ? link : Link{};
 }
 
-void ChildEnd::attach(Link link, std::uint32_t tier, std::uint32_t number, Position from, Position until) {
+void ChildEnd::attach(Link link, std::uint32_t tier, flow::Stream stream, Position from, Position until) {
   detach();
   link_ = link;
   id_ = ++board_.last_flow;
   board_.ends[id_] = this;
-  send(flow::Attach{id_, tier, number, from, until});
+  send(flow::Attach{id_, tier, stream, from, until});
 }
 
 void ChildEnd::detach() {

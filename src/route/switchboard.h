@@ -43,7 +43,7 @@ class ChildEnd {
  protected:
   /// The link to the stream's primary, once there is one that is worth trying.
   Link find_primary(flow::Stream stream);
-  void attach(Link link, std::uint32_t tier, std::uint32_t number, Position from, Position until);
+  void attach(Link link, std::uint32_t tier, flow::Stream stream, Position from, Position until);
   void detach();
 
   template <class Message>

@@ -4,7 +4,7 @@ namespace weir {
 
 void Tap::on(const flow::Batch& batch) {
   if (cursor_ == 0) cursor_ = batch.from;
-  if (waiting_.empty() && batch.from <= cursor_) return pass_on(batch);
+  if (batch.from <= cursor_) return pass_on(batch);
   if (waiting_bytes_ > board_.context.settings.link_backlog_bytes) {
     waiting_.clear();  // That only makes another gap.
     waiting_bytes_ = 0;
@@ -22,6 +22,7 @@ void Tap::pass_on(flow::Batch batch) {
 }
 
 void Tap::work() {
+  if (repair_ && waiting_.front().head.from <= cursor_) repair_.reset();  // Another parent has filled the gap.
   while (repair_) {
     if (const auto batch = repair_->next())
       pass_on(batch->get());

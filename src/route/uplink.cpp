@@ -6,56 +6,13 @@
 
 namespace weir {
 
-Uplink::Uplink(Switchboard& board, std::uint32_t tier, std::uint32_t number, const Summary& summary,
-               const std::vector<std::unique_ptr<Tap>>& taps)
-    : ChildEnd(board), tier_(tier), number_(number), summary_(summary), taps_(taps) {}
-
-bool Uplink::carries(flow::Stream stream) const {
-  const Shape& shape = board_.context.roster.shape;
-  return stream < shape.streams && (tier_ == 0 ? stream : stream % shape.lanes) == number_;
-}
-
-/// The first relay on the list that is up, except that a working one is left only for one that has been up a while.
-Link Uplink::find_relay() {
-  Context& context = board_.context;
-  const std::vector<BrokerId> relays = context.layout.relays(context.self, number_, tier_);
-  for (auto relay = relays.begin(); relay != relays.end(); ++relay) {
-    const Link link = board_.peers.reach(*relay);
-    if (link && (!is_attached() || link == this->link() || board_.peers.is_steady(*relay))) return link;
-    if (!is_attached() && !board_.peers.is_down(*relay)) return {};
-  }
-  return {};
-}
-
-bool Uplink::tend() {
-  if (is_attached() && !board_.context.chores) return false;
-  if (is_attached()) board_.peers.reach(link().peer);
-  const Link parent = tier_ == 0 ? find_primary(number_) : find_relay();
-  if (!parent || parent == link()) return false;
-  if (link()) board_.context.notice(tier_ ? "relay_changed" : "primary_changed", board_.context.name_of(parent.peer));
-
-  attach(parent, tier_, number_, tier_ == 0 ? taps_[number_]->cursor() : 0, 0);
-  changes_.clear();
-  sent_.clear();
-  advertised_.assign(tier_ == 0 ? 0 : 1, Term{});
-  if (tier_ != 0) send_summary();
-  return true;
-}
-
 void Uplink::on(const flow::Batch& batch) {
-  if (!carries(batch.stream) || batch.to < batch.from) return board_.peers.cut(link(), "it sent a foreign batch");
-  taps_[batch.stream]->on(batch);
+  if (batch.stream >= taps_.size() || batch.to < batch.from) return board_.peers.cut(link(), "it sent a foreign batch");
+  if (carries(batch.stream) && taps_[batch.stream]) taps_[batch.stream]->on(batch);
 }
 
-void Uplink::on(const flow::Advertisement& advertisement) {
-  advertised_.clear();
-  for (Reader in(advertisement.terms); !in.empty();)
-    if (!decode_term(in, advertised_.emplace_back())) return board_.peers.cut(link(), "its advertisement is malformed");
-  send_summary();
-  send(flow::Steered{id(), advertisement.version});
-}
-
-void Uplink::send_summary() {
+void Uplink::send_summary(std::vector<Term> regions) {
+  regions_ = std::move(regions);
   Buffer encoded;
   summary_.for_each_entry([&](Summary::EntryId entry, const Term& term) {
     encoded.clear();
@@ -65,10 +22,16 @@ void Uplink::send_summary() {
   flush();
 }
 
+void Uplink::forget_summary() {
+  regions_.clear();
+  sent_.clear();
+  changes_.clear();
+}
+
 void Uplink::change(Summary::EntryId entry, const Term* term, Bytes encoded) {
   const auto is_wanted = [&](const Term& region) { return region.constraints.empty() || overlaps(region, *term); };
   if (entry >= sent_.size()) sent_.resize(2 * entry + 1);
-  if (term && std::ranges::any_of(advertised_, is_wanted)) {
+  if (term && std::ranges::any_of(regions_, is_wanted)) {
     changes_.append(encoded);
     sent_[entry] = true;
   } else if (sent_[entry]) {
@@ -79,7 +42,7 @@ void Uplink::change(Summary::EntryId entry, const Term* term, Bytes encoded) {
 }
 
 void Uplink::flush() {
-  if (!changes_.empty()) send(flow::Entries{id(), changes_.view()});
+  if (!changes_.empty()) send_entries(changes_.view());
   changes_.clear();
 }
 
@@ -92,6 +55,74 @@ void Uplink::send_floors(const std::vector<flow::Floor>& floors) {
   for (const flow::Floor& floor : floors)
     if (carries(floor.stream)) message.floors.push_back(floor);
   if (!message.floors.empty()) send(message);
+}
+
+bool StreamUplink::tend() {
+  if (is_attached() && !board_.context.chores) return false;
+  if (is_attached()) board_.peers.reach(link().peer);
+  const Link primary = find_primary(stream_);
+  if (!primary || primary == link()) return false;
+  if (link()) board_.context.notice("primary_changed", board_.context.name_of(primary.peer));
+  attach(primary, 0, stream_, taps_[stream_]->cursor(), 0);
+  forget_summary();
+  return true;
+}
+
+void StreamUplink::on(const flow::Advertisement& advertisement) {
+  std::vector<Term> regions;
+  for (Reader in(advertisement.terms); !in.empty();)
+    if (!decode_term(in, regions.emplace_back())) return board_.peers.cut(link(), "its advertisement is malformed");
+  send_summary(std::move(regions));
+  send(flow::Steered{id(), advertisement.version});
+}
+
+RelayUplink::RelayUplink(Switchboard& board, const Summary& summary, const Taps& taps, Link relay, std::uint32_t tier,
+                         bool gently)
+    : Uplink(board, summary, taps), is_gentle_(gently) {
+  attach(relay, tier, 0, 0, 0);
+  send_summary({Term{}});
+  is_gentle_ = false;
+  newly_unsent_bytes_ = 0;
+}
+
+bool RelayUplink::carries(flow::Stream stream) const {
+  return (lanes_ | leaving_ | left_) & flow::lane_of(stream, board_.context.roster.shape.lanes);
+}
+
+void RelayUplink::fence(flow::FenceNumber number, std::uint32_t roster_size) {
+  if (!is_unused()) Uplink::fence(number, roster_size);
+}
+
+void RelayUplink::on(const flow::Batch& batch) {
+  has_delivered_ = true;
+  Uplink::on(batch);
+}
+
+void RelayUplink::take(flow::LaneSet lanes) {
+  lanes_ |= lanes;
+  send_lanes();
+}
+
+void RelayUplink::hand_on(flow::LaneSet lanes) {
+  leaving_ |= lanes_ & lanes;
+  lanes_ &= ~lanes;
+}
+
+void RelayUplink::send_entries(Bytes changes) {
+  if (!is_gentle_ && is_ready()) return Uplink::send_entries(changes);
+  unsent_.emplace_back(changes);
+  newly_unsent_bytes_ += changes.size();
+}
+
+void RelayUplink::do_chores() {
+  board_.peers.reach(link().peer);
+  if (std::exchange(left_, std::exchange(leaving_, 0))) send_lanes();
+  // A fixed amount more than has been added, so that it ends however fast the summary changes.
+  std::ptrdiff_t quota = std::exchange(newly_unsent_bytes_, 0) + board_.context.settings.chunk_bytes / 4;
+  for (; quota > 0 && !unsent_.empty(); unsent_.pop_front()) {
+    Uplink::send_entries(unsent_.front());
+    quota -= unsent_.front().size();
+  }
 }
 
 }  // namespace weir

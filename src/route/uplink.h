@@ -4,38 +4,88 @@
 
 namespace weir {
 
-/// A standing flow from one parent: a lane from a relay, or a stream from its primary. It finds that parent, again
-/// after any failure, and keeps it told of the summary.
+/// By stream; null for those that are not wanted.
+using Taps = std::vector<std::unique_ptr<Tap>>;
+
+/// The child's end of a standing flow: keeps one parent told of the summary, and passes its batches to the taps.
 class Uplink : public ChildEnd {
  public:
-  /// `number` is the stream if `tier` is zero, and otherwise the lane. `taps` is indexed by stream.
-  Uplink(Switchboard& board, std::uint32_t tier, std::uint32_t number, const Summary& summary,
-         const std::vector<std::unique_ptr<Tap>>& taps);
+  Uplink(Switchboard& board, const Summary& summary, const Taps& taps)
+      : ChildEnd(board), summary_(summary), taps_(taps) {}
 
-  bool carries(flow::Stream stream) const;
+  virtual bool carries(flow::Stream stream) const = 0;
 
-  /// Returns true if it has just attached, and so needs a fence.
-  bool tend();
   /// `encoded` is the change as flow::write_put() or write_drop() lays it out.
   void change(Summary::EntryId entry, const Term* term, Bytes encoded);
   void flush();
-  void fence(flow::FenceNumber number, std::uint32_t roster_size);
+  virtual void fence(flow::FenceNumber number, std::uint32_t roster_size);
   void send_floors(const std::vector<flow::Floor>& floors);
 
   void on(const flow::Batch& batch) override;
+
+ protected:
+  /// Sends the entries that overlap any of `regions`, now and as they change.
+  void send_summary(std::vector<Term> regions);
+  void forget_summary();
+  virtual void send_entries(Bytes changes) { send(flow::Entries{id(), changes}); }
+
+  const Summary& summary_;
+  const Taps& taps_;
+
+ private:
+  std::vector<Term> regions_;
+  std::vector<bool> sent_;
+  Buffer changes_;
+};
+
+/// From one stream's primary, whoever that is. Only entries that overlap the stream's advertisement go up.
+class StreamUplink final : public Uplink {
+ public:
+  StreamUplink(Switchboard& board, const Summary& summary, const Taps& taps, flow::Stream stream)
+      : Uplink(board, summary, taps), stream_(stream) {}
+
+  bool carries(flow::Stream stream) const override { return stream == stream_; }
+  flow::Stream stream() const { return stream_; }
+  /// Returns true if it has just attached, and so needs a fence.
+  bool tend();
+
+  using Uplink::on;
   void on(const flow::Advertisement& advertisement) override;
 
  private:
-  Link find_relay();
-  void send_summary();
+  const flow::Stream stream_;
+};
 
-  const std::uint32_t tier_, number_;
-  const Summary& summary_;
-  const std::vector<std::unique_ptr<Tap>>& taps_;
-  /// Entries go only toward streams that can have events for them. A relay takes all.
-  std::vector<Term> advertised_;
-  std::vector<bool> sent_;
-  Buffer changes_;
+/// From one relay, for any number of lanes. They share one copy of the summary there.
+class RelayUplink final : public Uplink {
+ public:
+  /// A summary sent `gently` takes seconds, and costs a relay little even if all its children send theirs at once.
+  RelayUplink(Switchboard& board, const Summary& summary, const Taps& taps, Link relay, std::uint32_t tier,
+              bool gently);
+
+  bool carries(flow::Stream stream) const override;
+  void fence(flow::FenceNumber number, std::uint32_t roster_size) override;
+  void on(const flow::Batch& batch) override;
+
+  /// Whether the whole summary is on its way, so that the relay can be given lanes.
+  bool is_ready() const { return unsent_.empty(); }
+  bool has_delivered() const { return has_delivered_; }
+  flow::LaneSet lanes() const { return lanes_; }
+  bool is_unused() const { return !(lanes_ | leaving_ | left_); }
+
+  void take(flow::LaneSet lanes);
+  /// They keep coming for a moment, while another relay gets going.
+  void hand_on(flow::LaneSet lanes);
+  void do_chores();
+
+ private:
+  void send_entries(Bytes changes) override;
+  void send_lanes() { send(flow::Lanes{id(), lanes_ | leaving_ | left_}); }
+
+  flow::LaneSet lanes_ = 0, leaving_ = 0, left_ = 0;
+  bool has_delivered_ = false, is_gentle_;
+  std::deque<std::string> unsent_;
+  std::size_t newly_unsent_bytes_ = 0;
 };
 
 }  // namespace weir

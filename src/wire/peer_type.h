@@ -31,6 +31,7 @@ enum class PeerType : std::uint8_t {
   more,
   floors,
   detach,
+  lanes,
   // route/messages.h, from parent to child
   batch = 128,
   advertisement,

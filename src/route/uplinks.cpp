@@ -1,0 +1,102 @@
+#include "route/uplinks.h"
+
+#include <algorithm>
+
+namespace weir {
+
+void Uplinks::want(flow::LaneSet lanes, std::uint32_t tier) {
+  const Shape& shape = board_.context.roster.shape;
+  const flow::LaneSet added = lanes & ~lanes_;
+  lanes_ = lanes;
+  if (std::exchange(tier_, tier) != tier) relays_.clear();
+  for (const auto& relay : relays_) relay->hand_on(~lanes);
+  std::erase_if(streams_, [&](const auto& uplink) { return !(flow::lane_of(uplink->stream(), shape.lanes) & lanes); });
+  for (flow::Stream stream = 0; tier == 0 && stream < shape.streams; ++stream)
+    if (flow::lane_of(stream, shape.lanes) & added)
+      streams_.push_back(std::make_unique<StreamUplink>(board_, summary_, taps_, stream));
+}
+
+bool Uplinks::tend() {
+  bool needs_fence = false;
+  for (const auto& uplink : streams_) needs_fence |= uplink->tend();
+  return tier_ == 0 ? needs_fence : tend_relays();
+}
+
+flow::LaneSet Uplinks::served() const {
+  flow::LaneSet lanes = 0;
+  for (const auto& relay : relays_) lanes |= relay->is_attached() ? relay->lanes() : 0;
+  return lanes;
+}
+
+bool Uplinks::are_attached() const {
+  return tier_ == 0 ? std::ranges::all_of(streams_, [](const auto& uplink) { return uplink->is_attached(); })
+                    : served() == lanes_;
+}
+
+bool Uplinks::tend_relays() {
+  Context& context = board_.context;
+  if (!context.chores && are_attached()) return false;
+  std::erase_if(relays_, [](const auto& relay) { return !relay->is_attached(); });
+  if (context.chores)
+    for (const auto& relay : relays_) relay->do_chores();
+  bool has_moved = false;
+  std::vector<const RelayUplink*> awaited;
+  for (std::uint32_t lane = 0; lane < context.roster.shape.lanes; ++lane)
+    if (lanes_ >> lane & 1) has_moved |= tend_lane(lane, awaited);
+  std::erase_if(relays_,
+                [&](const auto& relay) { return relay->is_unused() && !std::ranges::count(awaited, relay.get()); });
+  return has_moved;
+}
+
+bool Uplinks::tend_lane(std::uint32_t lane, std::vector<const RelayUplink*>& awaited) {
+  RelayUplink* const current = serving(lane);
+  // A small summary is simply sent.
+  const bool is_large = summary_.entries() * 128 > board_.context.settings.chunk_bytes;
+  RelayUplink* next = current || !is_large ? current : lender(lane);
+
+  if (const Link best = best_relay(lane, current)) {
+    auto found = std::ranges::find(relays_, best, [](const auto& relay) { return relay->link(); });
+    if (found == relays_.end())
+      found =
+          relays_.insert(found, std::make_unique<RelayUplink>(board_, summary_, taps_, best, tier_, is_large && next));
+    if ((*found)->is_ready())
+      next = found->get();
+    else
+      awaited.push_back(found->get());
+  }
+  if (next == current) return false;
+  if (current) current->hand_on(flow::LaneSet{1} << lane);
+  if (summary_.members() > 0)
+    board_.context.notice(next->lanes() && !current ? "lane_borrowed" : "relay_changed",
+                          board_.context.name_of(next->link().peer));
+  next->take(flow::LaneSet{1} << lane);
+  return true;
+}
+
+/// The first on the list that is not known to be down. A relay that works is left only for one that has been up a
+/// while.
+Link Uplinks::best_relay(std::uint32_t lane, const RelayUplink* current) {
+  Context& context = board_.context;
+  for (const BrokerId relay : context.layout.relays(context.self, lane, tier_)) {
+    const Link link = board_.peers.reach(relay);
+    if (link && (!current || summary_.members() == 0 || board_.peers.is_steady(relay))) return link;
+    if (link && std::ranges::count(relays_, link, [](const auto& uplink) { return uplink->link(); })) return link;
+    if (!board_.peers.is_down(relay)) break;
+  }
+  return {};
+}
+
+RelayUplink* Uplinks::serving(std::uint32_t lane) const {
+  const auto found = std::ranges::find_if(relays_, [&](const auto& relay) { return relay->lanes() >> lane & 1; });
+  return found == relays_.end() ? nullptr : found->get();
+}
+
+/// All of a relay's children choose alike, so that the lane still crosses to the site only once.
+RelayUplink* Uplinks::lender(std::uint32_t lane) const {
+  const std::uint32_t lanes = board_.context.roster.shape.lanes;
+  for (std::uint32_t step = 1; step < lanes; ++step)
+    if (RelayUplink* relay = serving((lane + step) % lanes); relay && relay->has_delivered()) return relay;
+  return nullptr;
+}
+
+}  // namespace weir
