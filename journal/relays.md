@@ -16,6 +16,24 @@ A replay starts unfiltered, and sends a summary only after 16 batches. After a f
 (a few hundred kilobytes), while an edge's summary is tens of thousands of entries that the primary would have to index
 for each of 27 children.
 
+## When a relay dies
+
+The first version simply attached the children to the next broker on the list. At full size that broker has to index 27
+summaries of about 23,000 entries each before it can answer a fence: 620,000 entries at about 2.5 µs, or 1.5 s by
+arithmetic, against a target of 500 ms. It showed first as a 50 to 120 ms spike at a tenth of the load, when edges moved
+back to their rightful relays after start-up.
+
+| Option | Why not |
+|---|---|
+| Forward everything until each summary is in | About 380 MB/s out of one machine, just when it is busiest |
+| Send one coarse box for each key first | Still 250,000 entries |
+| Keep a warm standby | Doubles relays' memory and summary traffic all the time |
+| **Borrow the next lane's relay, which has the same summaries** | Chosen. That relay carries two lanes for about ten seconds |
+
+The successor is then sent the summary at 200 KB/s a child, and both relays carry the lane for a moment at the change.
+Killing a relay of 80 brokers with 2M filters and a tenth of the event rate then gave a worst second of 125 ms, on a machine
+with a load average of 98.
+
 ## Trimming
 
 Streams need the lowest cursor of all session groups. Through etcd that is a write per broker every few seconds, and stops

@@ -44,6 +44,9 @@ Wrong guesses on the way:
 - "Pause appends for a planned move." With etcd down the outcome stays unknown and the pause never ends. Joint commit
   replaced it; only a handover of the lead still pauses, and it first checks that etcd is answering.
 
+- "The same backup, back in a new process, needs no new epoch." That lost acknowledged work in simulation, at seed 57,201
+  (`bugs-found-by-simulation.md`).
+
 ## After a restart
 
 A restarted process is trusted for nothing. If its partner stayed up, the partner decides. If both restarted, each offers
