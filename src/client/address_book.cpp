@@ -54,6 +54,8 @@ bool AddressBook::failed_last_time(std::string_view address) const {
   return index < entries_.size() && entries_[index].failures > 0;
 }
 
+bool AddressBook::all_failed_last_time() const { return std::ranges::all_of(entries_, &Entry::failures); }
+
 AddressBook::Choice AddressBook::choose(std::size_t skip, Instant now,
                                         const std::function<bool(std::string_view)>& taken) const {
   std::vector<const Entry*> sound;

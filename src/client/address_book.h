@@ -23,6 +23,7 @@ class AddressBook {
   /// Grows with each time-out, so that a broker which is merely swamped is reached in the end.
   Duration dial_timeout(std::string_view address) const;
   bool failed_last_time(std::string_view address) const;
+  bool all_failed_last_time() const;
 
   struct Choice {
     std::string address;  ///< Empty if there is none.

@@ -4,7 +4,8 @@ namespace weir::client {
 namespace {
 
 constexpr Duration kShortPause = 20ms, kLongPause = 250ms;
-constexpr Duration kEagerFor = 1s;  ///< Most failovers are over by then.
+constexpr Duration kBlackoutPause = 1s;  ///< The longest while no broker at all can be reached.
+constexpr Duration kEagerFor = 1s;       ///< Most failovers are over by then.
 /// How long a broker has to say Welcome, or else to answer, before another is asked as well.
 constexpr Duration kWelcomePatience = 100ms, kLeastPatience = 2s, kMostPatience = 8s;
 constexpr int kMaxHops = 3;
@@ -93,7 +94,7 @@ void Finder::on_link_lost(Channel& channel, Link& link, std::string_view reason)
   if (search.open()) return;
   if (was_open) search.since = now_;
   // Whoever named a dead broker would name it again if asked at once.
-  const bool at_once = was_open || (!directed && !whom_to_ask(search).doubtful);
+  const bool at_once = was_open || (!directed && !book_.all_failed_last_time() && !whom_to_ask(search).doubtful);
   schedule(channel, at_once ? now_ : now_ + pause(search));
   report_loss(channel, link, reason);
 }
@@ -165,8 +166,12 @@ void Finder::abandon_pending(Search& search) {
 
 Duration Finder::pause(const Search& search) {
   if (search.open()) return patience(search);
-  const Duration mean = std::clamp(kShortPause + (now_ - search.since - kEagerFor) / 5, kShortPause, kLongPause);
-  return mean * 3 / 4 + Duration(random_.next() % (mean / 2).count());
+  const Duration longest = book_.all_failed_last_time() ? kBlackoutPause : kLongPause;
+  const Duration mean = std::clamp(kShortPause + (now_ - search.since - kEagerFor) / 5, kShortPause, longest);
+  // Chance spreads clients out, but one client's channels try together, on one connection and in one write.
+  if (round_ < now_ + mean * 3 / 4 || round_ > now_ + mean * 5 / 4)
+    round_ = now_ + mean * 3 / 4 + Duration(random_.next() % (mean / 2).count());
+  return round_ - now_;
 }
 
 Duration Finder::patience(const Search& search) const {

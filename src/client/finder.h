@@ -52,6 +52,7 @@ class Finder {
   AddressBook& book_;
   Random& random_;
   const Instant& now_;
+  Instant round_;  ///< When the latest pause ends.
   std::map<std::pair<Instant, std::uint64_t>, Channel*> timers_;
 };
 

@@ -133,6 +133,23 @@ TEST_F(Finding, BacksOffAndTriesOthersWhenNobodyKnows) {
   EXPECT_NEAR(asked_late["a"] + asked_late["b"], 5s / 250ms, 3);
 }
 
+TEST_F(Finding, ChannelsRetryTogetherAndEverMoreSlowlyWhileNoBrokerCanBeReached) {
+  for (int count = 0; count < 50; ++count) session(std::to_string(count));
+  open_at_a(50);
+  const auto refuse_all_for = [&](Duration time) {
+    const std::size_t before = stage.dialled.size();
+    for (; time > 0s; time -= 1ms) {
+      stage.pass(1ms);
+      for (const Bytes broker : {"a", "b"})
+        if (stage.connected(broker)) stage.hang_up(broker);
+    }
+    return stage.dialled.size() - before;
+  };
+  EXPECT_NEAR(refuse_all_for(1s), 50, 20);
+  refuse_all_for(9s);
+  EXPECT_NEAR(refuse_all_for(10s), 11, 3);
+}
+
 TEST_F(Finding, ChecksOnASlowOpenWithoutDisturbingIt) {
   session();
   stage.turn();
