@@ -91,7 +91,7 @@ void Transactions::finish(Batch& batch, std::vector<Directory::Answer> answers) 
   if (std::exchange(batch.finished, true)) return;
   const Duration taken = Instant::clock::now() - batch.sent;
   if (taken < kQuick) batch_limit_ = std::min(batch_limit_ + batch.operations.size(), kMostOperations);
-  if (taken > kSlow) batch_limit_ = std::max<std::size_t>(batch_limit_ / 2, 2);
+  if (taken > kSlow) batch_limit_ = std::max(batch_limit_ / 2, kLeastBatchLimit);
   for (const Operation& operation : batch.operations) keys_in_flight_.erase(operation.key);
   --batches_in_flight_;
   finished_(std::move(batch.operations), std::move(answers));

@@ -29,6 +29,9 @@ class Transactions {
   };
   struct Batch;
 
+  /// A transaction costs etcd as much as dozens of operations, so smaller ones would only lengthen its queue.
+  static constexpr std::size_t kLeastBatchLimit = 32;
+
   void launch_soon();
   void launch();
   void expire_waiting();
@@ -45,7 +48,7 @@ class Transactions {
   bool launch_due_ = false;
   std::optional<std::size_t> winner_;
   /// Shrinks when etcd is slow, so that all brokers together never queue more than it can do within our patience.
-  std::size_t batch_limit_ = 8;
+  std::size_t batch_limit_ = kLeastBatchLimit;
 };
 
 }  // namespace weir::etcd
