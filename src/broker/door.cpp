@@ -226,8 +226,11 @@ void Door::redirect(Seat seat, LogId log) {
 
 void Door::work() {
   if (!context_.chores) return;
-  for (const auto& [connection, visitor] : visitors_) {
+  // Either way a client hears something at least once in two rounds of chores.
+  for (auto& [connection, visitor] : visitors_) {
+    if (std::exchange(visitor.skips_heartbeat, false)) continue;
     if (!visitor.has_greeted || edge_.was_recently_written(connection)) continue;
+    visitor.skips_heartbeat = context_.settings.has_heartbeats_to_spare();
     if (Buffer& out = network_.output(connection); out.empty()) wire::write(out, wire::Heartbeat{});
   }
 }

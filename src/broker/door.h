@@ -27,6 +27,7 @@ class Door {
  private:
   struct Visitor {
     bool has_greeted = false;
+    bool skips_heartbeat = false;  ///< At the next chores.
     wire::Channel last_channel = 0;
     LogId group = kNoLog;  ///< Its new sessions all go to one group, so that they also fail over together.
     std::set<wire::Channel> resolving;

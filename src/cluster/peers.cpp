@@ -10,7 +10,7 @@ constexpr Duration kLinger = 5s, kFirstRedial = 10ms, kLastRedial = 320ms;
 
 struct Heartbeat {
   static constexpr auto kType = wire::PeerType::heartbeat;
-  bool wanted = false;
+  bool wanted = false, is_answer = false;
 };
 
 }  // namespace
@@ -93,7 +93,9 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     context_.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.now;
+    if (!heartbeat.is_answer) beat(state, /*is_answer=*/true);
   });
+  frames_since_chores_ += !was_heartbeat;
   return was_heartbeat ? Link{} : Link{peer, connection};
 }
 
@@ -154,6 +156,7 @@ void Peers::excuse_silence() {
 
 void Peers::work() {
   if (!context_.chores) return;
+  is_busy_ = std::exchange(frames_since_chores_, 0) > connections_.size();
   for (std::uint32_t id = 0; id < slots_.size(); ++id)
     if (BrokerId{id} != context_.self) tend(BrokerId{id}, slots_[id]);
 }
@@ -170,7 +173,17 @@ void Peers::tend(BrokerId peer, Slot& state) {
   if (std::exchange(state.partial_bytes, partial_bytes) < partial_bytes) state.heard_at = now;
   if (now - state.heard_at > silence) return fail(peer, state.established, "silent");
   if (now - std::max(state.wanted_at, state.wanted_by_peer_at) > kLinger) return hang_up(state.established);
-  wire::write(network_.output(state.established), Heartbeat{now - state.wanted_at < kLinger / 2});
+  beat(state, /*is_answer=*/false);
+}
+
+/// Heartbeats are all that an idle broker spends. It has no long turns to allow for, so it sends half as many. And it
+/// answers one at once, while it is awake anyway, in place of its own next: the answers to a round arrive together.
+void Peers::beat(Slot& state, bool is_answer) {
+  const Duration period =
+      context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
+  if (context_.now - state.beat_at < (is_answer ? period / 2 : period)) return;
+  state.beat_at = context_.now;
+  wire::write(network_.output(state.established), Heartbeat{context_.now - state.wanted_at < kLinger / 2, is_answer});
 }
 
 }  // namespace weir

@@ -65,7 +65,7 @@ class Peers {
     ConnectionId established{}, dialling{};
     std::uint64_t incarnation = 0;
     bool down = false, dialled_by_us = false;
-    Instant since, heard_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
+    Instant since, heard_at, beat_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
     std::size_t partial_bytes = 0;
     int failures = 0;
   };
@@ -76,6 +76,7 @@ class Peers {
   void greet(ConnectionId connection, BrokerId peer);
   void on_greeting(ConnectionId connection, const Greeting& greeting);
   void tend(BrokerId peer, Slot& slot);
+  void beat(Slot& slot, bool is_answer);
   void fail(BrokerId peer, ConnectionId connection, std::string_view why);
   void hang_up(ConnectionId& connection);
 
@@ -85,6 +86,8 @@ class Peers {
   std::vector<Slot> slots_;
   boost::unordered_flat_map<ConnectionId, BrokerId> connections_;  ///< kNoBroker until a caller has said who it is.
   Buffer loopback_, discarded_;
+  std::size_t frames_since_chores_ = 0;  ///< Other than heartbeats.
+  bool is_busy_ = true;
 };
 
 }  // namespace weir

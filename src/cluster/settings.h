@@ -43,6 +43,9 @@ struct Settings {
   std::uint64_t disk_reserve_bytes = 256 << 20;   ///< With less free, publishes are refused.
 
   PlantedBugs planted;
+
+  /// Whether there is room to leave out every other heartbeat.
+  bool has_heartbeats_to_spare() const { return silence > 4 * heartbeat; }
 };
 
 }  // namespace weir
