@@ -15,3 +15,8 @@ foreach(folder sim fuzz examples bench tests)
     add_subdirectory(${folder})
   endif()
 endforeach()
+
+option(WEIR_PYTHON "Build the Python client's extension module, as clients/python/setup.py does" OFF)
+if(WEIR_PYTHON)
+  add_subdirectory(clients/python/native)
+endif()

@@ -1,0 +1,189 @@
+// weir._native, whose types are in weir/_native.pyi. Channels never wait for the network: that is left to Python, where
+// it can be interrupted or awaited.
+
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include "mailbox.h"
+
+namespace weir::python {
+namespace {
+
+namespace py = pybind11;
+using Servers = std::vector<std::string>;
+
+// ---- To Python ----
+
+/// Anyone may publish any bytes as a string, which must not be able to make a subscriber raise.
+py::object object_of(std::string_view text) {
+  PyObject* made = PyUnicode_DecodeUTF8(text.data(), text.size(), "replace");
+  if (!made) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(made);
+}
+py::object object_of(std::int64_t integer) { return py::int_(integer); }
+py::object object_of(double real) { return py::float_(real); }
+py::object object_of(bool boolean) { return py::bool_(boolean); }
+py::object object_of(const Error& error) {
+  return error.code == Code::ok ? py::object(py::none())
+                                : py::make_tuple(name_of(error.code), object_of(error.message));
+}
+
+py::tuple tuple_of(const Delivered& delivered) {
+  const EventView event(delivered.event);
+  py::dict attributes;
+  for (const auto [name, value] : event)
+    attributes[object_of(name)] = std::visit([](auto held) { return object_of(held); }, value);
+  const std::string_view payload = event.payload();
+  return py::make_tuple("event", object_of(delivered.publisher), delivered.number, attributes,
+                        py::bytes(payload.data(), payload.size()), py::tuple(py::cast(delivered.subscriptions)));
+}
+py::tuple tuple_of(const Published& answer) {
+  return py::make_tuple("published", object_of(answer.outcome), answer.id);
+}
+py::tuple tuple_of(const Changed& answer) {
+  return py::make_tuple("changed", object_of(answer.outcome), answer.tag, static_cast<int>(answer.op), answer.id);
+}
+py::tuple tuple_of(const Moved& moved) {
+  return py::make_tuple("moved", moved.connected, object_of(moved.broker), object_of(moved.reason));
+}
+py::tuple tuple_of(Checkpoint checkpoint) {
+  return py::make_tuple("checkpoint", static_cast<std::uint64_t>(checkpoint));
+}
+py::tuple tuple_of(const Ending& ending) { return py::make_tuple("ended", object_of(ending.error), ending.unanswered); }
+
+// ---- From Python ----
+
+std::string_view text_of(py::handle text) {
+  Py_ssize_t size = 0;
+  const char* bytes = PyUnicode_AsUTF8AndSize(text.ptr(), &size);
+  if (!bytes) throw py::error_already_set();
+  return {bytes, static_cast<std::size_t>(size)};
+}
+
+Value value_of(py::handle value) {
+  if (PyBool_Check(value.ptr())) return value.ptr() == Py_True;
+  if (PyFloat_Check(value.ptr())) return PyFloat_AS_DOUBLE(value.ptr());
+  if (PyUnicode_Check(value.ptr())) return text_of(value);
+  if (!PyIndex_Check(value.ptr())) throw py::type_error("an attribute must be a str, int, float or bool");
+  const std::int64_t integer = PyLong_AsLongLong(value.ptr());
+  if (PyErr_Occurred()) throw py::error_already_set();
+  return integer;
+}
+
+// ---- The two kinds of channel, each with a client to itself ----
+
+class Channel {
+ public:
+  int fileno() const { return mailbox_.fd(); }
+
+  py::list take() {
+    py::list letters;
+    for (const Letter& letter : mailbox_.take())
+      letters.append(std::visit([](const auto& held) { return tuple_of(held); }, letter));
+    return letters;
+  }
+
+ protected:
+  Channel(ClientOptions options, bool holds_checkpoints) : mailbox_(std::move(options), holds_checkpoints) {}
+
+  template <class Options>
+  Options with_news(Options options) {
+    options.on_status = [this](const ConnectionStatus& status) {
+      mailbox_.post(Moved{status.connected, std::string(status.broker), std::string(status.reason)});
+    };
+    options.on_ended = [this](const Ending& ending) { mailbox_.post(ending); };
+    return options;
+  }
+
+  Mailbox mailbox_;
+};
+
+class PublisherChannel : public Channel {
+ public:
+  PublisherChannel(Servers servers, std::string credential, std::string ca, std::string name, std::string advertisement)
+      : Channel({servers, credential, ca}, /*holds_checkpoints=*/false) {
+    const auto on_answer = [this](const PublishAnswer& answer) {
+      mailbox_.post(Published{{answer.code, std::string(answer.message)},
+                              std::string(answer.publisher) + ':' + std::to_string(answer.number)});
+    };
+    publisher_ = mailbox_.client().publisher(
+        with_news(PublisherOptions{.name = name, .advertisement = advertisement, .on_answer = on_answer}));
+  }
+
+  const std::string& name() const { return publisher_.name(); }
+
+  bool try_publish(const py::dict& attributes, std::string_view payload) {
+    event_.clear().set_payload(payload);
+    for (const auto& [name, value] : attributes) event_.set(text_of(name), value_of(value));
+    return publisher_.try_publish(event_) == Queued::yes;
+  }
+
+ private:
+  Event event_;
+  Publisher publisher_;
+};
+
+class SessionChannel : public Channel {
+ public:
+  /// Nobody can resume a session without a name, so its changes need not wait for the application.
+  SessionChannel(Servers servers, std::string credential, std::string ca, std::string name)
+      : Channel({servers, credential, ca}, /*holds_checkpoints=*/!name.empty()) {
+    const auto on_event = [this](const Delivery& delivery) {
+      const auto& [publisher, number, event, ids] = delivery;
+      mailbox_.post(Delivered{std::string(publisher), number, std::string(event.bytes()), {ids.begin(), ids.end()}},
+                    event.bytes().size() + ids.size_bytes());
+    };
+    const auto on_answer = [this](const ChangeAnswer& answer) {
+      mailbox_.post(Changed{{answer.code, std::string(answer.message)}, answer.tag, answer.op, answer.id});
+    };
+    // Python keeps the limit on unanswered changes, so that it can make two at once or neither.
+    session_ = mailbox_.client().session(with_news(SessionOptions{.name = name,
+                                                                  .window_changes = SIZE_MAX,
+                                                                  .window_bytes = SIZE_MAX,
+                                                                  .on_event = on_event,
+                                                                  .on_answer = on_answer}));
+  }
+
+  const std::string& name() const { return session_.name(); }
+  void close() { session_.close(Timeout::zero()); }
+  void erase() { session_.erase(Timeout::zero()); }
+  void confirm(std::uint64_t checkpoint) { mailbox_.client().confirm(Checkpoint{checkpoint}); }
+
+  bool try_change(std::uint8_t op, SubscriptionId id, std::string_view filter, Tag tag) {
+    return session_.try_change(ChangeOp{op}, id, filter, tag) == Queued::yes;
+  }
+
+ private:
+  Session session_;
+};
+
+py::object delete_session(Servers servers, std::string credential, std::string ca, std::string name, double seconds) {
+  const auto timeout = std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, 1e9)));
+  Error outcome;
+  {
+    const py::gil_scoped_release others_may_run;
+    outcome = Client({servers, credential, ca}).delete_session(name, timeout);
+  }
+  return object_of(outcome);
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  using std::string;
+  module.def("delete_session", &delete_session);
+  py::class_<Channel>(module, "Channel").def("fileno", &Channel::fileno).def("take", &Channel::take);
+  py::class_<PublisherChannel, Channel>(module, "Publisher")
+      .def(py::init<Servers, string, string, string, string>())
+      .def("name", &PublisherChannel::name)
+      .def("try_publish", &PublisherChannel::try_publish);
+  py::class_<SessionChannel, Channel>(module, "Session")
+      .def(py::init<Servers, string, string, string>())
+      .def("name", &SessionChannel::name)
+      .def("try_change", &SessionChannel::try_change)
+      .def("confirm", &SessionChannel::confirm)
+      .def("close", &SessionChannel::close)
+      .def("erase", &SessionChannel::erase);
+}
+
+}  // namespace weir::python

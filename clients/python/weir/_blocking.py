@@ -1,0 +1,141 @@
+"""Publishers and sessions whose calls wait. Timeouts are in seconds, and raise TimeoutError."""
+
+import select
+import time
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from types import TracebackType
+from typing import Self, TypeVar, cast
+
+from . import _native
+from ._channels import Channel, Native, PublisherChannel, SessionChannel, directions, event_of
+from ._values import Answer, Cluster, Ended, Event, Receipt, Value, WeirError
+
+T = TypeVar("T")
+Handler = Callable[[Event], object]
+TIDYING_SECONDS = 2
+
+
+def _deadline(timeout: float | None) -> float | None:
+    return None if timeout is None else time.monotonic() + timeout
+
+
+def _wait(channel: Channel[Native], attempt: Callable[[], T | None], deadline: float | None) -> T:
+    while not (outcome := attempt()):
+        bell = select.poll()
+        bell.register(channel._native.fileno(), select.POLLIN)
+        if not bell.poll(None if deadline is None else max(0, deadline - time.monotonic()) * 1000):
+            raise TimeoutError(f"{channel.name} is still waiting")
+    return outcome
+
+
+def delete_session(cluster: Cluster | str, name: str, *, timeout: float = 10) -> None:
+    """Deletes a session with all that it is owed, even one that has expired, and ends any process that has it open."""
+    if failure := _native.delete_session(*directions(cluster), name, timeout):
+        raise WeirError(*failure)
+
+
+class Publisher(PublisherChannel):
+    """A named source of events, which every subscriber sees in the order published. For one thread at a time."""
+
+    def publish(self, attributes: Mapping[str, Value], payload: bytes | str = b"", *,
+                timeout: float | None = None) -> Receipt:
+        """Queues an event. It waits only if very many are unanswered."""
+        return _wait(self, lambda: self._try_publish(attributes, payload), _deadline(timeout))
+
+    def wait(self, receipt: Receipt, *, timeout: float | None = None) -> str:
+        """Waits until that event is saved and returns its ID, or raises `Refused`."""
+        _wait(self, lambda: self._is_answered(receipt), _deadline(timeout))
+        return self._outcome(receipt)
+
+    def flush(self, *, timeout: float | None = None) -> None:
+        """Waits until all is answered, and raises the first refusal since the last flush."""
+        last = self._last_receipt()
+        _wait(self, lambda: self._is_answered(last), _deadline(timeout))
+        self._raise_refusal()
+
+    def close(self, *, timeout: float | None = None) -> None:
+        """Flushes, and then lets go even if that raised."""
+        self._is_closing = True
+        try:
+            if self._held:
+                self.flush(timeout=timeout)
+        finally:
+            self.abandon()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
+        self.abandon() if error else self.close()
+
+
+class Session(SessionChannel):
+    """Subscriptions, and one ordered stream of their events and of the answers to changes.
+
+    An event counts as handled once the next is asked for, and only then can the brokers forget it. One thread reads;
+    one other at a time may make changes.
+    """
+
+    def receive(self, *, timeout: float | None = None) -> Event | Answer:
+        return self._receive(_deadline(timeout))
+
+    def next_event(self, *, timeout: float | None = None) -> Event:
+        """Passes over answers, but raises `Refused` for a change that was. Reading can go on after that."""
+        deadline = _deadline(timeout)
+        while not (event := event_of(self._receive(deadline))):
+            pass
+        return event
+
+    def flush(self, handle: Handler, *, timeout: float | None = None) -> None:
+        """Waits until all changes are answered, giving `handle` the events that come first. Raises as `next_event`."""
+        deadline = _deadline(timeout)
+        while self._unanswered:
+            if event := event_of(self._receive(deadline)):
+                handle(event)
+
+    def close(self, handle: Handler | None = None, *, timeout: float | None = None) -> None:
+        """With `handle` for the events still on their way, the next process to open the session gets no repeats.
+
+        Without, it gets those events, and perhaps again some just before them.
+        """
+        deadline, erase = _deadline(timeout), not self._is_durable and handle is None
+        self._begin_closing(erase)
+        try:
+            while self._ending is None:
+                event = event_of(self._receive(deadline))
+                if event and handle:
+                    handle(event)
+                elif event and not erase:
+                    break
+        except Ended as ending:
+            if ending.code != "closed":
+                raise
+        finally:
+            self.abandon()
+
+    def _receive(self, deadline: float | None) -> Event | Answer:
+        return cast("Event | Answer", _wait(self, self._poll, deadline))
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Event:
+        try:
+            return self.next_event()
+        except Ended as ending:
+            if ending.code == "closed":
+                raise StopIteration from None
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
+        """After an exception the event in hand may not have been handled, so nothing more is confirmed."""
+        if error is None:
+            return self.close()
+        if not self._is_durable:
+            with suppress(Exception):
+                self.close(timeout=TIDYING_SECONDS)
+        self.abandon()

@@ -1,0 +1,84 @@
+"""What an application gives the client, and what it gets back."""
+
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Literal
+
+Value = str | int | float | bool
+Op = Literal["subscribe", "modify", "unsubscribe"]
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """How to reach a cluster. What is left empty is taken from WEIR_SERVER, WEIR_CREDENTIAL and WEIR_CA."""
+
+    servers: str | Sequence[str] = ""
+    """HOST:PORT of one or more brokers, best first, as a list or with commas. Others are learned from them."""
+    credential: str = field(default="", repr=False)
+    ca: str | os.PathLike[str] = ""
+    """The PEM file of the authority that vouches for the brokers. With one, all connections are TLS."""
+
+
+class WeirError(Exception):
+    """`code` is one of the stable names in weir/error.h, such as "invalid_filter"."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code, self.message = code, message
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+class Refused(WeirError):
+    """One request had no effect, and never will. The publisher or session goes on."""
+
+
+class Ended(WeirError):
+    """The publisher or session is over. Each request still without an answer may or may not have taken effect."""
+
+
+@dataclass(slots=True)
+class Event:
+    """It comes once however many of the session's filters accept it. `subscriptions` are exactly those that do."""
+
+    publisher: str
+    number: int
+    attributes: dict[str, Value]
+    payload: bytes
+    subscriptions: tuple[int, ...]
+
+    @property
+    def id(self) -> str:
+        return f"{self.publisher}:{self.number}"
+
+    def __getitem__(self, name: str) -> Value:
+        return self.attributes[name]
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    """Without an `error`, the exact point among a session's events at which a change takes effect."""
+
+    op: Op
+    id: int
+    error: Refused | None
+
+
+@dataclass(slots=True)
+class Receipt:
+    """What has become of a published event, as far as its publisher had heard when it was last used."""
+
+    id: str | None = None
+    """Set once the event is saved."""
+    error: Refused | None = None
+
+    @property
+    def done(self) -> bool:
+        return self.id is not None or self.error is not None
+
+
+def quote(text: str) -> str:
+    """A string as a filter must have it."""
+    return "'" + text.replace("'", "''") + "'"
