@@ -226,6 +226,21 @@ class OneCluster(StompTest):
         writer.send_numbers([7])
         self.assertEqual(third.subscribe("/topic/n", "n < 100", **DURABLE), [])
 
+    def check_that_clean_disconnections_in_mid_flow_lose_and_repeat_nothing(self):
+        writer, identity, seen, sent = self.call("a1"), {"client-id": "restless"}, [], 0
+        for via in "b1", "c1", "a2", "b1":
+            reader = self.call(via, headers=identity)
+            seen += reader.subscribe("/topic/flow", **DURABLE)
+            for sent in range(sent + 1, sent + 1001):
+                writer.wire.send("/topic/flow", "", n=str(sent))
+                if sent % 1000 == 500:
+                    reader.is_leaving = True
+                    reader.wire.disconnect()
+            seen += reader.until_receipt()
+        writer.disconnect()
+        seen += self.call("c2", headers=identity).subscribe("/topic/flow", **DURABLE)
+        self.assertEqual(numbers(seen), list(range(1, 4001)))
+
     def check_that_what_was_not_acknowledged_comes_again(self):
         writer, identity = self.call("a1"), {"client-id": "careful"}
         first = self.call("b1", headers=identity)
@@ -237,6 +252,10 @@ class OneCluster(StompTest):
         writer.send_numbers(range(3, 6))
         unfinished = first.messages(3)
         first.wire.ack(unfinished[2].headers["ack"])
+        first.wire.subscribe("/topic/n", "1", "client-individual", replace="true", receipt="never")
+        for id in range(10):  # Meanwhile other changes come and go, even on this connection.
+            first.wire.subscribe("/topic/other", f"other {id}", receipt="r")
+            self.assertEqual(first.next().headers["receipt-id"], "r")
         first.disconnect()
 
         second = self.call("c2", headers=identity)
@@ -252,8 +271,11 @@ class Failover(StompTest):
     def test_a_durable_subscriber_whose_broker_is_killed_misses_nothing(self):
         self.up()
         writer, identity = self.call("a1"), {"client-id": "desk"}
-        bystander, victim = self.call("c1"), self.call("b1", headers=identity)
-        bystander.subscribe("/topic/n")
+        victim, founder = self.call("b1", headers=identity), self.call("b1", headers={"client-id": "far"})
+        founder.subscribe("/topic/n", **DURABLE)
+        founder.disconnect()
+        bystander = self.call("c1", headers={"client-id": "far"})  # Its session is at b1, though its connection is not.
+        bystander.subscribe("/topic/n", **DURABLE)
         victim.subscribe("/topic/n", ack="client", **DURABLE)
         writer.send_numbers(range(100))
         seen = victim.messages(100)
