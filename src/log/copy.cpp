@@ -47,7 +47,7 @@ void Copy::work() {
   for (; !unflushed_.empty() && unflushed_.front().second <= host_.journal.flushed(); unflushed_.pop_front())
     flushed_ = unflushed_.front().first;
   chain_->evict(context.roster.is_stream(id_) ? context.settings.cache_bytes : 0);
-  if (context.chores && !draft_ && chain_->wants_snapshot(context.settings.segment_bytes)) draft_.emplace();
+  if (context.chores && !draft_ && chain_->wants_snapshot(context.settings.segment_bytes)) draft_ = Draft{};
   if (draft_) compact();
 }
 
