@@ -37,10 +37,11 @@ void Line::upgrade() {
 }
 
 void Line::unframe() {
-  const auto [ping, end] = unframer_.read(framed_, input_);
-  if (ping && backlog() < kPauseAtBacklog) write([&] { websocket::write(output_, websocket::Opcode::pong, *ping); });
-  if (!end) return;
-  status_ = *end;
+  const websocket::Unframer::Outcome outcome = unframer_.read(framed_, input_);
+  if (outcome.ping && backlog() < kPauseAtBacklog)
+    write([&] { websocket::write(output_, websocket::Opcode::pong, *outcome.ping); });
+  if (!outcome.end) return;
+  status_ = *outcome.end;
   has_hung_up_ = true;
   close();
 }

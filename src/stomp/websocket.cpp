@@ -122,7 +122,7 @@ void Unframer::unmask(Buffer& framed, Buffer& to) {
   char* const plain = to.room(masked.size());
   for (std::size_t at = 0; at < masked.size(); ++at) plain[at] = masked[at] ^ mask_[at % 4];
   to.commit(masked.size());
-  std::ranges::rotate(mask_, mask_.begin() + masked.size() % 4);
+  std::rotate(mask_.begin(), mask_.begin() + masked.size() % 4, mask_.end());
   remaining_ -= masked.size();
   framed.consume(masked.size());
 }
