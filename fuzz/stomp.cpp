@@ -17,7 +17,7 @@ struct Decoded {
   bool operator==(const Decoded&) const = default;
 };
 
-Decoded decode(Bytes stream, std::size_t piece) {
+Decoded frames_in(Bytes stream, std::size_t piece) {
   Decoder decoder(Version::v1_2, kFrameLimits);
   Buffer input;
   Decoded decoded;
@@ -40,7 +40,7 @@ void check_meaning(const Frame& frame) {
   if (validate_event(event.bytes()).code != Code::ok) return;
   std::string message = "MESSAGE\n";
   write_attributes(message, Version::v1_2, event.view());
-  const Decoded decoded = decode(message + '\n' + '\0', 1 << 20);
+  const Decoded decoded = frames_in(message + '\n' + '\0', 1 << 20);
   WEIR_CHECK(decoded.frames.size() == 1);
   for (const auto& [name, value] : decoded.frames.front().headers) WEIR_CHECK(frame.find(name) == value);
 }
@@ -97,10 +97,10 @@ void converse(Bytes stream, std::size_t piece) {
 void weir::fuzz(Bytes input) {
   using namespace stomp;
   const std::size_t piece = 1 + input.size() % 61;
-  const Decoded decoded = decode(input, input.size());
-  WEIR_CHECK(decoded == decode(input, piece));
+  const Decoded decoded = frames_in(input, input.size());
+  WEIR_CHECK(decoded == frames_in(input, piece));
   for (const Frame& frame : decoded.frames) {
-    if (!frame.command.ends_with('\r')) WEIR_CHECK(decode(encode(frame, Version::v1_2), piece) == Decoded{{frame}});
+    if (!frame.command.ends_with('\r')) WEIR_CHECK(frames_in(encode(frame, Version::v1_2), piece) == Decoded{{frame}});
     check_meaning(frame);
   }
   converse(input, piece);
