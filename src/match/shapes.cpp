@@ -1,7 +1,11 @@
 #include "match/shapes.h"
 
+#include <xxhash.h>
+
 namespace weir::match {
 namespace {
+
+constexpr std::size_t kMostShapes = 2048, kLargestShapeKept = 512;
 
 bool can_have_value(Type type, Facet facet) {
   if (facet == Facet::presence) return true;
@@ -10,6 +14,23 @@ bool can_have_value(Type type, Facet facet) {
 }
 
 }  // namespace
+
+void Shapes::find(const EventView& event) {
+  const Bytes bytes = event.shape();
+  if (evictions_ > shapes_.size() && shapes_.size() < kMostShapes) {
+    shapes_ = std::vector<Shape>(2 * shapes_.size());
+    evictions_ = 0;
+  }
+  // Each shape has two places, and the one that was there first is the first to go. Large ones all share a pair.
+  const std::size_t place =
+      bytes.size() > kLargestShapeKept ? 0 : XXH3_64bits(bytes.data(), bytes.size()) & (shapes_.size() - 1);
+  Shape &newer = shapes_[place & ~std::size_t{1}], &older = shapes_[place | 1];
+  latest_ = fits(older, bytes) ? &older : &newer;
+  if (fits(*latest_, bytes)) return;
+  evictions_ += older.version == catalog_.version();
+  std::swap(newer, older);
+  learn(newer, event);
+}
 
 void Shapes::learn(Shape& shape, const EventView& event) const {
   shape.version = catalog_.version();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,17 +26,15 @@ struct Reading {
   }
 };
 
-/// Remembers how to read the last few shapes of event, so that most events cost one comparison and no name lookup.
+/// Remembers how to read the shapes of event that it meets, so that most events cost one comparison and no name lookup.
 class Shapes {
  public:
   explicit Shapes(const Catalog& catalog) : catalog_(catalog) {}
 
   /// Valid until the next call.
   std::span<const Reading> readings(const EventView& event) {
-    const Bytes bytes = event.shape();
-    Shape& shape = shapes_[(bytes.size() + 7 * event.size()) % shapes_.size()];
-    if (shape.version != catalog_.version() || shape.bytes != bytes) learn(shape, event);
-    return shape.readings;
+    if (!fits(*latest_, event.shape())) find(event);
+    return latest_->readings;
   }
 
  private:
@@ -46,10 +43,17 @@ class Shapes {
     std::string bytes;
     std::vector<Reading> readings;
   };
+  bool fits(const Shape& shape, Bytes bytes) const {
+    return shape.version == catalog_.version() && shape.bytes == bytes;
+  }
+  void find(const EventView& event);
   void learn(Shape& shape, const EventView& event) const;
 
   const Catalog& catalog_;
-  std::array<Shape, 16> shapes_;
+  /// Eight optional attributes make 256 shapes, so the table grows while shapes keep evicting each other.
+  std::vector<Shape> shapes_{2};
+  Shape* latest_ = shapes_.data();
+  std::size_t evictions_ = 0;
 };
 
 }  // namespace weir::match

@@ -30,6 +30,7 @@ Child& Audience::add(std::unique_ptr<Child> child, Link link, flow::Id flow) {
 
 void Audience::remove(Child& child) {
   child.events.release();
+  child.deferred.release();
   leaving_.push_back(std::move(children_[child.slot]));
 }
 

@@ -28,6 +28,6 @@ bool read_entries(Bytes bytes, Term& scratch, Change&& change) {
 }
 
 /// A frame of entries is cut at about this size, so that a large summary is installed over many short turns.
-inline constexpr std::size_t kEntriesFrameBytes = 32 << 10;
+inline constexpr std::size_t kEntriesFrameBytes = 8 << 10;
 
 }  // namespace weir::flow

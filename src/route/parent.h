@@ -23,18 +23,35 @@ class Parent {
   bool receive(Link from, const Message& message) {
     Child* child = audience().find(from, message.flow);
     if (!child) return false;
-    if constexpr (std::is_same_v<Message, flow::Entries>)
-      audience().apply(*child, message);
-    else if constexpr (std::is_same_v<Message, flow::Detach>)
-      audience().remove(*child);
+    const bool must_wait = !child->deferred.empty() || (std::is_same_v<Message, flow::Entries> && entry_budget_ <= 0);
+    if (must_wait && !std::is_same_v<Message, flow::Detach>)
+      wire::write(child->deferred, message);
     else
-      on(*child, message);
+      handle(*child, message);
     return true;
   }
 
  protected:
+  /// Call once a turn. Indexing entries takes far longer than receiving them, so a child that sends thousands is made
+  /// to wait, with its fences behind them, while events and the other children's fences go on.
+  void handle_deferred();
+
   Context& context_;
   Peers& peers_;
+
+ private:
+  template <class Message>
+  void handle(Child& child, const Message& message) {
+    on(child, message);
+  }
+  void handle(Child& child, const flow::Detach&) { audience().remove(child); }
+  void handle(Child& child, const flow::Entries& entries) {
+    entry_budget_ -= entries.changes.size();
+    audience().apply(child, entries);
+  }
+
+  std::ptrdiff_t entry_budget_ = 0;  ///< In bytes.
+  std::size_t next_deferred_ = 0;
 };
 
 }  // namespace weir

@@ -95,6 +95,7 @@ void Relay::send_news(Subscriber& child) {
 
 void Relay::work() {
   audience_.work();
+  handle_deferred();
   if (context_.chores) want_lanes();
   intake_.pull();
   const flow::FenceNumber passed = intake_.passed();

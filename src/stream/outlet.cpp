@@ -113,6 +113,7 @@ void Outlet::send(Reading& child, bool lost) {
 
 void Outlet::work() {
   audience_.work();
+  handle_deferred();
   readers_.clear();
   std::vector<Reading*> replays;
   for (const auto& slot : audience_.children()) {
