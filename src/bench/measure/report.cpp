@@ -57,11 +57,15 @@ void add_latencies(json::object& report, const Tally& tally) {
   for (std::size_t pair = 0; pair < tally.by_sites.size(); ++pair)
     if (tally.by_sites[pair].count())
       sites[fmt::format("{}-{}", pair / kSites, pair % kSites)] = percentiles(tally.by_sites[pair]);
-  json::array& series = report["delivery_p99_ms_by_second"].emplace_array();
-  for (const auto& [second, histogram] : tally.by_second) {
-    series.resize(std::max<std::int64_t>(second, 0));
-    series.push_back(p99_ms(histogram));
-  }
+  const auto add_series = [&](std::string_view name, auto figure_of) {
+    json::array& series = report[name].emplace_array();
+    for (const auto& [second, histogram] : tally.by_second) {
+      series.resize(std::max<std::int64_t>(second, 0));
+      series.push_back(figure_of(histogram));
+    }
+  };
+  add_series("delivery_p99_ms_by_second", p99_ms);
+  add_series("delivery_max_ms_by_second", [](const Histogram& histogram) { return in_ms(histogram.max); });
 }
 
 json::object brokers_of(const Outcome& outcome) {
