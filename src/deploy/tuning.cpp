@@ -92,6 +92,7 @@ const std::map<std::string_view, Setter>& setters() {
       {"edge_backlog_bytes", size(&Tuning::edge_backlog_bytes)},
       {"hold_bytes", size(&Tuning::hold_bytes)},
       {"disk_reserve_bytes", size(&Tuning::disk_reserve_bytes, 0)},
+      {"client_pace_us", count(&Tuning::client_pace_us, 0, 100'000)},
       {"turn_pace_us", count(&Tuning::turn_pace_us, 0, 100'000)},
   };
   return kSetters;

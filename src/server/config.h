@@ -32,7 +32,8 @@ struct Place {
 
 /// The protocol's settings, and those that only the shell has.
 struct Tuning : Settings {
-  std::uint32_t turn_pace_us = 1000;  ///< Least time between the turns of a busy event loop.
+  std::uint32_t turn_pace_us = 1000;    ///< Least time between the turns of a busy event loop.
+  std::uint32_t client_pace_us = 4000;  ///< Least time between writes to clients, when there are many to write to.
 };
 
 struct Security {

@@ -38,12 +38,13 @@ Result<Claims> claim(const Config& config) {
 /// The gateway's share of the files that the process may have open.
 std::size_t files_for_stomp() { return os::raise_open_file_limit() / 4; }
 
-TcpNetwork::Options network_options(const os::Descriptor& listener, Tls tls) {
+TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& listener, Tls tls) {
   const std::size_t files = os::raise_open_file_limit() - files_for_stomp();
   const std::size_t reserve = std::min<std::size_t>(files / 2, 640);
   return {.source = os::Endpoint::numeric({os::local_address(listener).host, 0}),
           .most_connections = files - reserve,
           .more_for_peers = reserve / 2,
+          .client_pace = 1us * tuning.client_pace_us,
           .tls = std::move(tls)};
 }
 
@@ -128,7 +129,7 @@ std::optional<Error> serve(const Config& config) {
   if (!tls) return tls.error();
   auto claims = claim(config);
   if (!claims) return claims.error();
-  const TcpNetwork::Options network = network_options(claims->peer, *tls);
+  const TcpNetwork::Options network = network_options(config.tuning, claims->peer, *tls);
   Shell shell(config, std::move(*claims), network);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
                                  network.most_connections, config.place.address.text()));

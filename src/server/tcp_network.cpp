@@ -13,7 +13,8 @@ constexpr std::size_t kShortRemainderBytes = 32 << 10;
 /// So that strangers cannot make a secure broker hold much for them.
 constexpr std::size_t kMostHelloBytes = 4 << 10;
 constexpr int kAcceptsPerTurn = 128;
-constexpr Duration kRestPerClientWrite = 50us, kLongestClientRest = 4ms;
+/// Writing to this many clients in a turn, or more, earns the whole of `client_pace` as a rest.
+constexpr std::size_t kManyClients = 80;
 
 std::size_t slot_of(ConnectionId id) { return raw(id) & ((1 << kSlotBits) - 1); }
 
@@ -274,7 +275,7 @@ std::size_t TcpNetwork::send_output(Instant now) {
   // A write costs as much as hundreds of deliveries, so the more clients there are to write to, the less often.
   if (now >= next_client_writes_)
     next_client_writes_ =
-        now + std::min<Duration>(write_queued(Port::client) * kRestPerClientWrite, kLongestClientRest);
+        now + options_.client_pace * std::min(write_queued(Port::client), kManyClients) / kManyClients;
   discarded_.release();
   return to_peers;
 }

@@ -32,6 +32,7 @@ class TcpNetwork final : public Network {
     Duration first_frame_patience = 10s;
     /// Once a turn has spent this long on clients' input, the rest of them go first in the next.
     Duration client_read_budget = 2ms;
+    Duration client_pace = 4ms;  ///< Least time between writes to clients, when there are many to write to.
     Tls tls;
   };
 
