@@ -1,6 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(weir VERSION 0.1.0 LANGUAGES CXX)
 
+set(Boost_USE_STATIC_LIBS ON)  # Here, because the first folder to ask for a library decides for all.
 include(cmake/Weir.cmake)
 
 # Each folder is a library that may use only those named before it.
