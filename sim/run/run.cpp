@@ -117,6 +117,8 @@ class Run {
       if (!set_state(*each, each == &machine ? "draining" : "active")) return;
     const auto emptied = [&] {
       const Census census = cluster_.census();
+      // The last storm's order to end a brief drain may have arrived after ours.
+      if (!census.draining.contains(machine.name())) set_state(machine, "draining");
       return census.roles_of(machine.name()) ? machine.name() + " still holds logs" : census.why_not_whole();
     };
     if (!await("drain", emptied) || !set_state(machine, "retired")) return;
