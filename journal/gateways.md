@@ -69,3 +69,8 @@ worst STOMP time was always 43 ms. That went once the benchmark's own socket had
 
 What went wrong: a cluster without security refused every client that sent a passcode, as most do by habit, because the
 library will not send a credential without TLS. The gateway now drops it there.
+
+The fuzzer found, in half a minute, that a wildcard destination which is not UTF-8 made a filter that brokers refuse, with
+a caret into text that the client never wrote. It is now refused at the gateway, and the input is a seed. After that,
+780,000 inputs under ASan and UBSan found nothing. Its cluster accepts the credential and then stays silent, so
+deliveries and answers are covered by the tests against real brokers and not by the fuzzer.

@@ -57,6 +57,7 @@ Result<std::string> condition_on(Bytes destination) {
     return Error{Code::invalid_request, "the wildcard > is supported only at the end, and not together with *"};
 
   const std::string like = fmt::format("{} LIKE {} ESCAPE '!'", kDestination, quoted(pattern.text));
+  if (!Filter::parse(like)) return Error{Code::invalid_request, "a destination with wildcards must be UTF-8 text"};
   if (pattern.has_tail)
     return fmt::format("({} OR {} = {})", like, kDestination, quoted(destination.substr(0, destination.size() - 2)));
   // With no dot to spare, no % can have swallowed one.

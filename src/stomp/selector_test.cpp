@@ -54,7 +54,7 @@ TEST(Selector, WildcardsStandForWholeSegments) {
 }
 
 TEST(Selector, WhatCannotBeHonouredIsRefused) {
-  for (const Bytes destination : {"", "/queue/a", "/topic/a,/topic/b", "/topic/>.a", "/topic/*.>"})
+  for (const Bytes destination : {"", "/queue/a", "/topic/a,/topic/b", "/topic/>.a", "/topic/*.>", "/topic/\xff.*"})
     EXPECT_EQ(filter_for(destination, "").error().code, Code::invalid_request) << destination;
   EXPECT_EQ(filter_for("/topic/a", "x = 1) OR (x = 2").error().code, Code::invalid_filter);
 }
