@@ -44,13 +44,14 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | 17410 | Two holders both stayed "taking over" | Each invited the other and gave way to the other, and they retried in step | One does not give way |
 | 18153 | The same, with one of them leading | The fix above chose by broker id, so a backup could turn down its primary | The primary's invitation stands |
 | 15541 | A catch-up never finished, and a link flapped | On a slow link one frame took longer than the silence, with the heartbeats behind it, and was asked for again each time | Part of a frame is a sign of life, for clients too |
+| 101816 | A busy session got its events, but its changes were never answered | More came during each replay than could be held, so it set out again for ever and was never live | Each overflow doubles what may be held, up to 32 times, within the edge's overall limit |
 | A story | `weir recover` said that all was well, and did nothing | A broker that had never held the log forgot the order when it learned the placement | Read the placement first |
 
 ## Where the simulator was wrong
 
 - **Its first faults were too polite.** It caught `narrow_before_swap` in 1 seed of 100, and `answer_fence_without_backup`
   in none of 500: a primary that is cut off from everyone misleads nobody. Split brains, cuts into any two halves and
-  brief stalls were added, and the second bug was then caught in 2 of 500. Planted bugs are how one knows.
+  brief stalls were added, and the second bug was then caught in 0 to 2 of 500, which is still thin: its story catches it every time. Planted bugs are how one knows.
 - **The bound on disk use was a guess** (four segments and 32 KiB), and failed sound runs, because a log rewrites its
   snapshot only to free 64 times as much. It was replaced by two exact checks: no log keeps any entry, and no disk keeps
   more segments than that rule allows. Those found seeds 18, 837 and 1230, which the guess had hidden among false alarms.

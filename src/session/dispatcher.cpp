@@ -157,7 +157,7 @@ void Dispatcher::deliver_replayed(const flow::Batch& batch, const Positions& cur
 void Dispatcher::hold(Session& session, Bytes publication) {
   const Settings& settings = context_.settings;
   Buffer& out = session.held;
-  if (out.size() > settings.hold_bytes || held_bytes_ > settings.edge_backlog_bytes) {
+  if (out.size() > settings.hold_bytes << session.overflows || held_bytes_ > settings.edge_backlog_bytes) {
     if (overflowed_.empty() || overflowed_.back().get() != &session) overflowed_.push_back(session.shared_from_this());
     return;
   }

@@ -7,6 +7,7 @@ namespace {
 
 /// Filters parsed or indexed in one turn. It keeps turns short when a whole firm arrives at once.
 constexpr int kFiltersPerTurn = 600;
+constexpr int kMostHoldDoublings = 5;
 
 }  // namespace
 
@@ -172,6 +173,7 @@ void Edge::join(int& budget) {
 void Edge::on_caught_up(Session& session) {
   session.state = State::live;
   session.is_ahead_of_sent = false;
+  session.overflows = 0;
   wake(session);
 }
 
@@ -249,6 +251,8 @@ void Edge::deliver() {
   dispatcher_.deliver_live();
   for (const SessionRef& session : std::exchange(dispatcher_.overflowed(), {})) {
     if (!session->is_holding) continue;
+    // Otherwise one that is sent more in a replay's round trip than may be held would never be live again.
+    session->overflows = std::min(session->overflows + 1, kMostHoldDoublings);
     context_.notice("hold_overflowed", session->record->name);
     catch_up_.fall_behind(*session, reached(*session));
   }

@@ -67,6 +67,7 @@ struct Session : std::enable_shared_from_this<Session> {
   Cut sent;
   bool is_ahead_of_sent = false;        ///< The client may also have later events, until it has caught up.
   const Positions* replayed = nullptr;  ///< How far its replay has got.
+  std::uint8_t overflows = 0;           ///< Of `held`, since it last caught up. Each doubles what may be held.
   Buffer held;                          ///< Whole frames.
 
   bool is_active() const { return state != State::ending && state != State::gone; }
