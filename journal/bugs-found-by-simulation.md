@@ -51,7 +51,7 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 
 - **Its first faults were too polite.** It caught `narrow_before_swap` in 1 seed of 100, and `answer_fence_without_backup`
   in none of 500: a primary that is cut off from everyone misleads nobody. Split brains, cuts into any two halves and
-  brief stalls were added, and the second bug was then caught in 0 to 2 of 500, which is still thin: its story catches it every time. Planted bugs are how one knows.
+  brief stalls were added, and the second bug was then caught in 14 of 3,000, which is still thin: its story catches it every time. Planted bugs are how one knows.
 - **The bound on disk use was a guess** (four segments and 32 KiB), and failed sound runs, because a log rewrites its
   snapshot only to free 64 times as much. It was replaced by two exact checks: no log keeps any entry, and no disk keeps
   more segments than that rule allows. Those found seeds 18, 837 and 1230, which the guess had hidden among false alarms.

@@ -26,28 +26,29 @@ TEST(Simulation, RepeatsItselfToTheByte) {
   run_batch(options, fail);
 }
 
-/// The promise that the first seed to fail breaks.
-std::string caught(PlantedBugs planted) {
+/// A planted bug may break other promises first, so this looks on until it finds a loss.
+bool loses_an_event(PlantedBugs planted) {
   BatchOptions options = seeds(1, 5000);
   options.planted = planted;
   options.stop_after_failures = 1;
-  const Tally tally = run_batch(options, [](std::uint64_t, const Violation&) {});
-  return tally.failures.empty() ? "none" : tally.failures.begin()->second.promise;
+  bool lost = false;
+  const auto judge = [&](std::uint64_t, const Violation& violation) { lost |= violation.promise == "no_loss"; };
+  while (!lost && options.first_seed <= options.last_seed) options.first_seed += run_batch(options, judge).seeds;
+  return lost;
 }
 
 TEST(PlantedBug, AcknowledgingACoveredChangeLocallyLosesAnEvent) {
-  EXPECT_EQ(caught({.acknowledge_covered_change_locally = true}), "no_loss");
+  EXPECT_TRUE(loses_an_event({.acknowledge_covered_change_locally = true}));
 }
 
-TEST(PlantedBug, NarrowingBeforeTheSwapLosesAnEvent) { EXPECT_EQ(caught({.narrow_before_swap = true}), "no_loss"); }
+TEST(PlantedBug, NarrowingBeforeTheSwapLosesAnEvent) { EXPECT_TRUE(loses_an_event({.narrow_before_swap = true})); }
 
 TEST(PlantedBug, AnsweringAFenceWithoutTheBackupLosesAnEvent) {
-  EXPECT_EQ(caught({.answer_fence_without_backup = true}), "no_loss");
+  EXPECT_TRUE(loses_an_event({.answer_fence_without_backup = true}));
 }
 
 TEST(PlantedBug, AcknowledgingWithOneCopyLosesAnEvent) {
-  // If the lost entry is the one that records a name, its client is told of that before any event is missed.
-  EXPECT_THAT(caught({.acknowledge_with_one_copy = true}), testing::AnyOf("no_loss", "answers"));
+  EXPECT_TRUE(loses_an_event({.acknowledge_with_one_copy = true}));
 }
 
 }  // namespace
