@@ -22,6 +22,12 @@ const Attempt* attempt_at(const Search& search, std::string_view address) {
   return nullptr;
 }
 
+/// One silent broker may be dead. Several are more likely swamped, or cut off from us, and more dialling helps nobody.
+Duration welcome_patience(const Search& search) {
+  const auto silent = std::ranges::count_if(search.pending, [](const Attempt& at) { return !at.link->welcomed; });
+  return kWelcomePatience * (1 << silent) / 2;
+}
+
 }  // namespace
 
 void Finder::start(Channel& channel) {
@@ -150,7 +156,7 @@ void Finder::attempt(Channel& channel, const std::string& address, bool directed
   search.pending.push_back({&link, open.channel, directed});
 
   const bool hedge = !link.welcomed && !search.open() && (placed(search) || book_.failed_last_time(address));
-  schedule(channel, now_ + (hedge ? std::max(kWelcomePatience, pause(search)) : patience(search)));
+  schedule(channel, now_ + (hedge ? std::max(welcome_patience(search), pause(search)) : patience(search)));
 }
 
 void Finder::abandon(const Attempt& attempt) {
@@ -166,8 +172,10 @@ void Finder::abandon_pending(Search& search) {
 
 Duration Finder::pause(const Search& search) {
   if (search.open()) return patience(search);
-  const Duration longest = book_.all_failed_last_time() ? kBlackoutPause : kLongPause;
-  const Duration mean = std::clamp(kShortPause + (now_ - search.since - kEagerFor) / 5, kShortPause, longest);
+  const Duration elapsed = now_ - search.since;
+  const Duration mean = book_.all_failed_last_time()
+                            ? std::clamp(elapsed / 3, kShortPause, kBlackoutPause)
+                            : std::clamp(kShortPause + (elapsed - kEagerFor) / 5, kShortPause, kLongPause);
   // Chance spreads clients out, but one client's channels try together, on one connection and in one write.
   if (round_ < now_ + mean * 3 / 4 || round_ > now_ + mean * 5 / 4)
     round_ = now_ + mean * 3 / 4 + Duration(random_.next() % (mean / 2).count());

@@ -145,7 +145,7 @@ TEST_F(Finding, ChannelsRetryTogetherAndEverMoreSlowlyWhileNoBrokerCanBeReached)
     }
     return stage.dialled.size() - before;
   };
-  EXPECT_NEAR(refuse_all_for(1s), 50, 20);
+  EXPECT_NEAR(refuse_all_for(1s), 15, 6);
   refuse_all_for(9s);
   EXPECT_NEAR(refuse_all_for(10s), 11, 3);
 }
