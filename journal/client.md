@@ -54,3 +54,44 @@ long silence could put off. Its closing time now counts as a deadline.
 15,000 clients on one loop, each with a real connection to a stand-in broker, connected in 1.5 and 1.9 s (two runs, busy
 machine), took 59 MB, and lost no connection when the process stalled for 2 s. But reading a heartbeat on each every
 150 ms took about 0.9 of a core, mostly in the kernel: an idle connection is not free.
+
+## A cheaper delivery
+
+All figures from here on are single runs on a machine that other work kept fully busy. The load was `weir bench --scale
+0.33 --fanout 70 --seed 1` on 27 brokers: 4.1M deliveries a second.
+
+Half of the time in `Inbox::deliver` was the load of a session's cell in the table of repeats, and a quarter the load of
+the session. Keeping one number for a connection instead of one for each session would be wrong: held and replayed
+events reach one session after later ones have reached its neighbours. So the table is as exact as before, but is not
+read for an event above all in its row, and is written a few deliveries after a prefetch. What a delivery needs of a
+session lies in a dense array. The reactor also gives one turn, and so one write, to a client that both reads and sends.
+The generator times deliveries by the batch, which can only overstate, and with many threads looks at its sockets once a
+millisecond.
+
+| | Generator's cores | In `Inbox::deliver` | Delivery p50, ms |
+|---|---|---|---|
+| Before (3 runs) | 4.33, 4.27, 3.85 | 16-17% | 5.4-5.9 |
+| After | 3.19 | 9% | 6.5 |
+| After, with `--quantum-us 2000` | 2.81 | 9% | 6.7 |
+
+The aim was a half, and was missed. Two fifths of what is left is the kernel, and the rest is spread over cache misses
+in the checks, none above a tenth. The changes were not measured one by one.
+
+## When no broker answers
+
+Cores that the generator used for 30,000 sessions after all 9 brokers were killed, its own work included:
+
+| | First 2 s | From then on |
+|---|---|---|
+| 400 connections, before | 7.8 | 3.3-3.4 |
+| 400 connections, after | 0.8 | 0.6 |
+| 30,000 connections, before | 14.3 | 3.9-5.0 |
+| 30,000 connections, after | 5.6 | 2.6-2.8 |
+
+Each channel used to draw its own pause, and so dialled on its own. Now a client's channels share one. While every known
+broker has failed, the pause is a third of the time gone by, up to a second. The price: if only one broker of a dozen
+returns after a long outage, a client may take a dozen seconds to find it.
+
+With all 27 brokers frozen for 3 s under 30,000 connections and a light load, clients dialled another every 100 ms, used
+9.5 cores, and were back to normal about 7 s after the thaw. With the wait doubling for each silent broker it was 6.6
+cores and about 4 s. Nothing was lost or repeated in either run.

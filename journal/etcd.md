@@ -26,7 +26,7 @@ answers, and in a collapse there are none.
 - A transaction that is 100 ms late is not repeated. A cheap linearizable read goes to every member instead. It waits for
   all writes accepted before it, so when etcd is merely busy it comes back no sooner than the transaction does. If it
   comes back alone, the transaction was lost, and is sent to the member that answered.
-- A batch starts at 8 operations, grows to 120 while answers take under 250 ms, and halves when one takes a second. Two
+- A batch starts at 8 operations (now 32: see the end), grows to 120 while answers take under 250 ms, and halves when one takes a second. Two
   are in flight at most. Patience is 5 s, about etcd's own.
 - Liveness is asked of `/v3/maintenance/status`, which does not queue behind writes and tells whether the member has a
   leader. Watches move only once a working member has been found.
@@ -50,3 +50,15 @@ cluster of that size is slow to fill.
 **What a caller must know.** A swap that was sent twice may report "not swapped" along with the very value that it wrote.
 Keys written in one transaction share a revision. A lost copy can arrive late, which is harmless unless it expects the
 key to be absent and the key has been deleted again by then.
+
+## Why 800 clients were slow
+
+The guess above was the extra reads, and it was wrong: letting a crowd of first claims wait 2 s before any was sent
+(`experiments/etcd_patient_claims.patch`) gave 6.4, 8.0 and 8.3 s, against 6.7 s without. etcd's own count showed about
+12,000 transactions for the 30,000 names. Slow answers had halved the batches down to two, which made answers slower
+still. With batches never limited to fewer than 32 it takes 3.6 s, or 2.9 s with the patch as well, which did not seem
+worth its weight. All are single runs on a busy machine.
+
+Names were also blamed for the first 3 s of loading 2M subscriptions on 80 brokers, in which little is acknowledged. But
+30,000 new sessions with one subscription each are loaded in 1.2 s. In those seconds the brokers use over 20 cores on
+building and indexing the first summaries, a fifth of it in the kernel clearing new pages. The whole load took 7.3 s.
