@@ -2,14 +2,21 @@
 
 namespace weir {
 
-void Tap::on(const flow::Batch& batch) {
+/// While a lane has two parents, a fence may pass through one before the other has heard of it. What the other leaves
+/// out then proves nothing, so its batch is only a marker beyond a gap.
+bool Tap::can_pass(flow::Batch& batch, flow::FenceNumber covered) const {
+  if (covered < passed_) batch.from = batch.to;
+  return batch.from <= cursor_;
+}
+
+void Tap::on(flow::Batch batch, flow::FenceNumber covered) {
   if (cursor_ == 0) cursor_ = batch.from;
-  if (batch.from <= cursor_) return pass_on(batch);
+  if (can_pass(batch, covered)) return pass_on(batch);
   if (waiting_bytes_ > board_.context.settings.link_backlog_bytes) {
     waiting_.clear();  // That only makes another gap.
     waiting_bytes_ = 0;
   }
-  waiting_.emplace_back(batch);
+  waiting_.push_back({flow::KeptBatch(batch), covered});
   waiting_bytes_ += batch.events.size() + sizeof batch;
 }
 
@@ -31,7 +38,7 @@ void Tap::work() {
     else
       return;
   }
-  for (; !waiting_.empty() && waiting_.front().head.from <= cursor_; waiting_.pop_front()) {
+  for (; !waiting_.empty() && can_pass(waiting_.front().head, waiting_.front().covered); waiting_.pop_front()) {
     pass_on(waiting_.front().get());
     waiting_bytes_ -= waiting_.front().events.size() + sizeof(flow::Batch);
   }

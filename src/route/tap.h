@@ -23,11 +23,17 @@ class Tap {
   Position cursor() const { return cursor_; }
   flow::FenceNumber passed() const { return passed_; }
 
-  void on(const flow::Batch& batch);
+  /// The batch's events were chosen by a summary that is known to cover the fence `covered`.
+  void on(flow::Batch batch, flow::FenceNumber covered);
   void work();
 
  private:
+  struct Waiting : flow::KeptBatch {
+    flow::FenceNumber covered;
+  };
+
   void pass_on(flow::Batch batch);
+  bool can_pass(flow::Batch& batch, flow::FenceNumber covered) const;
 
   Switchboard& board_;
   const flow::Stream stream_;
@@ -36,7 +42,7 @@ class Tap {
   Position cursor_ = 0;
   flow::FenceNumber passed_ = 0;
   std::unique_ptr<Replay> repair_;
-  std::deque<flow::KeptBatch> waiting_;
+  std::deque<Waiting> waiting_;
   std::size_t waiting_bytes_ = 0;
 };
 

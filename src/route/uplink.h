@@ -24,6 +24,8 @@ class Uplink : public ChildEnd {
   void on(const flow::Batch& batch) override;
 
  protected:
+  /// The latest fence that the choice of this batch's events is sure to have allowed for. A primary has no rival.
+  virtual flow::FenceNumber covered_by(const flow::Batch&) { return std::numeric_limits<flow::FenceNumber>::max(); }
   /// Sends the entries that overlap any of `regions`, now and as they change.
   void send_summary(std::vector<Term> regions);
   void forget_summary();
@@ -79,11 +81,15 @@ class RelayUplink final : public Uplink {
   void do_chores();
 
  private:
+  flow::FenceNumber covered_by(const flow::Batch& batch) override {
+    return std::exchange(markers_[batch.stream], batch.marker);
+  }
   void send_entries(Bytes changes) override;
   void send_lanes() { send(flow::Lanes{id(), lanes_ | leaving_ | left_}); }
 
   flow::LaneSet lanes_ = 0, leaving_ = 0, left_ = 0;
   bool has_delivered_ = false, is_gentle_;
+  std::vector<flow::FenceNumber> markers_ = std::vector<flow::FenceNumber>(taps_.size());  ///< The last, by stream.
   std::deque<std::string> unsent_;
   std::size_t newly_unsent_bytes_ = 0;
 };
