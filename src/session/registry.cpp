@@ -36,7 +36,18 @@ void Registry::apply(Session& session, const Erased&) {
   sessions_.erase(Number{session.number});
 }
 
+/// An entry is about dozens of sessions that have left the cache. Asking for all of them first overlaps the waits.
+void Registry::prefetch_sessions(Bytes entry) const {
+  for (Bytes note; wire::split_frame(entry, note, entry.size()) == wire::Split::frame;) {
+    wire::dispatch<Reached>(note, [this](const Reached& reached) {
+      if (const auto found = by_number_.find(reached.session); found != by_number_.end())
+        prefetch(found->second, sizeof(Session));
+    });
+  }
+}
+
 void Registry::apply(Position, Bytes entry) {
+  prefetch_sessions(entry);
   for (Bytes note; wire::split_frame(entry, note, entry.size()) == wire::Split::frame;)
     wire::dispatch<Put, Took, Reached, At, Removed, Claimed, Refused, Ended, Erased>(
         note, [this](const auto& read) { apply(read); });

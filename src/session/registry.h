@@ -87,6 +87,7 @@ class Registry : public Machine {
 
  private:
   static void restate(Buffer& out, const Session& session);
+  void prefetch_sessions(Bytes entry) const;
   void apply(const Claimed& note);
   void apply(const At& note) { at_ = cut_at(note.cut); }
   template <class AboutOne>
