@@ -15,7 +15,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kCommandTimeout = 10s;
+constexpr Duration kCommandTimeout = 10s, kRecoverySurveyTimeout = 5s;
 constexpr Duration kBetweenSurveys = 250ms;
 
 /// Prints how the command went, and returns its exit status.
@@ -99,9 +99,15 @@ struct RecoverFlags : ClientFlags {
 
 Result<std::string> recover(const RecoverFlags& flags) {
   ClientOptions options = flags.options();
-  const auto roster = admin::Health::from_roster(admin::ask(options, json::object{{"op", "roster"}}, kCommandTimeout));
-  const admin::BrokerHealth* broker = roster.find(flags.broker);
-  if (!broker) return no_such_broker(roster, flags.broker);
+  const admin::Health health = admin::survey(options, kRecoverySurveyTimeout);
+  const admin::BrokerHealth* broker = health.find(flags.broker);
+  if (!broker) return no_such_broker(health, flags.broker);
+  // That broker would take our word for it, and one mistyped name would wipe out a sound log.
+  for (const admin::BrokerHealth& other : health.brokers)
+    for (const admin::LogCopy& copy : other.copies)
+      if (copy.log == flags.log && copy.holds_role() && copy.complete)
+        return Error{Code::invalid_request, fmt::format("{} needs no recovery: {} has a complete copy ({})", flags.log,
+                                                        other.name, copy.state)};
   options.servers = {broker->client};
   const auto reply =
       admin::ask(options, {{"op", "recover"}, {"log", flags.log}, {"empty", flags.empty}}, kCommandTimeout);

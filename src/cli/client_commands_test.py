@@ -232,9 +232,15 @@ class Operating(Case):
         self.expect(type="ack")
         self.expect_exit(0)
 
+    def test_recover_will_not_wipe_a_log_that_has_a_complete_copy(self):
+        self.start("recover", "x", "--on", "c", "--empty", "--json")
+        self.answer_survey("a", "b")
+        self.expect(type="error", code="invalid_request")
+        self.expect_exit(1)
+
     def test_recover_goes_to_the_broker_that_is_to_lead(self):
         self.start("recover", "x", "--on", "c", "--empty", "--json")
-        self.broker.reply(self.roster)
+        self.answer_survey(None, None)
         question = self.members["c"].reply({"error": {"code": "invalid_request", "message": "x is well"}})
         self.assertEqual(question, {"op": "recover", "log": "x", "empty": True})
         self.expect(type="error", code="invalid_request", message="x is well")
