@@ -34,6 +34,12 @@ The successor is then sent the summary at 200 KB/s a child, and both relays carr
 Killing a relay of 80 brokers with 2M filters and a tenth of the event rate then gave a worst second of 125 ms, on a machine
 with a load average of 98.
 
+Two parents at once brought a bug that **lost an acknowledged event** (simulator seeds 533 and 5722). Taps already
+dropped overlaps, so overlap looked free. But a fence could pass through one relay, and the other then move the cursor past
+an event that it had filtered by the summary from before that fence. A batch from a parent that has not yet passed the
+tap's latest fence now counts as a gap (`TapTest.DoesNotTrust...`). The 400 seeds run before the change was made had all
+passed.
+
 ## Trimming
 
 Streams need the lowest cursor of all session groups. Through etcd that is a write per broker every few seconds, and stops

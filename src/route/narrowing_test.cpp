@@ -1,0 +1,40 @@
+#include "route/narrowing.h"
+
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+class NarrowingTest : public testing::Test {
+ protected:
+  NarrowingTest() {
+    pull_with_waste(0.4);
+    narrowing.on_begun(start, kMembers);
+  }
+  void pull_with_waste(double waste) {
+    for (int sample = 0; sample < 30; ++sample) narrowing.observe(pulled += 5000, wanted += 5000 * (1 - waste));
+  }
+
+  static constexpr std::size_t kMembers = 200'000;
+  const Instant start = Instant() + 1h;
+  std::uint64_t pulled = 0, wanted = 0;
+  Narrowing narrowing;
+};
+
+TEST_F(NarrowingTest, ALargeSummaryRestsWhileWasteIsSteadyButNotForEver) {
+  pull_with_waste(0.41);
+  EXPECT_FALSE(narrowing.is_worthwhile(start + 10s, kMembers));
+  EXPECT_TRUE(narrowing.is_worthwhile(start + 2min, kMembers));
+}
+
+TEST_F(NarrowingTest, StartsAtOnceWhenWasteGrows) {
+  pull_with_waste(0.5);
+  EXPECT_TRUE(narrowing.is_worthwhile(start, kMembers));
+}
+
+TEST_F(NarrowingTest, StartsAtOnceWhenManyMembersHaveGone) {
+  EXPECT_TRUE(narrowing.is_worthwhile(start, kMembers / 2));
+}
+
+}  // namespace
+}  // namespace weir
