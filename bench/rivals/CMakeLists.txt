@@ -1,0 +1,2 @@
+add_executable(nats_load EXCLUDE_FROM_ALL nats_load.cpp)
+target_link_libraries(nats_load PRIVATE weir_bench_workload)
