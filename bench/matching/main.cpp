@@ -1,7 +1,9 @@
 // Times the index on one core, and prints a JSON object for each run. bench/index runs all the cases.
 
 #include <fmt/format.h>
-#include <malloc.h>
+#ifdef WEIR_JEMALLOC
+#include <jemalloc/jemalloc.h>
+#endif
 
 #include <CLI/CLI.hpp>
 #include <chrono>
@@ -45,7 +47,16 @@ struct Script {
 double now_ns() {
   return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::duration<double, std::nano>(1);
 }
-double heap_bytes() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+double heap_bytes() {
+  std::uint64_t taken = 0, returned = 0;
+#ifdef WEIR_JEMALLOC
+  std::size_t size = sizeof taken;
+  mallctl("thread.allocated", &taken, &size, nullptr, 0);
+  mallctl("thread.deallocated", &returned, &size, nullptr, 0);
+#endif
+  return taken - returned;
+}
 
 void write_standing(Script& script, Workload& workload, std::size_t count) {
   std::vector<std::string> selectors;

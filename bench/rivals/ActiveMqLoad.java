@@ -50,6 +50,12 @@ public class ActiveMqLoad {
     });
   }
 
+  static Session subscribeAll(List<String[]> changes) throws JMSException {
+    Session session = connect();
+    for (String[] change : changes) subscribe(session, change);
+    return session;
+  }
+
   static void publish(int number, String[] event) throws JMSException {
     Publisher publisher = publishers.get(event[1]);
     BytesMessage message = publisher.session.createBytesMessage();
@@ -81,10 +87,10 @@ public class ActiveMqLoad {
     events = read(Path.of(arguments[0], "events.tsv"));
     bySymbol = arguments[2].equals("by-symbol");
     var standing = read(Path.of(arguments[0], "changes.tsv")).stream().filter(change -> change[0].equals("-1"));
-    for (List<String[]> changes : standing.collect(Collectors.groupingBy(change -> change[1])).values()) {
-      Session session = connect();
-      for (String[] change : changes) subscribe(session, change);
-    }
+    var subscribers = standing.collect(Collectors.groupingBy(change -> change[1])).values();
+    ExecutorService pool = Executors.newFixedThreadPool(16);
+    for (Future<?> done : subscribers.stream().map(changes -> pool.submit(() -> subscribeAll(changes))).toList())
+      done.get();
     for (String[] event : events) {
       if (publishers.containsKey(event[1])) continue;
       Session session = connect();

@@ -1,4 +1,4 @@
-"""How each system is started and loaded. Every broker process is confined to a core of its own."""
+"""How each system is started and loaded. A rival gets one core, which is where it does most for each core."""
 import contextlib
 import json
 import os
@@ -13,7 +13,6 @@ from traces import audit
 HERE = Path(__file__).resolve().parent
 BUILD = HERE.parents[1] / "build"
 ACTIVEMQ = Path("/usr/share/activemq")
-CORES = sorted(os.sched_getaffinity(0), reverse=True)
 
 
 @contextlib.contextmanager
@@ -37,7 +36,7 @@ def listening(port):
 
 
 def on_one_core(*command):
-    return ["taskset", "-c", str(CORES[0]), *command]
+    return ["taskset", "-c", str(max(os.sched_getaffinity(0))), *command]
 
 
 def activemq(layout, trace, folder, meter):
@@ -62,8 +61,6 @@ def weir(brokers, connections, trace, folder, meter):
     cluster = folder / "cluster" / "cluster.json"
     up = [BUILD / "weir", "up", "--dir", cluster.parent, "--brokers", str(brokers), "--sites", "1"]
     with running(up, cluster.exists, folder) as pid:
-        for broker, core in zip(json.loads(cluster.read_text())["brokers"], CORES):
-            subprocess.run(["taskset", "-apc", str(core), str(broker["pid"])], stdout=subprocess.DEVNULL, check=True)
         report = json.loads(meter.run(family_of(pid), [
             BUILD / "weir", "bench", "--cluster", cluster, "--trace", trace, "--connections", connections,
             "--threads", "4", "--check-all", "--json", "--quiet"]))
