@@ -28,7 +28,7 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kReaders = 3;
-constexpr auto kQuantum = 1ms;
+constexpr auto kQuantum = 10ms;
 
 /// The body of a message. The symbol is its subject.
 struct Trade {

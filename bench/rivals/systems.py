@@ -1,4 +1,4 @@
-"""How each system is started and loaded. A rival gets one core, which is where it does most for each core."""
+"""How each system is started and loaded. A rival is told it has one core, where it does most for each core."""
 import contextlib
 import json
 import os
@@ -35,14 +35,10 @@ def listening(port):
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
-def on_one_core(*command):
-    return ["taskset", "-c", str(max(os.sched_getaffinity(0))), *command]
-
-
 def activemq(layout, trace, folder, meter):
-    broker = on_one_core("java", "-Xms2g", "-Xmx2g", "-XX:+UseTransparentHugePages", f"-Dactivemq.home={ACTIVEMQ}",
-                         f"-Dactivemq.base={folder}", "-jar", ACTIVEMQ / "bin/activemq.jar", "start",
-                         f"xbean:file:{HERE}/activemq.xml")
+    broker = ["java", "-XX:ActiveProcessorCount=1", "-Xms2g", "-Xmx2g", "-XX:+UseTransparentHugePages",
+              f"-Dactivemq.home={ACTIVEMQ}", f"-Dactivemq.base={folder}", "-jar", ACTIVEMQ / "bin/activemq.jar",
+              "start", f"xbean:file:{HERE}/activemq.xml"]
     with running(broker, lambda: listening(14616), folder) as pid:
         started = meter.run([pid], ["java", "-XX:ActiveProcessorCount=4", "-cp", ACTIVEMQ / "lib/*",
                                     HERE / "ActiveMqLoad.java", trace, folder / "deliveries", layout])
@@ -50,8 +46,8 @@ def activemq(layout, trace, folder, meter):
 
 
 def nats(connections, trace, folder, meter):
-    broker = on_one_core("/usr/sbin/nats-server", "-c", HERE / "nats.conf")
-    with running(broker, lambda: listening(14222), folder, GOGC="400") as pid:
+    broker = ["/usr/sbin/nats-server", "--addr", "127.0.0.1", "--port", "14222"]
+    with running(broker, lambda: listening(14222), folder, GOMAXPROCS="1", GOGC="400") as pid:
         started, messages = meter.run([pid], [BUILD / "bench/rivals/nats_load", trace, folder / "deliveries",
                                               connections]).split()
     return {"started_unix": float(started), "messages": int(messages)} | audit(trace, folder / "deliveries")
@@ -63,11 +59,11 @@ def weir(brokers, connections, trace, folder, meter):
     with running(up, cluster.exists, folder) as pid:
         report = json.loads(meter.run(family_of(pid), [
             BUILD / "weir", "bench", "--cluster", cluster, "--trace", trace, "--connections", connections,
-            "--threads", "4", "--check-all", "--json", "--quiet"]))
+            "--threads", "4", "--quantum-us", "10000", "--check-all", "--json", "--quiet"]))
     return {"started_unix": report["started_unix"], "events": report["events_acked"],
             "changes": report["changes_acked"], "deliveries": report["deliveries"],
             "p50_ms": report["delivery_ms"]["p50"], "p99_ms": report["delivery_ms"]["p99"],
-            "client_lateness_p99_ms": report["generator"]["lateness_ms"]["p99"],
+            "max_ms": report["delivery_ms"]["max"], "client_lateness_p99_ms": report["generator"]["lateness_ms"]["p99"],
             "wrong": report["wrong"] | {"refused": report["refused"]}}
 
 

@@ -59,6 +59,6 @@ def audit(folder, deliveries_file):
     distinct = set(arrived)
     delays = sorted(delays) or [0]
     return {"events": events, "changes": 0, "deliveries": len(arrived), "p50_ms": delays[len(delays) // 2],
-            "p99_ms": delays[len(delays) * 99 // 100],
+            "p99_ms": delays[len(delays) * 99 // 100], "max_ms": delays[-1],
             "wrong": {"missing": len(expected - distinct), "unwanted": len(distinct - expected),
                       "duplicate": len(arrived) - len(distinct)}}
