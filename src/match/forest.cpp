@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kSmallestRoot = 4;
 /// A leaf with fewer entries is dissolved, which under churn also gives them a fresh chance of a good place.
 constexpr std::size_t kSparsestLeaf = 5;
+static_assert(kSparsestLeaf > kFanout / 4, "only a root may become sparse enough to be shrunk");
 
 double least_in(const Node& node, std::size_t column) {
   __m128d even = _mm_set1_pd(kUnusedLane), odd = even;

@@ -11,20 +11,15 @@ using namespace match;
 struct Index::Parts {
   explicit Parts(const Kernels& kernels) : placer(pool, catalog, records, kernels), lookup(catalog, records, kernels) {}
 
-  Record& live(Handle handle) {
-    WEIR_CHECK(records.is_live(handle));
-    return records[handle];
-  }
-
   Handle add(const auto& filter_or_term, std::uint32_t tag, Placer::Like like) {
     const Handle handle = records.acquire(tag);
     placer.place(handle, filter_or_term, like);
     return handle;
   }
 
-  /// The old rows stay long enough to show the new ones where to go.
+  /// The old rows stay long enough to show the new ones where to go, and to hand on their tag.
   void replace(Handle handle, const auto& filter_or_term) {
-    const Handle interim = add(filter_or_term, live(handle).tag, Forest::Likeness{handle, true});
+    const Handle interim = add(filter_or_term, /*tag=*/0, Forest::Likeness{handle, true});
     placer.displace(handle);
     placer.transfer(interim, handle);
     records.release(interim);
@@ -46,7 +41,6 @@ Index::~Index() = default;
 Index::Handle Index::add(const Filter& filter, std::uint32_t tag) { return parts_->add(filter, tag, std::nullopt); }
 Index::Handle Index::add(const Term& term, std::uint32_t tag) { return parts_->add(term, tag, std::nullopt); }
 Index::Handle Index::add_beside(Handle like, const Filter& filter, std::uint32_t tag) {
-  parts_->live(like);
   return parts_->add(filter, tag, Forest::Likeness{like, false});
 }
 
@@ -54,7 +48,7 @@ void Index::replace(Handle handle, const Filter& filter) { parts_->replace(handl
 void Index::replace(Handle handle, const Term& term) { parts_->replace(handle, term); }
 
 void Index::remove(Handle handle) {
-  parts_->live(handle);
+  WEIR_CHECK(parts_->records.is_live(handle));
   parts_->placer.displace(handle);
   parts_->records.release(handle);
 }

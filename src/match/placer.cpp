@@ -16,8 +16,9 @@ void prefetch_leaves(const Record& record, std::size_t first, std::size_t column
 }  // namespace
 
 void Placer::place(std::uint32_t handle, const Filter& filter, Like like) {
-  if (like) prefetch(&records_[like->handle], sizeof(Record));
+  if (like) records_.prefetch(like->handle);
   filter.terms(terms_);
+  if (like) meet(handle, *like);
   const bool doubtful = !filter.terms_are_exact() || terms_.size() > 1;
   bool exact = filter.terms_are_exact();
   for (const Term& term : terms_) exact &= place_rows(handle, term, doubtful, like);
@@ -26,9 +27,15 @@ void Placer::place(std::uint32_t handle, const Filter& filter, Like like) {
 }
 
 void Placer::place(std::uint32_t handle, const Term& term, Like like) {
+  if (like) meet(handle, *like);
   const bool exact = place_rows(handle, term, false, like);
   records_[handle].checked = !exact;
   if (!exact) records_[handle].check = Filter::of(term);
+}
+
+void Placer::meet(std::uint32_t handle, Forest::Likeness like) {
+  WEIR_CHECK(like.handle != handle && records_.is_live(like.handle));
+  if (like.outgoing) records_[handle].tag = records_[like.handle].tag;
 }
 
 bool Placer::place_rows(std::uint32_t handle, const Term& term, bool doubtful, Like like) {

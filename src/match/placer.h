@@ -27,6 +27,8 @@ class Placer {
   void transfer(std::uint32_t from, std::uint32_t to);
 
  private:
+  /// Checks the like handle, and takes its tag if it is outgoing. This waits for its record, so it is left until late.
+  void meet(std::uint32_t handle, Forest::Likeness like);
   /// Returns whether the rows are exact.
   bool place_rows(std::uint32_t handle, const Term& term, bool doubtful, Like like);
   void place_row(Layout& layout, std::span<const Key> keys, const Row& row, Entry entry, Like like);

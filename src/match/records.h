@@ -38,6 +38,9 @@ class Records {
   std::size_t size() const { return live_; }
   bool is_live(std::uint32_t handle) { return handle < issued_ && (*this)[handle].live; }
   Record& operator[](std::uint32_t handle) { return chunks_[handle / kChunk][handle % kChunk]; }
+  void prefetch(std::uint32_t handle) {
+    if (handle < issued_) weir::prefetch(&(*this)[handle], sizeof(Record));
+  }
 
   std::uint32_t acquire(std::uint32_t tag) {
     const bool reused = live_++ < issued_;
