@@ -79,6 +79,8 @@ public class ActiveMqLoad {
       while (System.nanoTime() < due) LockSupport.parkNanos(due - System.nanoTime());
       publish(number, events.get(number));
     }
+    // A request that needs an answer waits behind all that the connection has published.
+    for (Publisher publisher : publishers.values()) publisher.session.createTemporaryQueue().delete();
     for (int seen = -1; seen != (seen = deliveries.size());) Thread.sleep(1000);
     return started;
   }
@@ -97,8 +99,9 @@ public class ActiveMqLoad {
       publishers.put(event[1], new Publisher(session, session.createProducer(null)));
     }
     play();  // A rehearsal, so that the broker's code is compiled and its topics exist.
+    Path file = Files.createFile(Path.of(arguments[1]));
     System.out.println(play());
-    Files.write(Path.of(arguments[1]), deliveries);
+    Files.write(file, deliveries);
     System.exit(0);
   }
 }

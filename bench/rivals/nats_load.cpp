@@ -27,7 +27,7 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr std::size_t kReaders = 3;
+constexpr std::size_t kReaders = 5;
 constexpr auto kQuantum = 10ms;
 
 /// The body of a message. The symbol is its subject.
