@@ -34,7 +34,9 @@ nodes read on Tidewater and on one key were 13.6 and 11.3 at 0.3; 12.1 and 14.9 
 at 32. The first value, 32, had been worked out to fit Tidewater, and was not the best even there. It is now 2.
 
 **Huge pages** (`experiments/index-huge-pages.patch`) gained nothing on a VM, 1,267 against 1,269 ns an event, and first
-touching one took up to 15 ms. Dropped.
+touching one took up to 15 ms. Dropped, and wrongly: when the whole program moved to jemalloc with huge pages, the
+benchmark followed. Run side by side with 2M filters, an event went from 2.3 to 1.4 µs on Tidewater and from 9.1 to 3.8
+on three ranges, and a change from 4.2 to 2.6 µs.
 
 **Batches.** Sixteen events go through each stage together. With 25,000 filters and cold caches, as at an edge, that took
 an event from 1,229 to 695 ns. It does nothing where one event already reads dozens of nodes.
@@ -46,31 +48,58 @@ way, or a tree of broad filters that all narrowed would be left in no useful ord
 **A trap.** GCC 12 drops calls to a function whose only effect is `__builtin_prefetch`. Moving a loop into a function
 took the OR/NOT/LIKE case from 10 to 35 µs. Hence `base/prefetch.h`.
 
+**Shortening a change.** Runs differ by 30%, which hid every effect, so `experiments/index-change-variants.patch` draws a
+variant for each operation within one run. Nanoseconds a change with 2M filters, the second of two runs:
+
+| | Tidewater, `replace` | Tidewater, `add_beside` and `remove` | Three ranges |
+|---|---|---|---|
+| As it was | 2,554 | 2,998 | 2,990 |
+| Prefetch nodes to L2 only | 2,654 | 3,159 | 3,114 |
+| Prefetch the leaf's parent at once | 2,572 | 3,030 | 2,956 |
+| **Decode the filter before waiting for the record** | 2,436 | 2,923 | 2,896 |
+| Plan its rows before that too | 2,429 | 2,899 | 2,920 |
+| Stay in the old leaf if that raises its odds by under a quarter | 2,446 | 3,014 | 3,083 |
+| The same, if they no more than double | 2,356 | 3,018 | 3,083 |
+
+Only the one in bold was kept. Stretching the leaf does nothing for the path that edges use, and loosens the tree.
+The guess that searching is short of L1 fill buffers was wrong as well: prefetching to L2 made an event on three ranges
+13% slower, and prefetching every other line, for the hardware to pair, 40% slower.
+
 ## Results
 
-`bench/index`; raw figures in `bench/results/index.jsonl`. Medians of three, on a 32-core Xeon VM **with a load average
-near 40**, so memory was slow and the large cases suffer most. The last three cases were run side by side. Filters and
-events come from the benchmark's own generator of the Tidewater shape, and each time includes reading the clock.
+`bench/index`; raw figures in `bench/results/index.jsonl`, and in `index-glibc.jsonl` from before jemalloc. Medians of
+three, on a 32-core Xeon VM **with a load average near 50**. The benchmark had priority for the processor but shared the
+memory, so the large cases suffer most. Filters and events come from the benchmark's own generator of the Tidewater
+shape, and each time includes reading the clock.
 
-| 2M filters, 0.3 changes for each event | Target | Measured | |
-|---|---|---|---|
-| Against hash-then-scan | 15x | 24.7x: 2.1 µs, and 1.2 to 1.5 µs in earlier runs under less load | met |
-| A change, by `replace` | 2 µs | 4.0 µs, and 3.0 µs under less load | **missed** |
-| A change, as `add_beside` and later `remove` | 2 µs | 6.5 µs | **missed** |
-| Slowest operation | 1 ms | 0.27 ms that recurs in every run; up to 4 ms that does not | met, but for noise |
-| Bytes a filter | | 212 in the index, and 154 for the `Filter` if it is kept | |
+| 2M filters, 0.3 changes for each event | Target | Before | Now | |
+|---|---|---|---|---|
+| Against hash-then-scan | 15x | 24.7x | 26.2x: 1.2 µs | met |
+| A change, by `replace` | 2 µs | 4.0 µs | 2.4 µs, and 2.0 in the growth case | **missed** |
+| A change, as `add_beside` and later `remove` | 2 µs | 6.5 µs | 3.1 µs | **missed** |
+| Slowest operation that recurs in every run | 1 ms | 0.27 ms | 0.22 ms | met |
+| Slowest operation in any run | 1 ms | 4 ms | 8 ms, and 11 in the growth cases | **missed** |
+| Bytes a filter in the index, and for the `Filter` if kept | | 212, 154 | 211, 142 | |
 
-| Growth from 20,000 to 2M, 20 matches (target 4x) | One event at a time | In batches of 16 |
-|---|---|---|
-| Tidewater | 3.0x | 2.6x |
-| One key, narrow bands | **4.1x** | 3.1x |
-| Three ranges | **10.9x** | **11.9x** |
-| A weak set and a selective one | **5.2x** | 1.6x |
-| OR, NOT and LIKE | 3.6x | 1.6x |
+Most runs now have some operation of 5 ms or more, a different one each time. The likely cause is the first touch of a
+huge page, which alone took 0.4 to 1.3 ms of CPU. But runs without huge pages had pauses of 1 to 24 ms on this machine
+too, so that is not proven.
+
+| Growth from 20,000 to 2M, 20 matches (target 4x) | One event at a time | Before | In batches of 16 | Before |
+|---|---|---|---|---|
+| Tidewater | 2.7x | 3.0x | 1.3x | 2.6x |
+| One key, narrow bands | **4.2x** | 4.1x | 2.6x | 3.1x |
+| Three ranges | 3.1x | 10.9x | **4.2x** | 11.9x |
+| A weak set and a selective one | **4.5x** | 5.2x | 2.0x | 1.6x |
+| OR, NOT and LIKE | 1.3x | 3.6x | 1.6x | 1.6x |
+
+Three ranges are at the target, not safely inside it: with several copies of the benchmark running at once, an event
+took from 3.5 to 7 µs at 2M, against 1.0 at 20,000.
 
 The misses are mostly memory. The weak set reads three nodes at either size, but 20,000 filters fit the core's cache and
-2M do not. Three ranges read about 2.4 times as many nodes at 2M, each of 15 cache lines; under less load it grew about
-6x. A change waits in turn for its record, its leaves and often their parents, and costs about 1 µs when they are cached.
-The next thing to try is keeping the high and low halves of each bound apart, and reading the low ones only on a tie.
+2M do not. Three ranges read 29 nodes at 2M, and a rough sum for evenly tiled nodes as full gives 27, so better splits
+have little to offer. Each is 15 cache lines. What is left, and not built, is to keep the high and low halves of each
+bound apart and read the low ones only on a tie, which would make it 9. A change waits in turn for its record, its
+leaves and often their parents, and costs 0.7 to 1.1 µs when they are cached.
 
 A set costs 0.2 to 0.4 µs a member to add, so one of 10,000 members takes about 2 ms, which is over the limit.
