@@ -5,11 +5,23 @@
 namespace weir {
 namespace {
 constexpr std::uint32_t kUnfilteredBatches = 2 * flow::kReplayWindow;
-}
+constexpr std::uint64_t kLogEntriesInShortRange = 64;
+/// About one batch's worth of bytes.
+constexpr std::size_t kEntriesInSmallSummary = 2500;
+}  // namespace
 
 Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until,
                std::function<const Summary&()> summary)
     : ChildEnd(board), stream_(stream), until_(until), received_(from), summary_(std::move(summary)) {}
+
+void Replay::start(Link primary) {
+  attach(primary, 0, stream_, received_, until_);
+  batches_ = 0;
+  const bool is_long = count_of(until_) > count_of(received_) + kLogEntriesInShortRange;
+  if (!is_long || summary_().entries() > kEntriesInSmallSummary) return;
+  batches_ = kUnfilteredBatches;
+  send_summary();
+}
 
 void Replay::on(const flow::Batch& batch) {
   if (batch.stream != stream_ || batch.from != received_ || batch.to < batch.from)
@@ -35,8 +47,7 @@ void Replay::send_summary() {
 
 std::optional<flow::KeptBatch> Replay::next() {
   if (received_ < until_ && !is_attached() && arrived_.empty()) {
-    if (const Link primary = find_primary(stream_)) attach(primary, 0, stream_, received_, until_);
-    batches_ = 0;
+    if (const Link primary = find_primary(stream_)) start(primary);
   }
   if (board_.context.chores && is_attached()) board_.peers.reach(link().peer);
   if (arrived_.empty()) return std::nullopt;

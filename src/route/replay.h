@@ -9,7 +9,7 @@
 namespace weir {
 
 /// Reads one stream's positions (from, until] out of its primary's log, whoever the primary is or becomes.
-/// A short range is cheaper to take whole than to describe, so the summary is sent only if the replay goes on.
+/// A short range is cheaper to take whole than to describe, so a large summary is sent only if the replay goes on.
 class Replay : public ChildEnd {
  public:
   /// `summary` is asked for only if it is needed, and must then cover everything that the range is being read for.
@@ -23,6 +23,7 @@ class Replay : public ChildEnd {
   void on(const flow::Batch& batch) override;
 
  private:
+  void start(Link primary);
   void send_summary();
 
   const flow::Stream stream_;
