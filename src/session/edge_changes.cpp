@@ -8,6 +8,8 @@ namespace weir {
 namespace {
 using Phase = Dispatcher::Phase;
 constexpr std::size_t kMostChangesInAWindow = 256, kChangesWorthKeepingRoomFor = 4;
+/// A window is logged in one entry, which has to fit in a frame.
+constexpr std::size_t kMostBytesInAWindow = 1 << 20;
 }  // namespace
 
 void Edge::change(Seat seat, const wire::Change& change) {
@@ -100,8 +102,10 @@ void Edge::open_windows(int& budget) {
 void Edge::open_window(Session& session, int& budget) {
   const flow::FenceNumber passed = intake_.passed();
   const std::size_t most = std::min(session.admitted, kMostChangesInAWindow);
-  for (; session.window < most && session.changes[session.window].fence <= passed; ++session.window, --budget) {
+  for (std::size_t bytes = 0; session.window < most && bytes < kMostBytesInAWindow; ++session.window, --budget) {
     Change& change = session.changes[session.window];
+    if (change.fence > passed) break;
+    bytes += change.selector.size() + change.error.message.size();
     if (change.brings != kNoVersion)
       dispatcher_.index(change.brings, std::exchange(change.filter, {}), Phase::entering, change.replaces);
     if (change.replaces == kNoVersion) continue;
@@ -133,6 +137,7 @@ void Edge::log_window(Session& session, const Cut& cut) {
   }
   group.note(Registry::Took{number, request, session.client_has});
   group.then([this, session = session.shared_from_this()] { close_window(*session); });
+  group.limit_entry(context_.settings.chunk_bytes);
 }
 
 void Edge::close_window(Session& session) {

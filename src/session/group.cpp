@@ -13,8 +13,16 @@ void Group::note_reached(Registry::Number session, const Cut& cut) {
 void Group::flush() {
   // Only the state matters to a new copy, so no history is kept beyond what is still being replicated.
   replica_.trim(replica_.chain().saved());
-  if ((notes_.empty() && then_.empty()) || !replica_.can_append()) return;
-  replica_.append(notes_.view(), [then = std::exchange(then_, {})] {
+  scribe_.work();
+  if ((!notes_.empty() || !then_.empty()) && replica_.can_append()) end_entry();
+}
+
+void Group::limit_entry(std::size_t bytes) {
+  if (notes_.size() > bytes) end_entry();
+}
+
+void Group::end_entry() {
+  scribe_.append(notes_.view(), [then = std::exchange(then_, {})] {
     for (const auto& saved : then) saved();
   });
   notes_.clear();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log/replica.h"
+#include "log/scribe.h"
 #include "route/messages.h"
 #include "session/session.h"
 
@@ -26,6 +26,8 @@ class Group {
   void then(std::function<void()> saved) { then_.push_back(std::move(saved)); }
   /// Appends what has been noted, unless the log is being handed over. The registry shows it from then on.
   void flush();
+  /// Ends the entry here if it has more than that many bytes. What was noted on either side may then be saved apart.
+  void limit_entry(std::size_t bytes);
 
   Session* attached(Registry::Number number) const;
   void attach(Session& session) { attached_[session.record->number] = &session; }
@@ -38,7 +40,10 @@ class Group {
   void find_floor(Positions edge, std::function<void(const Positions&)> report);
 
  private:
+  void end_entry();
+
   Replica& replica_;
+  Scribe scribe_{replica_};
   const Registry& registry_;
   const Duration led_since_;
   std::map<Registry::Number, Session*> attached_;

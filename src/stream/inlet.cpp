@@ -5,8 +5,19 @@
 
 namespace weir {
 namespace {
-constexpr std::size_t kMostAdvertisedTerms = 256;
+
+/// All that a stream advertises goes to its children in one frame.
+constexpr std::size_t kMostAdvertisedTerms = 256, kMostAdvertisedBytes = 1 << 20;
 constexpr int kIdBitsInAnEra = 48;
+
+/// Each event gains a name and an ID in the log, so a frame of tiny ones grows many times over.
+bool has_too_many_events(const wire::Publish& publish) {
+  if (publish.events.size() <= wire::kMaxEventsInAFrame) return false;
+  std::size_t count = 0;
+  for (Reader in(publish.events); !in.empty(); ++count) in.sized_bytes();
+  return count > wire::kMaxEventsInAFrame;
+}
+
 }  // namespace
 
 Inlet::Inlet(Context& context, Network& network, Replica& replica)
@@ -49,7 +60,8 @@ void Inlet::open(Seat seat, const wire::Open& open, const Account* account) {
 }
 
 void Inlet::advertise(const std::optional<Filter>& advertisement) {
-  const bool is_narrow = advertisement && ledger_.advertised_terms() < kMostAdvertisedTerms;
+  const bool is_narrow = advertisement && ledger_.advertised_terms() < kMostAdvertisedTerms &&
+                         ledger_.advertisement().size() < kMostAdvertisedBytes;
   for (const Term& term : is_narrow ? advertisement->terms() : std::vector<Term>(1)) {
     if (ledger_.advertises(term)) continue;
     Buffer encoded;
@@ -87,6 +99,7 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
   Channel& channel = found->second;
   if (!channel.is_open || publish.first != channel.taken + 1 || publish.answered > channel.answered)
     return end(seat, {Code::protocol_error, "events were sent out of turn"}), true;
+  if (has_too_many_events(publish)) return end(seat, {Code::protocol_error, "a frame had too many events"}), true;
 
   // An event that is being sent again may have been delivered just before a power cut, so it is too late to refuse it.
   const bool is_full = replica_.is_disk_nearly_full() && !publish.resent;
@@ -111,8 +124,8 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
   if (channel.taken - publish.answered > wire::kMaxUnansweredEvents)
     end(seat, {Code::protocol_error, "too many events are unanswered"});
 
-  if (replica_.can_append() && events_.size() >= context_.settings.chunk_bytes) append();
-  const bool is_backed_up = replica_.is_congested() || events_.size() > context_.settings.unsaved_bytes;
+  if (notes_.size() + events_.size() >= context_.settings.chunk_bytes) append();
+  const bool is_backed_up = replica_.is_congested() || scribe_.waiting_bytes() > context_.settings.unsaved_bytes;
   if (is_backed_up && paused_.insert(seat.connection).second) {
     context_.notice("publisher_held_back");
     network_.pause_input(seat.connection, true);
@@ -121,14 +134,14 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
 }
 
 void Inlet::append(std::function<void()> saved) {
-  if (notes_.empty() && !saved) return;
+  if (notes_.empty() && !saved) return scribe_.work();
   entry_.clear();
   encode(entry_, notes_.view());
   entry_.append(events_.view());
   notes_.clear();
   events_.clear();
-  replica_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),
-                                  began = context_.now, events = std::exchange(event_count_, 0)] {
+  scribe_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),
+                                 began = context_.now, events = std::exchange(event_count_, 0)] {
     context_.timings.publish.record(context_.now - began, events);
     for (const auto& [seat, through] : answers) answer(seat, through);
     if (saved) saved();

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "filter/filter.h"
-#include "log/replica.h"
+#include "log/scribe.h"
 #include "stream/ledger.h"
 
 namespace weir {
@@ -49,6 +49,7 @@ class Inlet {
   Context& context_;
   Network& network_;
   Replica& replica_;
+  Scribe scribe_{replica_};
   const Ledger& ledger_;
   Channels channels_;
   std::set<ConnectionId> paused_;

@@ -41,6 +41,7 @@ inline constexpr std::size_t kMaxNameBytes = 128;
 /// A client never has more requests than this unanswered on a channel.
 inline constexpr std::uint64_t kMaxUnansweredEvents = 1'000'000;
 inline constexpr std::uint64_t kMaxUnansweredChanges = 4096;
+inline constexpr std::size_t kMaxEventsInAFrame = 65'536;
 
 // ---- From the client ----
 
