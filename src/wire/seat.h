@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <string>
 
@@ -27,17 +28,22 @@ struct Refusal {
 /// refusal whose answer was lost would otherwise pass for a success.
 struct Outcomes {
   std::uint64_t taken = 0;
-  std::vector<Refusal> refusals;
+  std::vector<Refusal> refusals;  ///< In order. A client can make this long, so nothing goes through it all.
+
+  auto first_after(std::uint64_t request) const {
+    return std::ranges::upper_bound(refusals, request, {}, &Refusal::last);
+  }
 
   void take(std::uint64_t through, std::uint64_t answered) {
     taken = through;
-    std::erase_if(refusals, [&](const Refusal& refusal) { return refusal.last <= answered; });
+    const auto needed = first_after(answered);
+    if (needed - refusals.cbegin() >= refusals.cend() - needed) refusals.erase(refusals.cbegin(), needed);
   }
 
   /// Writes the answers to requests (after, through].
   void answer(Buffer& out, wire::Channel channel, std::uint64_t after, std::uint64_t through) const {
-    for (const Refusal& refusal : refusals) {
-      if (refusal.last <= after || refusal.first > through) continue;
+    for (auto next = first_after(after); next != refusals.end() && next->first <= through; ++next) {
+      const Refusal& refusal = *next;
       const std::uint64_t first = std::max(refusal.first, after + 1);
       after = std::min(refusal.last, through);
       wire::write(out, wire::Refused{channel, first, after, refusal.code, refusal.message});
