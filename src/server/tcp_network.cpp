@@ -170,8 +170,13 @@ void TcpNetwork::pause_input(ConnectionId id, bool paused) {
   queue_to_read(*connection);
 }
 
+/// Requests make answers, so a client that does not read must not be able to go on asking.
+bool TcpNetwork::is_held_back(const Connection& connection) const {
+  return connection.paused || (connection.port == Port::client && connection.backlog() > options_.most_unread_bytes);
+}
+
 void TcpNetwork::queue_to_read(Connection& connection) {
-  const bool has_news = connection.paused ? connection.broken : connection.readable || connection.unreported;
+  const bool has_news = is_held_back(connection) ? connection.broken : connection.readable || connection.unreported;
   if (has_news && !std::exchange(connection.queued_to_read, true)) {
     to_read_[raw(connection.port)].push_back(connection.id);
   }
@@ -200,7 +205,7 @@ void TcpNetwork::read_queued(Port port, Receiver& receiver, Instant stop) {
 }
 
 void TcpNetwork::read(Connection& connection, Receiver& receiver) {
-  if (connection.paused) {
+  if (is_held_back(connection)) {
     if (connection.broken) drop(connection, receiver);
     return;
   }
@@ -223,7 +228,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
     ++counters_.dropped_for_garbage;
     return drop(connection, receiver);
   }
-  connection.unreported = connection.paused && !bytes.empty();
+  connection.unreported = is_held_back(connection) && !bytes.empty();
   if (shared) connection.input.append(bytes.view());
   if (connection.input.empty()) connection.input.release();
 }
@@ -235,7 +240,7 @@ bool TcpNetwork::report_frames(Connection& connection, Buffer& bytes, Receiver& 
   const bool is_stranger = !connection.has_spoken && connection.tls && rest.size() >= wire::kLengthBytes;
   if (is_stranger && load<std::uint32_t>(rest.data()) > kMostHelloBytes) return false;
   auto split = wire::Split::incomplete;
-  while (!connection.paused && !connection.closed &&
+  while (!is_held_back(connection) && !connection.closed &&
          (split = wire::split_frame(rest, frame, limit)) == wire::Split::frame) {
     connection.has_spoken = true;
     receiver.on_frame(connection.id, frame);
@@ -290,6 +295,7 @@ std::size_t TcpNetwork::write_queued(Port port) {
 
 void TcpNetwork::write(Connection& connection) {
   connection.queued_to_write = false;
+  const bool was_held_back = is_held_back(connection);
   const std::size_t sent = connection.send();
   counters_.writes += sent > 0;
   counters_.bytes_written += sent;
@@ -297,7 +303,7 @@ void TcpNetwork::write(Connection& connection) {
   if (connection.closed) {
     free_slots_.push_back(slot_of(connection.id));
     slots_[free_slots_.back()].reset();
-  } else if (connection.broken) {
+  } else if (connection.broken || was_held_back) {
     queue_to_read(connection);
   }
 }

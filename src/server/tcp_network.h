@@ -33,6 +33,7 @@ class TcpNetwork final : public Network {
     /// Once a turn has spent this long on clients' input, the rest of them go first in the next.
     Duration client_read_budget = 2ms;
     Duration client_pace = 4ms;  ///< Least time between writes to clients, when there are many to write to.
+    std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
     Tls tls;
   };
 
@@ -87,6 +88,7 @@ class TcpNetwork final : public Network {
   void accept_from(Listener& listener, Receiver& receiver, Instant now);
   void drop_silent(Receiver& receiver, Instant now);
 
+  bool is_held_back(const Connection& connection) const;
   void queue_to_read(Connection& connection);
   void queue_to_write(Connection& connection);
   void read_queued(Port port, Receiver& receiver, Instant stop);

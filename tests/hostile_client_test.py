@@ -1,0 +1,105 @@
+"""A client that keeps to the framing, but asks for as much work or memory as it can, harms nobody else."""
+
+import struct
+import unittest
+
+from harness import WeirTest, connect, weir
+
+HELLO, OPEN, PUBLISH, CHANGE, CONFIRM = 1, 2, 3, 4, 5
+OPENED, ANSWERED, REFUSED, DELIVERIES, CHECKPOINT, ENDED = 33, 35, 36, 37, 38, 39
+PUBLISHER, SUBSCRIBER, NO_LOG = 0, 1, 2**32 - 1
+EMPTY_EVENT, BAD_EVENT = b"\4\0\0\0\0", b"\0"  # Each with its length.
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def frame(kind, *fields):
+    body = b"".join(varint(field) if isinstance(field, int) else varint(len(field)) + field for field in fields)
+    return struct.pack("<IB", len(body) + 1, kind) + body
+
+
+def opening(channel, role, name, advertisement=b""):
+    return frame(OPEN, channel, role, name, 1, 0, NO_LOG, 0, advertisement, 0)
+
+
+class HostileClient(WeirTest):
+    def setUp(self):
+        super().setUp()
+        self.up("--brokers", 2, "--sites", 1, "--streams", 1, "--set", "silence=10s")  # Nobody is to be failed over.
+        self.bystander = self.subscribe("a1", "bystander", "n > 0")
+        # Without an advertisement of its own, this would cover all later ones.
+        weir("pub", "--server", self.brokers["a1"]["client"], "--advertise", "n > 0", '{"n": 1}').check_returncode()
+        self.wire = self.enterContext(connect(self.brokers["a1"]["client"]))
+        self.input = self.enterContext(self.wire.makefile("rb"))
+        self.wire.sendall(frame(HELLO, b"weir", 1, b""))
+
+    def next(self, *kinds):
+        """The next frame of one of those kinds, and its body."""
+        while True:
+            length, kind = struct.unpack("<IB", self.input.read(5))
+            body = self.input.read(length - 1)
+            if kind in kinds:
+                return kind, body
+
+    def open(self, channel, role, name, advertisement=b""):
+        self.wire.sendall(opening(channel, role, name, advertisement))
+        self.next(OPENED)
+
+    def assert_unharmed(self):
+        self.publish("a1", [{"n": 2}])
+        self.assertEqual(self.bystander.events(2), [{"n": 1}, {"n": 2}])
+        self.await_health()
+        for name in self.brokers:
+            self.assertNotIn("peer_down", (self.folder / "cluster" / "logs" / f"{name}.log").read_text())
+
+    def test_a_frame_of_very_many_tiny_events_does_not_make_an_entry_too_large_to_replicate(self):
+        self.open(1, PUBLISHER, b"p" * 128)
+        self.wire.sendall(frame(PUBLISH, 1, 1, 0, 0, EMPTY_EVENT * 800_000))
+        self.next(ANSWERED, ENDED)
+        self.assert_unharmed()
+
+    def test_nor_do_many_large_filters_that_are_confirmed_at_once(self):
+        self.open(1, SUBSCRIBER, b"hoarder")
+        self.wire.sendall(frame(CHANGE, 1, 1, 0, 0, 0, b"m > 0"))
+        self.next(ANSWERED)
+        self.publish("a1", [{"m": 1}])
+        self.next(DELIVERIES)
+        _, checkpoint = self.next(CHECKPOINT)
+        # While that is unconfirmed the changes pile up. The refusal on a second channel shows that all have been read.
+        for number in range(2, 202):
+            self.wire.sendall(frame(CHANGE, 1, number, 1, 1, 0, b"m > 0" + b" " * 500_000))
+        self.wire.sendall(opening(2, SUBSCRIBER, b""))
+        self.next(ENDED)
+        self.subscribe("a1", "later", "n < 0")
+        self.wire.sendall(frame(CONFIRM, 2**60))
+        while self.next(ANSWERED)[1] != varint(1) + varint(201):
+            pass
+        self.assert_unharmed()
+
+    def test_many_large_advertisements_do_not_cut_a_stream_off_from_its_readers(self):
+        for channel in range(1, 261):
+            members = b",".join(b"'%d-%d'" % (channel, member) for member in range(32_768))
+            self.open(channel, PUBLISHER, b"boaster", b"s IN (" + members + b")")
+        self.assert_unharmed()
+
+    def test_refusals_that_are_never_collected_do_not_slow_each_later_request(self):
+        self.open(1, PUBLISHER, b"forgetful")
+        for first in range(1, 800_001, 20_000):
+            self.wire.sendall(frame(PUBLISH, 1, first, 0, 0, (BAD_EVENT + EMPTY_EVENT) * 10_000))
+        self.wire.sendall(b"".join(frame(PUBLISH, 1, first, 0, 0, EMPTY_EVENT) for first in range(800_001, 900_001)))
+        while self.next(ANSWERED)[1] != varint(1) + varint(900_000):
+            pass
+        self.assert_unharmed()
+
+    def test_one_that_never_reads_its_answers_is_no_longer_read_either(self):
+        self.wire.settimeout(5)
+        with self.assertRaises(TimeoutError):
+            for first in range(1, 4_000_000, 10_000):  # The answers would come to 280 MB.
+                self.wire.sendall(b"".join(opening(channel, SUBSCRIBER, b"") for channel in range(first, first + 10_000)))
+        self.assert_unharmed()
+
+
+if __name__ == "__main__":
+    unittest.main()
