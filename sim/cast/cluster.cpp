@@ -24,7 +24,9 @@ Machine& Cluster::add_machine(const Member& member) {
     world_.count(fmt::format("broker.{}", what));
     if (on_notice) on_notice(machines_[index], what);
   };
-  return machines_.emplace_back(fabric_, etcd_, std::move(options), plan_.flush_time);
+  Machine& machine = machines_.emplace_back(fabric_, etcd_, std::move(options), plan_.flush_time);
+  machine.on_crash = [this] { history_.crashes.push_back(history_.latest); };
+  return machine;
 }
 
 Machine& Cluster::join(std::uint32_t site) {

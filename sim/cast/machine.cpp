@@ -41,6 +41,7 @@ void Machine::crash(Crash how) {
   if (!up()) return;
   fabric_.world().note(name(), "{}", how == Crash::killed ? "IS KILLED" : "LOSES POWER");
   fabric_.set_power(host_, how == Crash::killed);
+  if (on_crash) on_crash();
   process().kill();
   drive_.unmount(how == Crash::power_cut);
 }

@@ -48,6 +48,7 @@ class Machine {
   void start();
   void crash(Crash how = Crash::killed);
 
+  std::function<void()> on_crash;
   bool gone = false;  ///< Dead for good, or retired: nobody should wait for it.
 
  private:

@@ -35,6 +35,12 @@ void check_endings(const std::string& name, const Tenures& tenures, std::optiona
   }
 }
 
+/// One that was delivered but not yet saved is lost if both its holders crash, and is then published again.
+bool may_be_published_after(Moment close, const Publication& event, const History& history) {
+  const auto was_in_flight = [&](Moment crash) { return event.sent <= crash && crash < event.answered; };
+  return event.answered > close && std::ranges::count_if(history.crashes, was_in_flight) >= 2;
+}
+
 template <class Tenures>
 Moment successor_opened(const Tenures& tenures, std::size_t index) {
   Moment first = kNotYet;
@@ -85,9 +91,9 @@ Violations check_once(const History& history) {
         if (!has.insert(receipt.serial).second)
           found.push_back({"once", fmt::format("{} got e{} again @{}", session.name, receipt.serial, receipt.at)});
       if (tenure.ending != Code::closed) continue;
-      // One that was delivered but not yet saved may be lost in a power cut, and published again after the close.
       for (const Receipt& receipt : tenure.receipts)
-        if (receipt.intact && history.events[receipt.serial].answered < tenure.left) had.insert(receipt.serial);
+        if (receipt.intact && !may_be_published_after(tenure.left, history.events[receipt.serial], history))
+          had.insert(receipt.serial);
     }
   }
   return found;

@@ -106,6 +106,20 @@ TEST_F(Checkers, CatchARepeatAfterACleanClose) {
   EXPECT_THAT(broken(), ElementsAre("once"));
 }
 
+TEST_F(Checkers, ExcuseARepeatAfterACleanCloseOnlyIfBothCopiesMayHaveBeenLost) {
+  subscribe("red");
+  Publication& event = send("red");
+  deliver(event);
+  subscriber().asked_to_close = true;
+  subscriber().ending = Code::closed;
+  restart_subscriber();
+  history.crashes = {history.latest};
+  deliver(answer(event));
+  EXPECT_THAT(broken(), ElementsAre("once"));
+  history.crashes.push_back(history.crashes[0]);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Checkers, CatchAReorderingEvenAcrossARestart) {
   subscribe("red");
   const Publication &first = publish("red"), &second = publish("red");
