@@ -1,0 +1,123 @@
+"""`weir pub` and `weir sub`, kept busy in open loop, with all their lines recorded."""
+
+import itertools
+import json
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+from dataclasses import dataclass
+
+import filters
+from record import PATIENCE, wait_until
+
+serials, processes = itertools.count(), itertools.count()
+
+
+@dataclass
+class Name:
+    """A publisher's or session's name, which outlives its processes. `life` counts how often it was deleted."""
+    firm: str
+    name: str
+    credential: str | None = None
+    entitlement: str | None = None
+    life: int = 0
+
+    def describe(self, kind):
+        return {"kind": kind, "firm": self.firm, "name": self.name, "life": self.life, "entitlement": self.entitlement,
+                "secure": bool(self.credential)}
+
+
+class Client:
+    """One process."""
+
+    def __init__(self, cluster, name, via, seed, arguments):
+        self.cluster, self.record, self.name, self.dice = cluster, cluster.record, name, random.Random(seed)
+        self.actor = f"{name.firm}/{name.name}#{next(processes)}"
+        self.sent = self.answered = self.events = self.extra = 0
+        self.broker = self.fatal = None
+        self.busy = True
+        self.record.write(self.actor, "began", name.describe(self.KIND))
+        environment = os.environ | ({"WEIR_CREDENTIAL": name.credential} if name.credential else {})
+        with open(cluster.folder / "logs" / "clients.log", "a") as log:
+            self.process = subprocess.Popen([cluster.program, *arguments, "--json", "--server", cluster.servers(via)],
+                                            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, env=environment,
+                                            start_new_session=True)  # Or a paused one may be sent SIGHUP.
+        self.reader = threading.Thread(target=self._read, daemon=True)
+        self.reader.start()
+        threading.Thread(target=self._write, daemon=True).start()
+
+    def _read(self):
+        for line in self.process.stdout:
+            if not line.endswith(b"\n"):
+                break
+            self.record.write(self.actor, "got", line[:-1].decode())
+            message = json.loads(line)
+            self.answered += message["type"] in ("ack", "error")
+            self.events += message["type"] == "event"
+            if message.get("state") == "connected":
+                self.broker = message["broker"]
+            if message["type"] == "fatal":
+                self.fatal = message["code"]
+        self.record.write(self.actor, "ended", {"status": self.process.wait()})
+
+    def _write(self):
+        try:
+            while self.process.poll() is None:
+                extra, self.extra = self.extra, 0
+                for request in [self.request() for _ in range(self.busy * self.dice.choice(self.BURSTS) + extra)]:
+                    self.sent += 1
+                    self.record.write(self.actor, "sent", text := json.dumps(request))
+                    os.write(self.process.stdin.fileno(), text.encode() + b"\n")
+                time.sleep(self.GAP)
+        except BrokenPipeError:
+            pass
+
+    def send(self, how):
+        self.record.write(self.actor, "signalled", {"signal": how.name})
+        self.process.send_signal(how)
+
+    def stop(self, how=signal.SIGKILL):
+        if self.process.poll() is None:
+            self.send(how)
+        self.reader.join(PATIENCE)
+
+    def await_end(self):
+        wait_until(lambda: not self.reader.is_alive(), f"{self.actor} to be told that it has ended")
+
+    def await_answer(self):
+        """To a request that has not been sent yet."""
+        sent = self.sent
+        return lambda: self.answered > sent or self.fatal
+
+
+class Publisher(Client):
+    KIND, GAP, BURSTS = "publisher", 0.03, (1, 1, 1, 3)
+
+    def __init__(self, cluster, name, via, seed):
+        super().__init__(cluster, name, via, seed, ["pub", "--name", name.name, "--advertise", "level < 100"])
+
+    def request(self):
+        dice = self.dice  # One in fifty is outside the advertisement, and so refused by the broker.
+        return {"serial": next(serials), "hue": dice.choice(filters.HUES), "level": dice.randrange(102),
+                "venue": dice.choice(["north"] * 3 + ["south"]), "$payload": dice.randbytes(100).hex()}
+
+
+class Subscriber(Client):
+    """Subscription 0 is never changed. The others are, blindly, so that some changes must be refused."""
+    KIND, GAP, BURSTS = "subscriber", 0.1, (0, 1, 1, 3)
+
+    def __init__(self, cluster, name, via, seed, standing=None):
+        self.standing = standing
+        super().__init__(cluster, name, via, seed, ["sub", "--session", name.name, "--stdin"])
+
+    def request(self):
+        if self.standing:
+            selector, self.standing = self.standing, None
+            return {"op": "subscribe", "id": 0, "filter": selector}
+        change = {"op": self.dice.choice(["subscribe"] * 2 + ["modify"] * 5 + ["unsubscribe"]),
+                  "id": self.dice.randint(1, 3)}
+        selector = filters.MALFORMED if self.dice.random() < 0.03 else filters.draw(self.dice)
+        return change if change["op"] == "unsubscribe" else change | {"filter": selector}

@@ -1,0 +1,164 @@
+"""A cluster of real processes, made by `weir plan`, and the things that can be done to it."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from record import PATIENCE, Stuck, wait_until
+
+# Small, so that a short run fills buffers, reads its replays from disk, and trims.
+SETTINGS = {"client_backlog_bytes": "256KiB", "hold_bytes": "64KiB", "cache_bytes": "64KiB", "segment_bytes": "1MiB"}
+CRASH_SIGNS = ("Sanitizer", "runtime error", "invariant broken", "terminate called")
+
+
+def prepare_network():
+    subprocess.run("ip link set lo mtu 9000 up".split(), check=True)
+    for buffer in ("tcp_rmem", "tcp_wmem"):
+        Path("/proc/sys/net/ipv4", buffer).write_text("4096 65536 131072")
+
+
+def nft(script):
+    return subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True, capture_output=True).stdout
+
+
+class Cluster:
+    def __init__(self, weir, folder, record, secure):
+        self.program, self.folder, self.record, self.secure = weir, folder, record, secure
+        self.sites = {site: [f"127.{number}.0.{host}" for host in (1, 2, 3)] for number, site in enumerate("abc", 1)}
+        self.running, self.retired, self.options = {}, set(), []
+        self.plan_folder = folder / "plan"
+        self.ca = self.plan_folder / "tls" / "ca.pem"
+        (folder / "logs").mkdir()
+        self.plan()
+        if secure:
+            os.environ.update(WEIR_CA=str(self.ca), WEIR_CREDENTIAL=f"@{self.plan_folder}/private/operator.credential")
+
+    def plan(self):
+        lines = [f'data = "{self.folder}/data"']
+        for number, (site, hosts) in enumerate(self.sites.items(), 1):
+            lines += ["[[site]]", f'name = "{site}"', f"brokers = {json.dumps(hosts)}", f'etcd = ["127.{number}.0.200"]']
+        lines += ["[settings]", *(f'{name} = "{value}"' for name, value in SETTINGS.items())]
+        (self.folder / "sites.toml").write_text("\n".join(lines))
+        subprocess.run([self.program, "plan", self.folder / "sites.toml", "--out", self.plan_folder,
+                        *([] if self.secure else ["--insecure"])], check=True, capture_output=True)
+        described = json.loads((self.plan_folder / "cluster.json").read_text())
+        self.nodes = {node["name"]: node for node in described["brokers"] + described["etcd"]}
+        self.etcd = [node["name"] for node in described["etcd"]]
+
+    def brokers(self, site=None):
+        return [name for name, node in self.nodes.items()
+                if name not in self.etcd and name not in self.retired and site in (None, node["site"])]
+
+    def site_of(self, name):
+        return self.nodes[name]["site"]
+
+    def servers(self, first=None):
+        names = sorted(self.brokers(), key=lambda name: (name != first, name not in self.running))
+        return ",".join(self.nodes[name]["client"] for name in names)
+
+    # ---- Processes and disks ----
+
+    def start(self, *names):
+        for name in names:
+            self.record.note("start", node=name)
+            command = (["sh", self.plan_folder / "etcd" / f"{name}.sh"] if name in self.etcd else
+                       [self.program, "broker", "--config", self.plan_folder / "brokers" / f"{name}.toml", *self.options])
+            with open(self.folder / "logs" / f"{name}.log", "a") as log:
+                self.running[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                                      start_new_session=True)
+
+    def send(self, how, *names):
+        self.record.note("signal", signal=how.name, nodes=names)
+        for name in names:
+            self.running[name].send_signal(how)
+
+    def kill(self, *names, how=signal.SIGKILL):
+        self.check_alive()
+        self.send(how, *names)
+        for name in names:
+            self.running.pop(name).wait(PATIENCE)
+
+    def check_alive(self):
+        for name, process in self.running.items():
+            if process.poll() is not None:
+                raise Stuck(f"{name} ended by itself, with status {process.returncode}")
+
+    def close(self):
+        for process in self.running.values():
+            process.kill()
+            process.wait()
+
+    def disk(self, name):
+        return self.folder / "data" / name
+
+    def copy_disk(self, name):
+        self.send(signal.SIGSTOP, name)
+        stat = Path(f"/proc/{self.running[name].pid}/task")
+        wait_until(lambda: all(") T " in task.read_text() for task in stat.glob("*/stat")), f"{name} to stop")
+        shutil.rmtree(self.folder / "old-disk", ignore_errors=True)
+        shutil.copytree(self.disk(name), self.folder / "old-disk")
+        self.send(signal.SIGCONT, name)
+
+    def replace_disk(self, name, old=False):
+        self.record.note("disk", node=name, old=old)
+        shutil.rmtree(self.disk(name))
+        shutil.copytree(self.folder / "old-disk", self.disk(name)) if old else self.disk(name).mkdir()
+
+    # ---- The network ----
+
+    def cut(self, these, those, one_way=False):
+        self.record.note("cut", these=these, those=those, one_way=one_way)
+        these, those = (", ".join(self.nodes[name]["host"] for name in side) for side in (these, those))
+        rules = "".join(f"ip saddr {{ {source} }} ip daddr {{ {target} }} counter drop\n"
+                        for source, target in [(these, those), (those, these)][:1 if one_way else 2])
+        nft(f"table ip audit {{\nchain cuts {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
+
+    def heal(self):
+        if "counter packets 0 " in nft("list table ip audit\n"):
+            raise Stuck("a cut dropped no packet")
+        nft("delete table ip audit\n")
+        self.record.note("healed")
+
+    # ---- The operator's view ----
+
+    def run(self, *arguments, via=None):
+        return subprocess.run([self.program, *arguments, "--server", self.servers(via)], capture_output=True, text=True,
+                              timeout=2 * PATIENCE)
+
+    def order(self, *arguments):
+        """Runs a command that must succeed, and returns what it printed."""
+        self.record.note("command", arguments=arguments)
+        result = self.run(*arguments)
+        if result.returncode:
+            raise Stuck(f"weir {' '.join(arguments)} failed: {result.stdout} {result.stderr}")
+        return result.stdout.strip()
+
+    def status(self):
+        self.check_alive()
+        result = self.run("status", "--json")
+        (self.folder / "status.json").write_text(result.stdout)
+        return json.loads(result.stdout) | {"exit": result.returncode}
+
+    def await_status(self, condition, what):
+        return wait_until(lambda: condition(status := self.status()) and status, what)
+
+    def await_health(self):
+        return self.await_status(lambda status: status["exit"] == 0, "weir status to exit 0")
+
+    def await_two_copies(self):
+        """As good as it gets while a dead broker is still on the roster."""
+        return self.await_status(lambda status: 0 < status["logs"] == status["sound_logs"], "two copies of every log")
+
+    def logged(self, *words):
+        """How many lines of the brokers' logs have all those words."""
+        return sum(all(word in line for word in words) for log in (self.folder / "logs").glob("*.log")
+                   for line in log.read_text(errors="replace").splitlines())
+
+
+def holders(status):
+    """Each log's primary and backup."""
+    return {log["log"]: (broker["name"], log["partner"]) for broker in status["brokers"] if broker["up"]
+            for log in broker["report"]["logs"] if log["role"] == "primary"}

@@ -1,0 +1,96 @@
+"""All the clients of a run: two firms, which under security use the very same names."""
+
+import signal
+import subprocess
+import time
+
+import filters
+from clients import Name, Publisher, Subscriber
+from record import PATIENCE, Stuck, wait_until
+from stomp_client import StompSubscriber
+
+FIRMS = {"acme": "venue = 'north'", "zenith": None}
+
+
+class Crowd:
+    def __init__(self, cluster, dice):
+        self.cluster, self.record, self.dice = cluster, cluster.record, dice
+        self.everyone, self.stomp, self.bench = [], [], None
+        self.credentials = {firm: self.enrol(firm) for firm in FIRMS if cluster.secure}
+
+    def enrol(self, firm):
+        entitlement = ["--entitlement", FIRMS[firm]] if FIRMS[firm] else []
+        return self.cluster.order("firm", "add", firm, "--rights", "publish,subscribe", *entitlement)
+
+    def name(self, firm, name):
+        if self.cluster.secure:
+            return Name(firm, name, self.credentials[firm], FIRMS[firm])
+        return Name(firm, f"{firm}-{name}")
+
+    def add(self, kind, name, via=None, **options):
+        via = via or self.dice.choice(self.cluster.brokers())
+        self.everyone.append(kind(self.cluster, name, via, self.dice.random(), **options))
+        return self.everyone[-1]
+
+    def again(self, client):
+        """Another process under the same name."""
+        return self.add(type(client), client.name)
+
+    def live(self, kind=object):
+        return [client for client in self.everyone if isinstance(client, kind) and client.process.poll() is None]
+
+    def gather(self, suffix=""):
+        brokers = self.cluster.brokers()
+        for index, via in enumerate(brokers):
+            firm = list(FIRMS)[index % 2]
+            self.add(Publisher, self.name(firm, f"feed{index // 2}{suffix}"), via)
+            self.add(Subscriber, self.name(firm, f"desk{index // 2}{suffix}"), via, standing=filters.draw(self.dice))
+        self.recorder = self.add(Subscriber, self.name("zenith", "recorder" + suffix), standing=filters.EVERYTHING).name
+        self.stomp = [StompSubscriber(self.cluster, self.name(firm, "web" + suffix), self.dice.random(), "level < 30")
+                      for firm in FIRMS]
+        wait_until(lambda: all(client.is_subscribed for client in self.stomp), "STOMP's receipts")
+        self.await_progress()
+
+    def await_progress(self, clients=None):
+        """Until each client has the answer to a request that it has yet to send."""
+        for client, is_answered in [(client, client.await_answer()) for client in clients or self.live()]:
+            wait_until(is_answered, f"an answer for {client.actor}")
+
+    def settle(self):
+        """Stops the load until all that is owed must have come, and says so in the record."""
+        clients = self.live()
+        for client in clients:
+            client.busy = False
+        time.sleep(0.3)
+        for client in clients:
+            wait_until(lambda: client.answered == client.sent or client.fatal, f"the last answer for {client.actor}")
+        # Nothing obliges a broker to hurry, so wait for a last change's answer, and then for quiet.
+        for client in self.live(Subscriber):
+            sent, client.extra = client.sent, 1
+            wait_until(lambda: client.answered > sent or client.fatal, f"the last answer for {client.actor}")
+        counts = None
+        while counts != (counts := [client.events for client in clients + self.stomp]):
+            time.sleep(2)
+        self.record.note("settled")
+        for client in clients:
+            client.busy = True
+
+    def start_bench(self):
+        with open(self.cluster.folder / "logs" / "bench.log", "w") as log:
+            self.bench = subprocess.Popen(
+                [self.cluster.program, "bench", "--cluster", self.cluster.plan_folder / "cluster.json", "--scale", "0.004",
+                 "--seconds", "0", "--seed", str(self.dice.randint(1, 10**9)), "--check-all", "--threads", "1", "--json",
+                 "--patience", str(PATIENCE)], stdout=subprocess.PIPE, stderr=log, text=True)
+
+    def finish_bench(self):
+        if self.bench.poll() is not None:
+            raise Stuck("weir bench ended early")
+        self.bench.send_signal(signal.SIGINT)
+        report = self.bench.communicate(timeout=2 * PATIENCE)[0].splitlines()
+        self.record.note("bench", status=self.bench.returncode, report=report[-1] if report else "")
+
+    def close(self):
+        for client in self.stomp + self.everyone:
+            client.stop()
+        if self.bench:
+            self.bench.kill()

@@ -1,0 +1,51 @@
+"""The record of a run: every line that a client sent or got, and all that was done to it and to the cluster."""
+
+import json
+import threading
+import time
+
+PATIENCE = 60  # Seconds. Only a failing run waits this long.
+
+
+class Stuck(Exception):
+    """Something that is promised to happen did not."""
+
+
+def wait_until(condition, what):
+    deadline = time.monotonic() + PATIENCE
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise Stuck(f"gave up waiting for {what}")
+        time.sleep(0.05)
+    return result
+
+
+class Record:
+    """Lines of time, actor, verb and JSON. A request is timed before it is written and an answer after it is read, so
+    that lag in this process can only make the checker more lenient."""
+
+    def __init__(self, path):
+        self.file, self.lock, self.began = open(path, "w"), threading.Lock(), time.monotonic()
+
+    def now(self):
+        return time.monotonic() - self.began
+
+    def write(self, actor, verb, content):
+        text = content if isinstance(content, str) else json.dumps(content)
+        with self.lock:
+            if not self.file.closed:
+                self.file.write(f"{self.now():.6f}\t{actor}\t{verb}\t{text}\n")
+
+    def note(self, what, **details):
+        self.write("-", what, details)
+
+    def close(self):
+        with self.lock:
+            self.file.close()
+
+
+def read(path):
+    with open(path) as lines:
+        for line in lines:
+            at, actor, verb, text = line.split("\t", 3)
+            yield float(at), actor, verb, json.loads(text)

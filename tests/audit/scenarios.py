@@ -1,0 +1,273 @@
+"""What is done to the cluster and its clients. Each scenario starts from health, with the load running."""
+
+import dataclasses
+import re
+import signal
+import time
+
+import filters
+from clients import Publisher, Subscriber
+from cluster import holders
+from record import wait_until
+
+
+def linger(dice, least, most):
+    time.sleep(dice.uniform(least, most))
+
+
+def any_stream(cluster, dice):
+    """Its name, primary and backup."""
+    streams = {log: pair for log, pair in holders(cluster.await_health()).items() if log.startswith("stream")}
+    log = dice.choice(sorted(streams))
+    return log, *streams[log]
+
+
+def all_but(cluster, *names):
+    return [name for name in cluster.brokers() + cluster.etcd if name not in names]
+
+
+def two_deaths(cluster, crowd, dice):
+    """Both original holders of a stream die in turn and stay dead. Later they return with an old and an empty disk."""
+    _, primary, backup = any_stream(cluster, dice)
+    cluster.copy_disk(primary)
+    linger(dice, 1, 2)
+    for victim in (primary, backup):
+        cluster.kill(victim)
+        cluster.await_two_copies()
+    crowd.await_progress()
+    cluster.replace_disk(primary, old=True)
+    cluster.replace_disk(backup)
+    cluster.start(primary, backup)
+
+
+def overlapping_faults(cluster, crowd, dice):
+    """A pause, a crash and a one-way cut in one site, while a broker elsewhere and an etcd member are dead."""
+    site = dice.randrange(3)
+    paused, crashed, muted = dice.sample(cluster.brokers(site), 3)
+    far, member = dice.choice(cluster.brokers((site + 1) % 3)), dice.choice(cluster.etcd)
+    begin = [lambda: cluster.send(signal.SIGSTOP, paused), lambda: cluster.kill(crashed),
+             lambda: cluster.cut([muted], all_but(cluster, muted), one_way=True), lambda: cluster.kill(far, member)]
+    end = [lambda: cluster.send(signal.SIGCONT, paused), lambda: cluster.start(crashed), cluster.heal,
+           lambda: cluster.start(far, member)]
+    for step in dice.sample(begin, 4) + dice.sample(end, 4):
+        step()
+        linger(dice, 0.3, 1.1)
+
+
+def blackout(cluster, crowd, dice):
+    """Every broker and etcd member is killed at once, with some clients. They start again in any order."""
+    clients = dice.sample(crowd.live(), 6)
+    crowd.record.note("both_copies_crashed")
+    cluster.kill(*(nodes := all_but(cluster)))
+    for client in clients:
+        client.stop()
+        crowd.again(client)
+    for node in dice.sample(nodes, len(nodes)):
+        cluster.start(node)
+        linger(dice, 0, 0.4)
+
+
+def old_disk_first(cluster, crowd, dice):
+    """A whole site crashes, and the first broker back has an old disk and every chance to lead."""
+    _, primary, _ = any_stream(cluster, dice)
+    cluster.copy_disk(primary)
+    crowd.await_progress()
+    linger(dice, 1, 2)
+    cluster.await_health()
+    crowd.record.note("both_copies_crashed")
+    cluster.kill(*(site := cluster.brokers(cluster.site_of(primary))))
+    cluster.replace_disk(primary, old=True)
+    cluster.start(primary)
+    linger(dice, 2, 3)
+    cluster.start(*(name for name in site if name != primary))
+
+
+def etcd_without_quorum(cluster, crowd, dice):
+    """Everyone must carry on. Then a broker restarts as well, which may wait for etcd."""
+    members = dice.sample(cluster.etcd, 2)
+    # Roles that are on their way home would stop half way, and that is failover, which is allowed to wait.
+    places = None
+    while places != (places := holders(cluster.await_health())):
+        time.sleep(3.5)
+    cluster.kill(*members)
+    linger(dice, 2, 3)
+    crowd.await_progress()
+    cluster.kill(broker := dice.choice(cluster.brokers()))
+    linger(dice, 0.5, 1.5)
+    cluster.start(broker)
+    linger(dice, 0.5, 1.5)
+    cluster.start(*members)
+
+
+def site_cut_off(cluster, crowd, dice):
+    """With a crash on each side of the cut."""
+    site = dice.randrange(3)
+    inside = [*cluster.brokers(site), cluster.etcd[site]]
+    cluster.cut(inside, all_but(cluster, *inside))
+    linger(dice, 1, 2)
+    cluster.kill(*(victims := [dice.choice(cluster.brokers(site)), dice.choice(cluster.brokers((site + 1) % 3))]))
+    linger(dice, 1, 2)
+    cluster.start(*victims)
+    linger(dice, 0.5, 1)
+    cluster.heal()
+
+
+def subscribers_die_with_their_edge(cluster, crowd, dice):
+    """Each is in the middle of a burst of changes."""
+    for _ in range(2):
+        edge = dice.choice(crowd.live(Subscriber)).broker
+        victims = [client for client in crowd.live(Subscriber) if client.broker == edge]
+        sent = victims[0].sent
+        for client in victims:
+            client.extra = 40
+        while victims[0].sent < sent + 20:
+            time.sleep(0.001)
+        linger(dice, 0, 0.02)
+        cluster.kill(edge)
+        for client in victims:
+            client.stop()
+        linger(dice, 0, 1)
+        crowd.await_progress([crowd.again(client) for client in victims])
+        cluster.start(edge)
+        cluster.await_health()
+        crowd.await_progress()
+
+
+def clients_restart(cluster, crowd, dice):
+    """Subscribers are killed or leave cleanly, and publishers are killed, one of them along with a stream's primary."""
+    for how in (signal.SIGKILL, signal.SIGTERM):
+        for client in dice.sample(crowd.live(Subscriber), 4):
+            client.extra = 20 * (how == signal.SIGKILL)
+            linger(dice, 0.05, 0.12)
+            client.stop(how)
+            linger(dice, 0, 0.2)
+            crowd.again(client)
+        crowd.await_progress()
+    _, primary, _ = any_stream(cluster, dice)
+    cluster.kill(primary)
+    for client in crowd.live(Publisher):
+        client.stop()
+        crowd.again(client)
+    crowd.await_progress()
+    cluster.start(primary)
+
+
+def second_processes(cluster, crowd, dice):
+    """They take names whose first processes are busy or paused, and a broker dies before the paused ones wake."""
+    busy, paused = zip(dice.sample(crowd.live(Publisher), 2), dice.sample(crowd.live(Subscriber), 2))
+    for client in paused:
+        client.send(signal.SIGSTOP)
+    crowd.await_progress([crowd.again(client) for client in busy + paused])
+    cluster.kill(edge := paused[1].broker)
+    for client in paused:
+        client.send(signal.SIGCONT)
+    for client in busy + paused:
+        client.await_end()
+    cluster.start(edge)
+
+
+def stopped_subscriber(cluster, crowd, dice):
+    """It must catch up from logs whose primary has changed, while nobody else waits for it."""
+    [slow] = [client for client in crowd.live(Subscriber) if client.name == crowd.recorder]
+    falls = lambda: sum(cluster.logged(how, slow.name.name) for how in ("session_fell_behind", "hold_overflowed"))
+    before = falls()
+    slow.send(signal.SIGSTOP)
+    wait_until(lambda: falls() > before, "the stopped session to fall behind")
+    crowd.await_progress([client for client in crowd.live() if client is not slow])
+    _, primary, _ = any_stream(cluster, dice)
+    slow.send(signal.SIGCONT)
+    linger(dice, 0, 0.05)
+    cluster.kill(primary)
+    crowd.await_progress()
+    cluster.start(primary)
+
+
+def join_and_retire(cluster, crowd, dice):
+    """A new broker joins. An old one is drained and stopped, or dies, and is retired. Then the next one dies."""
+    site = dice.randrange(3)
+    leaver, next_victim = dice.sample(cluster.brokers(site), 2)
+    cluster.sites["abc"[site]].append(f"127.{site + 1}.0.{len(cluster.sites['abc'[site]]) + 1}")
+    cluster.plan()
+    cluster.start(newcomer := cluster.brokers(site)[-1])
+    cluster.await_status(lambda status: status["exit"] == 0 and newcomer in (b["name"] for b in status["brokers"]),
+                         f"{newcomer} to join")
+    if dice.random() < 0.5:
+        cluster.order("drain", leaver, "--timeout", "60")
+    cluster.kill(leaver)
+    cluster.order("drain", leaver, "--retire", "--timeout", "60")
+    cluster.retired.add(leaver)
+    cluster.await_health()
+    cluster.kill(next_victim)
+    cluster.replace_disk(next_victim)
+    crowd.await_progress()
+    cluster.start(next_victim)
+
+
+def rolling_restart(cluster, crowd, dice):
+    """As for an upgrade, with some drained first. It shortens the session limit, for what follows."""
+    cluster.options = ["--set", "session_limit=10s"]
+    for index, broker in enumerate(dice.sample(cluster.brokers(), 9)):
+        if is_drained := index % 4 == 0:
+            cluster.order("drain", broker, "--timeout", "60")
+        cluster.kill(broker, how=signal.SIGTERM)
+        cluster.start(broker)
+        if is_drained:
+            cluster.order("drain", broker, "--undo")
+        cluster.await_health()
+
+
+def start_afresh(cluster, crowd, name):
+    crowd.record.note("may_end", firm=name.firm, name=name.name, code="session_deleted")
+    cluster.order("session", "delete", f"{name.firm}/{name.name}" if cluster.secure else name.name)
+    return crowd.add(Subscriber, dataclasses.replace(name, life=name.life + 1), standing=filters.draw(crowd.dice))
+
+
+def expiry_and_deletion(cluster, crowd, dice):
+    """One session stays away and one stops reading. Each must be told, even through a failover. A third is deleted."""
+    away, stopped, deleted = dice.sample([c for c in crowd.live(Subscriber) if c.name != crowd.recorder], 3)
+    for client in (away, stopped):
+        crowd.record.note("may_end", firm=client.name.firm, name=client.name.name, code="session_expired")
+    away.stop()
+    stopped.send(signal.SIGSTOP)
+    start_afresh(cluster, crowd, deleted.name)
+    deleted.await_end()
+    for client in (away, stopped):
+        known_as = f"{client.name.firm}/{client.name.name}" if cluster.secure else client.name.name
+        wait_until(lambda: cluster.logged("session_expired", known_as), f"{known_as} to expire")
+    cluster.await_health()
+    cluster.kill(away.broker)
+    stopped.send(signal.SIGCONT)
+    stopped.await_end()
+    for client in (away, stopped, away):
+        crowd.again(client).await_end()
+    cluster.start(away.broker)
+    for client in (away, stopped):
+        start_afresh(cluster, crowd, client.name)
+
+
+def both_copies_gone(cluster, crowd, dice):
+    """Two holders lose their disks together. Whoever has a gap must be told, and the operator must have a way on."""
+    absent = dice.choice(crowd.live(Subscriber))
+    absent.stop()
+    linger(dice, 0.5, 1)
+    _, *pair = any_stream(cluster, dice)
+    crowd.record.note("may_end", code="data_lost")
+    cluster.kill(*pair)
+    for broker in pair:
+        cluster.replace_disk(broker)
+    cluster.start(*pair)
+    linger(dice, 4, 5)
+    status = cluster.await_status(lambda status: all(b["up"] or b["retired"] for b in status["brokers"]), "restarts")
+    for log in re.findall(r"^((?:stream|sessions)-\S+): ", "\n".join(status["problems"]), re.MULTILINE):
+        cluster.order("recover", log, "--on", pair[0], "--empty")
+    cluster.await_health()
+    crowd.again(absent)
+    for client in crowd.stomp:
+        client.stop()
+    crowd.gather("-later")
+
+
+IN_ANY_ORDER = [two_deaths, overlapping_faults, blackout, old_disk_first, etcd_without_quorum, site_cut_off,
+                subscribers_die_with_their_edge, clients_restart, second_processes, stopped_subscriber, join_and_retire]
+# These end sessions on purpose, so `weir bench` has finished by then.
+WITH_LOSSES = [expiry_and_deletion, both_copies_gone]
