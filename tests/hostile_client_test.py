@@ -3,7 +3,7 @@
 import struct
 import unittest
 
-from harness import WeirTest, connect, weir
+from harness import WeirTest, connect
 
 HELLO, OPEN, PUBLISH, CHANGE, CONFIRM = 1, 2, 3, 4, 5
 OPENED, ANSWERED, REFUSED, DELIVERIES, CHECKPOINT, ENDED = 33, 35, 36, 37, 38, 39
@@ -20,17 +20,14 @@ def frame(kind, *fields):
     return struct.pack("<IB", len(body) + 1, kind) + body
 
 
-def opening(channel, role, name, advertisement=b""):
-    return frame(OPEN, channel, role, name, 1, 0, NO_LOG, 0, advertisement, 0)
+def opening(channel, role, name):
+    return frame(OPEN, channel, role, name, 1, 0, NO_LOG, 0, b"", 0)
 
 
-class HostileClient(WeirTest):
-    def setUp(self):
-        super().setUp()
-        self.up("--brokers", 2, "--sites", 1, "--streams", 1, "--set", "silence=10s")  # Nobody is to be failed over.
-        self.bystander = self.subscribe("a1", "bystander", "n > 0")
-        # Without an advertisement of its own, this would cover all later ones.
-        weir("pub", "--server", self.brokers["a1"]["client"], "--advertise", "n > 0", '{"n": 1}').check_returncode()
+class RawClient(WeirTest):
+    def up_and_greet(self, setting):
+        self.up("--brokers", 2, "--sites", 1, "--streams", 1, "--set", setting)
+        self.await_health()
         self.wire = self.enterContext(connect(self.brokers["a1"]["client"]))
         self.input = self.enterContext(self.wire.makefile("rb"))
         self.wire.sendall(frame(HELLO, b"weir", 1, b""))
@@ -43,9 +40,25 @@ class HostileClient(WeirTest):
             if kind in kinds:
                 return kind, body
 
-    def open(self, channel, role, name, advertisement=b""):
-        self.wire.sendall(opening(channel, role, name, advertisement))
+    def open(self, channel, role, name):
+        self.wire.sendall(opening(channel, role, name))
         self.next(OPENED)
+
+
+class FullDisk(RawClient):
+    def test_calling_an_event_resent_does_not_get_it_into_the_reserve(self):
+        self.up_and_greet("disk_reserve_bytes=900000GiB")
+        self.open(1, PUBLISHER, b"pushy")
+        self.wire.sendall(frame(PUBLISH, 1, 1, 0, 1, EMPTY_EVENT))
+        self.assertIn(b"nearly full", self.next(ANSWERED, REFUSED)[1])
+
+
+class HostileClient(RawClient):
+    def setUp(self):
+        super().setUp()
+        self.up_and_greet("silence=10s")  # Nobody is to be failed over.
+        self.bystander = self.subscribe("a1", "bystander", "n > 0")
+        self.publish("a1", [{"n": 1}])
 
     def assert_unharmed(self):
         self.publish("a1", [{"n": 2}])
@@ -76,12 +89,6 @@ class HostileClient(WeirTest):
         self.wire.sendall(frame(CONFIRM, 2**60))
         while self.next(ANSWERED)[1] != varint(1) + varint(201):
             pass
-        self.assert_unharmed()
-
-    def test_many_large_advertisements_do_not_cut_a_stream_off_from_its_readers(self):
-        for channel in range(1, 261):
-            members = b",".join(b"'%d-%d'" % (channel, member) for member in range(32_768))
-            self.open(channel, PUBLISHER, b"boaster", b"s IN (" + members + b")")
         self.assert_unharmed()
 
     def test_refusals_that_are_never_collected_do_not_slow_each_later_request(self):

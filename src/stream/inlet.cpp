@@ -77,6 +77,7 @@ void Inlet::finish_opening(Seat seat) {
   const Ledger::Publisher& publisher = *ledger_.find(channel.name);
   channel.is_open = true;
   channel.id_base = publisher.id_base;
+  channel.ids_possibly_seen = publisher.ids_possibly_seen;
   channel.taken = publisher.outcomes.taken;
   wire::write(network_.output(seat.connection),
               wire::Opened{seat.channel, replica_.id(), channel.taken, channel.id_base, channel.name});
@@ -102,7 +103,8 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
   if (has_too_many_events(publish)) return end(seat, {Code::protocol_error, "a frame had too many events"}), true;
 
   // An event that is being sent again may have been delivered just before a power cut, so it is too late to refuse it.
-  const bool is_full = replica_.is_disk_nearly_full() && !publish.resent;
+  const bool may_have_been_seen = publish.resent && channel.id_base + publish.first <= channel.ids_possibly_seen;
+  const bool is_full = replica_.is_disk_nearly_full() && !may_have_been_seen;
   std::vector<Refusal> refusals;
   for (Reader in(publish.events); !in.empty();) {
     const wire::Publication publication{channel.name, channel.id_base + ++channel.taken, in.sized_bytes()};

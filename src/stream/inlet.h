@@ -34,6 +34,7 @@ class Inlet {
     std::optional<Filter> advertisement;
     bool is_open = false;
     std::uint64_t id_base = 0, taken = 0, answered = 0;
+    std::uint64_t ids_possibly_seen = 0;
   };
   using Channels = std::map<Seat, Channel>;
 
