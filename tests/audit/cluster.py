@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 from record import PATIENCE, Stuck, wait_until
@@ -147,6 +148,12 @@ class Cluster:
 
     def await_health(self):
         return self.await_status(lambda status: status["exit"] == 0, "weir status to exit 0")
+
+    def await_calm(self):
+        """Until no role has moved for longer than the setting `settle`."""
+        places = None
+        while places != (places := holders(self.await_health())):
+            time.sleep(3.5)
 
     def await_two_copies(self):
         """As good as it gets while a dead broker is still on the roster."""

@@ -85,10 +85,7 @@ def old_disk_first(cluster, crowd, dice):
 def etcd_without_quorum(cluster, crowd, dice):
     """Everyone must carry on. Then a broker restarts as well, which may wait for etcd."""
     members = dice.sample(cluster.etcd, 2)
-    # Roles that are on their way home would stop half way, and that is failover, which is allowed to wait.
-    places = None
-    while places != (places := holders(cluster.await_health())):
-        time.sleep(3.5)
+    cluster.await_calm()  # A role on its way home might stop half way, and failover is allowed to wait.
     cluster.kill(*members)
     linger(dice, 2, 3)
     crowd.await_progress()
@@ -170,6 +167,7 @@ def stopped_subscriber(cluster, crowd, dice):
     """It must catch up from logs whose primary has changed, while nobody else waits for it."""
     [slow] = [client for client in crowd.live(Subscriber) if client.name == crowd.recorder]
     falls = lambda: sum(cluster.logged(how, slow.name.name) for how in ("session_fell_behind", "hold_overflowed"))
+    cluster.await_calm()  # Or its group may move, which leaves it absent rather than behind.
     before = falls()
     slow.send(signal.SIGSTOP)
     wait_until(lambda: falls() > before, "the stopped session to fall behind")
