@@ -65,9 +65,8 @@ bool Outlet::is_filtered(const Child& child) const {
 }
 
 /// Reads one chunk of the log for children that are all at the same place, so that each event is matched once.
-void Outlet::read_for(const std::vector<Reading*>& children) {
+void Outlet::read_for(const std::vector<Reading*>& children, Position limit) {
   Chain& chain = replica_.chain();
-  const Position limit = limit_of(*children.front());
   for (Reading* child : children) audience_.choose(*child, !is_filtered(*child));
   std::size_t bytes = 0;
   Position cursor = children.front()->cursor;
@@ -137,17 +136,26 @@ void Outlet::work() {
   std::ranges::stable_sort(readers_, {}, &Reading::cursor);
   for (auto first = readers_.begin(); first != readers_.end(); first += together_.size()) {
     together_.assign(first, std::ranges::upper_bound(first, readers_.end(), (*first)->cursor, {}, &Reading::cursor));
-    read_for(together_);
+    read_for(together_, replica_.committed());
     for (Reading* child : together_) flush(*child);
   }
-  // Replays take turns, so that however many there are, live events wait for one chunk at most.
-  if (!replays.empty()) {
-    together_.assign(1, replays[next_replay_++ % replays.size()]);
-    read_for(together_);
-    flush(*together_.front());
-    if (replays.size() > 1) context_.wake_at(context_.now);
-  }
+  if (!replays.empty()) advance(replays);
   if (context_.chores) trim();
+}
+
+/// Reads one chunk in all, so that however many replays there are, live events wait no longer than that.
+/// After an outage every edge wants much the same range, so replays gather into convoys that share the reading: every
+/// other chunk goes to the hindmost, and a chunk ends where it meets the next.
+void Outlet::advance(std::vector<Reading*>& replays) {
+  std::ranges::stable_sort(replays, {}, &Reading::cursor);
+  const std::size_t chosen = ++next_replay_ % 2 ? next_replay_ / 2 % replays.size() : 0;
+  const auto convoy = std::ranges::equal_range(replays, replays[chosen]->cursor, {}, &Reading::cursor);
+  together_.assign(convoy.begin(), convoy.end());
+  Position limit = convoy.end() == replays.end() ? replica_.committed() : (*convoy.end())->cursor;
+  for (const Reading* child : together_) limit = std::min(limit, limit_of(*child));
+  read_for(together_, limit);
+  for (Reading* child : together_) flush(*child);
+  if (replays.size() > 1) context_.wake_at(context_.now);
 }
 
 void Outlet::trim() {

@@ -40,7 +40,8 @@ class Outlet : public Parent {
   void place_markers(Reading& child);
   bool can_take(const Reading& child) const;
   Position limit_of(const Reading& child) const;
-  void read_for(const std::vector<Reading*>& children);
+  void read_for(const std::vector<Reading*>& children, Position limit);
+  void advance(std::vector<Reading*>& replays);
   void flush(Reading& child);
   void send(Reading& child, bool lost = false);
   void trim();
