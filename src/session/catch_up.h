@@ -26,6 +26,7 @@ class CatchUp {
   void fall_behind(Session& session, Cut sent);
   /// Whether start() would do anything.
   bool has_waiting() const { return !waiting_.empty(); }
+  bool is_replaying() const { return !cohorts_.empty(); }
   /// Sends off whoever can go. `now` is the edge's cut.
   void start(const Cut& now);
   void work();

@@ -258,6 +258,12 @@ void Edge::deliver() {
   }
 }
 
+/// Sessions that arrive together are better replayed together, since a few cost the streams as much as many.
+bool Edge::is_gathering_cohort() const {
+  if (catch_up_.is_replaying() && !(to_install_.empty() && to_join_.empty())) return true;
+  return !to_install_.empty() && context_.now - joins_began_ < context_.settings.heartbeat;
+}
+
 void Edge::work() {
   intake_.pull();
   deliver();
@@ -272,9 +278,7 @@ void Edge::work() {
   if (!to_install_.empty() || !to_admit_.empty() || !to_wake_.empty()) context_.wake_at(context_.now);
 
   for (Line* line : dispatcher_.written()) check_backlog(*line);
-  // Sessions that arrive together are better replayed together.
-  const bool more_are_coming = !to_install_.empty() && context_.now - joins_began_ < context_.settings.heartbeat;
-  if (catch_up_.has_waiting() && !more_are_coming) catch_up_.start(cut());
+  if (catch_up_.has_waiting() && !is_gathering_cohort()) catch_up_.start(cut());
   if (context_.chores) do_chores();
   checkpoint_lines();
   send_checkpoints();

@@ -59,6 +59,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   void displace(Session& holder, const wire::Open& open);
   void finish_opening(Session& session);
   void join(int& budget);
+  bool is_gathering_cohort() const;
   void end(Session& session, Error why);
   void end_for_good(Group& group, const Registry::Session& record, Code code);
   void stop_delivering(Session& session);
