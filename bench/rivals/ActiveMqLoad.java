@@ -1,6 +1,6 @@
 // Plays a Tidewater trace's events to its standing subscriptions through ActiveMQ, with the JMS client.
 //   java ActiveMqLoad.java TRACE DELIVERIES one-topic|by-symbol
-// Prints when the clock started, and writes a line for each delivery: subscriber, subscription, event, microseconds late.
+// Prints when the clock started, and writes a line for each delivery: subscriber, subscription, event, delay in µs.
 
 import java.nio.file.*;
 import java.util.*;
