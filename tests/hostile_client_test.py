@@ -104,7 +104,7 @@ class HostileClient(RawClient):
         self.wire.settimeout(5)
         with self.assertRaises(TimeoutError):
             for first in range(1, 4_000_000, 10_000):  # The answers would come to 280 MB.
-                self.wire.sendall(b"".join(opening(channel, SUBSCRIBER, b"") for channel in range(first, first + 10_000)))
+                self.wire.sendall(b"".join(opening(first + step, SUBSCRIBER, b"") for step in range(10_000)))
         self.assert_unharmed()
 
 

@@ -218,9 +218,10 @@ class Judge:
     def versions_of(self, lineage, outcomes):
         timelines = collections.defaultdict(lambda: [Version(None, -math.inf)])
         for index, process in enumerate(lineage):
-            answers = [(place, line) for place, line in enumerate(process.got) if line.message["type"] in ("ack", "error")]
+            answers = [(place, line) for place, line in enumerate(process.got)
+                       if line.message["type"] in ("ack", "error")][:len(process.sent)]
             most = max(count for owner, count in outcomes if owner == index)
-            for (sent, change), answer in itertools.zip_longest(process.sent[:len(answers) + most], answers[:len(process.sent)]):
+            for (sent, change), answer in itertools.zip_longest(process.sent[:len(answers) + most], answers):
                 if change.get("filter") == filters.MALFORMED or answer and answer[1].message["type"] == "error":
                     continue
                 timeline, version = timelines[change["id"]], Version(change.get("filter"), sent)
@@ -238,8 +239,7 @@ class Judge:
         last = lineage[-1]
         # A session that was told of its end may lack the newest events, but none before one that it was given.
         was_told = any(process.fatal() not in (None, "fenced") for process in lineage)
-        due_by = max((note.at for note in self.history.notes["settled"] if not was_told and
-                      note.at < (last.ended if last.kind != "stomp" else last.got[-1].at + 10 if last.got else math.inf)),
+        due_by = max((note.at for note in self.history.notes["settled"] if not was_told and note.at < last.ended),
                      default=-math.inf)
         newest = {}
         for event in map(self.events.get, arrivals):
@@ -259,7 +259,8 @@ class Judge:
                 self.seen["deliveries owed while a change was in flight"] += end - first > 1
                 deadline = deadlines[end] if end < len(timeline) else (math.inf,)
                 if serial in arrivals:
-                    self.require(arrivals[serial] < deadline, "no loss", last, self.ids[serial], "came after a later ack")
-                elif deadline != (math.inf,) or event.acknowledged < due_by or event.rank < newest.get(event.publisher, ()):
+                    self.require(arrivals[serial] < deadline, "no loss", last, self.ids[serial], "came too late")
+                elif (deadline != (math.inf,) or event.acknowledged < due_by
+                      or event.rank < newest.get(event.publisher, ())):
                     self.require(False, "no loss", last, self.ids[serial], f"sent at {event.sent} never came")
         self.seen["deliveries owed over STOMP" if last.kind == "stomp" else "deliveries owed"] += len(owed)

@@ -40,7 +40,8 @@ class Cluster:
     def plan(self):
         lines = [f'data = "{self.folder}/data"']
         for number, (site, hosts) in enumerate(self.sites.items(), 1):
-            lines += ["[[site]]", f'name = "{site}"', f"brokers = {json.dumps(hosts)}", f'etcd = ["127.{number}.0.200"]']
+            lines += ["[[site]]", f'name = "{site}"', f"brokers = {json.dumps(hosts)}",
+                      f'etcd = ["127.{number}.0.200"]']
         lines += ["[settings]", *(f'{name} = "{value}"' for name, value in SETTINGS.items())]
         (self.folder / "sites.toml").write_text("\n".join(lines))
         subprocess.run([self.program, "plan", self.folder / "sites.toml", "--out", self.plan_folder,
@@ -66,7 +67,8 @@ class Cluster:
         for name in names:
             self.record.note("start", node=name)
             command = (["sh", self.plan_folder / "etcd" / f"{name}.sh"] if name in self.etcd else
-                       [self.program, "broker", "--config", self.plan_folder / "brokers" / f"{name}.toml", *self.options])
+                       [self.program, "broker", "--config", self.plan_folder / "brokers" / f"{name}.toml",
+                        *self.options])
             with open(self.folder / "logs" / f"{name}.log", "a") as log:
                 self.running[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                                       start_new_session=True)

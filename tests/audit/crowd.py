@@ -78,9 +78,9 @@ class Crowd:
     def start_bench(self):
         with open(self.cluster.folder / "logs" / "bench.log", "w") as log:
             self.bench = subprocess.Popen(
-                [self.cluster.program, "bench", "--cluster", self.cluster.plan_folder / "cluster.json", "--scale", "0.004",
-                 "--seconds", "0", "--seed", str(self.dice.randint(1, 10**9)), "--check-all", "--threads", "1", "--json",
-                 "--patience", str(PATIENCE)], stdout=subprocess.PIPE, stderr=log, text=True)
+                [self.cluster.program, "bench", "--cluster", self.cluster.plan_folder / "cluster.json", "--json",
+                 "--scale", "0.004", "--seconds", "0", "--seed", str(self.dice.randint(1, 10**9)), "--check-all",
+                 "--threads", "1", "--patience", str(PATIENCE)], stdout=subprocess.PIPE, stderr=log, text=True)
 
     def finish_bench(self):
         if self.bench.poll() is not None:

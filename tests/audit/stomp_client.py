@@ -28,17 +28,18 @@ class StompSubscriber:
     def __init__(self, cluster, name, seed, selector):
         self.cluster, self.record, self.name, self.selector = cluster, cluster.record, name, selector
         self.dice, self.events, self.is_subscribed, self.is_stopping = random.Random(seed), 0, False, False
-        self.thread = threading.Thread(target=self._run, daemon=True)
-        self.thread.start()
+        self.actor = None
+        threading.Thread(target=self._run, daemon=True).start()
 
     def stop(self):
+        if self.actor and not self.is_stopping:
+            self.record.write(self.actor, "ended", {})
         self.is_stopping = True
 
     def _run(self):
         while not self.is_stopping:
             try:
-                self.broker = self.dice.choice(self.cluster.brokers())
-                host, port = self.cluster.nodes[self.broker]["stomp"].split(":")
+                host, port = self.cluster.nodes[self.dice.choice(self.cluster.brokers())]["stomp"].split(":")
                 wire = socket.create_connection((host, int(port)), timeout=3)
                 if self.name.credential:
                     wire = ssl.create_default_context(cafile=self.cluster.ca).wrap_socket(wire, server_hostname=host)
@@ -49,8 +50,9 @@ class StompSubscriber:
             time.sleep(0.2)
 
     def _converse(self, wire):
-        self.actor = actor = f"{self.name.firm}/{self.name.name}#{next(processes)}"
+        actor = f"{self.name.firm}/{self.name.name}#{next(processes)}"
         self.record.write(actor, "began", self.name.describe("stomp"))
+        self.actor = actor
         wire.sendall(frame("CONNECT", {"accept-version": "1.2", "host": "weir", "client-id": self.name.name,
                                        "passcode": self.name.credential or "", "heart-beat": "0,500"}))
         for command, headers, body in frames(wire):
