@@ -60,7 +60,10 @@ narrow on loopback, so that one rests on the simulator.
 
 ## Runs
 
-RUNS
+Seeds 1, 2 and 4 to 14 passed, the even ones with `--secure`, on a machine with two or three times as much work as cores.
+Seeds 1, 2 and 4 passed only after the corrections below, and seed 3 was a partial run. Seeds 11 to 14 ran on `e73e015`,
+after all the fixes on this page. Each of those four checked 54,000 to 60,000 acknowledged events, about 9,000 acknowledged
+changes, 175,000 to 220,000 owed deliveries and 30,000 or more over STOMP, besides the 250,000 or so of `weir bench`.
 
 No run showed a wrong answer from Weir. The audit itself was wrong four times, apart from plain slips:
 
