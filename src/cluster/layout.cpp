@@ -11,7 +11,7 @@ constexpr std::size_t kLocalChoices = 5, kChoicesInEachOtherSite = 2;
 }
 
 Layout::Layout(Roster roster, std::uint32_t relay_fanout)
-    : roster_(std::move(roster)), relay_fanout_(std::max(2u, relay_fanout)), sites_(roster_.shape.sites) {
+    : roster_(std::move(roster)), relay_fanout_(relay_fanout == 1 ? 2 : relay_fanout), sites_(roster_.shape.sites) {
   for (std::uint32_t id = 0; id < roster_.members.size(); ++id)
     sites_[roster_.members[id].site % sites_.size()].push_back(BrokerId{id});
 }
@@ -66,13 +66,16 @@ std::vector<BrokerId> Layout::holders(LogId log) const {
   return list;
 }
 
-std::uint32_t Layout::relay_tiers(BrokerId broker) const { return site_of(broker).size() > relay_fanout_ ? 2 : 1; }
+std::uint32_t Layout::relay_tiers(BrokerId broker) const {
+  if (relay_fanout_ == 0) return 0;
+  return site_of(broker).size() > relay_fanout_ ? 2 : 1;
+}
 
 std::vector<BrokerId> Layout::relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const {
   const auto& ring = site_of(child);
   const std::size_t lanes = roster_.shape.lanes, first_slot = 2 * streams_in_site();
   std::vector<BrokerId> list;
-  if (tier == 1) {
+  if (tier == 1 || relay_fanout_ == 0) {
     extend(list, ring, first_slot + lane, 1);
     extend(list, ring, first_slot + lanes + streams_in_site() + lane, kLocalChoices - 2);
   } else {

@@ -30,7 +30,7 @@ struct Settings {
 
   bool acknowledge_before_flush = false;  ///< Trades safety in a power cut of both copies for latency.
   std::string summary_policy = "merged";  ///< "merged", "exact" or "flood".
-  std::uint32_t relay_fanout = 40;        ///< A site with more brokers gets a second tier of relays.
+  std::uint32_t relay_fanout = 40;        ///< A site with more brokers gets a second tier of relays. 0 is no relays.
 
   std::uint64_t segment_bytes = 16 << 20;
   std::uint64_t cache_bytes = 4 << 20;            ///< Of each stream's newest entries, kept in memory.

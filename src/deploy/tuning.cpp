@@ -82,7 +82,7 @@ const std::map<std::string_view, Setter>& setters() {
       {"session_limit", time(&Tuning::session_limit, 1ms)},
       {"acknowledge_before_flush", yes_or_no(&Tuning::acknowledge_before_flush)},
       {"summary_policy", one_of(&Tuning::summary_policy, {"merged", "exact", "flood"})},
-      {"relay_fanout", count(&Tuning::relay_fanout, 2, 100'000)},
+      {"relay_fanout", count(&Tuning::relay_fanout, 0, 100'000)},
       {"segment_bytes", size(&Tuning::segment_bytes)},
       {"cache_bytes", size(&Tuning::cache_bytes, 0)},
       {"unsaved_bytes", size(&Tuning::unsaved_bytes)},
