@@ -34,6 +34,34 @@ At 80 brokers (27 edges in the site, 25,000 filters each). An edge wants 9.1% of
 
 At 9 brokers (222,000 filters an edge) the default pulls 1.23 times for 0.066 updates; exact covering needs 2.9 updates.
 
+## End to end
+
+The same three policies in real brokers (`bench/load/tradeoffs routing nine`; raw rows in `bench/results/tradeoffs/`).
+Medians of three alternating runs on a quiet 16-core machine, the load generator included. Nothing was wrong in any run
+that finished.
+
+| Cluster and load | Policy | Delivery p50, p99 (ms) | Change p99 | Cores | Memory | Pulled / wanted | Edge updates / change | Between sites |
+|---|---|---|---|---|---|---|---|---|
+| 9 brokers, 0.3 of Tidewater, 6 s | **merged** | 5.1, 8.5 | 23 | 4.0 | 1.5 GB | 1.29 | 0.36 | 22 MB/s |
+| | exact | 6.4, 36 | 94 | 5.9 | 3.3 GB | 1.00 | 3.08 | 38 MB/s |
+| | flood | 5.0, 8.1 | 22 | 3.8 | 0.8 GB | 4.5 | 0 | 37 MB/s |
+| 80 brokers, 2M filters, a quarter of the rates, 8 s | **merged** | 7.7, 35 | 100 | 19.4 | 7.9 GB | 1.71 | 1.36 | 17 MB/s |
+| | exact | did not finish in 45 s, three times of three; the others take about 20 | | | | | | |
+| | flood | 8.2, 37 | 109 | 19.8 | 3.5 GB | 10.5 | 0 | 32 MB/s |
+
+Exact covering loses outright. Its updates cost more between sites than the events that it keeps off those links.
+
+The guess that flooding would cost processor time was wrong at these rates. An edge rejects an unwanted event about as
+cheaply as a relay withholds it, and loopback carries bytes for next to nothing. On one machine flooding ties on latency
+and cores, takes half the memory and loads filters three times as fast. What summaries buy is network: a sixth of the events
+into each edge at 80 brokers, and 54 to 58% of the bytes between sites. Under flooding every edge takes the whole feed however
+many edges there are, so adding brokers cannot raise the event rate. Merged stays the default for that reason, and a small
+cluster on one fast network may well prefer `summary_policy=flood`. The full event rate at 80 brokers was not compared,
+since that machine has no room for it.
+
+Updates per change are far above the 0.24 of the table before. These runs count the first seconds after loading, and
+at a quarter of the rate of change, where the other counts a settled cluster. That is the likely cause; it was not isolated.
+
 ## Why not one box a key
 
 On Tidewater it would do: a tenth more traffic for a third fewer updates and half the entries. It fails when filters

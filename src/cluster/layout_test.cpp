@@ -27,6 +27,11 @@ TEST(Layout, BothCopiesOfEveryLogAreInOneSite) {
   }
 }
 
+TEST(Layout, WithAFanoutOfZeroEdgesAttachToTheStreams) {
+  EXPECT_EQ(Layout(roster_of(80), 0).relay_tiers(BrokerId{7}), 0u);
+  EXPECT_EQ(Layout(roster_of(80), 40).relay_tiers(BrokerId{7}), 1u);
+}
+
 TEST(Layout, NoneOfEightyBrokersHasTwoHeavyRoles) {
   const Roster roster = roster_of(80);
   const Layout layout(roster, 40);
