@@ -42,8 +42,11 @@ void Relay::want_lanes() {
   intake_.want(lanes & ~flow::LaneSet{0} >> (flow::kMostLanes - context_.roster.shape.lanes));
 }
 
-bool Relay::is_congested(const Child& child) const {
-  return peers_.backlog(child.link) > context_.settings.link_backlog_bytes;
+/// It stays so until the link has half drained: every gap costs the child a round trip, so one long is better than
+/// many.
+bool Relay::is_congested(Subscriber& child) const {
+  const std::uint64_t limit = context_.settings.link_backlog_bytes;
+  return child.is_skipped = peers_.backlog(child.link) > (child.is_skipped ? limit / 2 : limit);
 }
 
 void Relay::consume(const flow::Batch& batch) {

@@ -33,13 +33,14 @@ class Relay : public Parent, private Consumer {
   };
   struct Subscriber : Child {
     flow::LaneSet lanes = 0;
+    bool is_skipped = false;
     std::vector<Progress> streams;
   };
 
   void consume(const flow::Batch& batch) override;
   void send(Subscriber& child, flow::Stream stream, bool lost = false);
   void send_news(Subscriber& child);
-  bool is_congested(const Child& child) const;
+  bool is_congested(Subscriber& child) const;
   template <class Visit>
   void for_each_child(Visit&& visit);
 
