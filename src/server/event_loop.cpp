@@ -33,10 +33,7 @@ void EventLoop::run(Protocol& protocol) {
 Instant EventLoop::turn(Protocol& protocol, Instant due) {
   due = std::min(due, network_.due());
   // Work that is already waiting, such as the next slice of a long job, gains nothing from a pause.
-  if (const Instant now = Instant::clock::now(); due > now && pacer_.next_turn() > now) {
-    std::this_thread::sleep_until(pacer_.next_turn());
-    pacer_.on_woken(Instant::clock::now() - pacer_.next_turn());
-  }
+  if (due > Instant::clock::now()) std::this_thread::sleep_until(pacer_.next_turn());
 
   bool has_mail = false;
   for (const epoll_event& event : poller_.wait(due)) {

@@ -218,18 +218,5 @@ TEST(Pacer, LetsAFewTurnsThroughAfterARestAndThenKeepsThePace) {
   EXPECT_NEAR((now - rested) / 500us, 1000, 10);
 }
 
-TEST(Pacer, SlowsDownWhileItIsWokenLateAndRecovers) {
-  Pacer pacer(1ms);
-  const auto gap_after = [&](Duration late) {
-    for (int turn = 0; turn < 200; ++turn) pacer.on_woken(late);
-    const Instant start = pacer.next_turn();
-    pacer.on_turn(start, 0);
-    return pacer.next_turn() - start;
-  };
-  EXPECT_EQ(gap_after(60us), 1ms);
-  EXPECT_EQ(gap_after(5ms), 4ms);
-  EXPECT_EQ(gap_after(60us), 1ms);
-}
-
 }  // namespace
 }  // namespace weir::server

@@ -12,24 +12,17 @@ class Pacer {
  public:
   explicit Pacer(Duration pace) : pace_(pace) {}
 
-  /// The loop slept until next_turn() and got the processor back this much later.
-  void on_woken(Duration late) { lateness_ += (std::min(late, 8 * pace_) - lateness_) / 16; }
-
+  /// A relay writes to dozens of children in a turn, and so has the most to gain from fewer turns.
   void on_turn(Instant start, std::size_t writes) {
-    // A relay writes to dozens of children in a turn, and so has the most to gain from fewer turns.
-    const Duration rest = std::clamp<Duration>(writes * pace_ / 12, pace_, 2 * pace_);
-    // Waking late means that the machine is short of processors. Frequent small turns are then the first thing to give
-    // up: they would take the time that the busiest brokers need for work that cannot be batched away.
-    const Duration courtesy = std::clamp<Duration>(4 * (lateness_ - kUsualLateness), 0s, 3 * pace_);
-    next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) + rest + courtesy;
+    next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) +
+            std::clamp<Duration>(writes * pace_ / 12, pace_, 2 * pace_);
   }
   Instant next_turn() const { return next_; }
 
  private:
   static constexpr int kTurnsInHand = 6;
-  static constexpr Duration kUsualLateness = 200us;
 
-  Duration pace_, lateness_{};
+  Duration pace_;
   Instant next_;
 };
 
