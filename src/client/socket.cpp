@@ -9,6 +9,8 @@
 #include <memory>
 #include <string>
 
+#include "base/tcp.h"
+
 namespace weir::client {
 namespace {
 
@@ -47,8 +49,7 @@ Socket::Socket(std::string_view address, const tls::Context& context) {
   if (!target) return;
   fd_ = ::socket(target->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (fd_ < 0) return;
-  const int yes = 1;
-  ::setsockopt(fd_, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
+  tune_for_latency(fd_);
   if (::connect(fd_, target->ai_addr, target->ai_addrlen) != 0 && errno != EINPROGRESS) ::close(std::exchange(fd_, -1));
   if (context && fd_ >= 0) tls_ = std::make_unique<tls::Stream>(context, host_of(address));
 }

@@ -9,6 +9,8 @@
 
 #include "os/process.h"
 
+#include "base/tcp.h"
+
 namespace weir::os {
 namespace {
 
@@ -35,7 +37,7 @@ void set_option(const Descriptor& socket, int level, int name, int value) {
 Descriptor tcp_socket(int family) {
   Descriptor made(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!made) return made;
-  set_option(made, IPPROTO_TCP, TCP_NODELAY, 1);
+  tune_for_latency(*made);
   set_option(made, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(made, IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set_option(made, IPPROTO_TCP, TCP_KEEPINTVL, 3);
