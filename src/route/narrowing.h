@@ -15,6 +15,7 @@ class Narrowing {
   void observe(std::uint64_t pulled, std::uint64_t wanted) {
     if (pulled - pulled_ < kSample) return;
     const double waste = 1 - static_cast<double>(wanted - wanted_) / (pulled - pulled_);
+    if (pulled_ == 0) waste_ = least_waste_ = waste;  // The start of traffic is no growth in waste.
     pulled_ = pulled, wanted_ = wanted;
     waste_ += (waste - waste_) / 4;
     least_waste_ = std::min(least_waste_, waste_);
