@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -19,7 +18,6 @@ struct Census {
   std::map<std::string, std::vector<Copy>> logs;  ///< By name.
   std::vector<std::string> unready;               ///< Brokers that should be serving, and do not say that they are.
   std::map<std::string, std::uint64_t> totals;    ///< Of each counter and gauge.
-  std::set<std::string> draining;
   std::size_t expected_logs = 0;
 
   void add(const std::string& broker, std::string_view report);

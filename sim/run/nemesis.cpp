@@ -159,11 +159,13 @@ Nemesis::Undo Nemesis::skew_clock() {
 }
 
 Nemesis::Undo Nemesis::drain_briefly() {
-  const auto request = [name = victim().name()](std::string_view state) {
+  const std::string name = victim().name();
+  const auto request = [name](std::string_view state) {
     return fmt::format(R"({{"op":"drain","broker":"{}","state":"{}"}})", name, state);
   };
   random_.pick(cluster_.machines())->process().ask(request("draining"), [](std::string) {});
-  return [this, request] { random_.pick(cluster_.machines())->process().ask(request("active"), [](std::string) {}); };
+  const auto count = [this, name](std::string) { ++drains_ended_[name]; };
+  return [this, request, count] { random_.pick(cluster_.machines())->process().ask(request("active"), count); };
 }
 
 // ---- The network ----

@@ -16,6 +16,8 @@ class Nemesis {
   void split_brain();
   /// Ends every fault now.
   void heal();
+  /// How many orders to end a brief drain of this broker have been answered. One may be on its way long after `heal`.
+  int drains_ended(const std::string& broker) { return drains_ended_[broker]; }
 
  private:
   using Undo = std::function<void()>;
@@ -69,6 +71,7 @@ class Nemesis {
   Random random_;
   std::vector<Kind> kinds_;  ///< Each as often as its weight.
   std::deque<Undo> undos_;
+  std::map<std::string, int> drains_ended_;
   bool storming_ = false, crashes_ = false;
   int ambushes_ = 0;
   Machine* marked_ = nullptr;

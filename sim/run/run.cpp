@@ -112,13 +112,14 @@ class Run {
 
   void retire() {
     Machine& machine = any_machine();
+    int ended = nemesis_.drains_ended(machine.name());
     // An earlier storm may have left others draining, and its roles need somewhere to go.
     for (Machine* each : cluster_.machines())
       if (!set_state(*each, each == &machine ? "draining" : "active")) return;
     const auto emptied = [&] {
+      // A storm's late order to end a brief drain may undo ours. Nothing else earns the cluster a second telling.
+      for (; ended < nemesis_.drains_ended(machine.name()); ++ended) set_state(machine, "draining");
       const Census census = cluster_.census();
-      // The last storm's order to end a brief drain may have arrived after ours.
-      if (!census.draining.contains(machine.name())) set_state(machine, "draining");
       return census.roles_of(machine.name()) ? machine.name() + " still holds logs" : census.why_not_whole();
     };
     if (!await("drain", emptied) || !set_state(machine, "retired")) return;
