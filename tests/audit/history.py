@@ -67,7 +67,8 @@ class History:
 def is_passing(code, frames):
     """A connection that was given up may wake and take the name from its successor, and a broker that has not reached
     etcd cannot let anyone in."""
-    return code == "fenced" or (code == "unavailable" and frames[0].message["command"] == "ERROR")
+    first = frames[0].message
+    return code == "fenced" or (code == "unavailable" and first["command"] == "ERROR" and "etcd" in first["body"])
 
 
 def translate_stomp(connections):

@@ -180,6 +180,19 @@ def stopped_subscriber(cluster, crowd, dice):
     cluster.start(primary)
 
 
+def stopped_while_its_group_moves(cluster, crowd, dice):
+    """It wakes to find that its edge, which is still up, has handed the session to another."""
+    sleeper = dice.choice(crowd.live(Subscriber))
+    cluster.await_calm()
+    sleeper.send(signal.SIGSTOP)
+    linger(dice, 0.2, 1)
+    cluster.order("drain", edge := sleeper.broker, "--timeout", "60")
+    crowd.await_progress([client for client in crowd.live() if client is not sleeper])
+    sleeper.send(signal.SIGCONT)
+    wait_until(lambda: sleeper.broker != edge, "the woken session to find its new edge")
+    cluster.order("drain", edge, "--undo")
+
+
 def join_and_retire(cluster, crowd, dice):
     """A new broker joins. An old one is drained and stopped, or dies, and is retired. Then the next one dies."""
     site = dice.randrange(3)
@@ -266,6 +279,7 @@ def both_copies_gone(cluster, crowd, dice):
 
 
 IN_ANY_ORDER = [two_deaths, overlapping_faults, blackout, old_disk_first, etcd_without_quorum, site_cut_off,
-                subscribers_die_with_their_edge, clients_restart, second_processes, stopped_subscriber, join_and_retire]
+                subscribers_die_with_their_edge, clients_restart, second_processes, stopped_subscriber,
+                stopped_while_its_group_moves, join_and_retire]
 # These end sessions on purpose, so `weir bench` has finished by then.
 WITH_LOSSES = [expiry_and_deletion, both_copies_gone]
