@@ -76,6 +76,8 @@ class PlanAndNode(WeirTest):
         wait_until(lambda: is_listening(lonely["http"]), "the first broker")
         self.assertEqual(http_get(lonely["http"], "/healthz")[0], 200)
         self.assertEqual(http_get(lonely["http"], "/readyz")[0], 503)
+        refusal = weir("status", "--server", lonely["client"])
+        self.assertIn("has not reached etcd", refusal.stdout + refusal.stderr)
         for host in ("localhost", "127.7.2.1", "127.7.1.1"):
             self.start_node(host)
         self.await_health()

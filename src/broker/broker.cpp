@@ -1,8 +1,15 @@
 #include "broker/broker.h"
 
+#include <set>
+
 #include "broker/admin.h"
 
 namespace weir {
+namespace {
+
+const Error kNotEnrolled{Code::unavailable, "this broker has not reached etcd yet"};
+
+}  // namespace
 
 struct Broker::Parts {
   Parts(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now)
@@ -33,6 +40,8 @@ struct Broker::Parts {
 
   Logs::Found found;
   std::optional<Roles> roles;  ///< Once enrolled.
+  /// Clients that came before that. Each is told why not once it speaks, since under TLS it can hear nothing sooner.
+  std::set<ConnectionId> too_early;
   Instant next_chores;
   Buffer loopback;
 };
@@ -90,18 +99,26 @@ Instant Broker::end_turn() {
 }
 
 void Broker::on_accepted(ConnectionId connection, Port port) {
-  if (!parts_->roles) return parts_->network.close(connection);
-  port == Port::peer ? parts_->peers.on_accepted(connection) : parts_->roles->door.on_accepted(connection);
+  if (parts_->roles)
+    port == Port::peer ? parts_->peers.on_accepted(connection) : parts_->roles->door.on_accepted(connection);
+  else if (port == Port::peer)
+    parts_->network.close(connection);
+  else
+    parts_->too_early.insert(connection);
 }
 
 void Broker::on_frame(ConnectionId connection, Bytes frame) {
+  if (parts_->too_early.erase(connection)) {
+    wire::write(parts_->network.output(connection), wire::Ended{0, kNotEnrolled.code, kNotEnrolled.message});
+    return parts_->network.close(connection);
+  }
   if (!parts_->roles) return;
   if (!parts_->peers.owns(connection)) return parts_->roles->door.on_frame(connection, frame);
   if (const Link link = parts_->peers.on_frame(connection, frame)) parts_->roles->on_peer_frame(link, frame);
 }
 
 void Broker::on_closed(ConnectionId connection) {
-  if (!parts_->roles) return;
+  if (parts_->too_early.erase(connection) || !parts_->roles) return;
   parts_->peers.owns(connection) ? parts_->peers.on_closed(connection) : parts_->roles->door.on_closed(connection);
 }
 
@@ -114,7 +131,7 @@ void Broker::ask(std::string_view json, std::function<void(std::string)> reply) 
 
 void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> verdict) {
   if (parts_->context.operator_hash.empty()) return verdict(Rights{true, true, true, true});
-  if (!parts_->roles) return verdict(Error{Code::unavailable, "this broker has not reached etcd yet"});
+  if (!parts_->roles) return verdict(kNotEnrolled);
   parts_->roles->door.firms()->check(std::move(credential), [verdict = std::move(verdict)](Result<Account*> account) {
     account ? verdict((*account)->firm.rights) : verdict(account.error());
   });
