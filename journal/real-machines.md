@@ -1,0 +1,70 @@
+# Real machines
+
+The figures are in [performance-field.md](../docs/performance-field.md), and each run named here is in
+[bench/results/field](../bench/results/field/README.md). One run of each: like runs differ by tens of percent.
+
+## 9 brokers: the machines are the floor
+
+A fifth of the load gave a p99 of 110 to 160 ms. Three wrong guesses:
+
+- **BBR's pacing.** CUBIC gave 111 and 135 ms against 147. Within the noise; CUBIC was kept, being Debian's default.
+- **Waking halted virtual processors.** Idle-class loops that kept them running gave 160 ms (`small-spin`).
+- **The broker sharing a core with the tunnel.** Pinning it, later, gave 143 ms against 121 (`try-5`, `try-4`).
+
+A bare UDP echo then showed a p99 of up to 13 ms for one round trip inside a site, and an event makes six hops. A profile
+of a relay showed the tunnel using as much as the broker, before counting the kernel's threads.
+
+## 80 brokers: packets cost more than bytes
+
+The first run had a p99 of 9 s, because one relay had turns of 200 to 400 ms and fell behind. With slower ticks it was
+737 ms, and with the next commit measured (snapshots in parts, paced writes) 160 ms. Then, for 15 or 20 s each:
+
+| Run | Streams, lanes | Turn pace | p50 | p99 | Packets/s from the median broker |
+|---|---|--:|--:|--:|--:|
+| `try-3` | 24, 6 | 1 ms | 47 | 160 | 11,200 |
+| `try-4` | 24, 6 | 3 ms, and slower ticks | 36 | 121 | 5,100 |
+| `try-6` | 12, 12 | 2 ms | 58 | 344 | 11,400 |
+| `try-7` | 12, 6 | 2 ms | 46 | 1,016 | 7,800 |
+
+Relays send the most, so twice the lanes looked the obvious cure. It cut their bytes by a third and did not help the
+median, as every edge had twice the links. Slower turns help here, but would only add delay on an ordinary network, so no
+default was changed. The pace of writes to clients became a setting, `client_pace_us`: 375 connections every 4 ms would
+be five times the packets that any of these machines sent.
+
+The program also failed to start once. It had come to link Boost's JSON library dynamically, which only a machine without
+the build's packages could show.
+
+## Faults: catching up is the weak part
+
+Takeovers took a few tenths of a second and nothing was lost. But sessions that moved waited for up to 17 s.
+
+1. **A replay began unfiltered**, for up to 3 MB of each of 24 streams. A recorder, which wants a twentieth of the feed,
+   was sent all of it, overflowed its hold meanwhile, and began again. A small summary now goes with the request.
+2. **Each replay read the log by itself.** After a power loss everywhere, about three cohorts on each of 80 edges had
+   every primary match the same range again and again. Deliveries ran at 1 or 2% of their usual rate, and the run was
+   abandoned after 105 s of that, so it has no verdict and no result file. Replays now gather into convoys that share a
+   reading, and the rate rose about tenfold.
+3. **Small cohorts cost as much as large ones**, since past 1,500 filters they use the edge's whole summary. While
+   sessions are still joining, only one now runs at a time. The rate under load rose to about a third of the usual.
+4. **A relay skipped a congested child batch by batch**, which is the likely cause of 7,334 gaps at twice the load, each
+   a round trip to repair. It now skips until the link has half drained. That case was not run again.
+
+With these, and holds that grow after an overflow, the longest delay after a primary's power loss fell from 7.8 to 2.6 s.
+
+**Power loss everywhere is not cured.** The last session was level after 134 s with the first two changes, and 143 s with
+all four, and only because the load stopped. Two things stand out:
+
+- Every edge replays straight from the primaries, so each sends its range 80 times over, and its link is full at about
+  80 MB/s. Live events avoid this by way of relays. Replays after a common outage should too.
+- The runs logged 85,004 and 142,887 repaired gaps, up to 700 a second on one edge. We guessed at congested relays, but
+  change 4 did not help. The other suspect, unproven, is a lane with two parents after a staggered restart: every batch
+  from the parent that lags in fences counts as a gap.
+
+Also open: a stream whose disk is full refuses publishes rather than moving, and we did not find why two thirds of the
+load machines took from 47 to 142 s to recover from the two-way cut.
+
+## 1,000 machines
+
+Not run. The request for them failed after 20 minutes, and neither a smaller size nor an MTU of 1,500 was tried after it.
+So two tiers of relays, and etcd under 800 brokers, are untested on real machines. One rehearsal at 9 brokers, made only
+to take a profile, also has no result file.
