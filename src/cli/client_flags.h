@@ -21,8 +21,9 @@ struct ClientFlags {
   }
 
   ClientOptions options() const {
-    // The first broker of `weir up`, and a `weir broker` with the default settings.
-    static const std::vector<std::string> kLocal{"127.1.0.1:7400", "127.0.0.1:7400"};
+    // Some brokers of `weir up`, since one may be dead, and a `weir broker` with the default settings.
+    static const std::vector<std::string> kLocal{"127.1.0.1:7400", "127.1.0.2:7400", "127.2.0.1:7400",
+                                                 "127.0.0.1:7400"};
     security.apply();
     return {.servers = servers.empty() ? kLocal : servers};
   }
