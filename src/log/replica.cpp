@@ -122,6 +122,8 @@ void Replica::advance_recruit() {
   const bool is_ready = backup_ ? progress.complete : recruit_->is_in_step();
   recruit_counts_ = directory_is_answering() && is_ready;
   if (!recruit_counts_ || progress.head < (leading_ ? committed_ : chain().head())) return;
+  // The holder that leaves may be the only one with the log on disk, and a power cut would then leave us nothing.
+  if (!leading_ && copy_.flushed() < chain().head()) return;
   if (placement_.revision == 0) {
     // The first placement vouches for a first entry, so that two empty disks can never pass for a new log.
     if (std::min(progress.flushed, copy_.flushed()) < chain().head()) return;
