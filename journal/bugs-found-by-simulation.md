@@ -60,7 +60,7 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
   `docs/promises.md` says so.
 - **A storm could leave a broker draining**, so that a later drain had nowhere to go (seed 2896). That round now first
   makes the others active. A storm's order to end a drain could also overtake the round's order to begin one (seed 84793),
-  so the round repeats its order if need be.
+  so the round repeats its order, but only once for each such order ([why](final-check.md#were-the-corrected-tests-as-strict)).
 
 ## Long runs
 
@@ -68,6 +68,7 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 |---|---|---|
 | `20403fd` | 1 to 100,000 | 11. One was seed 57201. Four were repeats after a clean close (three were traced, all to the power cut above). Six were a log or a catch-up that was stuck: seeds 15541 and 18153, and four that looked the same |
 | `3154e5a` | 1 to 100,000 | 1: seed 84793, the simulator's own fault |
+| `9e95a12` and later | | See [the final check](final-check.md), which leaves three seeds open |
 
 The second took 78 minutes of CPU on a busy machine, 47 ms a seed. It simulated 290 hours, 2.1 million takeovers and 34 million
 events, and insisted on 31 million deliveries. Its tally of rare paths is in `bench/results/simulation-100000-seeds.txt`. In

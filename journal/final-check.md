@@ -1,0 +1,67 @@
+# The final check
+
+The promises were checked once more after the last fixes, by someone who had written neither the code nor its tests. Raw
+lines are in `bench/results/final-check/`. The machine had about twice as much work as cores throughout.
+
+## What ran
+
+| Commit | Check | Result |
+|---|---|---|
+| `9e95a12` | Simulator, seeds 1 to 100,000 | **2 failed**: 35791 and 94250, both [still open](#still-open) |
+| | Audit, secure and plain | **Both failed**, on the reason given for a refusal |
+| | Referee, 8 plain and 4 secure | Passed |
+| `adc3916` | Audit, secure with the seed that had failed, and plain | Passed |
+| | Referee, 14 plain and 6 secure | Passed |
+| | The README, from a clean clone | `make demo` passed. **The example hung** once `a1` was killed |
+| `2385acd` | The README's example; secure audit; referee, 2 plain | Passed |
+| | Simulator, seeds 1 to 50,000 | **2 failed**: 11078 and 12717 |
+| `594b484` | Secure audit; referee, 2 plain | Passed |
+| | Simulator, seeds 1 to 50,000 | **1 failed**: 12717 again |
+
+Half of the referee's runs had `weir bench` in the background. No run lost an acknowledged event or change. Any change to
+the broker reshuffles a seed, so one that passes at a later commit proves nothing: 35791 and 94250 do, and are not fixed.
+Both of the first two long runs found something new, so more faults of this rarity are to be expected.
+
+## Fixed
+
+- **A broker that was waiting for etcd hung up without a word**, so STOMP and `weir status` said "cannot connect" of a
+  broker that was up. It now says why.
+- **Commands looked for only the first broker of `weir up`.** With that one killed, `weir pub` had nobody to ask.
+- **A backup could take over before its own copy was on disk** (seed 11078: a damaged disk, a crash and two power cuts
+  everywhere). The placement then named two brokers without the log, which waited for an operator. It now flushes first.
+  The cause was read from the trace, and no story holds it yet. Older entries that were fetched behind may still be
+  unflushed at that moment.
+
+## Still open
+
+| Seed, at | What happens | Why it is left |
+|---|---|---|
+| 35791, `9e95a12` | etcd goes while a primary is moving to a new backup. The old backup, after a broken link, recruits that same broker. It seems that the primary's proposal is undecided, and its recruit gone, so nothing commits without etcd | It breaks "without etcd, existing publishers carry on", and loses nothing. Pairing again under a pending proposal needs thought and a long run |
+| 94250, `9e95a12` | Both holders lose power. A restarted subscriber with a new filter gets a republished event, after a later one that its last process had | It is the hole in order that the promises own up to. Closing it means delivering only after the flush. The checker does not excuse it |
+| 12717, `2385acd` | A usurping process is dropped, and the one before it is told `session_expired`. `Workload::all_present` waits for the dropped one to be told too | The simulator's fault. It has not been changed |
+
+## Were the corrected tests as strict?
+
+| Correction | Verdict |
+|---|---|
+| Audit: each process has its own session | Yes. No check changed |
+| Audit: STOMP's first frame may be `unavailable` | **No.** Any reason was excused, even "no room", as after a leak. It must now be etcd, which found the first fault above |
+| Audit: a different forgery for `answers` | Yes. It must still be caught under its own name. No forgery tries a missing answer |
+| Audit: roles settle before a subscriber is stopped | The checks are the same, but the case that it had stumbled on was dropped. `stopped_while_its_group_moves` now does that on purpose, and passes |
+| Simulator: a repeat after a clean close needs two crashes | Stricter than before. Still wider than the promise, since any two crashes count |
+| Simulator: a drain is ordered again (seed 84793) | The diagnosis was right, but **the cure was too wide**. With a broker made to forget every other order to drain, 0 of 200 seeds failed. The order is now repeated only for each late order that may have undone it: 19 of 200 fail, and 84793 passes at its own commit |
+
+## The documents
+
+Every test that `docs/promises.md` names exists, and the limits in the other pages that were compared with the code agree
+with it. These did not, and were corrected:
+
+- Repeats after a clean close, and the hole in order, were put down to power cuts. Killing both holders does the same,
+  since entries wait in the process until a flush.
+- The audit was said to check every promise. It cannot see a power cut, a damaged file or a full disk.
+- Not mentioned: that both copies may be on one machine, that a firm can use up a broker's memory, that STOMP's CONNECT may
+  be refused, and `entitlement_changed` among a session's endings.
+
+[The audit's list](audit.md) of promises is sound. It leaves out these, for which no check under faults was found: renewing
+certificates; replacing an etcd member; an upgrade between two different builds; a broker that comes back at a new address;
+STOMP's `ack:auto` and its publisher order across connections. The audit also excuses `fenced` on any STOMP connection.
