@@ -65,3 +65,9 @@ with it. These did not, and were corrected:
 [The audit's list](audit.md) of promises is sound. It leaves out these, for which no check under faults was found: renewing
 certificates; replacing an etcd member; an upgrade between two different builds; a broker that comes back at a new address;
 STOMP's `ack:auto` and its publisher order across connections. The audit also excuses `fenced` on any STOMP connection.
+
+## After the check
+
+CI then failed `test_every_broker_in_turn_can_lose_its_disk`, and so did 1 of 96 repeats under load. A broker started right
+after its predecessor's SIGKILL found the port still held, by threads that had not yet gone, and exited. It now waits up
+to three seconds for its ports. The test was not changed.

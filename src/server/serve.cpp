@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "etcd/etcd_directory.h"
 #include "gateway/gateway.h"
@@ -33,6 +34,16 @@ Result<Claims> claim(const Config& config) {
     *socket = std::move(*listener);
   }
   return claims;
+}
+
+/// A process that was killed a moment ago looks dead to its supervisor while its other threads hold its ports and
+/// folder.
+Result<Claims> claim_patiently(const Config& config) {
+  const Instant give_up = Instant::clock::now() + 3s;
+  for (;; std::this_thread::sleep_for(20ms)) {
+    auto claims = claim(config);
+    if (claims || Instant::clock::now() > give_up) return claims;
+  }
 }
 
 /// The gateway's share of the files that the process may have open.
@@ -128,7 +139,7 @@ std::optional<Error> serve(const Config& config) {
   for (const char* variable : {"WEIR_CREDENTIAL", "WEIR_CA"}) unsetenv(variable);
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
-  auto claims = claim(config);
+  auto claims = claim_patiently(config);
   if (!claims) return claims.error();
   const TcpNetwork::Options network = network_options(config.tuning, claims->peer, *tls);
   Shell shell(config, std::move(*claims), network);

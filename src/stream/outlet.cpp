@@ -149,9 +149,10 @@ void Outlet::work() {
 void Outlet::advance(std::vector<Reading*>& replays) {
   std::ranges::stable_sort(replays, {}, &Reading::cursor);
   const std::size_t chosen = ++next_replay_ % 2 ? next_replay_ / 2 % replays.size() : 0;
-  const auto convoy = std::ranges::equal_range(replays, replays[chosen]->cursor, {}, &Reading::cursor);
-  together_.assign(convoy.begin(), convoy.end());
-  Position limit = convoy.end() == replays.end() ? replica_.committed() : (*convoy.end())->cursor;
+  const auto first = std::ranges::lower_bound(replays, replays[chosen]->cursor, {}, &Reading::cursor);
+  const auto ahead = std::ranges::upper_bound(replays, replays[chosen]->cursor, {}, &Reading::cursor);
+  together_.assign(first, ahead);
+  Position limit = ahead == replays.end() ? replica_.committed() : (*ahead)->cursor;
   for (const Reading* child : together_) limit = std::min(limit, limit_of(*child));
   read_for(together_, limit);
   for (Reading* child : together_) flush(*child);
