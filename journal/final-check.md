@@ -71,3 +71,8 @@ STOMP's `ack:auto` and its publisher order across connections. The audit also ex
 CI then failed `test_every_broker_in_turn_can_lose_its_disk`, and so did 1 of 96 repeats under load. A broker started right
 after its predecessor's SIGKILL found the port still held, by threads that had not yet gone, and exited. It now waits up
 to three seconds for its ports. The test was not changed.
+With that, 224 repeats of 224 passed.
+
+The two test changes above were then read by someone else. The audit's is at least as strict. The simulator's is stricter
+overall, with one new leniency: a drain may be ordered again while the broker is still draining, which could nudge a stalled
+one. Requiring both conditions would close that, and has not been done.
