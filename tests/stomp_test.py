@@ -1,12 +1,53 @@
 """Debian's python3-stomp, and bare sockets, against a running cluster."""
 
 import queue
+import select
+import ssl
+import threading
 import unittest
 
 import stomp
 
 from harness import PATIENCE, WeirTest, connect
 from secure_harness import SecureTest
+
+
+class SharedTlsSocket(ssl.SSLSocket):
+    """stomp.py reads on one thread while it writes and closes on another, which OpenSSL does not survive."""
+
+    lock = threading.RLock()
+
+    def recv(self, count):
+        while True:
+            with self.lock:
+                descriptor, timeout = self.fileno(), self.gettimeout()
+                if descriptor < 0:
+                    return b""
+                self.settimeout(0)
+                try:
+                    return super().recv(count)
+                except (ssl.SSLWantReadError, BlockingIOError):
+                    pass
+                finally:
+                    self.settimeout(timeout)
+            poller = select.poll()
+            poller.register(descriptor, select.POLLIN)
+            poller.poll(50)
+
+    def sendall(self, data):
+        with self.lock:
+            return super().sendall(data)
+
+    def unwrap(self):
+        with self.lock:
+            return super().unwrap()
+
+    def close(self):
+        with self.lock:
+            return super().close()
+
+
+ssl.SSLContext.sslsocket_class = SharedTlsSocket
 
 
 class Caller(stomp.ConnectionListener):
