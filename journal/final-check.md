@@ -76,3 +76,6 @@ With that, 224 repeats of 224 passed.
 The two test changes above were then read by someone else. The audit's is at least as strict. The simulator's is stricter
 overall, with one new leniency: a drain may be ordered again while the broker is still draining, which could nudge a stalled
 one. Requiring both conditions would close that, and has not been done.
+
+At `d768fcb`, after these last fixes, the secure audit passed, as did the referee on seeds 237364 and, under load, 77472,
+and simulator seeds 1 to 1,000.
