@@ -199,7 +199,48 @@ TEST_F(Trap, AModifyWaitsUntilTheSubscriberHasWhatTheOldFilterOwedIt) {
   until_received(successor(desk), red);
 }
 
+TEST_F(Trap, AnEventPublishedAgainAfterAPowerCutDoesNotComeAfterLaterOnes) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  for (Machine* machine : {&primary(), &backup()}) machine->drive().back_up(), machine->drive().set_slow(1h);
+  feed.publish({"blue"});
+  const Publication& red = feed.publish({"red"});
+  pass(100ms);
+  cluster->cut({&feed.app().host()}, cluster->hosts_other_than(feed.app().host()));
+  desk.app().kill();
+  for (Machine* machine : {&primary(), &backup()}) machine->crash(Crash::power_cut);
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::rolled_back);
+    machine->drive().set_slow({});
+    machine->start();
+  }
+
+  // Had the first process been given the red one, this one would now get the blue one after it.
+  Subscriber& next = successor(desk);
+  acknowledged(next.subscribe(2, topic_is("blue")));
+  release_all();
+  until_received(next, acknowledged(red));
+}
+
+TEST_F(Trap, OneSlowDiskDoesNotHoldUpDelivery) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, everything()));
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().set_slow(5s);
+    until_received(desk, feed.publish({"red"}));
+    EXPECT_EQ(feed.unanswered(), 1);
+    machine->drive().set_slow({});
+    acknowledged(feed.publish({"red"}));
+  }
+}
+
 TEST_F(Trap, PositionsDeliveredBeforeAPowerCutAreNotUsedAgain) {
+  plan.settings.flushes_before_delivery = 0;
   begin();
   Publisher& feed = publisher();
   Subscriber& desk = subscriber();

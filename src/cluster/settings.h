@@ -28,6 +28,8 @@ struct Settings {
   Duration floor_tick = 1s;       ///< How often session groups tell the streams what may be trimmed.
   Duration session_limit = 5min;  ///< A session absent or behind for longer is ended.
 
+  /// How many of its two disks an event must be on before subscribers get it. journal/flush-policy.md has the choice.
+  std::uint32_t flushes_before_delivery = 1;
   bool acknowledge_before_flush = false;  ///< Trades safety in a power cut of both copies for latency.
   std::string summary_policy = "merged";  ///< "merged", "exact" or "flood".
   std::uint32_t relay_fanout = 40;        ///< A site with more brokers gets a second tier of relays. 0 is no relays.

@@ -80,6 +80,7 @@ const std::map<std::string_view, Setter>& setters() {
       {"checkpoint", time(&Tuning::checkpoint, 1ms)},
       {"floor_tick", time(&Tuning::floor_tick, 1ms)},
       {"session_limit", time(&Tuning::session_limit, 1ms)},
+      {"flushes_before_delivery", count(&Tuning::flushes_before_delivery, 0, 2)},
       {"acknowledge_before_flush", yes_or_no(&Tuning::acknowledge_before_flush)},
       {"summary_policy", one_of(&Tuning::summary_policy, {"merged", "exact", "flood"})},
       {"relay_fanout", count(&Tuning::relay_fanout, 0, 100'000)},

@@ -12,7 +12,7 @@ namespace weir {
 /// This broker's part in one replicated log, whichever part that is just now.
 ///
 /// Safety rests on two rules, and on no timeout:
-/// - An entry commits only when every broker that could be the backup holds it.
+/// - An entry commits only when every broker that could be the backup holds it, and it is on a disk.
 /// - A placement is proposed only by a *trusted* broker, one known to hold every committed entry, and it names a
 /// partner
 ///   that is already in step. Trust lives in memory, so a restarted process has none, whatever its disk says.
@@ -94,6 +94,7 @@ class Replica {
   void keep_backup();
   void rebalance();
   void hand_over();
+  Position durable_enough(const replication::Progress& partners) const;
   void commit();
 
   // As anything else (replica_standby.cpp).

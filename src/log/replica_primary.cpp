@@ -82,6 +82,15 @@ void Replica::keep_backup() {
   }
 }
 
+/// An event that was delivered and then lost with both holders would be published again, out of order for a subscriber
+/// that has since restarted and widened its filter. One disk is enough to prevent that, so the quicker decides.
+Position Replica::durable_enough(const Progress& partners) const {
+  const Settings& settings = context_.settings;
+  if (settings.acknowledge_before_flush || settings.flushes_before_delivery == 0) return chain().head();
+  if (settings.flushes_before_delivery == 2) return std::min(copy_.flushed(), partners.flushed);
+  return std::max(copy_.flushed(), partners.complete ? partners.flushed : 0);
+}
+
 void Replica::commit() {
   const PlantedBugs& planted = context_.settings.planted;
   Progress all = backup_ ? backup_->progress() : Progress{};
@@ -89,13 +98,14 @@ void Replica::commit() {
     all.head = std::min(all.head, recruit_->progress().head);
     all.flushed = std::min(all.flushed, recruit_->progress().flushed);
     all.round = std::min(all.round, recruit_->progress().round);
+    all.complete &= recruit_->progress().complete;
   }
   if (planted.acknowledge_with_one_copy) all.head = all.flushed = chain().head();
   if (planted.answer_fence_without_backup) confirmed_ = round_;
 
   // Only an entry of this epoch commits by being held twice. It takes the earlier ones with it.
-  if (all.head >= epoch_start_) {
-    committed_ = std::max(committed_, std::min(all.head, chain().head()));
+  if (const Position held = std::min(all.head, durable_enough(all)); held >= epoch_start_) {
+    committed_ = std::max(committed_, held);
     confirmed_ = std::max(confirmed_, all.round);
   }
   const Position flushed = std::min({all.flushed, copy_.flushed(), committed_});
