@@ -43,15 +43,35 @@ pass the change through a window like any other, which needs a new kind of ackno
 
 ## Quotas
 
-They hold at each broker, because that is where the resources are, and a count across the cluster would put agreement on the
-path of every change. A refusal goes through the same window and log as an invalid filter. Subscriptions are recounted from
-the registries instead of being tracked, since groups move between brokers and a drifting count would refuse wrongly for ever.
+A refusal goes through the same window and log as an invalid filter. Usage is recounted from the logs' state instead of being
+tracked, since logs move between brokers and a drifting count would refuse wrongly for ever.
+
+At first quotas held at each broker, which gave a firm 80 times its quota on 80 brokers. The ways to count across them:
+
+| Way | Why not |
+|---|---|
+| A counter in etcd | It puts agreement on the path of every change, and changes must go on without etcd |
+| An equal share for each broker | A firm's sessions gather on a few brokers, so an honest one would get an 80th of its quota |
+| Shares lent on request | Exact, but the first change at each broker waits for the lender, which must then survive crashes |
+| A keeper for each firm, by hash | Every broker would keep links to hundreds of others, and an idle one pays for their heartbeats |
+| **Sums over the relay tree** | Chosen. The links exist, each node has 40 children at most, and nothing is sent unless a count changes |
+
+Each node tells each neighbour the sum of all the *others*. Sending the total instead would make a broker subtract its own
+share, without knowing which of its reports the total includes. Rates travel as time spent, not as counts, so that lowering a
+quota does not turn the last second's changes into hours of debt. The price is [slack](../docs/security.md#the-slack), always in
+the firm's favour when a broker fails.
+
+Too many unanswered changes cannot be met by pausing the connection, as too many events are: the confirmation that would
+free them is behind them on the same connection. So they are refused, and their text dropped at once.
 
 ## What went wrong
 
 Revoking one's own credential passed its test once, and then failed. The command was answered before the change was applied,
 but etcd's watch can report a write ahead of the write's own answer, and that cut the caller off first. The register now
 recognises its own write by whichever way it comes.
+
+Counting only when a log's head had moved, at chores, let a broker that had just taken over a group allow 2,000 more
+subscriptions. The test of refusals through a failover caught it.
 
 ## Measured
 

@@ -2,9 +2,10 @@
 
 import json
 import signal
+import time
 import unittest
 
-from harness import stop, wait_until, weir
+from harness import PATIENCE, stop, wait_until, weir
 from secure_harness import SecureTest, acting_as
 
 
@@ -190,6 +191,18 @@ class Quotas(FirmTest):
         self.publish(next(name for name in self.brokers if name != home), [{"n": 1}])
         self.assertEqual(subscriber.next()["subscriptions"], list(numbers[:2000]))
 
+    def test_a_new_firm_has_limits_on_all_that_takes_memory(self):
+        self.firm("add", "acme")
+        self.assertIn("most sessions: 1000 (0 in use)", self.firm("list"))
+
+    def test_bytes_of_filters(self):
+        subscriber = self.session(self.firm("add", "acme", "--max-filter-bytes", 25_000), "s")
+        steps = [("subscribe", 1, 10_000, None), ("subscribe", 2, 10_000, None), ("subscribe", 3, 10_000, "quota_exceeded"),
+                 ("modify", 1, 20_000, "quota_exceeded"), ("modify", 1, 9_000, None), ("modify", 2, 0, None),
+                 ("subscribe", 3, 10_000, None)]
+        for op, number, size, code in steps:
+            self.assertEqual(subscriber.change(op, number, f"s = '{'x' * size}'").get("code"), code, (op, number))
+
     def test_connections(self):
         acme = self.firm("add", "acme", "--max-connections", 1)
         first = self.listen(acme, "first")
@@ -216,6 +229,81 @@ class Quotas(FirmTest):
         self.assert_fatal(self.session(acme, "away"), "session_expired")
         self.assertEqual(keen.events(1), [{"n": 1}])
         self.assertEqual(self.session(self.firm("issue", "rival"), "patient").events(1), [{"n": 1}])
+
+
+class ClusterWideQuotas(SecureTest):
+    """Two tiers of relays in each of two sites, so that usage has the longest way to go."""
+
+    def setUp(self):
+        super().setUp()
+        self.up_secure(6, 2, "--set", "relay_fanout=2")
+
+    def used(self, via, resource):
+        listed = json.loads(weir("firm", "list", "--json", "--server", self.brokers[via]["client"]).stdout)
+        return next(firm for firm in listed["firms"] if firm["name"] == "acme")["used"][resource]
+
+    def await_use(self, resource, amount):
+        for name in self.brokers:
+            wait_until(lambda: self.used(name, resource) == amount, f"{name} to know of {amount} {resource}")
+
+    def test_subscriptions_and_sessions(self):
+        acme = self.firm("add", "acme", "--max-subscriptions", 2, "--max-sessions", 3)
+        first, _ = self.listen(acme, "first", via="a2"), self.listen(acme, "second", via="b2")
+        self.await_use("subscriptions", 2)
+        third = self.session(acme, "third", via="b3")
+        self.assertEqual(third.change("subscribe", 1, "TRUE")["message"], "acme may have at most 2 subscriptions")
+        self.await_use("sessions", 3)
+        self.assert_fatal(self.session(acme, "fourth", via="a3"), "quota_exceeded")
+        stop(first.process)
+        self.assertEqual(self.session(acme, "first", via="a3").change("unsubscribe", 1)["type"], "ack")
+        self.await_use("subscriptions", 1)
+        self.assertEqual(third.change("subscribe", 1, "TRUE")["type"], "ack")
+        self.assertEqual(weir("session", "delete", "acme/second", "--server", self.server).returncode, 0)
+        self.await_use("sessions", 2)
+        self.listen(acme, "fourth", via="a3")
+
+    def test_they_still_hold_once_the_broker_that_adds_them_up_has_died(self):
+        acme = self.firm("add", "acme", "--max-subscriptions", 2)
+        self.listen(acme, "first", via="a1"), self.listen(acme, "second", via="b2")
+        self.await_use("subscriptions", 2)
+        self.await_health()
+        self.kill("a1")
+        del self.brokers["a1"]
+        third = self.session(acme, "third", via="b3")
+        self.await_use("sessions", 3)
+        self.await_use("subscriptions", 2)
+        self.assertEqual(third.change("subscribe", 1, "TRUE").get("code"), "quota_exceeded")
+
+    def test_publishers_names(self):
+        acme = self.firm("add", "acme", "--rights", "publish", "--max-publishers", 2)
+        for name, via in (("one", "a2"), ("two", "b2")):
+            self.assertEqual(self.answers(acme, [{"n": 1}], name, via)[0]["type"], "ack")
+        self.await_use("publishers", 2)
+        for via in self.brokers:
+            self.assertEqual(self.answers(acme, [{"n": 1}], "three", via)[0]["code"], "quota_exceeded")
+            self.assertEqual(self.answers(acme, [{"n": 1}], "one", via)[0]["type"], "ack")
+
+    def test_a_connection_waits_for_one_elsewhere_to_go(self):
+        acme = self.firm("add", "acme", "--max-connections", 1)
+        first = self.listen(acme, "first", via="a2")
+        self.await_use("connections", 1)
+        second = self.session(acme, "second", via="b2")
+        self.assertEqual(second.lines.get(timeout=PATIENCE)["state"], "disconnected")
+        self.assertIn("acme may have at most 1 connections", (self.plan / "logs" / "b2.log").read_text())
+        stop(first.process)
+        self.assertEqual(second.change("subscribe", 1, "TRUE")["type"], "ack")
+
+    def test_changes_that_were_overdrawn_at_some_brokers_are_owed_at_all(self):
+        acme = self.firm("add", "acme", "--max-changes", 20)
+        sessions = [self.session(acme, name, via=name) for name in self.brokers]
+        for session in sessions:
+            self.assertEqual(session.change("unsubscribe", 1)["code"], "unknown_subscription")
+        self.await_use("sessions", len(sessions))
+        allowed, began = 0, time.monotonic()
+        for number in range(150):
+            allowed += sum(session.change("subscribe", number, "TRUE")["type"] == "ack" for session in sessions)
+        # Each broker may allow a second's worth before it hears of the others. Counting apart, each allows that always.
+        self.assertLessEqual(allowed, 20 * (time.monotonic() - began + len(sessions) + 1))
 
 
 if __name__ == "__main__":

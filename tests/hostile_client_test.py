@@ -1,11 +1,14 @@
 """A client that keeps to the framing, but asks for as much work or memory as it can, harms nobody else."""
 
+import base64
+import json
 import struct
 import unittest
+import urllib.request
 
-from harness import WeirTest, connect
+from harness import WeirTest, connect, stop, wait_until, weir
 
-HELLO, OPEN, PUBLISH, CHANGE, CONFIRM = 1, 2, 3, 4, 5
+HELLO, OPEN, PUBLISH, CHANGE, CONFIRM, CLOSE = 1, 2, 3, 4, 5, 6
 OPENED, ANSWERED, REFUSED, DELIVERIES, CHECKPOINT, ENDED = 33, 35, 36, 37, 38, 39
 PUBLISHER, SUBSCRIBER, NO_LOG = 0, 1, 2**32 - 1
 EMPTY_EVENT, BAD_EVENT = b"\4\0\0\0\0", b"\0"  # Each with its length.
@@ -51,6 +54,76 @@ class FullDisk(RawClient):
         self.open(1, PUBLISHER, b"pushy")
         self.wire.sendall(frame(PUBLISH, 1, 1, 0, 1, EMPTY_EVENT))
         self.assertIn(b"nearly full", self.next(ANSWERED, REFUSED)[1])
+
+
+class Limits(RawClient):
+    def stall_changes(self):
+        """Channel 1 has made one change, and no other is answered until it confirms."""
+        self.open(1, SUBSCRIBER, b"hoarder")
+        self.wire.sendall(frame(CHANGE, 1, 1, 0, 0, 0, b"m > 0"))
+        self.next(ANSWERED)
+        self.publish("a1", [{"m": 1}])
+        self.next(DELIVERIES)
+
+    def ties(self):
+        """How many sessions' names etcd holds."""
+        keys = {"key": b"/weir/weir/sessions/", "range_end": b"/weir/weir/sessions0"}
+        body = json.dumps({name: base64.b64encode(key).decode() for name, key in keys.items()}).encode()
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with direct.open(f"http://{self.etcd[0]['client']}/v3/kv/range", body) as reply:
+            return int(json.load(reply).get("count", 0))
+
+    def test_changes_beyond_the_pending_bytes_are_refused_in_turn_and_others_go_on(self):
+        self.up_and_greet("pending_bytes=1MiB")
+        self.stall_changes()
+        for number in range(2, 6):
+            self.wire.sendall(frame(CHANGE, 1, number, 1, 1, 0, b"m > 0" + b" " * 500_000))
+        self.wire.sendall(opening(2, SUBSCRIBER, b""))
+        self.next(ENDED)
+        self.subscribe("a1", "bystander", "n < 0")
+        self.wire.sendall(frame(CONFIRM, 2**60))
+        refusal = self.next(REFUSED)[1]
+        self.assertEqual(refusal[:2], varint(1) + varint(4))
+        self.assertIn(b"too many bytes", refusal)
+        self.wire.sendall(frame(CHANGE, 1, 6, 1, 1, 0, b"m > 0" + b" " * 500_000))
+        self.assertEqual(self.next(ANSWERED)[1], varint(1) + varint(6))
+
+    def test_a_session_that_goes_on_asking_is_ended(self):
+        self.up_and_greet("pending_bytes=64KiB")
+        self.stall_changes()
+        self.wire.sendall(b"".join(frame(CHANGE, 1, number, 1, 1, 0, b"m > 0") for number in range(2, 4000)))
+        self.assertIn(b"too many bytes", self.next(ENDED)[1])
+
+    def test_refusals_that_are_never_collected_end_the_publisher(self):
+        self.up_and_greet("pending_bytes=64KiB")
+        self.open(1, PUBLISHER, b"forgetful")
+        self.wire.sendall(frame(PUBLISH, 1, 1, 0, 0, (BAD_EVENT + EMPTY_EVENT) * 1000))
+        while self.next(ANSWERED)[1] != varint(1) + varint(2000):
+            pass
+        self.wire.sendall(frame(PUBLISH, 1, 2001, 0, 0, BAD_EVENT))
+        self.assertIn(b"collected", self.next(ENDED, REFUSED)[1])
+        self.publish("a1", [{"n": 1}])
+
+    def test_a_full_broker_takes_no_new_sessions_but_resumes_old_ones(self):
+        self.up_and_greet("most_sessions=1")
+        stop(self.subscribe("a1", "old", "n > 0").process)
+        self.assertIn("most_sessions", self.resume("a1", "new").next()["message"])
+        self.assertEqual(self.ties(), 1)
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(self.resume("a1", "old").events(1), [{"n": 1}])
+
+    def test_a_full_stream_takes_no_new_names(self):
+        self.up_and_greet("most_publishers=1")
+        self.publish("a1", [{"n": 1}], name="old")
+        for broker in self.brokers.values():
+            self.assertIn("most_publishers", weir("pub", "-s", broker["client"], stdin='{"n": 1}\n').stderr)
+        self.publish("a1", [{"n": 2}], name="old")
+
+    def test_names_that_are_asked_for_and_abandoned_are_not_kept(self):
+        self.up_and_greet("silence=10s")
+        self.wire.sendall(b"".join(opening(n, SUBSCRIBER, b"s%d" % n) + frame(CLOSE, n, 0) for n in range(1, 50)))
+        self.open(50, SUBSCRIBER, b"kept")
+        wait_until(lambda: self.ties() == 1, "the names to go")
 
 
 class HostileClient(RawClient):

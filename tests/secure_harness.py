@@ -23,8 +23,8 @@ class SecureTest(WeirTest):
         self.operator = (plan / "private" / "operator.credential").read_text().strip()
         self.enterContext(mock.patch.dict(os.environ, WEIR_CA=self.ca, WEIR_CREDENTIAL=self.operator))
 
-    def up_secure(self, brokers=2, sites=1):
-        self.up("--secure", "--brokers", brokers, "--sites", sites)
+    def up_secure(self, brokers=2, sites=1, *options):
+        self.up("--secure", "--brokers", brokers, "--sites", sites, *options)
         self.trust(self.folder / "cluster")
         self.server = self.brokers["a1"]["client"]
 

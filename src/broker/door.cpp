@@ -35,6 +35,9 @@ wire::Open Door::Request::get() const {
   return whole;
 }
 
+/// With an allowance for the copies that the directory makes.
+std::size_t Door::Request::bytes() const { return 1024 + 2 * advertisement.size(); }
+
 void Door::untie(Directory& directory, const std::string& name, std::uint64_t revision) {
   if (revision) directory.swap(key_of(wire::Role::subscriber, name), revision, {}, [](const Directory::Answer&) {});
 }
@@ -53,7 +56,7 @@ void Door::on_frame(ConnectionId connection, Bytes frame) {
 
 void Door::on_closed(ConnectionId connection) {
   const auto found = visitors_.find(connection);
-  if (found != visitors_.end() && found->second.account) --found->second.account->connections;
+  if (found != visitors_.end() && found->second.account) --found->second.account->here.connections;
   visitors_.erase(connection);
   edge_.disconnect(connection);
   for (auto& [log, stream] : logs_.streams()) stream.inlet.disconnect(connection);
@@ -146,14 +149,11 @@ void Door::on(ConnectionId connection, Visitor& visitor, const wire::Open& open)
       (open.erase && open.role == wire::Role::publisher) || visitor.resolving.size() >= kMostResolving)
     return expel(connection, "that channel cannot be opened");
   visitor.last_channel = open.channel;
-  if (!is_valid_name(open.name)) {
-    const Bytes why = "a name is 1 to 128 printable ASCII characters, without spaces";
-    return wire::write(network_.output(connection), wire::Ended{open.channel, Code::invalid_name, why});
-  }
+  if (!is_valid_name(open.name))
+    return refuse(seat, {Code::invalid_name, "a name is 1 to 128 printable ASCII characters, without spaces"});
   if (!visitor.account) return place(seat, visitor, open);
   const auto name = name_for(*visitor.account, open);
-  if (!name)
-    return wire::write(network_.output(connection), wire::Ended{open.channel, name.error().code, name.error().message});
+  if (!name) return refuse(seat, name.error());
   wire::Open scoped = open;
   scoped.name = *name;
   place(seat, visitor, scoped);
@@ -179,13 +179,28 @@ LogId Door::choose_log(Visitor& visitor, wire::Role role) {
 }
 
 void Door::resolve(Visitor& visitor, Request request) {
+  Account* const account = visitor.account;
+  std::uint64_t& pending_bytes = context_.accounts.pending_bytes_of(account);
+  if (pending_bytes > context_.settings.pending_bytes) return redirect(request.seat, kNoLog);
   visitor.resolving.insert(request.seat.channel);
-  const LogId choice = choose_log(visitor, request.open.role);
-  std::string key = key_of(request.open.role, request.name);
-  auto done = [this, request = std::move(request)](const Directory::Answer& answer) {
+  const wire::Role role = request.open.role;
+  const LogId choice = choose_log(visitor, role);
+  if (!request.open.erase) request.no_room = check_room_for_tie(account, role, choice);
+  const bool only_looks = choice == kNoLog || request.no_room.code != Code::ok;
+  const bool is_counted = account && role == wire::Role::publisher && !only_looks;
+  if (is_counted) ++account->publishers_tied;
+  pending_bytes += request.bytes();
+
+  std::string key = key_of(role, request.name);
+  auto done = [=, this, &pending_bytes, request = std::move(request)](const Directory::Answer& answer) {
+    pending_bytes -= request.bytes();
+    if (is_counted && !answer.swapped) --account->publishers_tied;
     on_tie(request, answer, answer.swapped);
+    // A tie that came to nothing would stay for ever. Whoever else has found it must write it again to use it.
+    if (answer.swapped && role == wire::Role::subscriber && !(leads(choice) && knows(choice, request.name)))
+      untie(directory_, request.name, answer.value.revision);
   };
-  if (choice == kNoLog) return directory_.get(std::move(key), std::move(done));
+  if (only_looks) return directory_.get(std::move(key), std::move(done));
   directory_.swap(std::move(key), 0, encoded(Tie{choice, placements_.of(choice).era}), std::move(done));
 }
 
@@ -193,11 +208,14 @@ void Door::on_tie(const Request& request, const Directory::Answer& answer, bool 
   const auto visitor = visitors_.find(request.seat.connection);
   if (visitor == visitors_.end() || !visitor->second.resolving.erase(request.seat.channel)) return;
   const wire::Open open = request.get();
+  if (answer.reached && answer.value.bytes.empty() && request.no_room.code != Code::ok)
+    return refuse(request.seat, request.no_room);
   const auto tie = answer.reached ? decoded<Tie>(answer.value.bytes) : std::nullopt;
   if (!tie || !is_log_for(open.role, tie->log)) return redirect(request.seat, kNoLog);
   const LogId log = tie->log;
-  if (is_fresh || open.role == wire::Role::publisher || !leads(log) || knows(log, open.name))
-    return admit(request.seat, open, log, {answer.value.revision, tie->era < placements_.of(log).era});
+  const Edge::Tie held{answer.value.revision, tie->era < placements_.of(log).era};
+  if (!leads(log) || knows(log, open.name)) return admit(request.seat, open, log, held);
+  if (is_fresh || open.role == wire::Role::publisher) return admit_newcomer(request.seat, open, log, held);
 
   // The tie may be that of a deleted session, and about to be cut. Writing it again makes that cut miss.
   visitor->second.resolving.insert(request.seat.channel);
@@ -214,6 +232,21 @@ void Door::admit(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie) {
   redirect(seat, log);
 }
 
+void Door::admit_newcomer(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie) {
+  // Neither of these makes a name, and nor does one whose log was lost, but for the record that says so.
+  if (open.erase || open.resuming || tie.predates_loss) return admit(seat, open, log, tie);
+  Account* account = visitors_.at(seat.connection).account;
+  if (const Error error = check_room_for_name(account, open.role, log); error.code != Code::ok)
+    return refuse(seat, error);
+  if (account && open.role == wire::Role::subscriber) ++account->here.sessions;
+  admit(seat, open, log, tie);
+}
+
+void Door::refuse(Seat seat, const Error& why) {
+  if (why.code == Code::quota_exceeded) context_.notice("name_refused", why.message);
+  wire::write(network_.output(seat.connection), wire::Ended{seat.channel, why.code, why.message});
+}
+
 void Door::redirect(Seat seat, LogId log) {
   Bytes address;
   if (log != kNoLog) {
@@ -226,6 +259,7 @@ void Door::redirect(Seat seat, LogId log) {
 
 void Door::work() {
   if (!context_.chores) return;
+  if (firms_) recount_if_changed(), cut_hoarders();
   // Either way a client hears something at least once in two rounds of chores.
   for (auto& [connection, visitor] : visitors_) {
     if (std::exchange(visitor.skips_heartbeat, false)) continue;

@@ -40,7 +40,9 @@ class Door {
     Seat seat;
     wire::Open open;
     std::string name, advertisement;
+    Error no_room;  ///< Why no tie was offered for it, if none was.
     wire::Open get() const;
+    std::size_t bytes() const;
   };
   /// The directory's record of where a name lives.
   struct Tie {
@@ -67,7 +69,9 @@ class Door {
   void resolve(Visitor& visitor, Request request);
   void on_tie(const Request& request, const Directory::Answer& answer, bool is_fresh);
   void admit(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie);
+  void admit_newcomer(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie);
   void redirect(Seat seat, LogId log);
+  void refuse(Seat seat, const Error& why);
   void expel(ConnectionId connection, std::string_view why);
   void hang_up(ConnectionId connection, const Error& why);
 
@@ -77,6 +81,14 @@ class Door {
   void turn_away(ConnectionId connection, const Error& why);
   void on_firm_changed(const Account& account, const Firm& before);
   static Result<std::string> name_for(const Account& account, const wire::Open& open);
+
+  // door_limits.cpp
+  /// `log` is where the new name would live.
+  Error check_room_for_name(Account* account, wire::Role role, LogId log);
+  Error check_room_for_tie(Account* account, wire::Role role, LogId log);
+  void count_publishers(Account& account);
+  void recount_if_changed();
+  void cut_hoarders();
 
   Context& context_;
   Placements& placements_;
@@ -88,6 +100,7 @@ class Door {
   std::optional<Register> firms_;
   boost::unordered_flat_map<ConnectionId, Visitor> visitors_;
   std::uint32_t new_publishers_ = 0, new_visitors_ = 0;
+  std::uint64_t logs_when_counted_ = 0;  ///< A hash of how far they had got.
 };
 
 }  // namespace weir

@@ -18,10 +18,13 @@ void Door::identify(ConnectionId connection, Visitor& visitor, std::string_view 
 }
 
 void Door::let_in(ConnectionId connection, Visitor& visitor, Account& account, std::string_view credential) {
-  if (const std::uint64_t most = account.firm.quotas.connections; most && account.connections >= most)
-    return turn_away(connection,
-                     {Code::quota_exceeded, account.name + " has all the connections that it may have here"});
-  ++account.connections;
+  if (!context_.accounts.has_room(account, kConnections, 1, context_.now)) {
+    Error why = account.refusal(kConnections);
+    // The count from elsewhere may include this very client, at the broker that it is leaving. So let it try again.
+    if (account.here.connections < account.firm.quotas.most.connections) why.code = Code::unavailable;
+    return turn_away(connection, why);
+  }
+  ++account.here.connections;
   visitor.account = &account;
   visitor.credential_hash = hash_of(credential);
   welcome(connection, visitor);

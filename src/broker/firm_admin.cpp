@@ -16,11 +16,15 @@ constexpr std::pair<std::string_view, bool Rights::*> kRights[] = {{"publish", &
                                                                    {"subscribe", &Rights::subscribe},
                                                                    {"administer", &Rights::administer},
                                                                    {"public-names", &Rights::public_names}};
-constexpr std::pair<std::string_view, std::uint64_t Quotas::*> kQuotas[] = {
-    {"connections", &Quotas::connections},
-    {"subscriptions", &Quotas::subscriptions},
-    {"changes_per_second", &Quotas::changes_per_second},
-    {"lag_seconds", &Quotas::lag_seconds}};
+
+/// Each quota's name and place. `Terms` is Quotas, perhaps const.
+template <class Terms>
+auto listed(Terms& quotas) {
+  std::vector list{std::pair(std::string_view("changes_per_second"), &quotas.changes_per_second),
+                   std::pair(std::string_view("lag_seconds"), &quotas.lag_seconds)};
+  for (const Resource& resource : kResources) list.emplace_back(resource.key, &(quotas.most.*resource.amount));
+  return list;
+}
 
 Error invalid(std::string why) { return {Code::invalid_request, std::move(why)}; }
 
@@ -38,7 +42,11 @@ json::object describe(const Account& account) {
   json::object fields{{"name", account.name}, {"entitlement", firm.entitlement}};
   fields["credentials"] = std::move(credentials);
   fields["rights"] = std::move(rights);
-  for (const auto& [name, quota] : kQuotas) fields[name] = firm.quotas.*quota;
+  for (const auto& [name, quota] : listed(firm.quotas)) fields[name] = *quota;
+  json::object used;
+  for (const auto& [amount, key, noun] : kResources)
+    if (firm.quotas.most.*amount) used[key] = account.here.*amount + account.elsewhere.*amount;
+  fields["used"] = std::move(used);
   return fields;
 }
 
@@ -56,12 +64,12 @@ Error set_rights(Rights& rights, const json::value& names) {
 
 /// What the request does not mention stays as it is.
 Error set_terms(Firm& firm, const json::object& request) {
-  for (const auto& [name, quota] : kQuotas) {
+  for (const auto& [name, quota] : listed(firm.quotas)) {
     const json::value* value = request.if_contains(name);
     if (!value) continue;
     if (!value->is_int64() || value->get_int64() < 0 || value->get_int64() > kLargestQuota)
       return invalid(std::string(name) + " must be a whole number from 0 to 1,000,000,000");
-    firm.quotas.*quota = value->get_int64();
+    *quota = value->get_int64();
   }
   if (const json::value* entitlement = request.if_contains("entitlement")) {
     if (!entitlement->is_string()) return invalid("an entitlement must be a selector");
@@ -84,6 +92,7 @@ Error add(Firm& firm, const json::object& request) {
   // The key is random, so finding it there means that this very request has been carried out before.
   if (!firm.pseudonym_key.empty()) return firm.pseudonym_key == key ? Error{} : invalid("that firm exists already");
   firm.pseudonym_key = key;
+  firm.quotas = kDefaultQuotas;
   if (Error error = set_terms(firm, request); error.code != Code::ok) return error;
   return add_credential(firm, text(request, "hash"));
 }

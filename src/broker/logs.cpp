@@ -35,6 +35,7 @@ void Logs::take_up_ours() {
 
 void Logs::on_leading(LogId log, bool leading) {
   Replica& replica = *replicas_.at(log);
+  if (leading) host_.context.accounts.in_doubt_until = host_.context.now + 2 * host_.context.settings.silence;
   if (!host_.context.roster.is_stream(log)) return leading ? edge_.lead(replica) : edge_.stop_leading(log);
   if (leading)
     streams_.try_emplace(log, host_, network_, membership_, replica);

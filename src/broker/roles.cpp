@@ -21,10 +21,12 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
     if (Replica* replica = logs.replica(message.log)) return replica->receive(from, message);
     host.peers.cut(from, "it spoke of a log that is not in our roster yet");
   };
-  const bool understood = wire::dispatch<Batch, Advertisement, Dismiss>(frame, to_child) ||
-                          wire::dispatch<Fence, Entries, Steered, More, Floors, Lanes, Detach>(frame, to_parent) ||
-                          replication::dispatch(frame, to_replica) ||
-                          wire::dispatch<Attach>(frame, [&](const Attach& message) { attach(from, message); });
+  const bool understood =
+      wire::dispatch<Batch, Advertisement, Dismiss>(frame, to_child) ||
+      wire::dispatch<Fence, Entries, Steered, More, Floors, Lanes, Detach>(frame, to_parent) ||
+      replication::dispatch(frame, to_replica) ||
+      wire::dispatch<Attach>(frame, [&](const Attach& message) { attach(from, message); }) ||
+      wire::dispatch<Tally::Statement>(frame, [&](const auto& message) { tally.receive(from, message); });
   if (!understood) host.peers.cut(from, "it sent a malformed frame");
 }
 
@@ -54,6 +56,7 @@ void Roles::work() {
   if (host.context.chores) std::erase_if(relays, [](auto& relay) { return relay.second.is_idle(); });
   edge.work();
   door.work();
+  tally.work();
 }
 
 }  // namespace weir

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "broker/door.h"
+#include "broker/tally.h"
 #include "route/relay.h"
 
 namespace weir {
@@ -18,6 +19,7 @@ struct Roles {
   Edge edge;
   Logs logs;
   Door door;
+  Tally tally{host.context, host.peers, host.placements};
 
  private:
   void attach(Link from, const flow::Attach& attach);

@@ -4,6 +4,7 @@
 
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
+#include <map>
 
 #include "admin/survey.h"
 #include "base/time.h"
@@ -17,20 +18,29 @@ namespace json = boost::json;
 
 constexpr Duration kTimeout = 20s, kRefreshTimeout = 3s;
 
+struct QuotaFlag {
+  const char *option, *field, *help;
+};
+constexpr QuotaFlag kQuotaFlags[] = {
+    {"--max-connections", "connections", "Connections (1,000 for a new firm)"},
+    {"--max-sessions", "sessions", "Sessions, until they are deleted (1,000 for a new firm)"},
+    {"--max-subscriptions", "subscriptions", "Subscriptions"},
+    {"--max-filter-bytes", "filter_bytes", "Bytes of all its filters (64 MiB for a new firm)"},
+    {"--max-publishers", "publishers", "Names that it has ever published under (10,000 for a new firm)"},
+    {"--max-changes", "changes_per_second", "Changes in a second"},
+    {"--max-lag", "lag_seconds", "Seconds that a session may be away or behind"}};
+
 struct FirmFlags : ClientFlags {
   std::string name, id, entitlement;
   bool unrestricted = false;
   std::vector<std::string> rights;
-  std::int64_t connections = -1, subscriptions = -1, changes_per_second = -1, lag_seconds = -1;
+  std::map<std::string_view, std::int64_t> quotas;  ///< By field.
 
   json::object request(std::string_view action) const {
     json::object request{{"op", "firm"}, {"action", action}, {"name", name}, {"id", id}};
     if (!rights.empty()) request["rights"] = json::array(rights.begin(), rights.end());
     if (unrestricted || !entitlement.empty()) request["entitlement"] = entitlement;
-    for (const auto& [field, quota] : {std::pair("connections", connections),
-                                       {"subscriptions", subscriptions},
-                                       {"changes_per_second", changes_per_second},
-                                       {"lag_seconds", lag_seconds}})
+    for (const auto& [field, quota] : quotas)
       if (quota >= 0) request[field] = quota;
     return request;
   }
@@ -48,13 +58,9 @@ void declare_terms(Command& command, FirmFlags& flags) {
       .comma_separated()
       .one_of({"publish", "subscribe", "administer", "public-names"});
   command.option("--entitlement", flags.entitlement, "All that it may receive and publish").value_name("FILTER");
-  const auto quota = [&](const char* name, std::int64_t& value, const std::string& help) {
-    command.option(name, value, help + "; 0 for no limit, -1 to leave it").range(-1, 1e9);
-  };
-  quota("--max-connections", flags.connections, "At each broker");
-  quota("--max-subscriptions", flags.subscriptions, "At each broker");
-  quota("--max-changes", flags.changes_per_second, "For each second, at each broker");
-  quota("--max-lag", flags.lag_seconds, "Seconds that a session may be away or behind");
+  for (const auto& [option, field, help] : kQuotaFlags)
+    command.option(option, flags.quotas[field] = -1, fmt::format("{}; 0 for no limit, -1 to leave it", help))
+        .range(-1, 1e9);
 }
 
 /// The credential is made here and printed once. The cluster gets only its hash.
@@ -117,9 +123,12 @@ void print(const json::object& firm) {
              list("credentials", "revoked"), list("rights", "none"));
   if (const json::string& selector = firm.at("entitlement").as_string(); !selector.empty())
     fmt::print("  entitlement: {}\n", selector.c_str());
-  for (const auto& field : firm)
-    if (field.value().is_int64() && field.value() != 0)
-      fmt::print("  most {}: {}\n", field.key_c_str(), field.value().get_int64());
+  for (const QuotaFlag& quota : kQuotaFlags) {
+    if (firm.at(quota.field) == 0) continue;
+    const json::value* used = firm.at("used").as_object().if_contains(quota.field);
+    fmt::print("  most {}: {}{}\n", quota.field, json::serialize(firm.at(quota.field)),
+               used ? fmt::format(" ({} in use)", json::serialize(*used)) : "");
+  }
 }
 
 int list(const FirmFlags& flags) {

@@ -44,6 +44,10 @@ struct Settings {
   std::uint64_t hold_bytes = 4 << 20;             ///< Of one session's deliveries, kept while it waits.
   std::uint64_t disk_reserve_bytes = 256 << 20;   ///< With less free, publishes are refused.
 
+  std::uint64_t pending_bytes = 256 << 20;    ///< Of one firm's unanswered requests. Beyond it they are refused.
+  std::uint32_t most_sessions = 200'000;      ///< A broker that has this many takes no new ones.
+  std::uint32_t most_publishers = 1'000'000;  ///< A stream that knows this many names takes no new ones.
+
   PlantedBugs planted;
 
   /// Whether there is room to leave out every other heartbeat.

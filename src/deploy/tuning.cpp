@@ -93,6 +93,9 @@ const std::map<std::string_view, Setter>& setters() {
       {"edge_backlog_bytes", size(&Tuning::edge_backlog_bytes)},
       {"hold_bytes", size(&Tuning::hold_bytes)},
       {"disk_reserve_bytes", size(&Tuning::disk_reserve_bytes, 0)},
+      {"pending_bytes", size(&Tuning::pending_bytes)},
+      {"most_sessions", count(&Tuning::most_sessions, 1, 1'000'000'000)},
+      {"most_publishers", count(&Tuning::most_publishers, 1, 1'000'000'000)},
       {"client_pace_us", count(&Tuning::client_pace_us, 0, 100'000)},
       {"turn_pace_us", count(&Tuning::turn_pace_us, 0, 100'000)},
   };

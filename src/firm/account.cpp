@@ -4,8 +4,6 @@
 
 namespace weir {
 
-bool Account::owns_session(std::string_view session) const { return session.substr(0, session.find('/')) == name; }
-
 Result<std::string> Account::publisher_name(std::string_view own_name) const {
   if (!firm.rights.public_names) return pseudonym(firm.pseudonym_key, session_name(own_name));
   if (own_name.starts_with(kPseudonymMark)) return Error{Code::invalid_name, "a public name cannot start with ~"};
@@ -14,11 +12,22 @@ Result<std::string> Account::publisher_name(std::string_view own_name) const {
 
 bool Account::spend_change(Instant now) {
   if (firm.quotas.changes_per_second == 0) return true;
-  const Instant paid_until =
-      std::max(changes_paid_until, now) + Duration(1s) / Duration::rep(firm.quotas.changes_per_second);
-  if (paid_until > now + 1s) return false;
-  changes_paid_until = paid_until;
+  const Duration price = Duration(1s) / Duration::rep(firm.quotas.changes_per_second);
+  if (changes_paid_until + price > now + 1s) return false;
+  owe_for_changes(price, now);
+  changes_unreported += price;
   return true;
+}
+
+Error Account::refusal(const Resource& resource) const {
+  const std::string most = std::to_string(firm.quotas.most.*resource.amount);
+  return {Code::quota_exceeded, name + " may have at most " + most + ' ' + std::string(resource.noun)};
+}
+
+bool Accounts::has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const {
+  const std::uint64_t most = account.firm.quotas.most.*resource.amount;
+  const std::uint64_t elsewhere = now < in_doubt_until ? 0 : account.elsewhere.*resource.amount;
+  return most == 0 || account.here.*resource.amount + elsewhere + more <= most;
 }
 
 }  // namespace weir

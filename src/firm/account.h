@@ -5,6 +5,7 @@
 #include "base/time.h"
 #include "filter/bound.h"
 #include "firm/firm.h"
+#include "firm/loan.h"
 
 namespace weir {
 
@@ -15,19 +16,23 @@ struct Account {
   std::uint64_t revision = 0;
   Bound entitlement;
 
-  std::uint64_t connections = 0;
-  std::uint64_t subscriptions = 0;  ///< As counted at `counted_at`, and adjusted for changes since.
-  Instant counted_at;
+  Usage here;       ///< As last counted, and raised for all that has been allowed since.
+  Usage elsewhere;  ///< At all other brokers, a moment ago.
   Instant changes_paid_until;
+  Duration changes_unreported{};      ///< How far this broker has moved that on since it last told the others.
+  std::uint64_t pending_bytes = 0;    ///< Of its requests that are being held here.
+  std::uint64_t publishers_tied = 0;  ///< By this process.
 
   /// The name under which the cluster keeps one of the firm's sessions: FIRM/NAME.
   std::string session_name(std::string_view own_name) const { return name + '/' + std::string(own_name); }
-  bool owns_session(std::string_view session) const;
   /// The name under which the cluster keeps one of its publishers, and which subscribers see in event IDs.
   Result<std::string> publisher_name(std::string_view own_name) const;
 
   /// Takes one change from the quota, if there is one to take. A second's worth may come at once.
   bool spend_change(Instant now);
+  /// Others have spent that much of the quota. What was overdrawn must be paid off before there are more changes.
+  void owe_for_changes(Duration spent, Instant now) { changes_paid_until = std::max(changes_paid_until, now) + spent; }
+  Error refusal(const Resource& resource) const;
 };
 
 /// Empty in a cluster without security. No account is ever removed, so pointers to them stay good.
@@ -39,6 +44,15 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   Account* owner_of(std::string_view session) {
     return empty() ? nullptr : named(session.substr(0, session.find('/')));
   }
+
+  bool has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const;
+  /// Without security there is no account, and all clients count as one firm.
+  std::uint64_t& pending_bytes_of(Account* account) { return account ? account->pending_bytes : pending_bytes; }
+
+  /// A log has just come to this broker, and what it holds may still be counted where it was. Until then the two
+  /// counts are kept apart, since it is better to allow too much than to refuse wrongly.
+  Instant in_doubt_until;
+  std::uint64_t pending_bytes = 0;
 };
 
 }  // namespace weir

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "firm/usage.h"
+
 namespace weir {
 
 /// Exists from the start, with every right and the credential that `weir plan` made.
@@ -17,11 +19,16 @@ struct Rights {
   bool operator==(const Rights&) const = default;
 };
 
-/// Each holds at every broker separately. Zero is no limit.
+/// Each holds across the cluster. Zero is no limit.
 struct Quotas {
-  std::uint64_t connections = 0, subscriptions = 0, changes_per_second = 0;
+  Usage most;
+  std::uint64_t changes_per_second = 0;
   std::uint64_t lag_seconds = 0;  ///< How long a session may be away or behind.
 };
+
+/// For a new firm: far more than an honest one needs, and far less than a broker has.
+inline constexpr Quotas kDefaultQuotas{
+    .most = {.connections = 1000, .sessions = 1000, .filter_bytes = 64 << 20, .publishers = 10'000}};
 
 /// What the directory holds about a firm.
 struct Firm {

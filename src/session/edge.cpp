@@ -36,7 +36,10 @@ Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
       dispatcher_(context_, network, intake_.summary()),
       catch_up_(board, dispatcher_, intake_.summary(), *this) {}
 
-void Edge::lead(Replica& replica) { groups_.try_emplace(replica.id(), replica, clock_); }
+void Edge::lead(Replica& replica) {
+  groups_.try_emplace(replica.id(), replica, clock_);
+  count_usage();
+}
 
 void Edge::stop_leading(LogId group) {
   send_elsewhere(groups_.at(group));

@@ -39,6 +39,12 @@ class Edge : private Consumer, private CatchUp::Listener {
   /// Whether events have gone to the connection so lately that it needs no heartbeat.
   bool was_recently_written(ConnectionId connection) const;
 
+  // ---- For the door (edge_quotas.cpp) ----
+
+  /// Counts every firm's sessions and filters here afresh.
+  void count_usage();
+  Error check_room(const Account& account, const Resource& resource, std::uint64_t more);
+
   // ---- For reports ----
 
   const Intake& intake() const { return intake_; }
@@ -85,8 +91,9 @@ class Edge : private Consumer, private CatchUp::Listener {
   // edge_quotas.cpp
   /// If it returns false, the session has been dealt with.
   bool check_entitlement(Session& session, const Registry::Session& record);
-  std::uint64_t count_subscriptions(const Account& account) const;
-  Error charge(Account& account, wire::Op op);
+  /// If it returns false, the session has been ended.
+  bool queue_change(Session& session, const wire::Change& request);
+  Error charge(const Session& session, const Change& change);
   void enforce_lag_quotas(Group& group);
 
   // edge_upkeep.cpp
@@ -114,7 +121,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   std::deque<std::pair<flow::FenceNumber, SessionRef>> fenced_;
   std::vector<ConnectionId> to_checkpoint_;
   std::uint64_t checkpoints_ = 0;
-  Instant joins_began_;
+  Instant joins_began_, usage_counted_at_;
   std::size_t backlog_bytes_ = 0;
   ConnectionId last_routine_{};
   Instant next_routine_;

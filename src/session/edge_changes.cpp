@@ -19,9 +19,7 @@ void Edge::change(Seat seat, const wire::Change& change) {
       change.answered > session->answered || change.number - change.answered > wire::kMaxUnansweredChanges)
     return end(*session, {Code::protocol_error, "changes were sent out of turn"});
   session->client_has = change.answered;
-  // One byte too many is enough for the parser to refuse it.
-  session->changes.push_back(
-      {change.op, change.id, std::string(change.selector.substr(0, kMaxSelectorBytes + 1)), context_.now});
+  if (!queue_change(*session, change)) return;
   if (!std::exchange(session->is_queued_to_admit, true)) to_admit_.push_back(session->shared_from_this());
 }
 
@@ -63,10 +61,11 @@ void Edge::admit(Session& session, Change& change) {
   const auto refuse = [&](Code code, const char* why) {
     change.error = {code, "subscription " + std::to_string(change.id) + why};
   };
+  if (change.error.code != Code::ok) return;
   if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
   if (change.op != wire::Op::subscribe && !exists) return refuse(Code::unknown_subscription, " does not exist");
-  if (session.account && (change.error = charge(*session.account, change.op)).code != Code::ok) return;
+  if (session.account && (change.error = charge(session, change)).code != Code::ok) return;
 
   if (change.op == wire::Op::unsubscribe) {
     change.replaces = current->second;

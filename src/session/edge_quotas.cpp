@@ -3,6 +3,28 @@
 #include "session/edge.h"
 
 namespace weir {
+namespace {
+
+constexpr std::size_t kOrdinaryFilterBytes = 4096;
+
+/// `session` is null if it is away.
+Usage usage_of(const Registry::Session& record, const Session* session) {
+  Usage usage{.sessions = 1, .subscriptions = record.selectors.size(), .filter_bytes = record.selector_bytes};
+  if (session && session->join_fence) {
+    usage.subscriptions = session->versions.size();
+    for (const Change& change : std::span(session->changes).first(session->admitted))
+      if (change.error.code == Code::ok) usage.filter_bytes += change.selector.size();
+  }
+  usage.filter_bytes += usage.subscriptions * kBytesOfASubscription;
+  return usage;
+}
+
+bool is_longer(const Change& change, const Registry::Session& record) {
+  const auto old = record.selectors.find(change.id);
+  return old == record.selectors.end() || change.selector.size() > old->second.size();
+}
+
+}  // namespace
 
 /// A session lives under one entitlement. Under another, a replay would bring events that it was never entitled to or
 /// pass over some that it was owed, so it is ended in a way that its owner cannot miss.
@@ -19,39 +41,61 @@ bool Edge::check_entitlement(Session& session, const Registry::Session& record) 
   return group.flush(), false;
 }
 
-/// Sessions that are away count too, since they cost memory and could all come back.
-std::uint64_t Edge::count_subscriptions(const Account& account) const {
-  std::uint64_t count = 0;
-  for (const auto& [id, group] : groups_) {
-    for (const auto& [number, record] : group.registry().sessions()) {
-      if (!account.owns_session(record.name)) continue;
-      const Session* session = group.attached(number);
-      count += session && session->join_fence ? session->versions.size() : record.selectors.size();
-    }
-  }
-  return count;
+/// Not reading the connection would be kinder than refusing, but the confirmation that would free the memory comes on
+/// it.
+bool Edge::queue_change(Session& session, const wire::Change& request) {
+  static const Error kTooMuch{Code::quota_exceeded, "too many bytes of changes are unanswered"};
+  const std::uint64_t most = context_.settings.pending_bytes;
+  std::uint64_t& pending = context_.accounts.pending_bytes_of(session.account);
+  // A refusal takes memory too, until its turn comes.
+  if (pending > 2 * most && !session.changes.empty()) return end(session, kTooMuch), false;
+
+  // One byte too many is enough for the parser to refuse it.
+  const Bytes selector = request.selector.substr(0, kMaxSelectorBytes + 1);
+  // Whatever the others do, a session can always make an ordinary change at a time, or let go of a subscription.
+  const bool is_modest = selector.empty() || (session.changes.empty() && selector.size() <= kOrdinaryFilterBytes);
+  const bool is_refused = !is_modest && pending + selector.size() > most;
+  Change& change = session.changes.emplace_back(Change{request.op, request.id, {}, context_.now});
+  is_refused ? void(change.error = kTooMuch) : void(change.selector = selector);
+  change.loan = Loan(pending, sizeof(Change) + change.selector.size() + change.error.message.size());
+  return true;
 }
 
-Error Edge::charge(Account& account, wire::Op op) {
-  const Quotas& quotas = account.firm.quotas;
-  if (op == wire::Op::subscribe && quotas.subscriptions) {
-    // Sessions are deleted and groups move without telling the account, so its count is trusted only briefly, and
-    // never for a refusal.
-    const Duration trust = account.subscriptions < quotas.subscriptions ? context_.settings.heartbeat : Duration{};
-    if (context_.now - account.counted_at > trust) {
-      account.subscriptions = count_subscriptions(account);
-      account.counted_at = context_.now;
-    }
-    if (account.subscriptions >= quotas.subscriptions)
-      return {Code::quota_exceeded,
-              "the firm may have " + std::to_string(quotas.subscriptions) + " subscriptions here"};
+/// Sessions that are away count too, since they cost memory and could all come back.
+void Edge::count_usage() {
+  usage_counted_at_ = context_.now;
+  for (auto& [name, account] : context_.accounts)
+    account.here.sessions = account.here.subscriptions = account.here.filter_bytes = 0;
+  for (const auto& [id, group] : groups_)
+    for (const auto& [number, record] : group.registry().sessions())
+      if (Account* account = context_.accounts.owner_of(record.name))
+        account->here += usage_of(record, group.attached(number));
+}
+
+Error Edge::check_room(const Account& account, const Resource& resource, std::uint64_t more) {
+  const auto has_room = [&] { return context_.accounts.has_room(account, resource, more, context_.now); };
+  // Between counts usage is only ever raised, so it is never trusted for a refusal.
+  if (!has_room() && usage_counted_at_ < context_.now) count_usage();
+  return has_room() ? Error{} : account.refusal(resource);
+}
+
+Error Edge::charge(const Session& session, const Change& change) {
+  Account& account = *session.account;
+  if (change.op == wire::Op::unsubscribe) {  // Letting go is always allowed.
+    if (account.here.subscriptions) --account.here.subscriptions;
+    return {};
   }
-  // Letting go is always allowed.
-  if (op != wire::Op::unsubscribe && !account.spend_change(context_.now))
-    return {Code::quota_exceeded,
-            "the firm may make " + std::to_string(quotas.changes_per_second) + " changes a second"};
-  if (op == wire::Op::subscribe) ++account.subscriptions;
-  if (op == wire::Op::unsubscribe && account.subscriptions) --account.subscriptions;
+  const bool is_new = change.op == wire::Op::subscribe;
+  const std::uint64_t bytes = change.selector.size() + (is_new ? kBytesOfASubscription : 0);
+  if (is_new)
+    if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
+  if (is_new || is_longer(change, *session.record))
+    if (Error error = check_room(account, kFilterBytes, bytes); error.code != Code::ok) return error;
+  if (!account.spend_change(context_.now)) {
+    const std::string most = std::to_string(account.firm.quotas.changes_per_second);
+    return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
+  }
+  account.here += {.subscriptions = is_new, .filter_bytes = bytes};
   return {};
 }
 

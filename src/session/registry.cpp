@@ -23,11 +23,25 @@ void Registry::apply(const AboutOne& note) {
   if (const auto found = by_number_.find(note.session); found != by_number_.end()) apply(*found->second, note);
 }
 
+void Registry::apply(Session& session, const Put& note) {
+  std::string& selector = session.selectors[note.id];
+  session.selector_bytes += note.selector.size() - selector.size();
+  selector = note.selector;
+}
+
+void Registry::apply(Session& session, const Removed& note) {
+  const auto found = session.selectors.find(note.id);
+  if (found == session.selectors.end()) return;
+  session.selector_bytes -= found->second.size();
+  session.selectors.erase(found);
+}
+
 void Registry::apply(Session& session, const Ended& note) {
   session.ended = note.code;
   session.cursor = nullptr;
   session.outcomes = {};
   session.selectors = {};
+  session.selector_bytes = 0;
 }
 
 void Registry::apply(Session& session, const Erased&) {

@@ -25,6 +25,7 @@ class Registry : public Machine {
     Cut cursor;                     ///< Null until its first change: before that it is owed nothing.
     Outcomes outcomes;
     boost::unordered_flat_map<wire::SubscriptionId, std::string> selectors;
+    std::uint64_t selector_bytes = 0;
   };
 
   enum class Note : std::uint8_t { claimed = 1, at, reached, put, removed, refused, took, ended, erased };
@@ -93,8 +94,8 @@ class Registry : public Machine {
   template <class AboutOne>
   void apply(const AboutOne& note);
   void apply(Session& session, const Reached&) { session.cursor = at_; }
-  void apply(Session& session, const Put& note) { session.selectors[note.id] = note.selector; }
-  void apply(Session& session, const Removed& note) { session.selectors.erase(note.id); }
+  void apply(Session& session, const Put& note);
+  void apply(Session& session, const Removed& note);
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const Took& note) { session.outcomes.take(note.through, note.answered); }
   void apply(Session& session, const Ended& note);

@@ -22,6 +22,7 @@ struct Change {
   wire::SubscriptionId id;
   std::string selector;
   Instant arrived;
+  Loan loan;
 
   // Known once it has been admitted.
   std::uint64_t fence = 0;

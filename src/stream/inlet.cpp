@@ -8,6 +8,7 @@ namespace {
 
 /// All that a stream advertises goes to its children in one frame.
 constexpr std::size_t kMostAdvertisedTerms = 256, kMostAdvertisedBytes = 1 << 20;
+constexpr std::size_t kBytesOfARefusal = 160;
 constexpr int kIdBitsInAnEra = 48;
 
 /// Each event gains a name and an ID in the log, so a frame of tiny ones grows many times over.
@@ -25,10 +26,14 @@ Inlet::Inlet(Context& context, Network& network, Replica& replica)
 
 Inlet::~Inlet() { send_all_elsewhere(); }
 
-void Inlet::open(Seat seat, const wire::Open& open, const Account* account) {
+void Inlet::open(Seat seat, const wire::Open& open, Account* account) {
   Channel channel{std::string(open.name), account};
   channel.answered = open.answered;
   if (!open.advertisement.empty()) {
+    std::uint64_t& pending_bytes = context_.accounts.pending_bytes_of(account);
+    if (pending_bytes + open.advertisement.size() > context_.settings.pending_bytes)
+      return end(seat, {Code::quota_exceeded, "too many bytes of advertisements and unanswered changes are held"});
+    channel.loan = Loan(pending_bytes, open.advertisement.size());
     auto filter = Filter::parse(open.advertisement);
     if (!filter) return end(seat, filter.error());
     channel.advertisement = std::move(*filter);
@@ -55,7 +60,7 @@ void Inlet::open(Seat seat, const wire::Open& open, const Account* account) {
   advertise(channel.advertisement);
   channels_[seat] = std::move(channel);
   const std::uint64_t least_id = std::uint64_t{replica_.placement().era} << kIdBitsInAnEra;
-  wire::write(notes_, Ledger::Claimed{open.name, open.instance, least_id});
+  wire::write(notes_, Ledger::Claimed{open.name, open.instance, least_id, account ? Bytes(account->name) : Bytes()});
   append([this, seat] { finish_opening(seat); });
 }
 
@@ -94,6 +99,12 @@ Error Inlet::admit(const Channel& channel, Bytes event, bool is_full) const {
   return error;
 }
 
+/// A refusal is kept until its publisher says that it has heard it, which a hostile one never does.
+bool Inlet::keeps_too_many_refusals(const Channel& channel) const {
+  const Ledger::Share share = ledger_.share_of(ledger_.find(channel.name)->firm);
+  return share.refusals * kBytesOfARefusal > context_.settings.pending_bytes;
+}
+
 bool Inlet::publish(Seat seat, const wire::Publish& publish) {
   const auto found = channels_.find(seat);
   if (found == channels_.end()) return false;
@@ -106,9 +117,14 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
   const bool may_have_been_seen = publish.resent && channel.id_base + publish.first <= channel.ids_possibly_seen;
   const bool is_full = replica_.is_disk_nearly_full() && !may_have_been_seen;
   std::vector<Refusal> refusals;
+  bool is_cut_short = false;
   for (Reader in(publish.events); !in.empty();) {
     const wire::Publication publication{channel.name, channel.id_base + ++channel.taken, in.sized_bytes()};
     if (Error error = admit(channel, publication.event, is_full); error.code != Code::ok) {
+      if ((is_cut_short = refusals.empty() && keeps_too_many_refusals(channel))) {
+        --channel.taken;
+        break;
+      }
       ++context_.counters.events_refused;
       if (refusals.empty() || refusals.back().last + 1 != channel.taken || refusals.back().code != error.code)
         refusals.push_back({channel.taken, 0, error.code, std::move(error.message)});
@@ -123,7 +139,9 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
   for (Refusal& refusal : refusals) wire::write(notes_, Ledger::Refused{channel.name, std::move(refusal)});
   wire::write(notes_, Ledger::Took{channel.name, channel.taken, publish.answered});
   answers_.emplace_back(seat, channel.taken);
-  if (channel.taken - publish.answered > wire::kMaxUnansweredEvents)
+  if (is_cut_short)
+    end(seat, {Code::quota_exceeded, "too many of the firm's refused events have not had their answers collected"});
+  else if (channel.taken - publish.answered > wire::kMaxUnansweredEvents)
     end(seat, {Code::protocol_error, "too many events are unanswered"});
 
   if (notes_.size() + events_.size() >= context_.settings.chunk_bytes) append();

@@ -17,10 +17,11 @@ class Inlet {
 
   bool knows(std::string_view name) const { return ledger_.find(name); }
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stranded(); }
+  const Ledger& ledger() const { return ledger_; }
   std::size_t publishers() const { return channels_.size(); }
 
   /// Only while is_accepting(). The account is null in a cluster without security.
-  void open(Seat seat, const wire::Open& open, const Account* account);
+  void open(Seat seat, const wire::Open& open, Account* account);
   /// Returns false if the seat is not this inlet's.
   bool publish(Seat seat, const wire::Publish& publish);
   void close(Seat seat, const wire::Close& close);
@@ -32,6 +33,7 @@ class Inlet {
     std::string name;
     const Account* account = nullptr;
     std::optional<Filter> advertisement;
+    Loan loan;  ///< For that.
     bool is_open = false;
     std::uint64_t id_base = 0, taken = 0, answered = 0;
     std::uint64_t ids_possibly_seen = 0;
@@ -41,6 +43,7 @@ class Inlet {
   void advertise(const std::optional<Filter>& advertisement);
   void finish_opening(Seat seat);
   Error admit(const Channel& channel, Bytes event, bool is_full) const;
+  bool keeps_too_many_refusals(const Channel& channel) const;
   void append(std::function<void()> saved = {});
   void answer(Seat seat, std::uint64_t through);
   void end(Seat seat, const Error& why);

@@ -9,6 +9,11 @@ const Ledger::Publisher* Ledger::find(std::string_view name) const {
   return found == publishers_.end() ? nullptr : &found->second;
 }
 
+Ledger::Share Ledger::share_of(std::string_view firm) const {
+  const auto found = shares_.find(firm);
+  return found == shares_.end() ? Share{} : found->second;
+}
+
 bool Ledger::advertises(const Term& term) const {
   return std::ranges::any_of(terms_, [&](const Term& advertised) { return covers(advertised, term); });
 }
@@ -21,8 +26,10 @@ void Ledger::apply(Position position, Bytes entry) {
 }
 
 void Ledger::apply(Epoch epoch, const Claimed& claimed) {
-  const Publisher newcomer{claimed.instance, claimed.least_id, 0, epoch};
-  Publisher& publisher = publishers_.try_emplace(std::string(claimed.name), newcomer).first->second;
+  const Publisher newcomer{claimed.instance, claimed.least_id, 0, epoch, {}, std::string(claimed.firm)};
+  const auto [found, is_new] = publishers_.try_emplace(std::string(claimed.name), newcomer);
+  Publisher& publisher = found->second;
+  shares_[publisher.firm].names += is_new;
   const std::uint64_t last_id = publisher.id_base + publisher.outcomes.taken;
   // Events travel before they are flushed, so a power cut can lose some that subscribers have seen. Those have IDs at
   // most a window beyond the last that survived, and a new process must not use them for other events.
@@ -30,17 +37,23 @@ void Ledger::apply(Epoch epoch, const Claimed& claimed) {
     publisher.ids_possibly_seen = std::max(publisher.ids_possibly_seen, last_id + wire::kMaxUnansweredEvents);
   if (std::exchange(publisher.instance, claimed.instance) == claimed.instance) return;
   publisher.id_base = std::max(last_id, publisher.ids_possibly_seen);
-  publisher.outcomes = {};
+  shares_[publisher.firm].refusals -= std::exchange(publisher.outcomes, {}).refusals.size();
 }
 
 void Ledger::apply(Epoch, const Took& took) {
-  if (const auto found = publishers_.find(took.name); found != publishers_.end())
-    found->second.outcomes.take(took.through, took.answered);
+  const auto found = publishers_.find(took.name);
+  if (found == publishers_.end()) return;
+  Outcomes& outcomes = found->second.outcomes;
+  const std::size_t before = outcomes.refusals.size();
+  outcomes.take(took.through, took.answered);
+  if (outcomes.refusals.size() < before) shares_[found->second.firm].refusals -= before - outcomes.refusals.size();
 }
 
 void Ledger::apply(Epoch, const Refused& refused) {
-  if (const auto found = publishers_.find(refused.name); found != publishers_.end())
-    found->second.outcomes.refusals.push_back(refused.refusal);
+  const auto found = publishers_.find(refused.name);
+  if (found == publishers_.end()) return;
+  found->second.outcomes.refusals.push_back(refused.refusal);
+  ++shares_[found->second.firm].refusals;
 }
 
 void Ledger::apply(Epoch, const Advertised& advertised) {
@@ -50,11 +63,16 @@ void Ledger::apply(Epoch, const Advertised& advertised) {
 
 void Ledger::reset(Bytes snapshot) {
   publishers_.clear();
+  shares_.clear();
   advertisement_.clear();
   terms_.clear();
   Reader in(snapshot);
   apply(0, Advertised{in.sized_bytes()});
   while (!in.empty()) decode(in, publishers_[std::string(in.sized_bytes())]);
+  for (const auto& [name, publisher] : publishers_) {
+    ++shares_[publisher.firm].names;
+    shares_[publisher.firm].refusals += publisher.outcomes.refusals.size();
+  }
 }
 
 void Ledger::write_snapshot(Buffer& out) const {

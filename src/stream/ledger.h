@@ -31,6 +31,7 @@ class Ledger : public Machine {
     Bytes name;
     std::uint64_t instance;
     std::uint64_t least_id;  ///< For a name that is new here.
+    Bytes firm;              ///< Whose quota such a name counts against.
   };
   struct Took {
     static constexpr auto kType = Note::took;
@@ -52,8 +53,15 @@ class Ledger : public Machine {
     std::uint64_t ids_possibly_seen = 0;
     Epoch claimed_in = 0;
     Outcomes outcomes;
+    std::string firm;
+  };
+  /// What is kept for one firm.
+  struct Share {
+    std::uint64_t names = 0, refusals = 0;
   };
 
+  std::size_t size() const { return publishers_.size(); }
+  Share share_of(std::string_view firm) const;
   const Publisher* find(std::string_view name) const;
   /// Whether the advertisement needs no widening for a publisher of this term.
   bool advertises(const Term& term) const;
@@ -72,6 +80,7 @@ class Ledger : public Machine {
   void apply(Epoch, const Advertised& advertised);
 
   std::map<std::string, Publisher, std::less<>> publishers_;
+  std::map<std::string, Share, std::less<>> shares_;
   std::string advertisement_;
   std::vector<Term> terms_;
 };

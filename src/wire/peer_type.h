@@ -9,6 +9,8 @@ enum class PeerType : std::uint8_t {
   // cluster/peers.cpp
   greeting = 64,
   heartbeat,
+  // broker/tally.h
+  usage = 72,
   // log/messages.h
   invite = 80,
   accept,

@@ -1,0 +1,58 @@
+#include "firm/junction.h"
+
+#include <utility>
+
+namespace weir {
+
+void Junction::join(SideId side) {
+  leave(side);
+  sides_[side] = {};
+  has_newcomer_ = true;
+}
+
+void Junction::leave(SideId side) {
+  const auto gone = sides_.extract(side);
+  if (!gone) return;
+  for (const auto& [firm, sum] : gone.mapped().heard) {
+    totals_[firm].usage -= sum.usage;
+    changed_.insert(firm);
+  }
+}
+
+void Junction::hear(SideId side, const std::vector<Reading>& readings) {
+  const auto found = sides_.find(side);
+  if (found == sides_.end()) return;
+  for (const Reading& reading : readings) {
+    Sum &heard = found->second.heard[reading.firm], &total = totals_[reading.firm];
+    total.usage -= std::exchange(heard.usage, reading.usage);
+    total.usage += reading.usage;
+    total.changes_ns += reading.changes_ns;
+    heard.changes_ns += reading.changes_ns;
+    changed_.insert(reading.firm);
+  }
+}
+
+void Junction::add_news(std::vector<Reading>& news, Side& side, const std::string& firm) {
+  Sum others = totals_[firm];
+  if (const auto own = side.heard.find(firm); own != side.heard.end()) {
+    others.usage -= own->second.usage;
+    others.changes_ns -= std::exchange(own->second.changes_ns, 0);
+  }
+  if (std::exchange(side.told[firm], others.usage) != others.usage || others.changes_ns)
+    news.push_back({firm, others.usage, others.changes_ns});
+}
+
+void Junction::tell(const std::function<void(SideId, std::vector<Reading>)>& send) {
+  for (auto& [id, side] : sides_) {
+    std::vector<Reading> news;
+    if (std::exchange(side.is_new, false))
+      for (const auto& [firm, total] : totals_) add_news(news, side, firm);
+    else
+      for (const std::string& firm : changed_) add_news(news, side, firm);
+    if (!news.empty()) send(id, std::move(news));
+  }
+  for (const std::string& firm : std::exchange(changed_, {})) totals_[firm].changes_ns = 0;
+  has_newcomer_ = false;
+}
+
+}  // namespace weir

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+namespace weir {
+
+/// Some bytes of a broker's memory, counted in a total for as long as this lives.
+class Loan {
+ public:
+  Loan() = default;
+  Loan(std::uint64_t& total, std::uint64_t bytes) : total_(&total), bytes_(bytes) { total += bytes; }
+  Loan(Loan&& other) noexcept : total_(std::exchange(other.total_, nullptr)), bytes_(other.bytes_) {}
+  Loan& operator=(Loan other) noexcept {
+    std::swap(total_, other.total_);
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Loan() {
+    if (total_) *total_ -= bytes_;
+  }
+
+ private:
+  std::uint64_t* total_ = nullptr;
+  std::uint64_t bytes_ = 0;
+};
+
+}  // namespace weir
