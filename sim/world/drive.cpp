@@ -71,6 +71,12 @@ std::string Drive::read(std::uint64_t segment, std::uint64_t offset, std::size_t
   return file->second.substr(offset, length);
 }
 
+// Hashed, not drawn, so that asking does not disturb the rest of a seed's story.
+bool Drive::fetch(std::uint64_t segment, std::uint64_t offset, std::size_t) {
+  const std::uint64_t moment = world_.now() / 1ms;
+  return ((segment + offset / 1024 + moment) * 0x9e3779b97f4a7c15 >> 61) != 0;
+}
+
 void Drive::append(std::uint64_t segment, Buffer bytes) {
   WEIR_CHECK(segment >= lowest_appendable_);
   lowest_appendable_ = segment;

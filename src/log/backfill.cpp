@@ -6,6 +6,8 @@ namespace weir {
 
 using namespace replication;
 
+constexpr std::size_t kRepliesAhead = 16;
+
 void Backfill::work(std::initializer_list<BrokerId> holders) {
   const Host& host = copy_.host();
   const Chain& chain = copy_.chain();
@@ -33,11 +35,14 @@ void Backfill::on(Link from, const Fetch& fetch) {
     auto entry = chain.after(fetch.position);
     for (Position next = fetch.position;
          next > std::max(chain.start(), fetch.trimmed) && bytes < copy_.host().context.settings.chunk_bytes;) {
-      --entry;
+      if (!chain.fetch(*--entry) && !reply.entries.empty()) break;  // An empty reply would be a refusal.
       reply.entries.push_back({entry->previous, entry->position, std::string(chain.body(*entry))});
       bytes += entry->location.length;
       next = entry->previous;
     }
+    // The disk reads ahead of what is fetched, and these requests go backward.
+    const std::ptrdiff_t older = entry - chain.after(0), coming = kRepliesAhead * reply.entries.size();
+    if (coming > 0) chain.fetch(*(entry - std::min(older, coming)));
   }
   copy_.host().peers.send(from, reply);
 }

@@ -37,6 +37,8 @@ class Chain {
 
   Iterator after(Position position) const;
   Iterator end() const { return run_.end(); }
+  /// Whether body() would not have to wait for the disk. If it would, ask again in a later turn.
+  bool fetch(const Entry& entry) { return !entry.cached.empty() || journal_.fetch(entry.location); }
   /// Good until the next call on this chain.
   Bytes body(const Entry& entry);
   Position snapshot_position() const { return snapshot_position_; }

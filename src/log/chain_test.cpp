@@ -17,6 +17,7 @@ struct MemoryDisk : Disk {
   std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) override {
     return files.at(segment).substr(offset, length);
   }
+  bool fetch(std::uint64_t, std::uint64_t, std::size_t) override { return true; }
   void append(std::uint64_t segment, Buffer bytes) override { files[segment] += bytes.view(); }
   void remove(std::uint64_t segment) override { files.erase(segment); }
   void flush(std::uint64_t token) override { asked = token; }

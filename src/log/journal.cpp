@@ -77,6 +77,12 @@ Bytes Journal::read(Location location, std::string& scratch) {
   return record->body;
 }
 
+bool Journal::fetch(Location location) {
+  const bool at_hand = disk_.fetch(location.segment, location.offset, location.length);
+  if (!at_hand) context_.wake_at(context_.now + 1ms);
+  return at_hand;
+}
+
 void Journal::release(Location location) {
   if (location.segment == 0) return;
   --live_records_.at(location.segment);

@@ -41,6 +41,8 @@ class Journal {
   Location write(const Record& record);
   /// The body of a record that has been flushed. It points into `scratch`.
   Bytes read(Location location, std::string& scratch);
+  /// Whether read() would not have to wait. If it would, the record is sent for, and there will soon be another turn.
+  bool fetch(Location location);
   /// The record is no longer needed, once all that has been written so far is on disk.
   void release(Location location);
 

@@ -20,6 +20,9 @@ class Disk {
   /// Anything may follow the last byte written (zeros, or a recycled file's old contents), and any byte may be damaged.
   virtual std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) = 0;
 
+  /// Whether read() would now return these bytes without waiting for the device. If not, it soon will.
+  virtual bool fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length) = 0;
+
   /// Creates the segment if it is new. Once a higher segment has been appended to, lower ones no longer are.
   virtual void append(std::uint64_t segment, Buffer bytes) = 0;
 

@@ -26,6 +26,8 @@ class EventLoop {
 
   /// From any thread. The task runs within a turn.
   void post(Inbox::Task task) { inbox_.post(std::move(task)); }
+  /// An eventfd that brings on a turn when it is rung.
+  int bell() const { return inbox_.bell(); }
   /// From any thread, or a signal handler.
   void stop();
 

@@ -1,120 +1,119 @@
 #include "server/file_disk.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
-#include "os/process.h"
+#include <sys/eventfd.h>
 
 namespace weir::server {
 namespace {
 
-/// Appends alone do not wake the writer until there is this much, since a flush nearly always follows.
-constexpr std::size_t kWakeBytes = 1 << 20;
 constexpr Duration kTendEvery = 100ms;
-constexpr Duration kLongestSleep = 1s;
 
 }  // namespace
 
-FileDisk::FileDisk(os::Descriptor folder, std::function<void(std::uint64_t token)> flushed)
-    : writer_(std::move(folder)),
-      flushed_(std::move(flushed)),
+FileDisk::FileDisk(os::Descriptor folder, Options options)
+    : bell_(options.bell),
+      writer_(std::move(folder), options.segment_bytes),
+      reader_(writer_.folder()),
+      recent_(options.recent_bytes),
       free_bytes_(writer_.tend(Instant::clock::now())),
-      thread_(&FileDisk::work, this) {}
+      kernel_(bell_),
+      worker_("weir-disk", [this] { tend(); }) {}
 
 FileDisk::~FileDisk() {
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  wake_.notify_one();
-  thread_.join();
+  stopping_ = true;
+  flush(0);
+  for (take_flushed(); with_ != With::nobody; take_flushed()) std::this_thread::sleep_for(1ms);
 }
 
 std::string FileDisk::read(std::uint64_t segment, std::uint64_t offset, std::size_t length) {
-  if (!reading_ || reading_segment_ != segment) {
-    reading_ = {};  // First, so that there is a descriptor to be had.
-    reading_ = os::Descriptor(openat(writer_.folder(), segment_file_name(segment).c_str(), O_RDONLY | O_CLOEXEC));
-    reading_segment_ = segment;
-  }
-  // Bytes that cannot be read are, to the caller, a segment that has been cut short.
-  struct stat file {};
-  if (fstat(*reading_, &file) != 0 || offset >= static_cast<std::uint64_t>(file.st_size)) return {};
-  std::string bytes(std::min<std::uint64_t>(length, file.st_size - offset), '\0');
-  const ssize_t count = pread(*reading_, bytes.data(), bytes.size(), offset);
-  if (count < 0) os::log("disk_unreadable", os::last_error(segment_file_name(segment)).message);
-  bytes.resize(std::max<ssize_t>(count, 0));
-  return bytes;
+  return recent_.holds(segment, offset) ? recent_.read(segment, offset, length) : reader_.read(segment, offset, length);
 }
 
-void FileDisk::append(std::uint64_t segment, Buffer bytes) { give({Order::append, segment, std::move(bytes)}); }
-void FileDisk::flush(std::uint64_t token) { give({Order::flush, token}); }
+bool FileDisk::fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length) {
+  return recent_.holds(segment, offset) || reader_.fetch(segment, offset, length);
+}
+
+void FileDisk::append(std::uint64_t segment, Buffer bytes) { appends_.emplace_back(segment, std::move(bytes)); }
+
+void FileDisk::flush(std::uint64_t token) {
+  next_.token = token;
+  if (with_ == With::nobody) begin_round();
+}
 
 void FileDisk::remove(std::uint64_t segment) {
-  if (segment == reading_segment_) reading_ = {};  // An open file keeps its space.
-  give({Order::remove, segment});
+  // What has been appended may be what replaces this segment.
+  if (with_ == With::nobody && appends_.empty()) return give_removal(segment);
+  next_.removals.push_back(segment);
+  if (with_ == With::nobody) begin_round();
 }
 
-void FileDisk::give(Order order) {
-  std::unique_lock lock(mutex_);
-  queued_bytes_ += order.bytes.size();
-  const bool wake = !urgent_ && (order.kind != Order::append || queued_bytes_ >= kWakeBytes);
-  urgent_ |= wake;
-  orders_.push_back(std::move(order));
-  lock.unlock();
-  if (wake) wake_.notify_one();
+void FileDisk::give_removal(std::uint64_t segment) {
+  recent_.forget(segment);
+  reader_.forget(segment);
+  worker_.give([this, segment] {
+    if (!gave_up_) writer_.remove(segment);
+  });
 }
 
-void FileDisk::work() {
-  os::name_this_thread("weir-disk");
-  std::vector<Order> orders;
-  Instant tended;
-  for (bool last = false; !last; orders.clear()) {
-    {
-      std::unique_lock lock(mutex_);
-      wake_.wait_for(lock, kLongestSleep, [this] { return urgent_ || stopping_; });
-      orders.swap(orders_);
-      queued_bytes_ = 0;
-      urgent_ = false;
-      last = stopping_;
-    }
-    if (!carry_out(orders)) return;
-    if (const Instant now = Instant::clock::now(); now - tended > kTendEvery) free_bytes_ = writer_.tend(tended = now);
+void FileDisk::begin_round() {
+  for (const auto& [segment, bytes] : appends_) recent_.append(segment, bytes.view());
+  appends_.clear();
+  round_ = std::exchange(next_, {});
+  round_.writes = recent_.take_writes();
+  const bool is_usual = round_.writes.size() == 1 && ready_.takes(round_.writes[0]);
+  if (is_usual && kernel_.start(ready_.file, round_.writes[0]))
+    with_ = With::kernel;
+  else
+    give_round_to_thread();
+
+  if (const Instant now = Instant::clock::now(); now > next_tending_) {
+    next_tending_ = now + kTendEvery;
+    worker_.give([this] { tend(); });
   }
-  writer_.sync();
 }
 
-bool FileDisk::carry_out(const std::vector<Order>& orders) {
-  const Order* last_flush = nullptr;
-  const auto flush = [&] {
-    if (!last_flush) return;
-    writer_.sync();
-    flushed_(std::exchange(last_flush, nullptr)->number);
-  };
-  for (const Order& order : orders) {
-    if (order.kind == Order::flush) {
-      last_flush = &order;
-    } else if (order.kind == Order::remove) {
-      flush();  // Nobody waits for a removal, which can be slow.
-      writer_.remove(order.number);
-    } else if (!writer_.append(order.number, order.bytes.view())) {
-      flush();
-      if (!append_when_there_is_room(order)) return false;
-    }
-  }
-  flush();
-  return true;
+void FileDisk::give_round_to_thread() {
+  with_ = With::thread;
+  worker_.give([this] {
+    for (const Write& write : round_.writes) gave_up_ = gave_up_ || !write_when_there_is_room(write);
+    ready_ = gave_up_ ? SegmentWriter::Space{} : writer_.ready_space();
+    thread_is_done_ = true;
+    eventfd_write(bell_, 1);
+  });
 }
 
-bool FileDisk::append_when_there_is_room(const Order& order) {
+bool FileDisk::has_round_ended() {
+  if (with_ != With::kernel) return with_ == With::thread && thread_is_done_.exchange(false);
+  const std::optional<std::int64_t> outcome = kernel_.outcome();
+  if (!outcome) return false;
+  if (SegmentWriter::was_whole(round_.writes[0], *outcome)) return true;
+  give_round_to_thread();
+  return false;
+}
+
+std::optional<std::uint64_t> FileDisk::take_flushed() {
+  if (!has_round_ended()) return std::nullopt;
+  with_ = With::nobody;
+  const std::optional<std::uint64_t> token = round_.token;
+  for (const std::uint64_t segment : round_.removals) give_removal(segment);
+  if (appends_.empty())
+    for (const std::uint64_t segment : std::exchange(next_.removals, {})) give_removal(segment);
+  if (next_.token || !next_.removals.empty()) begin_round();
+  return token;
+}
+
+bool FileDisk::write_when_there_is_room(const Write& write) {
+  if (writer_.write(write)) return true;
   os::log("disk_full", "writes wait until there is room");
   free_bytes_ = 0;
   writer_.shed();
-  while (!writer_.append(order.number, order.bytes.view())) {
+  while (!writer_.write(write)) {
     if (stopping_) return false;
     std::this_thread::sleep_for(50ms);
   }
   os::log("disk_writable", "writes go on");
   return true;
 }
+
+void FileDisk::tend() { free_bytes_ = writer_.tend(Instant::clock::now()); }
 
 }  // namespace weir::server

@@ -1,57 +1,71 @@
 #pragma once
 
-#include <atomic>
-#include <condition_variable>
-#include <functional>
-#include <thread>
-
 #include "ports/disk.h"
+#include "server/kernel_writer.h"
+#include "server/segment_reader.h"
 #include "server/segment_writer.h"
 
 namespace weir::server {
 
-/// The Disk as files in one folder, written by a thread of its own. Flushes that queue up share one fdatasync.
+/// The Disk as files in one folder. All that has been asked for is done as one round, and the next begins when it ends.
+/// The usual round, a single write into space that is ready, is left to the kernel; the others go to a thread.
 /// On a full disk everything waits, in order, until there is room.
 class FileDisk final : public Disk {
  public:
-  /// `flushed` is called on the writing thread.
-  FileDisk(os::Descriptor folder, std::function<void(std::uint64_t token)> flushed);
+  struct Options {
+    int bell;  ///< An eventfd, rung when take_flushed() should be called.
+    std::uint64_t segment_bytes;
+    std::size_t recent_bytes = 32 << 20;  ///< So much of what was last written is read from memory.
+  };
+
+  FileDisk(os::Descriptor folder, Options options);
   /// Finishes what was asked, unless the disk is full.
   ~FileDisk() override;
 
   std::vector<std::uint64_t> segments() override { return writer_.found_at_start(); }
   std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
+  bool fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
   void append(std::uint64_t segment, Buffer bytes) override;
   void remove(std::uint64_t segment) override;
   void flush(std::uint64_t token) override;
   std::uint64_t free_bytes() const override { return free_bytes_; }
 
+  /// The token of a flush that has ended since the last call. Never waits.
+  std::optional<std::uint64_t> take_flushed();
+
  private:
-  struct Order {
-    enum { append, remove, flush } kind;
-    std::uint64_t number;  ///< A segment's, or a token.
-    Buffer bytes;
+  struct Round {
+    std::vector<Write> writes;
+    std::vector<std::uint64_t> removals;  ///< Made after the writes, and nobody waits for them.
+    std::optional<std::uint64_t> token;
   };
+  enum class With { nobody, kernel, thread };
 
-  void give(Order order);
-  void work();
-  bool carry_out(const std::vector<Order>& orders);
-  bool append_when_there_is_room(const Order& order);
+  void begin_round();
+  void give_round_to_thread();
+  bool has_round_ended();
+  void give_removal(std::uint64_t segment);
 
+  // On the thread:
+  bool write_when_there_is_room(const Write& write);
+  void tend();
+
+  const int bell_;
   SegmentWriter writer_;
-  const std::function<void(std::uint64_t)> flushed_;
+  SegmentReader reader_;
+  RecentPages recent_;
+
+  std::vector<std::pair<std::uint64_t, Buffer>> appends_;  ///< Of the next round.
+  Round next_, round_;
+  With with_ = With::nobody;
+  SegmentWriter::Space ready_;  ///< The thread's to change while it has the round.
+  Instant next_tending_;
+
+  std::atomic<bool> thread_is_done_ = false, stopping_ = false;
+  bool gave_up_ = false;
   std::atomic<std::uint64_t> free_bytes_;
-
-  os::Descriptor reading_;
-  std::uint64_t reading_segment_ = 0;
-
-  std::mutex mutex_;
-  std::condition_variable wake_;
-  std::vector<Order> orders_;
-  std::size_t queued_bytes_ = 0;
-  bool urgent_ = false;
-  std::atomic<bool> stopping_ = false;
-  std::thread thread_;
+  KernelWriter kernel_;
+  Worker worker_;
 };
 
 }  // namespace weir::server

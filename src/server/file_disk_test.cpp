@@ -2,10 +2,12 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/eventfd.h>
 #include <sys/mount.h>
 #include <sys/wait.h>
 
 #include <fstream>
+#include <random>
 
 #include "os/files.h"
 #include "os/scratch_folder.h"
@@ -17,10 +19,7 @@ class FileDiskTest : public testing::Test {
  protected:
   void open() {
     disk.reset();
-    disk.emplace(std::move(*os::lock_folder(folder.path())), [this](std::uint64_t token) {
-      flushed = token;
-      flushed.notify_all();
-    });
+    disk.emplace(std::move(*os::lock_folder(folder.path())), FileDisk::Options{*bell, 1 << 20, recent_bytes});
   }
 
   void append(std::uint64_t segment, Bytes bytes) {
@@ -30,7 +29,15 @@ class FileDiskTest : public testing::Test {
   }
 
   void await_flush() {
-    for (std::uint64_t seen; (seen = flushed) != asked;) flushed.wait(seen);
+    for (eventfd_t rings; take_flushed() != asked;) eventfd_read(*bell, &rings);
+  }
+
+  std::uint64_t take_flushed() { return flushed = disk->take_flushed().value_or(flushed); }
+
+  /// As the next process would see it.
+  std::string file_of(std::uint64_t segment) {
+    std::ifstream file(folder / segment_file_name(segment));
+    return {std::istreambuf_iterator<char>(file), {}};
   }
 
   void flush() {
@@ -61,16 +68,17 @@ class FileDiskTest : public testing::Test {
     append(1, "end");
     disk->flush(++asked);
     std::this_thread::sleep_for(200ms);
-    EXPECT_LT(flushed, asked);
+    EXPECT_LT(take_flushed(), asked);
     EXPECT_EQ(disk->free_bytes(), 0);
     std::filesystem::remove(folder / "hog");
     await_flush();
-    EXPECT_TRUE(disk->read(1, 0, 8 << 20).starts_with(small + large + "end"));
+    EXPECT_TRUE(file_of(1).starts_with(small + large + "end"));
   }
 
   os::ScratchFolder folder;
-  std::atomic<std::uint64_t> flushed = 0;
-  std::uint64_t asked = 0;
+  os::Descriptor bell{eventfd(0, 0)};
+  std::size_t recent_bytes = 0;
+  std::uint64_t flushed = 0, asked = 0;
   std::optional<FileDisk> disk;
 };
 
@@ -92,23 +100,53 @@ TEST_F(FileDiskTest, TheNextProcessFindsWhatWasAppendedAndNotWhatWasRemoved) {
 
 TEST_F(FileDiskTest, ARemovedSegmentsFileIsOverwrittenByALaterOne) {
   open();
-  append(1, "old old old");
+  append(1, std::string(kBlockBytes, '.') + "old");
   append(2, "middle");
   disk->remove(1);
+  flush();
   append(3, "new");
   flush();
-  EXPECT_EQ(disk->read(3, 0, 11), "new old old");
+  EXPECT_EQ(file_of(3).substr(0, 3), "new");
+  EXPECT_EQ(file_of(3).substr(kBlockBytes, 3), "old");
   EXPECT_EQ(disk->read(1, 0, 11), "");
+}
+
+TEST_F(FileDiskTest, WhatWasFlushedIsInTheFileAndCanBeReadWhateverTheSizes) {
+  recent_bytes = 1 << 20;
+  open();
+  std::mt19937 random(1);
+  std::map<std::uint64_t, std::string> written;
+  for (std::uint64_t step = 0, segment = 1; step < 600; ++step, segment += random() % 100 == 0) {
+    std::string bytes(1 + random() % (1 << random() % 20), '\0');
+    std::ranges::generate(bytes, std::ref(random));
+    append(segment, bytes);
+    written[segment] += bytes;
+    if (random() % 2) disk->flush(++asked);  // The next append then meets a write under way.
+    if (random() % 2) continue;
+    flush();
+    const std::uint64_t earlier = 1 + random() % segment, offset = random() % written[earlier].size();
+    const std::string expected = written[earlier].substr(offset, random() % (1 << 19));
+    while (!disk->fetch(earlier, offset, expected.size())) std::this_thread::yield();
+    ASSERT_TRUE(disk->read(earlier, offset, expected.size()) == expected) << step;
+  }
+  disk.reset();
+  for (const auto& [segment, bytes] : written) EXPECT_TRUE(file_of(segment).starts_with(bytes)) << segment;
+}
+
+TEST_F(FileDiskTest, ABrokerThatWritesLittleStaysSmall) {
+  open();
+  for (int count = 0; count < 100; ++count) append(1, "a few bytes"), flush();
+  EXPECT_LT(file_of(1).size(), 128 << 10);
 }
 
 TEST_F(FileDiskTest, FilesOfAnEarlierProcessAreNeverReused) {
   open();
-  append(1, "old old old");
+  append(1, std::string(kBlockBytes, '.') + "old");
   open();
   disk->remove(1);
   append(2, "new");
   flush();
-  EXPECT_EQ(disk->read(2, 0, 11).find("old"), std::string::npos);
+  EXPECT_EQ(file_of(2).find("old"), std::string::npos);
 }
 
 TEST_F(FileDiskTest, ReadsStopAtTheEndOfATruncatedFileAndStrangersAreIgnored) {

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kMostSpares = 6;
 constexpr Duration kSpareLife = 1min;
-constexpr std::uint64_t kLeastAllocation = 64 << 10, kMostAllocation = 4 << 20;
+constexpr std::uint64_t kLeastAllocation = 64 << 10;
 constexpr std::uint64_t kBallastBytes = 4 << 20;
 
 std::string spare_file_name(std::uint64_t segment) { return fmt::format("{:016x}.spare", segment); }
@@ -41,7 +41,8 @@ std::vector<std::string> names_in(int folder) {
 
 std::string segment_file_name(std::uint64_t segment) { return fmt::format("{:016x}.segment", segment); }
 
-SegmentWriter::SegmentWriter(os::Descriptor folder) : folder_(std::move(folder)) {
+SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes)
+    : folder_(std::move(folder)), segment_bytes_(segment_bytes) {
   for (const std::string& name : names_in(*folder_)) {
     const std::uint64_t number = std::strtoull(name.c_str(), nullptr, 16);
     if (name == spare_file_name(number)) unlinkat(*folder_, name.c_str(), 0);
@@ -59,7 +60,7 @@ SegmentWriter::SegmentWriter(os::Descriptor folder) : folder_(std::move(folder))
 }
 
 bool SegmentWriter::open_segment(std::uint64_t segment) {
-  if (file_dirty_) sync();
+  has_filled_a_segment_ = segment_ != 0;
   file_ = {};
   const std::string name = segment_file_name(segment);
   // Old contents can be told from new only if they were written under another number.
@@ -67,42 +68,49 @@ bool SegmentWriter::open_segment(std::uint64_t segment) {
       renameat(*folder_, spare_file_name(spares_.back().segment).c_str(), *folder_, name.c_str()) == 0) {
     spares_.pop_back();
   }
-  file_ = os::Descriptor(openat(*folder_, name.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  file_ = os::Descriptor(openat(*folder_, name.c_str(), O_WRONLY | O_CREAT | O_DSYNC | O_CLOEXEC, 0600));
   if (!file_ && (disk_is_full() || errno == EMFILE || errno == ENFILE)) return false;
   must(bool(file_), "cannot create " + name);
   segment_ = segment;
-  length_ = 0;
+  posix_fadvise(*file_, 0, 0, POSIX_FADV_DONTNEED);  // Or each direct write would have to, for its own part.
+  is_direct_ = fcntl(*file_, F_SETFL, O_DIRECT) == 0;
   allocated_ = lseek(*file_, 0, SEEK_END);
   // Before anything is overwritten, or a power cut could bring the file back, spoiled, under its old name.
   folder_dirty_ = true;
-  sync();
+  sync_folder();
   return true;
 }
 
 void SegmentWriter::allocate(std::uint64_t bytes) {
   if (bytes <= allocated_) return;
-  const std::uint64_t wanted = bytes + std::clamp(bytes, kLeastAllocation, kMostAllocation);
+  // In few steps, so that the file's extents fit in its inode, but a broker that writes little must stay small.
+  const std::uint64_t ample = has_filled_a_segment_ ? segment_bytes_ : std::min(8 * bytes, segment_bytes_);
+  const std::uint64_t wanted = std::max(ample, bytes) + kLeastAllocation;
   // Failure costs only speed, and the write that follows will meet the cause if it matters.
   fallocate(*file_, 0, allocated_, wanted - allocated_);
   allocated_ = wanted;
 }
 
-bool SegmentWriter::append(std::uint64_t segment, Bytes bytes) {
-  if ((!file_ || segment != segment_) && !open_segment(segment)) return false;
-  allocate(length_ + bytes.size());
-  file_dirty_ = true;
-  for (std::size_t done = 0; done < bytes.size();) {
-    const ssize_t count = pwrite(*file_, bytes.data() + done, bytes.size() - done, length_ + done);
-    if (count < 0 && disk_is_full()) return false;
-    must(count > 0, "cannot write a segment");
-    done += count;
+bool SegmentWriter::was_whole(const Write& write, std::int64_t outcome) {
+  if (outcome >= 0) return static_cast<std::uint64_t>(outcome) == write.length;
+  errno = -outcome;
+  must(disk_is_full() || errno == EINVAL, "cannot write a segment");
+  return false;
+}
+
+bool SegmentWriter::write(const Write& write) {
+  if ((!file_ || write.segment != segment_) && !open_segment(write.segment)) return false;
+  allocate(write.end());
+  ssize_t count = pwritev(*file_, write.parts.data(), write.parts.size(), write.offset);
+  if (count < 0 && errno == EINVAL && std::exchange(is_direct_, false)) {  // Its blocks are larger than ours.
+    must(fcntl(*file_, F_SETFL, 0) == 0, "cannot give up direct writes");
+    count = pwritev(*file_, write.parts.data(), write.parts.size(), write.offset);
   }
-  length_ += bytes.size();
-  return true;
+  must(count >= 0 || disk_is_full(), "cannot write a segment");
+  return static_cast<std::uint64_t>(count) == write.length;
 }
 
 void SegmentWriter::remove(std::uint64_t segment) {
-  if (file_dirty_) sync();  // What was appended may be what replaces this segment.
   if (segment == segment_) file_ = {};
   folder_dirty_ = true;
   const std::string name = segment_file_name(segment);
@@ -115,8 +123,7 @@ void SegmentWriter::remove(std::uint64_t segment) {
   }
 }
 
-void SegmentWriter::sync() {
-  if (std::exchange(file_dirty_, false)) must(fdatasync(*file_) == 0, "cannot flush a segment");
+void SegmentWriter::sync_folder() {
   if (std::exchange(folder_dirty_, false)) must(fsync(*folder_) == 0, "cannot flush the data folder");
 }
 
@@ -132,6 +139,7 @@ void SegmentWriter::shed() {
 
 std::uint64_t SegmentWriter::tend(Instant now) {
   while (!spares_.empty() && now - spares_.front().since > kSpareLife) delete_oldest_spare();
+  sync_folder();
   struct statvfs space {};
   must(fstatvfs(*folder_, &space) == 0, "cannot measure the disk");
   const std::uint64_t free = std::uint64_t{space.f_bavail} * space.f_frsize;

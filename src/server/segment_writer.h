@@ -3,9 +3,9 @@
 #include <deque>
 #include <vector>
 
-#include "base/buffer.h"
 #include "base/time.h"
 #include "os/descriptor.h"
+#include "server/recent_pages.h"
 
 namespace weir::server {
 
@@ -17,16 +17,27 @@ std::string segment_file_name(std::uint64_t segment);
 /// file is kept for a later segment to overwrite, and a new file is allocated ahead of its contents.
 class SegmentWriter {
  public:
+  /// Where anyone may write directly, with no more ado. Such a write survives a power cut once it has ended.
+  struct Space {
+    int file = -1;
+    std::uint64_t segment = 0, bytes = 0;
+
+    bool takes(const Write& write) const { return write.segment == segment && write.end() <= bytes; }
+  };
+
   /// Deletes spare files left by an earlier process, whose segment numbers may have run ahead of this one's.
-  explicit SegmentWriter(os::Descriptor folder);
+  SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes);
 
   int folder() const { return *folder_; }
   const std::vector<std::uint64_t>& found_at_start() const { return found_; }
 
-  /// Returns false if the disk is full. The same call must then be made again before any other append.
-  [[nodiscard]] bool append(std::uint64_t segment, Bytes bytes);
+  /// Returns false if the disk is full. The same call must then be made again before any other write.
+  [[nodiscard]] bool write(const Write& write);
+  /// Good until the next write.
+  Space ready_space() const { return is_direct_ ? Space{*file_, segment_, allocated_} : Space{}; }
+  /// Judges a write by its outcome, a count of bytes or minus an error's number. If not whole, it is to be made again.
+  static bool was_whole(const Write& write, std::int64_t outcome);
   void remove(std::uint64_t segment);
-  void sync();
 
   /// Gives up all space that holds no segment.
   void shed();
@@ -41,9 +52,11 @@ class SegmentWriter {
 
   bool open_segment(std::uint64_t segment);
   void allocate(std::uint64_t bytes);
+  void sync_folder();
   void delete_oldest_spare();
 
   os::Descriptor folder_;
+  const std::uint64_t segment_bytes_;
   std::vector<std::uint64_t> found_;
   std::deque<Spare> spares_;
   /// A nameless file that holds some space back. Removals wait behind appends, so a disk that has filled up can only
@@ -51,8 +64,8 @@ class SegmentWriter {
   os::Descriptor ballast_;
 
   os::Descriptor file_;
-  std::uint64_t segment_ = 0, length_ = 0, allocated_ = 0;
-  bool file_dirty_ = false, folder_dirty_ = false;
+  std::uint64_t segment_ = 0, allocated_ = 0;
+  bool is_direct_ = false, has_filled_a_segment_ = false, folder_dirty_ = false;
 };
 
 }  // namespace weir::server

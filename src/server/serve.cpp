@@ -87,8 +87,7 @@ class Shell final : public Protocol {
  public:
   Shell(const Config& config, Claims claims, const TcpNetwork::Options& network)
       : loop_(network, 1us * config.tuning.turn_pace_us),
-        disk_(std::move(claims.folder),
-              [this](std::uint64_t token) { loop_.post([this, token] { broker_.on_flushed(token); }); }),
+        disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes}),
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                     std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
         broker_(broker_options(config, loop_), loop_.network(), disk_, directory_, Instant::clock::now()),
@@ -105,7 +104,10 @@ class Shell final : public Protocol {
 
   EventLoop& loop() { return loop_; }
 
-  void begin_turn(Instant now) override { broker_.begin_turn(now); }
+  void begin_turn(Instant now) override {
+    broker_.begin_turn(now);
+    if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
+  }
   Instant end_turn() override { return broker_.end_turn(); }
   void on_accepted(ConnectionId connection, Port port) override { broker_.on_accepted(connection, port); }
   void on_frame(ConnectionId connection, Bytes frame) override { broker_.on_frame(connection, frame); }

@@ -75,6 +75,10 @@ void Outlet::read_for(const std::vector<Reading*>& children, Position limit) {
       cursor = limit;
       break;
     }
+    if (!chain.fetch(*entry)) {
+      limit = cursor;  // The journal asks for another turn.
+      break;
+    }
     Reader in(StreamEntry::read(chain.body(*entry)).events);
     audience_.offer([&](flow::Event& event) {
       return !in.empty() && (event = {entry->position, in.sized_bytes()}, true);
