@@ -34,6 +34,22 @@ inline char* store_varint(char* to, std::uint64_t value) {
   return to;
 }
 
+/// Returns the end. Most copies are of a few dozen bytes, for which two overlapping moves are quicker than a call.
+inline char* store_bytes(char* to, Bytes bytes) {
+  const std::size_t size = bytes.size();
+  const auto both_ends = [&]<std::size_t kEach>(std::integral_constant<std::size_t, kEach>) {
+    std::memcpy(to, bytes.data(), kEach);
+    std::memcpy(to + size - kEach, bytes.data() + size - kEach, kEach);
+  };
+  if (size >= 32 && size <= 64)
+    both_ends(std::integral_constant<std::size_t, 32>{});
+  else if (size >= 16 && size < 32)
+    both_ends(std::integral_constant<std::size_t, 16>{});
+  else if (size > 0)
+    std::memcpy(to, bytes.data(), size);
+  return to + size;
+}
+
 /// A queue of bytes: appended at the back, consumed from the front. Unlike a string it never fills with zeros.
 class Buffer {
  public:

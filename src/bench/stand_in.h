@@ -10,8 +10,8 @@
 #include "bench/drive/placement.h"
 #include "bench/shards/socket.h"
 #include "filter/filter.h"
+#include "wire/abridge.h"
 #include "wire/client_messages.h"
-#include "wire/publication.h"
 
 namespace weir::bench {
 
@@ -125,9 +125,8 @@ class StandIn {
     Buffer& out = session.connection->out;
     const wire::Publication publication{publisher, ++delivered_, event};
     const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
-    out.append_varint(publication.size());
-    publication.write(out);
-    encode(out, session.channel), encode(out, ids);
+    wire::Abridger::write_alone(out, publication);
+    encode(out, session.channel), encode(out, ids), out.append_varint(0);
     wire::end_frame(out, start);
   }
 

@@ -45,7 +45,8 @@ class Broker:
 
     def deliver(self, number, payload=b""):
         event = struct.pack("<I", 1 | 3 << 12) + b"\x01\x01n" + struct.pack("<q", number) + payload
-        self.say(DELIVERIES, b"\x01p" + struct.pack("<Q", number) + event, 1, 1, 2)
+        shape, values = event[:7], event[7:]
+        self.say(DELIVERIES, len(values) * 4 + 3, b"p", number, shape, *values, 1, 1, 2, 0)  # Bytes below 128.
 
     def next(self):
         """The next frame, or nothing once the client has hung up."""

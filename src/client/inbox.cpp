@@ -1,7 +1,7 @@
 #include "client/inbox.h"
 
 #include "client/channel.h"
-#include "wire/publication.h"
+#include "wire/abridge.h"
 
 namespace weir::client {
 
@@ -28,18 +28,24 @@ inline bool Inbox::read_subscriptions(Reader& in, std::span<const SubscriptionId
 }
 
 bool Inbox::deliver(const Link& link, Bytes body) {
-  Reader in(body);
-  const auto publication = wire::Publication::read(in.sized_bytes());
-  if (publication.publisher.empty()) return false;  // The event needs no check: a view is safe on any bytes.
+  wire::Abridged read;
+  Repeats::Row* row = nullptr;
+  for (Reader in(body); !in.empty();) {
+    if (!read.read_next(in)) return false;  // The event needs no check: a view is safe on any bytes.
+    // Callbacks only queue work, so neither the row nor the link's sessions change under this loop.
+    if (read.has_new_publisher) row = &repeats_.row_of(read.publisher, columns_);
+    if (read.has_new_shape) event_.clear(), event_.append(read.shape);
+    event_.shrink_to(read.shape.size());
+    event_.commit_to(store_bytes(event_.room(read.values.size()), read.values));
+    if (!hand_out(link, *row, {read.publisher, read.number, EventView(event_.view())}, in)) return false;
+  }
+  return true;
+}
 
-  // Callbacks only queue work, so neither the row nor the link's sessions change under this loop.
-  Repeats::Row& row = repeats_.row_of(publication.publisher, columns_);
-  const bool new_to_all = publication.number > row.top;
+inline bool Inbox::hand_out(const Link& link, Repeats::Row& row, Delivery delivery, Reader& in) {
+  const bool new_to_all = delivery.number > row.top;
   const std::uint16_t frame = ++frame_;
-  Delivery delivery{publication.publisher, publication.number, EventView(publication.event)};
-  while (!in.empty()) {
-    wire::Channel number;
-    decode(in, number);
+  for (wire::Channel number; decode(in, number), number != 0;) {
     if (!read_subscriptions(in, delivery.subscriptions)) return false;
     const auto found = link.sessions.find(number);
     if (found == link.sessions.end()) {
@@ -50,11 +56,11 @@ bool Inbox::deliver(const Link& link, Bytes body) {
     }
     Listener& listener = *found->second;
     const bool surely_new = std::exchange(listener.last_frame, frame) != frame && new_to_all;
-    if (!listener.listening || (!surely_new && repeats_.has_had(row, listener.column, publication.number))) continue;
-    repeats_.note(row, listener.column, publication.number);
+    if (!listener.listening || (!surely_new && repeats_.has_had(row, listener.column, delivery.number))) continue;
+    repeats_.note(row, listener.column, delivery.number);
     if (listener.on_event) listener.on_event(delivery);
   }
-  return true;
+  return in.ok();
 }
 
 }  // namespace weir::client

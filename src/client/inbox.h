@@ -27,8 +27,11 @@ class Inbox {
   void end_turn() { repeats_.settle(); }
 
  private:
+  /// To the sessions that `in` goes on to list.
+  bool hand_out(const Link& link, Repeats::Row& row, Delivery delivery, Reader& in);
   bool read_subscriptions(Reader& in, std::span<const SubscriptionId>& subscriptions);
 
+  Buffer event_;  ///< The one being handed out, made whole.
   std::vector<SubscriptionId> subscriptions_;
   std::uint32_t columns_ = 0;
   std::uint16_t frame_ = 0;

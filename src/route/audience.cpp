@@ -84,7 +84,7 @@ void Audience::clear_choice() {
 
 void Audience::forward(const flow::Event& event, const BatchMatcher::Tags& slots) {
   const auto copy_for = [&](Child& child) {
-    event.write(child.events);
+    child.events.add(event);
     ++child.forwarded;
   };
   ++events_;

@@ -16,8 +16,8 @@ struct Child {
   flow::Id flow = 0;
   std::uint32_t slot = 0;
 
-  Buffer events;    ///< Chosen for the batch being made.
-  Buffer deferred;  ///< Its frames that are waiting to be handled.
+  flow::EventWriter events;  ///< Chosen for the batch being made.
+  Buffer deferred;           ///< Its frames that are waiting to be handled.
   std::uint64_t forwarded = 0, offered = 0;
   std::size_t entry_count = 0;
 

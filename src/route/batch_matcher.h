@@ -3,8 +3,7 @@
 #include <array>
 
 #include "match/index.h"
-#include "route/messages.h"
-#include "wire/publication.h"
+#include "route/events.h"
 
 namespace weir {
 
@@ -19,7 +18,7 @@ class BatchMatcher {
   void run(Index& index, Next&& next, Foresee&& foresee, Visit&& visit) {
     for (std::size_t count = kGroup; count == kGroup;) {
       for (count = 0; count < kGroup && next(events_[count]); ++count) {
-        bodies_[count] = wire::Publication::read(events_[count].publication).event;
+        bodies_[count] = events_[count].publication.event;
         tags_[count].clear();
       }
       index.match(std::span(bodies_).first(count), std::span(tags_).first(count));

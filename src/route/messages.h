@@ -98,7 +98,7 @@ struct Batch {
   Position from, to;
   FenceNumber marker;  ///< The latest fence whose marker lies at or before `to`.
   bool lost;           ///< The range is no longer in the log.
-  Bytes events;
+  Bytes events;        ///< route/events.h
 };
 
 /// Every event that the stream has ever taken satisfies one of these terms. It only grows.
@@ -116,33 +116,6 @@ struct Dismiss {
   LogId stream = kNoLog;
   Placement placement;  ///< The stream's, so that the child can find the new primary even without the directory.
 };
-
-/// One of a batch's events: eight bytes of position, a varint length, and the publication (wire/publication.h).
-struct Event {
-  Position position;
-  Bytes publication;
-
-  void write(Buffer& out) const {
-    char* to = out.room(sizeof position + kMaxVarintBytes + publication.size());
-    store(to, position);
-    to = store_varint(to + sizeof position, publication.size());
-    out.commit_to(std::copy(publication.begin(), publication.end(), to));
-  }
-
-  static Event read(Reader& in) {
-    const auto position = in.fixed<Position>();
-    return {position, in.sized_bytes()};
-  }
-};
-
-/// Yields the events of a batch, but for repeats.
-inline auto events_of(const Batch& batch) {
-  return [in = Reader(batch.events), from = batch.from](Event& event) mutable {
-    while (!in.empty())
-      if (event = Event::read(in); event.position > from) return true;
-    return false;
-  };
-}
 
 /// A batch that has outlived its frame.
 struct KeptBatch {

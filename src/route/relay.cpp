@@ -61,7 +61,9 @@ void Relay::consume(const flow::Batch& batch) {
     else
       audience_.choose(child, false);
   });
-  audience_.offer(flow::events_of(batch));
+  events_.clear();
+  events_.add(batch);
+  audience_.offer(events_.each());
   audience_.clear_choice();
 
   for_each_child([&](Subscriber& child) {

@@ -48,6 +48,7 @@ class Relay : public Parent, private Consumer {
   void want_lanes();
   Intake intake_;
   Audience audience_;
+  flow::EventList events_;
   flow::FenceNumber passed_ = 0;
 };
 

@@ -6,6 +6,11 @@ namespace weir {
 
 using State = Session::State;
 
+namespace {
+/// A client handles nothing of a frame until all of it has come.
+constexpr std::size_t kLongFrameBytes = 32 << 10;
+}  // namespace
+
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
     : context_(context), network_(network), summary_(summary) {}
 
@@ -83,62 +88,65 @@ Buffer& Dispatcher::output(Line& line) {
 }
 
 [[gnu::always_inline]] inline void Dispatcher::write_recipient(Buffer& out, const Session& session) {
-  char* to = out.room((2 + ids_.size()) * kMaxVarintBytes);
+  char* to = out.room((3 + ids_.size()) * kMaxVarintBytes);
   to = store_varint(store_varint(to, session.channel), ids_.size());
   for (const wire::SubscriptionId id : ids_) to = store_varint(to, zigzag(id));
-  out.commit_to(to);
+  *to = 0;
+  out.commit_to(to + 1);
   ++context_.counters.deliveries;
 }
 
-[[gnu::always_inline]] inline void Dispatcher::send(Session& session, Bytes publication) {
+void Dispatcher::begin_frame(Line& line) {
+  Buffer& out = output(line);
+  line.frame_start == Line::kNoFrame ? open_frames_.push_back(&line) : wire::end_frame(out, line.frame_start);
+  line.frame_start = wire::begin_frame(out, wire::ClientType::deliveries);
+  line.abridger = {};
+}
+
+[[gnu::always_inline]] inline void Dispatcher::send(Session& session, const flow::Event& event) {
   Line& line = *session.line;
-  if (std::exchange(line.last_event, event_) != event_) {
-    Buffer& out = output(line);
-    line.frame_start = out.size();
-    char* to = out.room(wire::kLengthBytes + 1 + kMaxVarintBytes + publication.size()) + wire::kLengthBytes;
-    *to = static_cast<char>(wire::ClientType::deliveries);
-    out.commit_to(std::copy(publication.begin(), publication.end(), store_varint(to + 1, publication.size())));
-    open_frames_.push_back(&line);
+  if (std::exchange(line.last_event, event_) == event_) {
+    line.output->shrink_to(line.output->size() - 1);  // The list of sessions has not ended after all.
+  } else {
+    if (line.frame_start == Line::kNoFrame || line.output->size() - line.frame_start > kLongFrameBytes)
+      begin_frame(line);
+    char* to = line.output->room(wire::Abridger::most_bytes(event.publication));
+    line.output->commit_to(line.abridger.write(to, event.publication, event.kin));
   }
   write_recipient(*line.output, session);
 }
 
 template <class Deliver>
-void Dispatcher::dispatch(const flow::Batch& batch, Deliver&& deliver) {
+void Dispatcher::dispatch(const flow::EventList& events, Deliver&& deliver) {
   const auto foresee = [&](const BatchMatcher::Tags& matches) {
     for (const Version version : matches) prefetch(&versions_[version]);
   };
-  matcher_.run(index_, flow::events_of(batch), foresee,
-               [&](const flow::Event& event, const BatchMatcher::Tags& matches) {
-                 ++event_;
-                 if (matches.empty()) return;
-                 ++events_matched_;
-                 sort_by_session(matches);
-                 for (Session* session : sessions_) deliver(event, *session);
-                 for (Line* line : open_frames_) wire::end_frame(*line->output, line->frame_start);
-                 open_frames_.clear();
-               });
+  matcher_.run(index_, events.each(), foresee, [&](const flow::Event& event, const BatchMatcher::Tags& matches) {
+    ++event_;
+    if (matches.empty()) return;
+    ++events_matched_;
+    sort_by_session(matches);
+    for (Session* session : sessions_) deliver(event, *session);
+  });
+  for (Line* line : open_frames_) wire::end_frame(*line->output, std::exchange(line->frame_start, Line::kNoFrame));
+  open_frames_.clear();
 }
 
-[[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, Bytes publication) {
+[[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, const flow::Event& event) {
   if (session.state != State::live && session.state != State::catching_up) return;
   if (!collect(session, Phase::leaving, ids_) && !session.is_holding) {
     // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
     collect(session, Phase::entering, ids_before_);
     session.is_holding = ids_ != ids_before_;
   }
-  if (!ids_.empty()) session.is_holding ? hold(session, publication) : send(session, publication);
+  if (!ids_.empty()) session.is_holding ? hold(session, event) : send(session, event);
 }
 
-void Dispatcher::gather_live(const flow::Batch& batch) {
-  auto next = flow::events_of(batch);
-  for (flow::Event event; next(event);) event.write(gathered_);
-}
+void Dispatcher::gather_live(const flow::Batch& batch) { gathered_.add(batch); }
 
 void Dispatcher::deliver_live() {
   const std::uint64_t events = event_, matched = events_matched_;
-  dispatch({.events = gathered_.view()},
-           [&](const flow::Event& event, Session& session) { deliver_live(session, event.publication); });
+  dispatch(gathered_, [&](const flow::Event& event, Session& session) { deliver_live(session, event); });
   gathered_.clear();
   context_.counters.events_pulled += event_ - events;
   context_.counters.events_wanted += events_matched_ - matched;
@@ -146,15 +154,17 @@ void Dispatcher::deliver_live() {
 
 void Dispatcher::deliver_replayed(const flow::Batch& batch, const Positions& cursor) {
   const std::uint64_t events = event_;
-  dispatch(batch, [&](const flow::Event& event, Session& session) {
+  replayed_.clear();
+  replayed_.add(batch);
+  dispatch(replayed_, [&](const flow::Event& event, Session& session) {
     if (session.replayed != &cursor || event.position <= (*session.sent)[batch.stream]) return;
     collect(session, Phase::leaving, ids_);
-    send(session, event.publication);
+    send(session, event);
   });
   context_.counters.events_replayed += event_ - events;
 }
 
-void Dispatcher::hold(Session& session, Bytes publication) {
+void Dispatcher::hold(Session& session, const flow::Event& event) {
   const Settings& settings = context_.settings;
   Buffer& out = session.held;
   if (out.size() > settings.hold_bytes << session.overflows || held_bytes_ > settings.edge_backlog_bytes) {
@@ -162,7 +172,7 @@ void Dispatcher::hold(Session& session, Bytes publication) {
     return;
   }
   const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
-  encode(out, publication);
+  wire::Abridger::write_alone(out, event.publication);
   write_recipient(out, session);
   wire::end_frame(out, start);
   held_bytes_ += out.size() - start;

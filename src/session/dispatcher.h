@@ -7,8 +7,8 @@
 
 namespace weir {
 
-/// The edge's hot path: holds every version of every filter, matches events against them exactly, and writes one frame
-/// for each connection with the sessions on it that want the event.
+/// The edge's hot path: holds every version of every filter, matches events against them exactly, and writes an event
+/// once to each connection, with the sessions on it that want it.
 class Dispatcher {
  public:
   enum class Phase : std::uint8_t {
@@ -36,7 +36,7 @@ class Dispatcher {
 
   /// A batch holds only a few events, so a turn's are gathered and then matched together.
   void gather_live(const flow::Batch& batch);
-  std::size_t gathered_bytes() const { return gathered_.size(); }
+  std::size_t gathered_bytes() const { return gathered_.bytes(); }
   void deliver_live();
   /// To the sessions whose `replayed` is `cursor`.
   void deliver_replayed(const flow::Batch& batch, const Positions& cursor);
@@ -72,13 +72,14 @@ class Dispatcher {
 
   /// Calls deliver(event, session) for each session with a match, whose list of matches is then ready.
   template <class Deliver>
-  void dispatch(const flow::Batch& batch, Deliver&& deliver);
+  void dispatch(const flow::EventList& events, Deliver&& deliver);
   void sort_by_session(const BatchMatcher::Tags& matches);
   /// Collects the session's matching subscriptions, but for those in the given phase. Returns true if all are steady.
   bool collect(const Session& session, Phase excluded, Ids& ids) const;
-  void deliver_live(Session& session, Bytes publication);
-  void send(Session& session, Bytes publication);
-  void hold(Session& session, Bytes publication);
+  void deliver_live(Session& session, const flow::Event& event);
+  void send(Session& session, const flow::Event& event);
+  void begin_frame(Line& line);
+  void hold(Session& session, const flow::Event& event);
   void write_recipient(Buffer& out, const Session& session);
   Buffer& output(Line& line);
 
@@ -91,7 +92,7 @@ class Dispatcher {
 
   std::uint64_t event_ = 0, events_matched_ = 0;
   BatchMatcher matcher_;
-  Buffer gathered_;
+  flow::EventList gathered_, replayed_;
   std::vector<Match> matches_;
   std::vector<Session*> sessions_;
   Ids ids_, ids_before_;

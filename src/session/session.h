@@ -6,6 +6,7 @@
 #include "filter/filter.h"
 #include "firm/account.h"
 #include "session/registry.h"
+#include "wire/abridge.h"
 
 namespace weir {
 
@@ -90,10 +91,13 @@ struct Claim {
 
 /// A client's connection, with the sessions that share it.
 struct Line {
+  static constexpr std::size_t kNoFrame = ~std::size_t{0};
+
   // For the Dispatcher.
   Buffer* output = nullptr;  ///< Null unless it has been written to in this turn.
   std::uint64_t last_event = 0;
-  std::size_t frame_start = 0;
+  std::size_t frame_start = kNoFrame;  ///< Of the frame that events are being added to.
+  wire::Abridger abridger;
   bool has_unconfirmed = false;  ///< Something was delivered since the last checkpoint.
 
   ConnectionId connection{};

@@ -81,7 +81,10 @@ void Outlet::read_for(const std::vector<Reading*>& children, Position limit) {
     }
     Reader in(StreamEntry::read(chain.body(*entry)).events);
     audience_.offer([&](flow::Event& event) {
-      return !in.empty() && (event = {entry->position, in.sized_bytes()}, true);
+      if (in.empty()) return false;
+      const auto publication = wire::Publication::read(in.sized_bytes());
+      event = {entry->position, publication, kinship_.of(publication)};
+      return true;
     });
     cursor = entry->position;
     bytes += entry->location.length + 128;

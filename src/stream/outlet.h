@@ -50,6 +50,7 @@ class Outlet : public Parent {
   Replica& replica_;
   const Ledger& ledger_;
   Audience audience_;
+  wire::Kinship kinship_;
   std::vector<Reading*> readers_, together_;
   std::size_t next_replay_ = 0;
 

@@ -157,9 +157,9 @@ struct Refused {
   Bytes message;
 };
 
-// A `deliveries` frame is laid out by hand, and holds one event:
-//   varint length, then the publication (wire/publication.h)
-//   until the frame ends, for each session: varint channel, varint count, and that many zigzag subscription ids
+// A `deliveries` frame is laid out by hand. It is an abridged run of events (wire/abridge.h), and after each event:
+//   for each session: varint channel, varint count, and that many zigzag subscription ids
+//   a zero, which is no channel
 // After a channel is reopened events may come again: drop any whose number is not above the highest that the session
 // has had from that publisher.
 

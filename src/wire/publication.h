@@ -4,7 +4,7 @@
 
 namespace weir::wire {
 
-/// An event with its ID, as it lies in a log and travels to subscribers: one byte for the length of the publisher's
+/// An event with its ID, as it lies in a log: one byte for the length of the publisher's
 /// name, the name, eight bytes of number, and the encoded event.
 struct Publication {
   Bytes publisher;

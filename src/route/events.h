@@ -1,0 +1,71 @@
+#pragma once
+
+// The events of a Batch: one abridged run (wire/abridge.h), with a varint before each event for how far its position is
+// beyond the previous one's.
+
+#include <vector>
+
+#include "route/messages.h"
+#include "wire/abridge.h"
+
+namespace weir::flow {
+
+struct Event {
+  Position position;
+  wire::Publication publication;
+  wire::Kin kin;
+};
+
+/// Makes the events of one batch after another.
+class EventWriter {
+ public:
+  void add(const Event& event) {
+    char* to = bytes_.room(kMaxVarintBytes + wire::Abridger::most_bytes(event.publication));
+    to = store_varint(to, event.position - std::exchange(position_, event.position));
+    bytes_.commit_to(abridger_.write(to, event.publication, event.kin));
+  }
+
+  bool empty() const { return bytes_.empty(); }
+  std::size_t size() const { return bytes_.size(); }
+  Bytes view() const { return bytes_.view(); }
+  void clear() { bytes_.clear(), abridger_ = {}, position_ = 0; }
+  void release() { clear(), bytes_.release(); }
+
+ private:
+  Buffer bytes_;
+  wire::Abridger abridger_;
+  Position position_ = 0;
+};
+
+/// The events of any number of batches, made whole again.
+class EventList {
+ public:
+  /// Leaves out repeats.
+  void add(const Batch& batch);
+  void clear() { bytes_.clear(), places_.clear(); }
+  std::size_t bytes() const { return bytes_.size(); }
+
+  /// Returns a function that yields the events one by one. They are valid until the list changes.
+  auto each() const {
+    return [bytes = bytes_.view().data(), next = places_.begin(), end = places_.end()](Event& event) mutable {
+      if (next == end) return false;
+      const Place& at = *next++;
+      event = {at.position, {{bytes + at.name, at.name_size}, at.number, {bytes + at.event, at.event_size}}, at.kin};
+      return true;
+    };
+  }
+
+ private:
+  struct Place {
+    Position position;
+    std::uint64_t number;
+    std::uint32_t name, name_size, event, event_size;
+    wire::Kin kin;
+  };
+
+  Buffer bytes_;
+  std::vector<Place> places_;
+  wire::Kinship kinship_;
+};
+
+}  // namespace weir::flow
