@@ -64,8 +64,7 @@ void add_upstream(json::object& hop, const Context& context, const Intake& intak
 }
 
 json::object describe_subscription(const Registry::Session& record, wire::SubscriptionId id) {
-  const auto found = record.selectors.find(id);
-  const std::string_view selector = found == record.selectors.end() ? Bytes() : found->second;
+  const std::string_view selector = record.selectors.find(id).value_or(Bytes());
   const std::string_view cut = selector.size() > kMostSelectorBytesShown ? "..." : "";
   return {{"id", id}, {"filter", std::string(selector.substr(0, kMostSelectorBytesShown)).append(cut)}};
 }

@@ -26,6 +26,8 @@ class Intake {
   /// Asks for a fence, and returns its number. It is always one that has not left yet: one already on its way may have
   /// had a marker cut before an event that the caller is owed.
   flow::FenceNumber request_fence();
+  /// Whether a fence requested now would go in this turn. If not, there will be a turn when one would.
+  bool may_fence() { return board_.context.due(next_fence_); }
   /// The latest fence that has passed on every stream. Every event acknowledged before it was requested has been
   /// consumed, and every event from here on that the summary covered by then will be.
   flow::FenceNumber passed() const;

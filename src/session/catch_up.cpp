@@ -24,7 +24,7 @@ void CatchUp::fall_behind(Session& session, Cut sent) {
   session.sent = std::move(sent);
   session.is_ahead_of_sent |= session.window > 0;
   session.replayed = nullptr;
-  if (std::exchange(session.state, State::behind) != State::behind) waiting_.push_back(session.shared_from_this());
+  if (std::exchange(session.state, State::behind) != State::behind) waiting_.push_back(&session);
 }
 
 void CatchUp::start(const Cut& now) {
@@ -65,7 +65,7 @@ const Summary& CatchUp::summary_of(Cohort& cohort) {
   std::vector<const Registry::Session*> records;
   std::size_t filters = 0;
   for (const SessionRef& member : cohort.members)
-    if (member->replayed == &cohort.cursor) filters += records.emplace_back(member->record)->selectors.size();
+    if (member->replayed == &cohort.cursor) filters += records.emplace_back(&member->record())->selectors.size();
   if (filters > kMostFiltersToSummarise) return edge_summary_;
   cohort.summary = make_summary(board_.context.settings.summary_policy);
   for (const Registry::Session* record : records)

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <memory>
+#include <boost/smart_ptr/local_shared_ptr.hpp>
+#include <boost/smart_ptr/make_local_shared.hpp>
 #include <vector>
 
 #include "base/position.h"
@@ -11,9 +12,9 @@ namespace weir {
 using Positions = std::vector<Position>;
 
 /// A line across all streams: one position for each. Immutable, since many sessions share one.
-using Cut = std::shared_ptr<const Positions>;
+using Cut = boost::local_shared_ptr<const Positions>;
 
-inline Cut cut_at(Positions positions) { return std::make_shared<const Positions>(std::move(positions)); }
+inline Cut cut_at(Positions positions) { return boost::make_local_shared<Positions>(std::move(positions)); }
 
 inline void lower(Positions& positions, const Positions& bound) {
   for (std::size_t stream = 0; stream < std::min(positions.size(), bound.size()); ++stream)

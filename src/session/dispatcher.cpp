@@ -119,7 +119,7 @@ void Dispatcher::begin_frame(Line& line) {
 template <class Deliver>
 void Dispatcher::dispatch(const flow::EventList& events, Deliver&& deliver) {
   const auto foresee = [&](const BatchMatcher::Tags& matches) {
-    for (const Version version : matches) prefetch(&versions_[version]);
+    for (const Version version : matches) weir::prefetch(&versions_[version]);
   };
   matcher_.run(index_, events.each(), foresee, [&](const flow::Event& event, const BatchMatcher::Tags& matches) {
     ++event_;
@@ -168,7 +168,7 @@ void Dispatcher::hold(Session& session, const flow::Event& event) {
   const Settings& settings = context_.settings;
   Buffer& out = session.held;
   if (out.size() > settings.hold_bytes << session.overflows || held_bytes_ > settings.edge_backlog_bytes) {
-    if (overflowed_.empty() || overflowed_.back().get() != &session) overflowed_.push_back(session.shared_from_this());
+    if (overflowed_.empty() || overflowed_.back().get() != &session) overflowed_.push_back(&session);
     return;
   }
   const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);

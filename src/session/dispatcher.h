@@ -24,6 +24,7 @@ class Dispatcher {
   Version announce(Session& session, wire::SubscriptionId id, const Filter& filter);
   /// `like` is a version in the index that this one probably resembles, if there is any.
   void index(Version version, const Filter& filter, Phase phase, Version like = kNoVersion);
+  void prefetch(Version version) const { weir::prefetch(&versions_[version], sizeof(Entry)); }
   Phase phase(Version version) const { return versions_[version].phase; }
   void set_phase(Version version, Phase phase) { versions_[version].phase = phase; }
   /// It matches nothing from now on, and is cleared away by work().

@@ -7,6 +7,7 @@ namespace {
 
 /// Filters parsed or indexed in one turn. It keeps turns short when a whole firm arrives at once.
 constexpr int kFiltersPerTurn = 600;
+constexpr std::size_t kArrivalsWorthTaking = 32;
 constexpr int kMostHoldDoublings = 5;
 
 }  // namespace
@@ -37,7 +38,7 @@ Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
       catch_up_(board, dispatcher_, intake_.summary(), *this) {}
 
 void Edge::lead(Replica& replica) {
-  groups_.try_emplace(replica.id(), replica, clock_);
+  groups_.try_emplace(replica.id(), replica, clock_, [this](const auto& sessions) { close_windows(sessions); });
   count_usage();
 }
 
@@ -48,8 +49,8 @@ void Edge::stop_leading(LogId group) {
 
 void Edge::send_elsewhere(const Group& group) {
   for (auto& [connection, line] : lines_) {
-    for (auto next = line.sessions.begin(); next != line.sessions.end();) {
-      Session& session = *(next++)->second;
+    for (std::size_t index = line.sessions.size(); index-- > 0;) {
+      Session& session = *line.sessions.nth(index)->second;
       if (session.group != &group) continue;
       wire::write(network_.output(connection), wire::Redirect{session.channel, group.id()});
       remove(session);
@@ -79,11 +80,12 @@ Cut Edge::reached(const Session& session) {
 }
 
 void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
+  take_arrivals();
   if (find(seat)) return;
   Group& group = groups_.at(log);
   Line& line = lines_[seat.connection];
   line.connection = seat.connection;
-  Session& session = *(line.sessions[seat.channel] = std::make_shared<Session>());
+  Session& session = *(line.sessions[seat.channel] = new Session);
   seats_[seat] = &session;
   session.channel = seat.channel;
   session.line = &line;
@@ -119,14 +121,14 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
     end(session, reason_for(Code::data_lost));
     return group.flush();
   }
-  group.then([this, session = session.shared_from_this()] { finish_opening(*session); });
+  group.then([this, session = SessionRef(&session)] { finish_opening(*session); });
   group.flush();
-  session.record = group.registry().find(open.name);
+  session.number = number;
   group.attach(session);
 }
 
 void Edge::displace(Session& holder, const wire::Open& open) {
-  if (holder.record->instance != open.instance) {
+  if (holder.record().instance != open.instance) {
     context_.notice("session_fenced", open.name);
     return end(holder, reason_for(Code::fenced));
   }
@@ -136,15 +138,15 @@ void Edge::displace(Session& holder, const wire::Open& open) {
 
 void Edge::finish_opening(Session& session) {
   if (session.state != State::opening) return;
-  const Outcomes& outcomes = session.record->outcomes;
+  const Outcomes& outcomes = session.record().outcomes;
   Buffer& out = network_.output(session.line->connection);
   wire::write(out, wire::Opened{session.channel, session.group->id(), outcomes.taken});
   outcomes.answer(out, session.channel, session.client_has, outcomes.taken);
   session.answered = outcomes.taken;
-  session.sent = session.record->cursor;
+  session.sent = session.logged = session.record().cursor;
   session.state = State::joining;
   if (to_install_.empty()) joins_began_ = context_.now;
-  to_install_.push_back(session.shared_from_this());
+  to_install_.push_back(&session);
 }
 
 void Edge::join(int& budget) {
@@ -152,12 +154,14 @@ void Edge::join(int& budget) {
     Session& session = *to_install_.front();
     if (session.state != State::joining) continue;
     // Its record cannot change meanwhile, so it can be installed in slices, carrying on by count.
-    const auto& selectors = session.record->selectors;
-    for (auto next = std::next(selectors.begin(), session.versions.size()); next != selectors.end(); ++next) {
+    const auto& selectors = session.record().selectors;
+    auto next = selectors.begin();
+    for (std::size_t installed = session.versions.size(); installed > 0; --installed) ++next;
+    for (; next != selectors.end(); ++next) {
       if (--budget < 0) return;
-      const auto parsed = session.compile(next->second);
+      const auto parsed = session.compile(next->selector);
       const Filter filter = parsed ? *parsed : Filter();
-      const Version version = session.versions[next->first] = dispatcher_.announce(session, next->first, filter);
+      const Version version = session.versions[next->id] = dispatcher_.announce(session, next->id, filter);
       dispatcher_.index(version, filter, Dispatcher::Phase::steady);
     }
     session.join_fence = intake_.request_fence();
@@ -168,7 +172,7 @@ void Edge::join(int& budget) {
   for (; !to_join_.empty() && to_join_.front()->join_fence <= passed; to_join_.pop_front()) {
     Session& session = *to_join_.front();
     if (session.state != State::joining) continue;
-    const bool is_owed = session.sent && !session.record->selectors.empty();
+    const bool is_owed = session.sent && !session.record().selectors.empty();
     is_owed ? catch_up_.fall_behind(session, session.sent) : on_caught_up(session);
   }
 }
@@ -181,6 +185,7 @@ void Edge::on_caught_up(Session& session) {
 }
 
 void Edge::close(Seat seat, const wire::Close& close) {
+  take_arrivals();
   Session* session = find(seat);
   if (!session) return;
   if (!close.graceful) return remove(*session);
@@ -192,7 +197,7 @@ void Edge::disconnect(ConnectionId connection) {
   const auto found = lines_.find(connection);
   if (found == lines_.end()) return;
   Line& line = found->second;
-  while (!line.sessions.empty()) remove(*line.sessions.begin()->second);
+  while (!line.sessions.empty()) remove(*line.sessions.rbegin()->second);
   dispatcher_.forget(line);
   backlog_bytes_ -= line.backlog;
   lines_.erase(found);
@@ -202,7 +207,7 @@ void Edge::disconnect(ConnectionId connection) {
 void Edge::end(Session& session, Error why) {
   stop_delivering(session);
   session.group->detach(session, clock_);
-  session.group->then([this, session = session.shared_from_this(), why = std::move(why)] {
+  session.group->then([this, session = SessionRef(&session), why = std::move(why)] {
     if (session->state == State::gone) return;
     wire::write(network_.output(session->line->connection), wire::Ended{session->channel, why.code, why.message});
     remove(*session);
@@ -215,7 +220,7 @@ void Edge::end_for_good(Group& group, const Registry::Session& record, Code code
   if (Session* session = group.attached(record.number)) end(*session, reason_for(code));
 }
 
-void Edge::on_events_lost(Session& session) { end_for_good(*session.group, *session.record, Code::data_lost); }
+void Edge::on_events_lost(Session& session) { end_for_good(*session.group, session.record(), Code::data_lost); }
 
 void Edge::stop_delivering(Session& session) {
   for (const auto& [id, version] : session.versions) dispatcher_.retire(version);
@@ -230,7 +235,7 @@ void Edge::stop_delivering(Session& session) {
 }
 
 void Edge::remove(Session& session) {
-  const SessionRef keep = session.shared_from_this();
+  const SessionRef keep = &session;
   stop_delivering(session);
   session.group->detach(session, clock_);
   session.state = State::gone;
@@ -256,7 +261,7 @@ void Edge::deliver() {
     if (!session->is_holding) continue;
     // Otherwise one that is sent more in a replay's round trip than may be held would never be live again.
     session->overflows = std::min(session->overflows + 1, kMostHoldDoublings);
-    context_.notice("hold_overflowed", session->record->name);
+    context_.notice("hold_overflowed", session->record().name);
     catch_up_.fall_behind(*session, reached(*session));
   }
 }
@@ -276,6 +281,8 @@ void Edge::work() {
   // Sessions that have failed over are already late, but the changes of the others must not starve meanwhile.
   budget = kFiltersPerTurn;
   join(budget);
+  // A change can go nowhere before the next fence, and a few together cost far less than each alone.
+  if (!arrivals_.empty() && (arrivals_.size() >= kArrivalsWorthTaking || intake_.may_fence())) take_arrivals();
   budget = std::max(budget, kFiltersPerTurn / 2);
   admit_changes(budget);
   if (!to_install_.empty() || !to_admit_.empty() || !to_wake_.empty()) context_.wake_at(context_.now);

@@ -57,6 +57,15 @@ class Edge : private Consumer, private CatchUp::Listener {
  private:
   using State = Session::State;
 
+  /// A change that has not been looked at yet.
+  struct Arrival {
+    Seat seat;
+    std::uint64_t number, answered;
+    Change change;
+    Session* session = nullptr;
+    Version replaces = kNoVersion;  ///< Probably.
+  };
+
   // edge.cpp
   static Error reason_for(Code code);
   Session* find(Seat seat) const;
@@ -77,22 +86,27 @@ class Edge : private Consumer, private CatchUp::Listener {
   void on_events_lost(Session& session) override;
 
   // edge_changes.cpp
+  void take_arrivals();
+  void take(Session& session, Arrival& arrival);
   void wake(Session& session);
   void admit_changes(int& budget);
   void admit(Session& session, Change& change);
   void open_windows(int& budget);
   void open_window(Session& session, int& budget);
   void log_window(Session& session, const Cut& cut);
+  void close_windows(const std::vector<SessionRef>& sessions);
+  void prefetch_versions(const Change& change);
   void close_window(Session& session);
   void claim(Session& session, Claim::Kind kind, Cut cut);
   void send_checkpoints();
+  void settle(const std::vector<Claim>& claims);
   void settle(const Claim& claim);
 
   // edge_quotas.cpp
   /// If it returns false, the session has been dealt with.
   bool check_entitlement(Session& session, const Registry::Session& record);
   /// If it returns false, the session has been ended.
-  bool queue_change(Session& session, const wire::Change& request);
+  bool queue_change(Session& session, Change request);
   Error charge(const Session& session, const Change& change);
   void enforce_lag_quotas(Group& group);
 
@@ -117,6 +131,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   boost::unordered_flat_map<Seat, Session*> seats_;
   Cut cut_;  ///< Null if a cursor has moved since it was made.
 
+  std::vector<Arrival> arrivals_;
   std::deque<SessionRef> to_install_, to_join_, to_admit_, to_wake_;
   std::deque<std::pair<flow::FenceNumber, SessionRef>> fenced_;
   std::vector<ConnectionId> to_checkpoint_;

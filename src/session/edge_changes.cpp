@@ -7,27 +7,52 @@
 namespace weir {
 namespace {
 using Phase = Dispatcher::Phase;
-constexpr std::size_t kMostChangesInAWindow = 256, kChangesWorthKeepingRoomFor = 4;
+constexpr std::size_t kMostChangesInAWindow = 256;
+/// No more than this many are fetched into the cache at once.
+constexpr std::size_t kMostArrivals = 256;
+/// One longer is counted against its firm at once.
+constexpr std::size_t kLongSelectorBytes = 4096;
 /// A window is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInAWindow = 1 << 20;
 }  // namespace
 
 void Edge::change(Seat seat, const wire::Change& change) {
-  Session* session = find(seat);
-  if (!session || !session->is_active()) return;
-  if (session->state == State::opening || change.number != session->answered + session->changes.size() + 1 ||
-      change.answered > session->answered || change.number - change.answered > wire::kMaxUnansweredChanges)
-    return end(*session, {Code::protocol_error, "changes were sent out of turn"});
-  session->client_has = change.answered;
-  if (!queue_change(*session, change)) return;
-  if (!std::exchange(session->is_queued_to_admit, true)) to_admit_.push_back(session->shared_from_this());
+  // One byte too many is enough for the parser to refuse it.
+  const Bytes selector = change.selector.substr(0, kMaxSelectorBytes + 1);
+  arrivals_.push_back(
+      {seat, change.number, change.answered, {change.op, change.id, std::string(selector), context_.now}});
+  if (arrivals_.size() == kMostArrivals || selector.size() > kLongSelectorBytes) take_arrivals();
+}
+
+/// Each loop follows one pointer for all the changes, and asks for what the next will need.
+void Edge::take_arrivals() {
+  for (Arrival& arrival : arrivals_)
+    if ((arrival.session = find(arrival.seat))) arrival.session->prefetch();
+  for (Arrival& arrival : arrivals_) {
+    if (!arrival.session) continue;
+    const auto& versions = arrival.session->versions;
+    if (const auto found = versions.find(arrival.change.id); found != versions.end())
+      dispatcher_.prefetch(arrival.replaces = found->second);
+  }
+  for (Arrival& arrival : arrivals_)
+    if (arrival.session && arrival.session->is_active()) take(*arrival.session, arrival);
+  arrivals_.clear();
+}
+
+void Edge::take(Session& session, Arrival& arrival) {
+  if (session.state == State::opening || arrival.number != session.answered + session.changes.size() + 1 ||
+      arrival.answered > session.answered || arrival.number - arrival.answered > wire::kMaxUnansweredChanges)
+    return end(session, {Code::protocol_error, "changes were sent out of turn"});
+  session.client_has = arrival.answered;
+  if (!queue_change(session, std::move(arrival.change))) return;
+  if (!std::exchange(session.is_queued_to_admit, true)) to_admit_.push_back(&session);
 }
 
 /// Looks at the session again in this turn or the next: it may have changes to admit, a window to open, or be done.
 void Edge::wake(Session& session) {
   if (session.admitted < session.changes.size() && !std::exchange(session.is_queued_to_admit, true))
-    to_admit_.push_back(session.shared_from_this());
-  if (session.admitted > 0 || session.wants_to_close) to_wake_.push_back(session.shared_from_this());
+    to_admit_.push_back(&session);
+  if (session.admitted > 0 || session.wants_to_close) to_wake_.push_back(&session);
 }
 
 void Edge::admit_changes(int& budget) {
@@ -86,7 +111,12 @@ void Edge::admit(Session& session, Change& change) {
 void Edge::open_windows(int& budget) {
   const flow::FenceNumber passed = fenced_.empty() ? 0 : intake_.passed();
   for (; !fenced_.empty() && fenced_.front().first <= passed; fenced_.pop_front())
-    to_wake_.push_back(std::move(fenced_.front().second));
+    to_wake_.emplace_back(std::move(fenced_.front().second))->prefetch();
+  const auto soon = to_wake_.begin() + std::min(to_wake_.size(), kMostArrivals);
+  std::for_each(to_wake_.begin(), soon, [](const SessionRef& session) { session->prefetch_changes(); });
+  std::for_each(to_wake_.begin(), soon, [&](const SessionRef& session) {
+    if (session->admitted > 0) prefetch_versions(session->changes.front());
+  });
   for (; !to_wake_.empty() && budget > 0; to_wake_.pop_front()) {
     Session& session = *to_wake_.front();
     if (!session.is_active() || session.state == State::opening || session.window) continue;
@@ -121,8 +151,8 @@ void Edge::open_window(Session& session, int& budget) {
 
 void Edge::log_window(Session& session, const Cut& cut) {
   Group& group = *session.group;
-  const Registry::Number number = session.record->number;
-  group.note_reached(number, cut);
+  const Registry::Number number = session.number;
+  group.note_reached(session, cut);
   std::uint64_t request = session.answered;
   for (std::size_t index = 0; index < session.window; ++index) {
     const Change& change = session.changes[index];
@@ -135,26 +165,42 @@ void Edge::log_window(Session& session, const Cut& cut) {
       group.note(Registry::Put{number, change.id, change.selector});
   }
   group.note(Registry::Took{number, request, session.client_has});
-  group.then([this, session = session.shared_from_this()] { close_window(*session); });
+  group.await_window(session);
   group.limit_entry(context_.settings.chunk_bytes);
+}
+
+void Edge::close_windows(const std::vector<SessionRef>& sessions) {
+  for (const SessionRef& session : sessions) session->prefetch();
+  for (const SessionRef& session : sessions) session->prefetch_changes();
+  for (const SessionRef& session : sessions)
+    if (session->window) prefetch_versions(session->changes.front());
+  for (const SessionRef& session : sessions) close_window(*session);
+}
+
+void Edge::prefetch_versions(const Change& change) {
+  change.filter.prefetch();
+  for (const Version version : {change.brings, change.replaces})
+    if (version != kNoVersion) dispatcher_.prefetch(version);
 }
 
 void Edge::close_window(Session& session) {
   if (!session.is_active()) return;
-  const std::uint64_t through = session.answered + session.window;
-  session.record->outcomes.answer(network_.output(session.line->connection), session.channel, session.answered,
-                                  through);
-  session.answered = through;
+  const std::uint64_t after = session.answered;
   session.admitted -= session.window;
   const std::span window(session.changes.data(), std::exchange(session.window, 0));
+  Outcomes outcomes;
   for (const Change& change : window) {
+    const std::uint64_t request = ++session.answered;
+    if (change.error.code != Code::ok)
+      outcomes.refusals.push_back({request, request, change.error.code, change.error.message});
     context_.timings.change.record(context_.now - change.arrived);
     if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
     if (change.brings != kNoVersion) dispatcher_.set_phase(change.brings, Phase::steady);
   }
+  outcomes.answer(network_.output(session.line->connection), session.channel, after, session.answered);
   session.changes.erase(session.changes.begin(), session.changes.begin() + window.size());
-  if (session.changes.empty() && session.changes.capacity() > kChangesWorthKeepingRoomFor)
-    session.changes.shrink_to_fit();
+  // The next change of any session is then given this memory, which is still in the cache.
+  if (session.changes.empty()) std::vector<Change>().swap(session.changes);
   dispatcher_.release(session);
   wake(session);
 }
@@ -162,7 +208,7 @@ void Edge::close_window(Session& session) {
 void Edge::claim(Session& session, Claim::Kind kind, Cut cut) {
   Line& line = *session.line;
   if (line.gathering.empty()) to_checkpoint_.push_back(line.connection);
-  line.gathering.push_back({kind, session.shared_from_this(), std::move(cut)});
+  line.gathering.push_back({kind, &session, std::move(cut)});
 }
 
 void Edge::send_checkpoints() {
@@ -188,14 +234,22 @@ void Edge::confirm(ConnectionId connection, std::uint64_t checkpoint) {
   if (found == lines_.end()) return;
   auto& awaiting = found->second.awaiting;
   for (; !awaiting.empty() && awaiting.front().number <= checkpoint; awaiting.pop_front())
-    for (const Claim& claim : awaiting.front().claims) settle(claim);
+    settle(awaiting.front().claims);
+}
+
+void Edge::settle(const std::vector<Claim>& claims) {
+  for (const Claim& claim : claims)
+    claim.kind == Claim::Kind::window ? claim.session->prefetch() : prefetch(claim.session.get());
+  for (const Claim& claim : claims)
+    if (claim.kind == Claim::Kind::window) claim.session->prefetch_changes();
+  for (const Claim& claim : claims) settle(claim);
 }
 
 void Edge::settle(const Claim& claim) {
   Session& session = *claim.session;
-  if (!session.record) return;
+  if (!session.number) return;
   if (claim.kind == Claim::Kind::window) return log_window(session, claim.cut);
-  if (claim.cut && session.record->cursor) session.group->note_reached(session.record->number, claim.cut);
+  if (claim.cut && session.logged) session.group->note_reached(session, claim.cut);
   if (claim.kind == Claim::Kind::farewell) end(session, {Code::closed, "closed"});
 }
 

@@ -9,7 +9,7 @@ constexpr std::size_t kOrdinaryFilterBytes = 4096;
 
 /// `session` is null if it is away.
 Usage usage_of(const Registry::Session& record, const Session* session) {
-  Usage usage{.sessions = 1, .subscriptions = record.selectors.size(), .filter_bytes = record.selector_bytes};
+  Usage usage{.sessions = 1, .subscriptions = record.selectors.size(), .filter_bytes = record.selectors.text_bytes()};
   if (session && session->join_fence) {
     usage.subscriptions = session->versions.size();
     for (const Change& change : std::span(session->changes).first(session->admitted))
@@ -21,7 +21,7 @@ Usage usage_of(const Registry::Session& record, const Session* session) {
 
 bool is_longer(const Change& change, const Registry::Session& record) {
   const auto old = record.selectors.find(change.id);
-  return old == record.selectors.end() || change.selector.size() > old->second.size();
+  return !old || change.selector.size() > old->size();
 }
 
 }  // namespace
@@ -43,20 +43,19 @@ bool Edge::check_entitlement(Session& session, const Registry::Session& record) 
 
 /// Not reading the connection would be kinder than refusing, but the confirmation that would free the memory comes on
 /// it.
-bool Edge::queue_change(Session& session, const wire::Change& request) {
+bool Edge::queue_change(Session& session, Change request) {
   static const Error kTooMuch{Code::quota_exceeded, "too many bytes of changes are unanswered"};
   const std::uint64_t most = context_.settings.pending_bytes;
   std::uint64_t& pending = context_.accounts.pending_bytes_of(session.account);
   // A refusal takes memory too, until its turn comes.
   if (pending > 2 * most && !session.changes.empty()) return end(session, kTooMuch), false;
 
-  // One byte too many is enough for the parser to refuse it.
-  const Bytes selector = request.selector.substr(0, kMaxSelectorBytes + 1);
+  const Bytes selector = request.selector;
   // Whatever the others do, a session can always make an ordinary change at a time, or let go of a subscription.
   const bool is_modest = selector.empty() || (session.changes.empty() && selector.size() <= kOrdinaryFilterBytes);
   const bool is_refused = !is_modest && pending + selector.size() > most;
-  Change& change = session.changes.emplace_back(Change{request.op, request.id, {}, context_.now});
-  is_refused ? void(change.error = kTooMuch) : void(change.selector = selector);
+  Change& change = session.changes.emplace_back(std::move(request));
+  if (is_refused) change.error = kTooMuch, std::string().swap(change.selector);
   change.loan = Loan(pending, sizeof(Change) + change.selector.size() + change.error.message.size());
   return true;
 }
@@ -89,7 +88,8 @@ Error Edge::charge(const Session& session, const Change& change) {
   const std::uint64_t bytes = change.selector.size() + (is_new ? kBytesOfASubscription : 0);
   if (is_new)
     if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
-  if (is_new || is_longer(change, *session.record))
+  if (!context_.accounts.has_room(account, kFilterBytes, bytes, context_.now) &&
+      (is_new || is_longer(change, session.record())))
     if (Error error = check_room(account, kFilterBytes, bytes); error.code != Code::ok) return error;
   if (!account.spend_change(context_.now)) {
     const std::string most = std::to_string(account.firm.quotas.changes_per_second);

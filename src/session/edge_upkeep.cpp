@@ -22,8 +22,8 @@ void Edge::check_backlog(Line& line) {
   if (line.backlog <= backlog_limit()) return;
   for (const auto& [channel, session] : line.sessions) {
     if (session->state != State::live && session->state != State::catching_up) continue;
-    if (!session->record->cursor && !session->window) continue;  // It has never had a filter, so is owed nothing.
-    context_.notice("session_fell_behind", session->record->name);
+    if (!session->logged && !session->window) continue;  // It has never had a filter, so is owed nothing.
+    context_.notice("session_fell_behind", session->record().name);
     catch_up_.fall_behind(*session, reached(*session));
   }
 }
@@ -69,9 +69,11 @@ void Edge::checkpoint(Line& line) {
     return std::ranges::count(checkpoint.claims, Claim::Kind::routine, &Claim::kind) > 0;
   });
   if (is_silent) return;
+  for (const auto& [channel, session] : line.sessions) prefetch(session.get());
+  line.gathering.reserve(line.sessions.size());
   for (const auto& [channel, session] : line.sessions) {
-    if (!session->is_active() || !session->sent || session->window || !session->record->cursor) continue;
-    if (Cut cut = reached(*session); is_short_of(*session->record->cursor, *cut))
+    if (!session->is_active() || session->window || !session->logged) continue;
+    if (Cut cut = reached(*session); is_short_of(*session->logged, *cut))
       claim(*session, Claim::Kind::routine, std::move(cut));
   }
 }

@@ -2,12 +2,18 @@
 
 namespace weir {
 
-Group::Group(Replica& replica, Duration clock)
-    : replica_(replica), registry_(static_cast<const Registry&>(replica.machine())), led_since_(clock) {}
+const Registry::Session& Session::record() const { return group->registry().at(number); }
 
-void Group::note_reached(Registry::Number session, const Cut& cut) {
+Group::Group(Replica& replica, Duration clock, OnWindowsSaved on_windows_saved)
+    : replica_(replica),
+      registry_(static_cast<const Registry&>(replica.machine())),
+      led_since_(clock),
+      on_windows_saved_(std::move(on_windows_saved)) {}
+
+void Group::note_reached(Session& session, const Cut& cut) {
   if (at_ != cut) note(Registry::At{*(at_ = cut)});
-  note(Registry::Reached{session});
+  note(Registry::Reached{session.number});
+  session.logged = cut;
 }
 
 void Group::flush() {
@@ -22,7 +28,8 @@ void Group::limit_entry(std::size_t bytes) {
 }
 
 void Group::end_entry() {
-  scribe_.append(notes_.view(), [then = std::exchange(then_, {})] {
+  scribe_.append(notes_.view(), [this, windows = std::exchange(windows_, {}), then = std::exchange(then_, {})] {
+    on_windows_saved_(windows);
     for (const auto& saved : then) saved();
   });
   notes_.clear();
@@ -35,9 +42,9 @@ Session* Group::attached(Registry::Number number) const {
 }
 
 void Group::detach(Session& session, Duration clock) {
-  if (!session.record) return;
-  attached_.erase(session.record->number);
-  left_at_[std::exchange(session.record, nullptr)->number] = clock;
+  if (!session.number) return;
+  attached_.erase(session.number);
+  left_at_[std::exchange(session.number, 0)] = clock;
 }
 
 Duration Group::away_since(Registry::Number number) const {

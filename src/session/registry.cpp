@@ -3,9 +3,13 @@
 #include "base/prefetch.h"
 
 namespace weir {
+namespace {
+/// A few hundred changes, which take a fraction of a millisecond to read.
+constexpr std::size_t kMostUnreadBytes = 48 << 10;
+}  // namespace
 
 const Registry::Session* Registry::find(std::string_view name) const {
-  const auto found = by_name_.find(name);
+  const auto found = current().by_name_.find(name);
   return found == by_name_.end() ? nullptr : found->second;
 }
 
@@ -23,25 +27,11 @@ void Registry::apply(const AboutOne& note) {
   if (const auto found = by_number_.find(note.session); found != by_number_.end()) apply(*found->second, note);
 }
 
-void Registry::apply(Session& session, const Put& note) {
-  std::string& selector = session.selectors[note.id];
-  session.selector_bytes += note.selector.size() - selector.size();
-  selector = note.selector;
-}
-
-void Registry::apply(Session& session, const Removed& note) {
-  const auto found = session.selectors.find(note.id);
-  if (found == session.selectors.end()) return;
-  session.selector_bytes -= found->second.size();
-  session.selectors.erase(found);
-}
-
 void Registry::apply(Session& session, const Ended& note) {
   session.ended = note.code;
   session.cursor = nullptr;
   session.outcomes = {};
   session.selectors = {};
-  session.selector_bytes = 0;
 }
 
 void Registry::apply(Session& session, const Erased&) {
@@ -50,28 +40,47 @@ void Registry::apply(Session& session, const Erased&) {
   sessions_.erase(Number{session.number});
 }
 
-/// An entry is about dozens of sessions that have left the cache. Asking for all of them first overlaps the waits.
-void Registry::prefetch_sessions(Bytes entry) const {
-  for (Bytes note; wire::split_frame(entry, note, entry.size()) == wire::Split::frame;) {
-    wire::dispatch<Reached>(note, [this](const Reached& reached) {
+/// Asking for all the sessions first overlaps the waits.
+void Registry::prefetch_sessions(Bytes notes) {
+  std::vector<const Session*> changed;
+  const Session* last = nullptr;
+  for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;) {
+    if (last && note.starts_with(static_cast<char>(Note::put))) changed.push_back(std::exchange(last, nullptr));
+    wire::dispatch<Reached>(note, [&](const Reached& reached) {
       if (const auto found = by_number_.find(reached.session); found != by_number_.end())
-        prefetch(found->second, sizeof(Session));
+        prefetch(last = found->second, sizeof(Session));
     });
   }
+  for (const Session* session : changed) session->selectors.prefetch();
+}
+
+void Registry::read(Bytes notes) {
+  for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;)
+    wire::dispatch<Reached, Put, Took, At, Removed, Claimed, Refused, Ended, Erased>(
+        note, [this](const auto& read) { apply(read); });
+}
+
+/// Reading what is queued changes nothing that a caller could tell, and no registry is itself a constant.
+const Registry& Registry::current() const {
+  if (unread_.empty()) return *this;
+  Registry& self = const_cast<Registry&>(*this);
+  self.prefetch_sessions(unread_.view());
+  self.read(unread_.view());
+  unread_.capacity() > 4 * kMostUnreadBytes ? self.unread_.release() : self.unread_.clear();
+  return *this;
 }
 
 void Registry::apply(Position, Bytes entry) {
-  prefetch_sessions(entry);
-  for (Bytes note; wire::split_frame(entry, note, entry.size()) == wire::Split::frame;)
-    wire::dispatch<Put, Took, Reached, At, Removed, Claimed, Refused, Ended, Erased>(
-        note, [this](const auto& read) { apply(read); });
+  unread_.append(entry);
+  if (unread_.size() > kMostUnreadBytes) current();
 }
 
 void Registry::reset(Bytes snapshot) {
   by_number_.clear();
   by_name_.clear();
   sessions_.clear();
-  apply(0, snapshot);
+  unread_.clear();
+  read(snapshot);
 }
 
 void Registry::restate(Buffer& out, const Session& session) {
@@ -80,7 +89,6 @@ void Registry::restate(Buffer& out, const Session& session) {
   wire::write(out, Claimed{number, session.name, session.instance, session.tie, session.entitlement});
   wire::write(out, Took{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
-  for (const auto& [id, selector] : session.selectors) prefetch(selector.data(), selector.size() % 256);
   for (const auto& [id, selector] : session.selectors) wire::write(out, Put{number, id, selector});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
@@ -89,12 +97,12 @@ void Registry::restate(Buffer& out, const Session& session) {
 }
 
 void Registry::write_snapshot(Buffer& out) const {
-  for (const auto& [number, session] : sessions_) restate(out, session);
+  for (const auto& [number, session] : sessions()) restate(out, session);
 }
 
 bool Registry::write_snapshot_part(Buffer& out, std::uint64_t& cursor) const {
   constexpr std::size_t kSessions = 8, kBytes = 32 << 10;
-  auto next = sessions_.lower_bound(cursor);
+  auto next = sessions().lower_bound(cursor);
   for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {
     cursor = next->first;
     if (count++ == kSessions || out.size() > end) return false;

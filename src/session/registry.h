@@ -5,12 +5,16 @@
 
 #include "log/machine.h"
 #include "session/cut.h"
+#include "session/selectors.h"
 #include "wire/seat.h"
 
 namespace weir {
 
 /// What a session group's log adds up to: each session's filters, and the cut up to which it has confirmed.
 /// An entry is a run of notes, which take effect together. A snapshot is simply the notes that would rebuild it.
+///
+/// Entries are small, and by the time one arrives all that it touches has left the cache. So they are only queued, and
+/// are read many at a time, or when somebody looks. A Session is up to date when it is handed out, and not for longer.
 class Registry : public Machine {
  public:
   using Number = std::uint32_t;
@@ -24,8 +28,7 @@ class Registry : public Machine {
     Code ended = Code::ok;          ///< If not ok, this is a tombstone, kept so that the gap can never pass unnoticed.
     Cut cursor;                     ///< Null until its first change: before that it is owed nothing.
     Outcomes outcomes;
-    boost::unordered_flat_map<wire::SubscriptionId, std::string> selectors;
-    std::uint64_t selector_bytes = 0;
+    Selectors selectors;
   };
 
   enum class Note : std::uint8_t { claimed = 1, at, reached, put, removed, refused, took, ended, erased };
@@ -77,9 +80,10 @@ class Registry : public Machine {
     Number session;
   };
 
-  const std::map<Number, Session>& sessions() const { return sessions_; }
+  const std::map<Number, Session>& sessions() const { return current().sessions_; }
+  const Session& at(Number number) const { return *current().by_number_.at(number); }
   const Session* find(std::string_view name) const;
-  Number unused_number() const { return sessions_.empty() ? 1 : sessions_.rbegin()->first + 1; }
+  Number unused_number() const { return sessions().empty() ? 1 : sessions_.rbegin()->first + 1; }
 
   void reset(Bytes snapshot) override;
   void apply(Position, Bytes entry) override;
@@ -88,14 +92,16 @@ class Registry : public Machine {
 
  private:
   static void restate(Buffer& out, const Session& session);
-  void prefetch_sessions(Bytes entry) const;
+  const Registry& current() const;
+  void read(Bytes notes);
+  void prefetch_sessions(Bytes notes);
   void apply(const Claimed& note);
   void apply(const At& note) { at_ = cut_at(note.cut); }
   template <class AboutOne>
   void apply(const AboutOne& note);
   void apply(Session& session, const Reached&) { session.cursor = at_; }
-  void apply(Session& session, const Put& note);
-  void apply(Session& session, const Removed& note);
+  void apply(Session& session, const Put& note) { session.selectors.put(note.id, note.selector); }
+  void apply(Session& session, const Removed& note) { session.selectors.remove(note.id); }
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const Took& note) { session.outcomes.take(note.through, note.answered); }
   void apply(Session& session, const Ended& note);
@@ -105,6 +111,7 @@ class Registry : public Machine {
   std::map<std::string_view, Session*> by_name_;
   boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   Cut at_;
+  Buffer unread_;
 };
 
 }  // namespace weir

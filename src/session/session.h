@@ -1,5 +1,8 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <deque>
 
 #include "base/time.h"
@@ -33,7 +36,7 @@ struct Change {
 };
 
 /// A session while a client has it open at this edge. Work queues keep it alive past its end, and skip it then.
-struct Session : std::enable_shared_from_this<Session> {
+struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
   enum class State : std::uint8_t {
     opening,      ///< Waiting for the log to show that this edge may speak for it.
     joining,      ///< Its filters are going into the index, and then through a fence.
@@ -44,18 +47,19 @@ struct Session : std::enable_shared_from_this<Session> {
     gone,
   };
 
-  // The first cache line is what every delivery touches.
+  // The first cache line is what every delivery and every routine checkpoint touches.
   State state = State::opening;
   bool is_holding = false;   ///< Live events go to `held`.
   std::uint16_t window = 0;  ///< How many of the first `changes` are between their cut and their acknowledgement.
   wire::Channel channel = 0;
+  std::uint32_t first_match = 0;
   Line* line = nullptr;
   std::uint64_t last_event = 0;
-  std::uint32_t first_match = 0;
-
   Group* group = nullptr;
+  Registry::Number number = 0;  ///< Zero unless it is attached to its group.
+  Cut logged;                   ///< The last cursor that was noted in the group's log.
+
   Account* account = nullptr;  ///< Null in a cluster without security.
-  const Registry::Session* record = nullptr;
   /// Its subscriptions as they will be when all admitted changes have taken effect.
   boost::unordered_flat_map<wire::SubscriptionId, Version> versions;
   std::vector<Change> changes;
@@ -74,12 +78,18 @@ struct Session : std::enable_shared_from_this<Session> {
 
   bool is_active() const { return state != State::ending && state != State::gone; }
   Seat seat() const;
+  /// Only while it is attached. Too slow to ask at every change, since it makes the registry catch up.
+  const Registry::Session& record() const;
+  void prefetch() const { weir::prefetch(this, sizeof *this); }
+  void prefetch_changes() const {
+    weir::prefetch(changes.data(), std::min<std::size_t>(changes.size(), 2) * sizeof(Change));
+  }
   Result<Filter> compile(Bytes selector) const {
     return account ? account->entitlement.confine(selector) : Filter::parse(selector);
   }
 };
 
-using SessionRef = std::shared_ptr<Session>;
+using SessionRef = boost::intrusive_ptr<Session>;
 
 /// What a client's Confirm will prove of one session.
 struct Claim {
@@ -101,7 +111,7 @@ struct Line {
   bool has_unconfirmed = false;  ///< Something was delivered since the last checkpoint.
 
   ConnectionId connection{};
-  std::map<wire::Channel, SessionRef> sessions;
+  boost::container::flat_map<wire::Channel, SessionRef> sessions;
   std::size_t backlog = 0;
 
   struct Checkpoint {
