@@ -11,6 +11,7 @@ namespace json = boost::json;
 void Census::add(const std::string& broker, std::string_view report) {
   const json::object said = json::parse(report).as_object();
   if (!said.at("ready").as_bool()) unready.push_back(broker);
+  if (said.contains("draining") && said.at("draining").as_bool()) draining.insert(broker);
   for (const json::value& log : said.at("logs").as_array()) {
     const auto text = [&](std::string_view key) { return json::value_to<std::string>(log.at(key)); };
     const auto number = [&](std::string_view key) { return log.at(key).to_number<std::uint64_t>(); };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,7 @@ struct Census {
 
   std::map<std::string, std::vector<Copy>> logs;  ///< By name.
   std::vector<std::string> unready;               ///< Brokers that should be serving, and do not say that they are.
+  std::set<std::string> draining;
   std::map<std::string, std::uint64_t> totals;    ///< Of each counter and gauge.
   std::size_t expected_logs = 0;
 

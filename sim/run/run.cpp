@@ -118,8 +118,9 @@ class Run {
       if (!set_state(*each, each == &machine ? "draining" : "active")) return;
     const auto emptied = [&] {
       // A storm's late order to end a brief drain may undo ours. Nothing else earns the cluster a second telling.
-      for (; ended < nemesis_.drains_ended(machine.name()); ++ended) set_state(machine, "draining");
       const Census census = cluster_.census();
+      if (ended < nemesis_.drains_ended(machine.name()) && !census.draining.contains(machine.name()))
+        ++ended, set_state(machine, "draining");
       return census.roles_of(machine.name()) ? machine.name() + " still holds logs" : census.why_not_whole();
     };
     if (!await("drain", emptied) || !set_state(machine, "retired")) return;

@@ -66,8 +66,8 @@ void Workload::revive() {
   if (std::ranges::all_of(desks_, [](const Desk& desk) { return desk.life->over; })) add_desk();
   for (Desk& desk : desks_) {
     if (desk.subscriber && !desk.subscriber->left()) continue;
-    const bool erase_unfinished = desk.erasing && !desk.subscriber->ending();
-    if (!desk.life->over || erase_unfinished) open(desk);
+    // A process that left before it heard of its session's end never will, so its successor must be told instead.
+    if (!desk.life->over || !desk.subscriber->ending()) open(desk);
   }
 }
 
