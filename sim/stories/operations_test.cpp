@@ -171,23 +171,6 @@ TEST_F(Operation, AFrameThatTakesLongerThanTheSilenceIsNotTakenForOne) {
   until_received(desk, acknowledged(feed.publish({.topic = "red", .payload_bytes = 700'000})));
 }
 
-TEST_F(Operation, AFullDiskRefusesPublishesAndLaterResumes) {
-  begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  cluster->history().disk_was_full = true;
-
-  for (Machine* machine : {&primary(), &backup()}) {
-    machine->drive().set_full(true);
-    pass(2s);
-    EXPECT_EQ(answered(feed.publish({"red"})).code, Code::disk_full) << machine->name();
-    machine->drive().set_full(false);
-    pass(2s);
-    until_received(desk, acknowledged(feed.publish({"red"})));
-  }
-}
-
 TEST_F(Operation, WhenBothCopiesOfAStreamAreGoneSessionsAreToldAndTheOperatorHasAWayOn) {
   begin();
   Publisher& feed = publisher();

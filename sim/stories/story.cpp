@@ -96,6 +96,22 @@ void Story::churn(Publisher& feed, Subscriber& desk, int round) {
   world.after(20ms, [=, this, &feed, &desk] { churn(feed, desk, round + 1); });
 }
 
+void Story::reset_link(Machine& one, Machine& other) {
+  for (Socket* socket : cluster->fabric().open_sockets())
+    if (socket->host == &one.host() && socket->peer->host == &other.host()) cluster->fabric().reset(*socket);
+}
+
+void Story::lose_unflushed(Machine& machine) {
+  machine.drive().back_up();
+  machine.crash(Crash::power_cut);
+  machine.drive().damage(Damage::rolled_back);
+  machine.drive().set_slow({});
+}
+
+void Story::drain(Machine& machine) {
+  command(broker("b2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"draining"}})", machine.name()));
+}
+
 void Story::command(Machine& machine, const std::string& json) {
   EXPECT_THAT(cluster->ask(machine, json), testing::Not(testing::AnyOf("", testing::HasSubstr("error"))));
 }

@@ -25,6 +25,7 @@ class Story : public testing::Test {
   Machine& broker(std::string_view name) { return cluster->machine(name); }
   Machine& primary() { return broker("a1"); }
   Machine& backup() { return broker("a2"); }
+  Machine& stand_in() { return broker("a3"); }
   Machine& relay() { return broker("b3"); }
   Machine& edge() { return broker("b5"); }
   /// Who has the role now.
@@ -67,6 +68,11 @@ class Story : public testing::Test {
   void release_all() { cluster->fabric().mend_all(); }
   void isolate(Machine& machine) { cluster->cut({&machine.host()}, cluster->hosts_other_than(machine.host())); }
   void kill_for_good(Machine& machine) { machine.crash(), machine.gone = true; }
+  /// Breaks their connections, as a middlebox might.
+  void reset_link(Machine& one, Machine& other);
+  /// A power cut that spares none of its unflushed writes. The disk is as fast as ever afterwards.
+  void lose_unflushed(Machine& machine);
+  void drain(Machine& machine);
   void command(Machine& machine, const std::string& json);
   /// Does as the operator's guide says for each log that waits for a copy which is gone.
   void recover_stuck_logs(bool empty);

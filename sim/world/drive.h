@@ -22,7 +22,8 @@ class Drive : public Disk {
   // ---- Faults ----
 
   void set_slow(Duration extra_flush_time) { extra_flush_time_ = extra_flush_time; }
-  void set_full(bool full) { full_ = full; }
+  void set_free(std::uint64_t bytes) { free_bytes_ = bytes; }
+  void set_full(bool full) { set_free(full ? 0 : kPlenty); }
   /// Takes the copy that Damage::rolled_back restores.
   void back_up() { backup_ = files_; }
   /// Only while unmounted.
@@ -39,9 +40,11 @@ class Drive : public Disk {
   void append(std::uint64_t segment, Buffer bytes) override;
   void remove(std::uint64_t segment) override;
   void flush(std::uint64_t token) override;
-  std::uint64_t free_bytes() const override { return full_ ? 0 : std::uint64_t{1} << 40; }
+  std::uint64_t free_bytes() const override { return free_bytes_; }
 
  private:
+  static constexpr std::uint64_t kPlenty = std::uint64_t{1} << 40;
+
   using Files = std::map<std::uint64_t, std::string>;
   struct Write {
     std::uint64_t segment;
@@ -55,7 +58,7 @@ class Drive : public Disk {
 
   World& world_;
   Duration flush_time_, extra_flush_time_{}, busy_until_{};
-  bool full_ = false;
+  std::uint64_t free_bytes_ = kPlenty;
   Files files_, backup_;  ///< Only what would survive a power cut.
   std::deque<Write> unflushed_;
   std::uint64_t flushed_writes_ = 0, mounts_ = 0, lowest_appendable_ = 0, write_offset_ = 0;

@@ -1,0 +1,111 @@
+// Logs move to where there is room. Where there is none, publishes are refused.
+
+#include "sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+class FullDisk : public Story {
+ protected:
+  void fill_all_but(const Machine* spared) {
+    cluster->history().disk_was_full = true;
+    // The holders come last, so that they know by then that there is nowhere to go.
+    for (Machine* machine : cluster->machines())
+      machine->drive().set_full(machine != &primary() && machine != &backup());
+    pass(500ms);
+    for (Machine* machine : {&primary(), &backup()}) machine->drive().set_full(machine != spared);
+  }
+  void empty_all() {
+    for (Machine* machine : cluster->machines()) machine->drive().set_full(false);
+  }
+  std::uint64_t epoch() { return cluster->census().find(kStream, "primary")->epoch; }
+};
+
+TEST_F(FullDisk, LosesItsLogsToBrokersWithRoomAndLaterGetsThemBack) {
+  begin();
+  Publisher& feed = publisher();
+  keep_busy(feed, subscriber());
+  cluster->history().disk_was_full = true;
+
+  for (const auto& full : {std::vector{&primary()}, {&backup()}, {&primary(), &backup()}}) {
+    for (Machine* machine : full) machine->drive().set_full(true);
+    pass(10s);
+    acknowledged(feed.publish({"red"}));
+    for (Machine* machine : full) EXPECT_EQ(cluster->census().roles_of(machine->name()), 0) << machine->name();
+    empty_all();
+    pass(10s);
+    EXPECT_EQ(holder(kStream, "primary").name(), primary().name());
+    EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+  }
+}
+
+TEST_F(FullDisk, RefusesPublishesWhileThereIsNowhereToGoAndLaterResumes) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  const std::uint64_t before = epoch();
+
+  for (const Machine* spared : std::initializer_list<Machine*>{&backup(), &primary(), nullptr}) {
+    fill_all_but(spared);
+    for (const Duration wait : {2s, 20s}) {
+      pass(wait);
+      EXPECT_EQ(answered(feed.publish({"red"})).code, Code::disk_full);
+    }
+    EXPECT_EQ(epoch(), before);
+    empty_all();
+    pass(2s);
+    until_received(desk, acknowledged(feed.publish({"red"})));
+    pass(10s);
+  }
+}
+
+TEST_F(FullDisk, DoesNotSendALogWhereItWouldNotFit) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& absent = subscriber();
+  acknowledged(absent.subscribe(1, topic_is("red")));
+  absent.app().kill();
+  publish_bulk(feed, "red", 100);
+
+  stand_in().drive().set_free(plan.settings.disk_reserve_bytes + 50'000);
+  pass(1s);
+  backup().drive().set_full(true);
+  pass(10s);
+  EXPECT_EQ(holder(kStream, "backup").name(), "a4");
+  successor(absent);
+}
+
+TEST_F(FullDisk, IsPassedOverInAFailover) {
+  begin();
+  stand_in().drive().set_full(true);
+  pass(10s);
+  kill_for_good(primary());
+  pass(200ms);
+  EXPECT_EQ(holder(kStream, "backup").name(), "a4");
+}
+
+TEST_F(FullDisk, TakesOnlySoManyEventsThatAreSentAgainAndKeepsTheRestWaiting) {
+  plan.settings.unsaved_bytes = 16 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  fill_all_but(nullptr);
+
+  // For all that the next primary knows, these were delivered, and so it may not refuse them.
+  hold(feed.app().host(), primary().host());
+  const Publication* last = nullptr;
+  for (int i = 0; i < 500; ++i) last = &feed.publish({.topic = "red", .payload_bytes = 1000});
+  pass(10ms);
+  kill_for_good(primary());
+  pass(20s);
+  EXPECT_THAT(desk.received().size(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
+  EXPECT_EQ(last->answered, kNotYet);
+
+  empty_all();
+  until_received(desk, acknowledged(*last));
+}
+
+}  // namespace
+}  // namespace weir::sim
