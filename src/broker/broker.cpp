@@ -59,8 +59,8 @@ Broker::~Broker() = default;
 
 void Broker::begin_turn(Instant now) {
   Context& context = parts_->context;
-  if (now - parts_->next_chores > context.settings.heartbeat) parts_->peers.excuse_silence();
   context.now = now;
+  if (now > parts_->next_chores) parts_->peers.excuse(now - parts_->next_chores);
   context.next_turn = kNever;
   if (parts_->roles) parts_->roles->board.replay_budget = context.settings.chunk_bytes;
 }
@@ -75,6 +75,7 @@ Instant Broker::end_turn() {
   context.chores = context.now >= parts.next_chores;
   if (context.chores) parts.next_chores = context.now + context.settings.heartbeat;
   parts.membership.work();
+  if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
   parts.peers.work();
 
   // What one role here tells another need not wait for the next turn.

@@ -11,6 +11,7 @@ constexpr Duration kLinger = 5s, kFirstRedial = 10ms, kLastRedial = 320ms;
 struct Heartbeat {
   static constexpr auto kType = wire::PeerType::heartbeat;
   bool wanted = false, is_answer = false;
+  std::uint64_t spare_bytes = 0;
 };
 
 }  // namespace
@@ -20,7 +21,7 @@ struct Peers::Greeting {
   Bytes magic;
   std::uint32_t version = 0;
   BrokerId from = kNoBroker, to = kNoBroker;
-  std::uint64_t incarnation = 0;
+  std::uint64_t incarnation = 0, spare_bytes = 0;
 };
 
 Peers::Peers(Context& context, Network& network)
@@ -52,6 +53,17 @@ bool Peers::is_steady(BrokerId peer) const {
   return raw(state.established) && context_.now - state.since >= context_.settings.settle;
 }
 
+bool Peers::is_full(BrokerId peer) const {
+  if (raw(peer) >= slots_.size()) return false;
+  const Slot& state = slots_[raw(peer)];
+  return raw(state.established) && (state.spare_bytes == 0 || context_.now < state.full_until);
+}
+
+void Peers::note_spare_bytes(Slot& state, std::uint64_t bytes) {
+  state.spare_bytes = bytes;
+  if (bytes == 0) state.full_until = context_.now + context_.settings.settle;
+}
+
 std::size_t Peers::count() const { return connections_.size(); }
 
 Buffer& Peers::output(Link link) {
@@ -75,7 +87,8 @@ void Peers::dial(BrokerId peer, Slot& state) {
 }
 
 void Peers::greet(ConnectionId connection, BrokerId peer) {
-  wire::write(network_.output(connection), Greeting{kMagic, wire::kVersion, context_.self, peer, incarnation_});
+  wire::write(network_.output(connection),
+              Greeting{kMagic, wire::kVersion, context_.self, peer, incarnation_, spare_bytes(context_.self)});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = kNoBroker; }
@@ -88,10 +101,11 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     return {};
   }
   Slot& state = slot(peer);
-  state.heard_at = context_.now;
+  hear(state);
   if (context_.roster[peer].site != context_.roster[context_.self].site)
     context_.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
+    note_spare_bytes(state, heartbeat.spare_bytes);
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.now;
     if (!heartbeat.is_answer) beat(state, /*is_answer=*/true);
   });
@@ -128,15 +142,27 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
            .heard_at = context_.now,
            .wanted_at = state.wanted_at,
            .wanted_by_peer_at = context_.now};
+  note_spare_bytes(state, greeting.spare_bytes);
 }
 
-void Peers::on_closed(ConnectionId connection) { fail(connections_.at(connection), connection, "connection closed"); }
+void Peers::on_closed(ConnectionId connection) {
+  const BrokerId peer = connections_.at(connection);
+  if (peer == kNoBroker || context_.now >= suspect_until_ || slot(peer).established != connection)
+    return fail(peer, connection, "connection closed");
+  // If it is dead after all, the call is refused at once.
+  Slot& state = slot(peer);
+  context_.notice("peer_recalled", context_.name_of(peer) + " hung up while this broker was held up");
+  hang_up(state.established);
+  state.recalled = true;
+  dial(peer, state);
+}
 
 void Peers::fail(BrokerId peer, ConnectionId connection, std::string_view why) {
   if (peer == kNoBroker) return hang_up(connection);
   Slot& state = slot(peer);
   const bool was_established = connection == state.established;
   hang_up(was_established ? state.established : state.dialling);
+  state.recalled = false;
   if (context_.now - state.wanted_at > kLinger / 2) return;  // Nobody here was relying on it.
   if (was_established) context_.notice("peer_down", context_.name_of(peer) + ": " + std::string(why));
   state.down = true;
@@ -150,8 +176,21 @@ void Peers::hang_up(ConnectionId& connection) {
   connection = {};
 }
 
-void Peers::excuse_silence() {
-  for (Slot& state : slots_) state.heard_at = context_.now;
+void Peers::hear(Slot& state) {
+  state.heard_at = context_.now;
+  state.excused = {};
+  state.given_fresh_start = false;
+}
+
+void Peers::excuse(Duration lateness) {
+  const bool was_stall = lateness > context_.settings.heartbeat;
+  if (was_stall) suspect_until_ = context_.now + context_.settings.silence;
+  for (Slot& state : slots_) {
+    state.dialled_at = std::min(state.dialled_at + lateness, context_.now);
+    state.excused += lateness;
+    // Whatever stalled us may have stalled them. Only once, or a broker that is always late would never miss anyone.
+    if (was_stall && !std::exchange(state.given_fresh_start, true)) state.excused = context_.now - state.heard_at;
+  }
 }
 
 void Peers::work() {
@@ -170,8 +209,8 @@ void Peers::tend(BrokerId peer, Slot& state) {
     return;
   }
   const std::size_t partial_bytes = network_.partial_bytes(state.established);
-  if (std::exchange(state.partial_bytes, partial_bytes) < partial_bytes) state.heard_at = now;
-  if (now - state.heard_at > silence) return fail(peer, state.established, "silent");
+  if (std::exchange(state.partial_bytes, partial_bytes) < partial_bytes) hear(state);
+  if (now - state.heard_at - state.excused > silence) return fail(peer, state.established, "silent");
   if (now - std::max(state.wanted_at, state.wanted_by_peer_at) > kLinger) return hang_up(state.established);
   beat(state, /*is_answer=*/false);
 }
@@ -183,7 +222,8 @@ void Peers::beat(Slot& state, bool is_answer) {
       context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
   if (context_.now - state.beat_at < (is_answer ? period / 2 : period)) return;
   state.beat_at = context_.now;
-  wire::write(network_.output(state.established), Heartbeat{context_.now - state.wanted_at < kLinger / 2, is_answer});
+  wire::write(network_.output(state.established),
+              Heartbeat{context_.now - state.wanted_at < kLinger / 2, is_answer, spare_bytes(context_.self)});
 }
 
 }  // namespace weir

@@ -29,12 +29,22 @@ class Peers {
   Link reach(BrokerId peer);
   /// Whether the last link, or the last attempt at one, failed. A peer that is being dialled anew is neither.
   bool is_down(BrokerId peer) const;
+  /// Whether it hung up while we were held up ourselves, which says nothing against it, and is being dialled again.
+  bool is_being_recalled(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].recalled; }
   /// Whether its link has lasted long enough to move roles to it.
   bool is_steady(BrokerId peer) const;
   bool is_alive(Link link) const { return link && link.connection == slots_[raw(link.peer)].established; }
   std::size_t count() const;
   /// Different for every start of a process.
   std::uint64_t incarnation() const { return incarnation_; }
+  std::uint64_t incarnation_of(BrokerId peer) const { return slots_[raw(peer)].incarnation; }
+
+  /// Says how much our disk has free beyond its reserve. Heartbeats pass that on.
+  void set_spare_bytes(std::uint64_t bytes) { note_spare_bytes(slot(context_.self), bytes); }
+  /// As it last told us. Only for a broker that is linked.
+  std::uint64_t spare_bytes(BrokerId peer) const { return slots_[raw(peer)].spare_bytes; }
+  /// Whether it is linked, and has lately had nothing to spare.
+  bool is_full(BrokerId peer) const;
 
   Buffer& output(Link link);
   std::size_t backlog(Link link) const;
@@ -50,8 +60,8 @@ class Peers {
   /// Returns the link that the frame came on, unless the frame was only about the link itself.
   Link on_frame(ConnectionId connection, Bytes frame);
   void on_closed(ConnectionId connection);
-  /// This process did not run for a while, so its peers' silence means nothing.
-  void excuse_silence();
+  /// This process was kept from running for so long, and that is not its peers' silence.
+  void excuse(Duration lateness);
   void work();
 
   Link self() const { return {context_.self, kLoopback}; }
@@ -64,8 +74,12 @@ class Peers {
   struct Slot {
     ConnectionId established{}, dialling{};
     std::uint64_t incarnation = 0;
-    bool down = false, dialled_by_us = false;
+    bool down = false, dialled_by_us = false, recalled = false;
     Instant since, heard_at, beat_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
+    Duration excused{};  ///< Of the time since it was heard.
+    bool given_fresh_start = false;
+    std::uint64_t spare_bytes = 0;
+    Instant full_until;
     std::size_t partial_bytes = 0;
     int failures = 0;
   };
@@ -75,6 +89,8 @@ class Peers {
   void dial(BrokerId peer, Slot& slot);
   void greet(ConnectionId connection, BrokerId peer);
   void on_greeting(ConnectionId connection, const Greeting& greeting);
+  void hear(Slot& slot);
+  void note_spare_bytes(Slot& slot, std::uint64_t bytes);
   void tend(BrokerId peer, Slot& slot);
   void beat(Slot& slot, bool is_answer);
   void fail(BrokerId peer, ConnectionId connection, std::string_view why);
@@ -88,6 +104,7 @@ class Peers {
   Buffer loopback_, discarded_;
   std::size_t frames_since_chores_ = 0;  ///< Other than heartbeats.
   bool is_busy_ = true;
+  Instant suspect_until_;  ///< After a stall of our own, peers may have given us up.
 };
 
 }  // namespace weir

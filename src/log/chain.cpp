@@ -29,6 +29,12 @@ Bytes Chain::body(const Entry& entry) {
   return entry.cached.empty() ? journal_.read(entry.location, scratch_) : Bytes(entry.cached).substr(1);
 }
 
+std::uint64_t Chain::bytes() const {
+  std::uint64_t sum = snapshot_.length;
+  for (auto entry = after(trimmed_); entry != end(); ++entry) sum += entry->location.length;
+  return sum;
+}
+
 Bytes Chain::stored_snapshot() { return snapshot_.segment ? journal_.read(snapshot_, scratch_) : Bytes{}; }
 
 void Chain::restore(const Record& record, Location location) {

@@ -43,6 +43,8 @@ class Chain {
   Bytes body(const Entry& entry);
   Position snapshot_position() const { return snapshot_position_; }
   std::size_t snapshot_bytes() const { return snapshot_.length; }
+  /// What a new copy would take on disk. It goes through every entry.
+  std::uint64_t bytes() const;
   /// The snapshot found at start.
   Bytes stored_snapshot();
 

@@ -24,6 +24,7 @@ void Copy::install(Position position, Bytes snapshot) {
   chain_->write_snapshot(position, snapshot);
   machine_->reset(snapshot);
   draft_.reset();
+  complete_at_.reset();
   flushed_ = 0;
   unflushed_ = {{position, host_.journal.written()}};
 }
@@ -38,6 +39,7 @@ void Copy::discard() {
   chain_->discard();
   machine_->reset({});
   draft_.reset();
+  complete_at_.reset();
   flushed_ = 0;
   unflushed_.clear();
 }
@@ -46,6 +48,10 @@ void Copy::work() {
   const Context& context = host_.context;
   for (; !unflushed_.empty() && unflushed_.front().second <= host_.journal.flushed(); unflushed_.pop_front())
     flushed_ = unflushed_.front().first;
+  if (!complete_at_ && chain_->is_complete()) {
+    if (chain_->start() > chain_->trimmed_on_disk()) write_snapshot();  // Or a restart would see a hole.
+    complete_at_ = host_.journal.written();
+  }
   chain_->evict(context.roster.is_stream(id_) ? context.settings.cache_bytes : 0);
   if (context.chores && !draft_ && chain_->wants_snapshot(context.settings.segment_bytes)) draft_ = Draft{};
   if (draft_) compact();

@@ -35,6 +35,8 @@ class Copy {
   void discard();
   /// The newest entry that is on this disk.
   Position flushed() const { return flushed_; }
+  /// Whether a restart would find no hole below the head.
+  bool is_complete_on_disk() const { return complete_at_ && *complete_at_ <= host_.journal.flushed(); }
   void work();
 
  private:
@@ -52,6 +54,7 @@ class Copy {
   };
   std::optional<Draft> draft_;
   Position flushed_;
+  std::optional<Journal::Mark> complete_at_;
   std::deque<std::pair<Position, Journal::Mark>> unflushed_;
 };
 

@@ -4,9 +4,9 @@ namespace weir {
 
 using namespace replication;
 
-Follower::Follower(Copy& copy, Link link, const Placement& placement, bool forced)
-    : copy_(copy), link_(link), ticket_(copy.host().context.random() | 1) {
-  copy_.host().peers.send(link_, Invite{copy_.id(), ticket_, placement, forced});
+Follower::Follower(Copy& copy, Link link, const Placement& placement, bool forced, Ticket title)
+    : copy_(copy), link_(link), ticket_(copy.host().context.random() | 1), title_(title ? title : ticket_) {
+  copy_.host().peers.send(link_, Invite{copy_.id(), ticket_, title_, placement, forced});
 }
 
 void Follower::on(const Accept& accept) {

@@ -8,10 +8,12 @@ namespace weir {
 /// The source's end of a pairing: brings another broker into step with our copy, and keeps it there.
 class Follower {
  public:
-  Follower(Copy& copy, Link link, const Placement& placement, bool forced);
+  /// `title` is zero unless this pairing takes the place of one that has been proposed.
+  Follower(Copy& copy, Link link, const Placement& placement, bool forced, replication::Ticket title = 0);
 
   Link link() const { return link_; }
   replication::Ticket ticket() const { return ticket_; }
+  replication::Ticket title() const { return title_; }
   bool is(Link link, replication::Ticket ticket) const { return link == link_ && ticket == ticket_; }
   bool is_gone() const { return parted_ || !copy_.host().peers.is_alive(link_); }
   bool is_in_step() const { return progress_.ticket == ticket_; }
@@ -32,7 +34,7 @@ class Follower {
 
   Copy& copy_;
   const Link link_;
-  const replication::Ticket ticket_;
+  const replication::Ticket ticket_, title_;
   bool begun_ = false, parted_ = false;
   replication::Progress progress_{};
   std::uint64_t round_told_ = 0;

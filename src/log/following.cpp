@@ -4,7 +4,8 @@ namespace weir {
 
 using namespace replication;
 
-Following::Following(Copy& copy, Link link, Ticket ticket, bool is_party) : copy_(copy), link_(link), ticket_(ticket) {
+Following::Following(Copy& copy, Link link, const Invite& invite, bool is_party)
+    : copy_(copy), link_(link), ticket_(invite.ticket), title_(invite.title) {
   copy_.host().peers.send(link_, Accept{copy_.id(), ticket_, copy_.chain().head(), is_party});
 }
 
@@ -28,25 +29,25 @@ void Following::on(const Probe& probe) {
   copy_.chain().note_saved(probe.saved);
 }
 
-void Following::work() {
+bool Following::is_in_step() const {
   const Chain& chain = copy_.chain();
+  return in_step_at_ ||
+         (goal_ && chain.head() >= goal_->head && (chain.start() <= goal_->saved || chain.is_complete()));
+}
+
+void Following::work() {
+  if (!is_in_step()) return;
   const Host& host = copy_.host();
-  const bool has_tail = goal_ && chain.head() >= goal_->head && (chain.start() <= goal_->saved || chain.is_complete());
-  if (!has_tail) return;
   if (!in_step_at_) in_step_at_ = host.journal.written();
-  if (!complete_at_ && chain.is_complete()) {
-    if (chain.start() > chain.trimmed_on_disk()) copy_.write_snapshot();  // Or a restart would see a hole.
-    complete_at_ = host.journal.written();
-  }
 
   // Older entries are written after the head, so the head's being on disk says nothing about them.
-  const auto on_disk = [&](std::optional<Journal::Mark> mark) { return mark && *mark <= host.journal.flushed(); };
+  const bool has_tail_on_disk = *in_step_at_ <= host.journal.flushed();
   const Progress progress{copy_.id(),
                           ticket_,
-                          chain.head(),
-                          on_disk(in_step_at_) ? copy_.flushed() : 0,
+                          copy_.chain().head(),
+                          has_tail_on_disk ? copy_.flushed() : 0,
                           round_,
-                          on_disk(complete_at_),
+                          has_tail_on_disk && copy_.is_complete_on_disk(),
                           host.journal.is_nearly_full()};
   if (progress == told_) return;
   // Nothing in a session group waits for an entry to be merely committed, so that news can ride with the flush's.

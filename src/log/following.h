@@ -8,14 +8,15 @@ namespace weir {
 /// The follower's end of a pairing: takes what the source sends, and reports how far it has got.
 class Following {
  public:
-  Following(Copy& copy, Link link, replication::Ticket ticket, bool is_party);
+  Following(Copy& copy, Link link, const replication::Invite& invite, bool is_party);
 
   Link link() const { return link_; }
   replication::Ticket ticket() const { return ticket_; }
+  replication::Ticket title() const { return title_; }
   bool is(Link link, replication::Ticket ticket) const { return link == link_ && ticket == ticket_; }
   bool is_gone() const { return parted_ || !copy_.host().peers.is_alive(link_); }
   /// Whether we hold everything that the source had when we began, but for history that is safe on disks elsewhere.
-  bool is_in_step() const { return in_step_at_.has_value(); }
+  bool is_in_step() const;
   /// Whether the source has been told that our copy is complete and on disk.
   bool is_settled() const { return told_.complete; }
 
@@ -30,10 +31,10 @@ class Following {
  private:
   Copy& copy_;
   const Link link_;
-  const replication::Ticket ticket_;
+  const replication::Ticket ticket_, title_;
   std::string snapshot_;
   std::optional<replication::Begin> goal_;
-  std::optional<Journal::Mark> in_step_at_, complete_at_;
+  std::optional<Journal::Mark> in_step_at_;
   std::uint64_t round_ = 0;
   bool parted_ = false;
   replication::Progress told_{};

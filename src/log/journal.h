@@ -52,7 +52,12 @@ class Journal {
   std::uint64_t unflushed_bytes() const { return bytes_written_ - bytes_flushed_; }
   std::uint64_t segments_since(Location location) const { return segment_ - location.segment; }
   std::size_t segment_count() const { return live_records_.size(); }
-  bool is_nearly_full() const { return disk_.free_bytes() < context_.settings.disk_reserve_bytes; }
+  /// What is free beyond the reserve.
+  std::uint64_t spare_bytes() const {
+    const std::uint64_t free = disk_.free_bytes();
+    return free - std::min(free, context_.settings.disk_reserve_bytes);
+  }
+  bool is_nearly_full() const { return spare_bytes() == 0; }
 
   void on_flushed(Mark mark);
   void work();

@@ -9,6 +9,11 @@ namespace weir {
 
 using namespace replication;
 
+namespace {
+/// When every disk is full, the search for room must not link every broker to every other.
+constexpr std::size_t kMostFullPassedOver = 6;
+}  // namespace
+
 Replica::Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine,
                  std::function<void(bool)> on_leading)
     : context_(host.context),
@@ -30,10 +35,11 @@ void Replica::work() {
 /// A stand-in is no use in a hurry unless its link is already up.
 void Replica::keep_links_warm() {
   peers_.reach(placement_.partner_of(context_.self));
-  int wanted = 3;
+  std::size_t wanted = 3, full = 0;
   for (const BrokerId holder : holders()) {
     peers_.reach(holder);
-    if (!peers_.is_down(holder) && --wanted == 0) return;
+    if (peers_.is_down(holder)) continue;
+    if (peers_.is_full(holder) ? ++full > kMostFullPassedOver : --wanted == 0) return;
   }
 }
 
@@ -57,7 +63,9 @@ void Replica::hear(const Placement& placement) {
 void Replica::adopt(const Placement& next) {
   const BrokerId self = context_.self;
   const bool is_our_proposal = proposal_ && proposal_->ticket == next.ticket && proposal_->epoch == next.epoch;
-  const bool we_were_recruited = in_step_under_ != 0 && in_step_under_ == next.ticket && next.names(self);
+  const auto title = titles_.find(next.partner_of(self));
+  const bool we_were_recruited = title != titles_.end() && title->second == next.ticket &&
+                                 (next.backup == self || (next.primary == self && chain().is_complete()));
   placement_ = next;
   proposal_.reset();
   forced_era_.reset();
@@ -72,11 +80,11 @@ void Replica::adopt(const Placement& next) {
     peers_.send(backup_->link(), News{id(), placement_});
   }
   dismiss_recruit();
-  if (following_ && (!trusted_ || next.primary == self)) {
+  if (following_ && (!trusted_ || next.primary != following_->link().peer)) {
     peers_.send(following_->link(), Part{id(), following_->ticket(), placement_});
     following_.reset();
   }
-  if (!trusted_ || next.primary == self) in_step_under_ = 0;
+  if (!trusted_ || next.primary == self) titles_.clear();
   trusted_&& next.primary == self ? start_epoch() : stop_leading();
 }
 
@@ -87,12 +95,19 @@ void Replica::enlist(BrokerId candidate) {
 
 void Replica::enlist_stand_in() {
   if (!context_.due(next_invite_)) return;
+  std::vector<BrokerId> full;
   for (const BrokerId holder : holders()) {
     if (holder == context_.self) continue;
+    if (peers_.is_full(holder)) {
+      full.push_back(holder);
+      if (full.size() < kMostFullPassedOver) continue;
+      return enlist(full.front());
+    }
     enlist(holder);
     // In a hurry take whoever is up, but do not go far afield just because a nearer link is still being dialled.
     if (recruit_ || (!peers_.is_down(holder) && !context_.due(since_ + context_.settings.heartbeat))) return;
   }
+  if (!full.empty()) return enlist(full.front());
   // A draining broker is on nobody's list, but is better than no partner at all.
   for (std::uint32_t id = 0; id < context_.roster.members.size() && !recruit_; ++id)
     if (const BrokerId broker{id};
@@ -113,7 +128,7 @@ bool Replica::directory_is_answering() {
 }
 
 void Replica::advance_recruit() {
-  if (recruit_->is_gone()) {
+  if (recruit_->is_gone() || (backup_ && recruit_->progress().disk_nearly_full && !is_draining_a_holder())) {
     next_invite_ = context_.now + context_.settings.heartbeat / 4;
     return dismiss_recruit();
   }
@@ -123,7 +138,7 @@ void Replica::advance_recruit() {
   recruit_counts_ = directory_is_answering() && is_ready;
   if (!recruit_counts_ || progress.head < (leading_ ? committed_ : chain().head())) return;
   // The holder that leaves may be the only one with the log on disk, and a power cut would then leave us nothing.
-  if (!leading_ && copy_.flushed() < chain().head()) return;
+  if (!leading_ && (copy_.flushed() < chain().head() || !copy_.is_complete_on_disk())) return;
   if (placement_.revision == 0) {
     // The first placement vouches for a first entry, so that two empty disks can never pass for a new log.
     if (std::min(progress.flushed, copy_.flushed()) < chain().head()) return;
@@ -138,13 +153,14 @@ void Replica::propose(BrokerId primary, const Follower& partner) {
   next.epoch = std::max(placement_.epoch, epoch_of(chain().head())) + 1;
   next.primary = primary;
   next.backup = primary == self ? other : self;
-  next.ticket = partner.ticket();
+  next.ticket = partner.title();
   next.saved = chain().saved();
   next.era = forced_era_.value_or(placement_.era);
   // The holder that is leaving is the best source of history besides us, unless it never got a complete copy itself.
   const BrokerId leaving = placement_.partner_of(self);
   if (leaving != other && (!leading_ || backup_was_complete_)) next.former = leaving;
   proposal_ = next;
+  proposed_process_ = peers_.incarnation_of(other);
   placements_.propose(id(), next);
 }
 

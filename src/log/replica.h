@@ -14,8 +14,7 @@ namespace weir {
 /// Safety rests on two rules, and on no timeout:
 /// - An entry commits only when every broker that could be the backup holds it, and it is on a disk.
 /// - A placement is proposed only by a *trusted* broker, one known to hold every committed entry, and it names a
-/// partner
-///   that is already in step. Trust lives in memory, so a restarted process has none, whatever its disk says.
+///   partner that is already in step. Trust lives in memory, so a restarted process has none, whatever its disk says.
 class Replica {
  public:
   /// `found` is what the disk held, if anything. `on_leading` hears when this broker starts and stops leading.
@@ -92,10 +91,15 @@ class Replica {
   void stop_leading();
   void lead();
   void keep_backup();
-  void rebalance();
-  void hand_over();
+  void keep_proposed_recruit();
   Position durable_enough(const replication::Progress& partners) const;
   void commit();
+
+  // Planned moves (replica_moves.cpp).
+  void rebalance();
+  std::vector<BrokerId> best_holders();
+  bool is_draining_a_holder() const;
+  void hand_over();
 
   // As anything else (replica_standby.cpp).
   void stand_by();
@@ -137,7 +141,8 @@ class Replica {
   std::uint64_t holders_revision_ = 0;
 
   std::unique_ptr<Follower> backup_, recruit_;
-  bool recruit_counts_ = false;  ///< Commits wait for the recruit too, since it is about to be proposed.
+  std::uint64_t proposed_process_ = 0;  ///< The incarnation of the partner that the proposal names.
+  bool recruit_counts_ = false;         ///< Commits wait for the recruit too, since it is about to be proposed.
   bool handing_over_ = false, backup_was_complete_ = false;
   Instant next_invite_, partnered_at_, resume_at_;
   Position epoch_start_ = 0, committed_ = 0;
@@ -146,7 +151,9 @@ class Replica {
   std::size_t unsaved_bytes_ = 0;
 
   std::optional<Following> following_;
-  replication::Ticket in_step_under_ = 0;  ///< Outlives the pairing, whose source may die just after proposing us.
+  /// By source, the pairing that it may have proposed. It may die just afterwards, and the other holder recruit us
+  /// before we hear. They are void once our copy has lacked a committed entry.
+  std::map<BrokerId, replication::Ticket> titles_;
   bool partner_restarted_ = false;
   std::optional<std::uint32_t> forced_era_;
   Instant next_offer_;

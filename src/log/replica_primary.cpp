@@ -52,6 +52,7 @@ bool Replica::is_disk_nearly_full() const {
 
 void Replica::lead() {
   keep_backup();
+  if (proposal_ && recruit_ && backup_) keep_proposed_recruit();
   commit();
   if (recruit_) recruit_->probe(round_);
   if (!backup_) return;
@@ -74,12 +75,25 @@ void Replica::keep_backup() {
   if (const Link link = peers_.reach(placement_.backup)) {
     // The same process, back on a new link, needs no new epoch, and so no directory.
     if ((recruit_ && recruit_->link().peer == link.peer) || !context_.due(next_invite_)) return;
-    if (!proposal_) dismiss_recruit();
-    backup_ = std::make_unique<Follower>(copy_, link, placement_, false);
-  } else if (!recruit_ && !proposal_) {
+    // Meanwhile it may have recruited our recruit, and set it back. What that one told us before no longer holds.
+    proposal_&& recruit_ ? recruit_->part(placement_) : dismiss_recruit();
+    const Ticket title = proposal_ && proposal_->names(link.peer) ? proposal_->ticket : 0;
+    backup_ = std::make_unique<Follower>(copy_, link, placement_, false, title);
+  } else if (!recruit_ && !proposal_ && !peers_.is_being_recalled(placement_.backup)) {
     placements_.refresh(id());  // Perhaps it is we who were given up.
     enlist_stand_in();
   }
+}
+
+/// Nothing commits without a recruit that has been proposed, and the directory may be away for long. The same process
+/// is paired with again: had it acted on the proposal, it would know better than to accept. A new one might not.
+void Replica::keep_proposed_recruit() {
+  if (!recruit_->is_gone() || !backup_->is_in_step()) return;
+  const Link link = peers_.reach(recruit_->link().peer);
+  if (!link || peers_.incarnation_of(link.peer) != proposed_process_ || !context_.due(next_invite_)) return;
+  next_invite_ = context_.now + context_.settings.heartbeat / 4;
+  recruit_ = std::make_unique<Follower>(copy_, link, placement_, false, proposal_->ticket);
+  notice("recruit_invited_again", context_.name_of(link.peer));
 }
 
 /// An event that was delivered and then lost with both holders would be published again, out of order for a subscriber
@@ -95,10 +109,11 @@ void Replica::commit() {
   const PlantedBugs& planted = context_.settings.planted;
   Progress all = backup_ ? backup_->progress() : Progress{};
   if (recruit_counts_) {
-    all.head = std::min(all.head, recruit_->progress().head);
-    all.flushed = std::min(all.flushed, recruit_->progress().flushed);
-    all.round = std::min(all.round, recruit_->progress().round);
-    all.complete &= recruit_->progress().complete;
+    const Progress theirs = recruit_->is_gone() ? Progress{} : recruit_->progress();
+    all.head = std::min(all.head, theirs.head);
+    all.flushed = std::min(all.flushed, theirs.flushed);
+    all.round = std::min(all.round, theirs.round);
+    all.complete &= theirs.complete;
   }
   if (planted.acknowledge_with_one_copy) all.head = all.flushed = chain().head();
   if (planted.answer_fence_without_backup) confirmed_ = round_;
@@ -118,30 +133,6 @@ void Replica::commit() {
     unsaved_bytes_ -= entry.bytes;
     if (entry.saved) entry.saved();
   }
-}
-
-/// Takes one step toward the placement that the layout asks for. There are two complete copies throughout.
-void Replica::rebalance() {
-  if (context_.now - since_ < 2 * context_.settings.heartbeat || context_.now < next_invite_) return;
-  std::vector<BrokerId> best;
-  for (const BrokerId holder : holders())
-    if (best.size() < 2 && (placement_.names(holder) || peers_.is_steady(holder))) best.push_back(holder);
-  if (best.empty()) return;
-  if (best[0] == placement_.backup) {
-    handing_over_ = peers_.is_steady(best[0]) && directory_is_answering();
-  } else if (const BrokerId newcomer = best[0] == context_.self ? best.back() : best[0]; !placement_.names(newcomer)) {
-    enlist(newcomer);
-  }
-}
-
-void Replica::hand_over() {
-  if (!proposal_ && backup_->progress().complete && backup_->progress().head == chain().head()) {
-    propose(placement_.backup, *backup_);
-    resume_at_ = context_.now + context_.settings.heartbeat;
-  }
-  // Writers wait only so that the move is clean, which is not worth waiting out an outage of the directory. Whichever
-  // way the swap went, what commits is on the same two brokers.
-  if (proposal_ && context_.due(resume_at_)) handing_over_ = false;
 }
 
 }  // namespace weir

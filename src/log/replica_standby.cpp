@@ -27,7 +27,7 @@ void Replica::stand_by() {
     if (context_.chores) peers_.reach(following_->link().peer);
     following_->work();
     if (!following_->is_in_step()) return;
-    in_step_under_ = following_->ticket();
+    titles_[following_->link().peer] = following_->title();
     trusted_ |= is_member;  // Its source is then our partner, or an operator's choice.
     return;
   }
@@ -40,9 +40,10 @@ void Replica::stand_by() {
 
 void Replica::take_over() {
   if (recruit_ || !chain().is_complete()) return;
-  // A partner that is up, and has not told us that it restarted, is probably about to invite us.
+  // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
+  const BrokerId partner = placement_.partner_of(context_.self);
   const bool partner_may_lead = placement_.names(context_.self) && !partner_restarted_ && !forced_era_ &&
-                                peers_.reach(placement_.partner_of(context_.self));
+                                (peers_.reach(partner) || peers_.is_being_recalled(partner));
   if (!partner_may_lead || context_.due(since_ + context_.settings.silence)) enlist_stand_in();
 }
 
@@ -99,7 +100,7 @@ void Replica::on(Link, const Release& release) {
   if (!is_spare || release.placement.revision != placement_.revision || epoch_of(chain().head()) > placement_.epoch)
     return;
   copy_.discard();
-  in_step_under_ = 0;  // Should such a placement turn up after all, an empty copy must not be trusted.
+  titles_.clear();  // Should such a placement turn up after all, an empty copy must not be trusted.
 }
 
 bool Replica::may_accept(Link from, const Invite& invite) const {
@@ -119,9 +120,9 @@ void Replica::on(Link from, const Invite& invite) {
   dismiss_recruit();
   if (following_) peers_.send(following_->link(), Part{id(), following_->ticket(), placement_});
   if (std::exchange(forced_era_, std::nullopt)) trusted_ = false;
-  in_step_under_ = 0;
+  if (invite.forced) titles_.clear();
   partner_restarted_ = false;
-  following_.emplace(copy_, from, invite.ticket, is_party_);
+  following_.emplace(copy_, from, invite, is_party_);
 }
 
 void Replica::on(Link from, const Begin& begin) {
@@ -131,6 +132,7 @@ void Replica::on(Link from, const Begin& begin) {
     if (begin.head > kFirstEntry) notice("snapshot_installed");
   }
   following_->on(begin);
+  if (begin.from_snapshot && !following_->is_in_step()) titles_.clear();
 }
 
 Error Replica::force(bool empty) {
@@ -140,6 +142,7 @@ Error Replica::force(bool empty) {
   if (!empty && (!chain().is_complete() || chain().head() < std::max({placement_.saved, chain().saved(), kFirstEntry})))
     return {Code::data_lost, "this broker's copy is missing saved entries; try the other holder, or start it empty"};
   forced_era_ = placement_.era + empty;
+  titles_.clear();
   trusted_ = true;
   if (empty) {
     // Beginning above everything that ever was makes every cursor into the old log fall in the trimmed part.

@@ -109,18 +109,24 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
   const auto found = channels_.find(seat);
   if (found == channels_.end()) return false;
   Channel& channel = found->second;
+  if (channel.awaits_room) return true;
   if (!channel.is_open || publish.first != channel.taken + 1 || publish.answered > channel.answered)
     return end(seat, {Code::protocol_error, "events were sent out of turn"}), true;
   if (has_too_many_events(publish)) return end(seat, {Code::protocol_error, "a frame had too many events"}), true;
 
   // An event that is being sent again may have been delivered just before a power cut, so it is too late to refuse it.
   const bool may_have_been_seen = publish.resent && channel.id_base + publish.first <= channel.ids_possibly_seen;
-  const bool is_full = replica_.is_disk_nearly_full() && !may_have_been_seen;
+  const bool is_full = replica_.is_disk_nearly_full(), uses_reserve = is_full && may_have_been_seen;
+  // No more than was unsaved can have been lost, but we cannot tell which. The rest is neither taken nor refused.
+  if (uses_reserve && reserve_used_ >= context_.settings.unsaved_bytes) {
+    context_.notice("publisher_awaits_room", channel.name);
+    return channel.awaits_room = true;
+  }
   std::vector<Refusal> refusals;
   bool is_cut_short = false;
   for (Reader in(publish.events); !in.empty();) {
     const wire::Publication publication{channel.name, channel.id_base + ++channel.taken, in.sized_bytes()};
-    if (Error error = admit(channel, publication.event, is_full); error.code != Code::ok) {
+    if (Error error = admit(channel, publication.event, is_full && !uses_reserve); error.code != Code::ok) {
       if ((is_cut_short = refusals.empty() && keeps_too_many_refusals(channel))) {
         --channel.taken;
         break;
@@ -133,6 +139,7 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
     }
     ++context_.counters.events_published;
     ++event_count_;
+    if (uses_reserve) reserve_used_ += publication.size();
     events_.append_varint(publication.size());
     publication.write(events_);
   }
@@ -180,6 +187,7 @@ void Inlet::answer(Seat seat, std::uint64_t through) {
 void Inlet::close(Seat seat, const wire::Close& close) {
   if (!channels_.contains(seat)) return;
   if (!close.graceful) return void(channels_.erase(seat));
+  if (channels_.at(seat).awaits_room) return;
   if (replica_.can_append()) append([this, seat] { end(seat, {Code::closed, "closed"}); });
 }
 
@@ -204,7 +212,18 @@ void Inlet::resume_input() {
   for (const ConnectionId connection : std::exchange(paused_, {})) network_.pause_input(connection, false);
 }
 
+/// Publishers whose events were dropped unanswered open again, and so send them again.
+void Inlet::recall_those_awaiting_room() {
+  reserve_used_ = 0;
+  std::erase_if(channels_, [this](const auto& held) {
+    const auto& [seat, channel] = held;
+    if (channel.awaits_room) wire::write(network_.output(seat.connection), wire::Redirect{seat.channel, replica_.id()});
+    return channel.awaits_room;
+  });
+}
+
 void Inlet::work() {
+  if (reserve_used_ > 0 && !replica_.is_disk_nearly_full()) recall_those_awaiting_room();
   if (replica_.can_append()) append();
   if (replica_.is_stranded()) send_all_elsewhere();
   if (!paused_.empty() && replica_.can_append() && !replica_.is_congested()) resume_input();

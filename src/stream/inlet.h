@@ -34,7 +34,7 @@ class Inlet {
     const Account* account = nullptr;
     std::optional<Filter> advertisement;
     Loan loan;  ///< For that.
-    bool is_open = false;
+    bool is_open = false, awaits_room = false;
     std::uint64_t id_base = 0, taken = 0, answered = 0;
     std::uint64_t ids_possibly_seen = 0;
   };
@@ -49,6 +49,7 @@ class Inlet {
   void end(Seat seat, const Error& why);
   void send_all_elsewhere();
   void resume_input();
+  void recall_those_awaiting_room();
 
   Context& context_;
   Network& network_;
@@ -57,6 +58,7 @@ class Inlet {
   const Ledger& ledger_;
   Channels channels_;
   std::set<ConnectionId> paused_;
+  std::uint64_t reserve_used_ = 0;  ///< By events that could not be refused, since a disk became full.
 
   // The entry being gathered.
   Buffer notes_, events_, entry_;
