@@ -19,7 +19,7 @@ struct Census {
   std::map<std::string, std::vector<Copy>> logs;  ///< By name.
   std::vector<std::string> unready;               ///< Brokers that should be serving, and do not say that they are.
   std::set<std::string> draining;
-  std::map<std::string, std::uint64_t> totals;    ///< Of each counter and gauge.
+  std::map<std::string, std::uint64_t> totals;  ///< Of each counter and gauge.
   std::size_t expected_logs = 0;
 
   void add(const std::string& broker, std::string_view report);
