@@ -22,6 +22,7 @@ Settings draw_settings(Random& random) {
   settings.settle = random.scaled(200ms, 1500ms);
   settings.edge_tick = random.scaled(100us, 20ms);
   settings.relay_tick = random.scaled(100us, 10ms);
+  settings.relay_pace = 4 * settings.relay_tick;
   settings.flush_tick = random.scaled(100us, 20ms);
   settings.checkpoint = random.scaled(10ms, 300ms);
   settings.floor_tick = random.scaled(100ms, 1s);

@@ -21,8 +21,9 @@ struct Settings {
   Duration heartbeat = 150ms;
   Duration silence = 700ms;       ///< A peer that says nothing for this long is taken for dead.
   Duration settle = 3s;           ///< A peer must be up this long before roles move back to it.
-  Duration edge_tick = 4ms;       ///< Least time between an edge's fences.
+  Duration edge_tick = 4ms;       ///< Least time between a busy edge's rounds of deliveries, and its fences.
   Duration relay_tick = 2ms;      ///< Least time between a relay's fences.
+  Duration relay_pace = 3ms;      ///< Least time between a relay's rounds of its children, if it has many.
   Duration flush_tick = 2ms;      ///< Least time between flushes of the disk.
   Duration checkpoint = 250ms;    ///< Least time between a connection's routine checkpoints.
   Duration floor_tick = 1s;       ///< How often session groups tell the streams what may be trimmed.

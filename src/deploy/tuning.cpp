@@ -76,6 +76,7 @@ const std::map<std::string_view, Setter>& setters() {
       {"settle", time(&Tuning::settle)},
       {"edge_tick", time(&Tuning::edge_tick)},
       {"relay_tick", time(&Tuning::relay_tick)},
+      {"relay_pace", time(&Tuning::relay_pace, 0ms)},
       {"flush_tick", time(&Tuning::flush_tick)},
       {"checkpoint", time(&Tuning::checkpoint, 1ms)},
       {"floor_tick", time(&Tuning::floor_tick, 1ms)},

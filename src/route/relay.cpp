@@ -1,6 +1,10 @@
 #include "route/relay.h"
 
 namespace weir {
+namespace {
+/// Sending events to this many children, or more, earns the whole of `relay_pace` as a rest.
+constexpr std::size_t kManyChildren = 24;
+}  // namespace
 
 Relay::Relay(Switchboard& board, std::uint32_t tier)
     : Parent(board.context, board.peers),
@@ -50,6 +54,18 @@ bool Relay::is_congested(Subscriber& child) const {
 }
 
 void Relay::consume(const flow::Batch& batch) {
+  Gathered& gathered = gathered_[batch.stream];
+  if (batch.lost) hand_out(gathered);
+  const Position from = gathered.span ? gathered.span->from : batch.from;
+  gathered.span = {0, batch.stream, from, batch.to, batch.marker, batch.lost};
+  gathered.events.add(batch);
+  if (batch.lost || gathered.events.bytes() > context_.settings.chunk_bytes) hand_out(gathered);
+}
+
+void Relay::hand_out(Gathered& gathered) {
+  if (!gathered.span) return;
+  const flow::Batch batch = *std::exchange(gathered.span, std::nullopt);
+  gathered.handed_out = batch.to;
   for_each_child([&](Subscriber& child) {
     Progress& progress = child.streams[batch.stream];
     if (progress.from == 0) return;
@@ -61,9 +77,8 @@ void Relay::consume(const flow::Batch& batch) {
     else
       audience_.choose(child, false);
   });
-  events_.clear();
-  events_.add(batch);
-  audience_.offer(events_.each());
+  audience_.offer(gathered.events.each());
+  gathered.events.clear();
   audience_.clear_choice();
 
   for_each_child([&](Subscriber& child) {
@@ -77,13 +92,14 @@ void Relay::consume(const flow::Batch& batch) {
     }
     progress.has_news = progress.from != 0;
     const bool lost = batch.lost && was_started && progress.from < batch.to;
+    child.was_sent_events |= !child.events.empty();
     if (!child.events.empty() || lost) send(child, batch.stream, lost);
   });
 }
 
 void Relay::send(Subscriber& child, flow::Stream stream, bool lost) {
   Progress& progress = child.streams[stream];
-  const Position to = intake_.cursor(stream);
+  const Position to = gathered_[stream].handed_out;
   peers_.send(child.link,
               flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, child.events.view()});
   child.events.clear();
@@ -98,20 +114,27 @@ void Relay::send_news(Subscriber& child) {
     if (child.streams[stream].has_news) send(child, stream);
 }
 
+/// A write costs as much as dozens of events, so a relay with many children serves them all together and then rests.
+void Relay::beat() {
+  for (Gathered& gathered : gathered_) hand_out(gathered);
+  const flow::FenceNumber passed = intake_.passed();
+  std::size_t written = 0;
+  for_each_child([&](Subscriber& child) {
+    // A child can do nothing with some of the markers, so they are not worth a packet until all are in.
+    const bool is_answered = !child.waiting.empty() && child.waiting.front().condition <= passed;
+    while (!child.waiting.empty() && child.waiting.front().condition <= passed) child.waiting.pop_front();
+    if (is_answered || context_.chores) send_news(child);
+    written += std::exchange(child.was_sent_events, false);
+  });
+  next_beat_ = context_.now + context_.settings.relay_pace * std::min(written, kManyChildren) / kManyChildren;
+}
+
 void Relay::work() {
   audience_.work();
   handle_deferred();
   if (context_.chores) want_lanes();
   intake_.pull();
-  const flow::FenceNumber passed = intake_.passed();
-  if (std::exchange(passed_, passed) != passed || context_.chores) {
-    for_each_child([&](Subscriber& child) {
-      // A child can do nothing with some of the markers, so they are not worth a packet until all are in.
-      const bool is_answered = !child.waiting.empty() && child.waiting.front().condition <= passed;
-      while (!child.waiting.empty() && child.waiting.front().condition <= passed) child.waiting.pop_front();
-      if (is_answered || context_.chores) send_news(child);
-    });
-  }
+  if (context_.chores || context_.due(next_beat_)) beat();
   intake_.push(audience_.offered(), audience_.wanted());
 }
 

@@ -33,11 +33,20 @@ class Relay : public Parent, private Consumer {
   };
   struct Subscriber : Child {
     flow::LaneSet lanes = 0;
-    bool is_skipped = false;
+    bool is_skipped = false, was_sent_events = false;
     std::vector<Progress> streams;
   };
 
+  /// What has come on one stream since the last beat, as if it were one batch.
+  struct Gathered {
+    std::optional<flow::Batch> span;
+    flow::EventList events;
+    Position handed_out = 0;
+  };
+
   void consume(const flow::Batch& batch) override;
+  void beat();
+  void hand_out(Gathered& gathered);
   void send(Subscriber& child, flow::Stream stream, bool lost = false);
   void send_news(Subscriber& child);
   bool is_congested(Subscriber& child) const;
@@ -48,8 +57,8 @@ class Relay : public Parent, private Consumer {
   void want_lanes();
   Intake intake_;
   Audience audience_;
-  flow::EventList events_;
-  flow::FenceNumber passed_ = 0;
+  std::vector<Gathered> gathered_ = std::vector<Gathered>(context_.roster.shape.streams);
+  Instant next_beat_;
 };
 
 }  // namespace weir

@@ -46,7 +46,8 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   const Instant read = Instant::clock::now();
   const Instant next = protocol.end_turn();
   const Instant worked = Instant::clock::now();
-  pacer_.on_turn(start, network_.send_output(worked));
+  network_.send_output(worked);
+  pacer_.on_turn(start);
 
   const Duration taken = Instant::clock::now() - start;
   turns_.record(taken);

@@ -213,7 +213,7 @@ TEST(Pacer, LetsAFewTurnsThroughAfterARestAndThenKeepsThePace) {
   for (int turn = 0; turn < 1000; ++turn) {
     now = std::max(now, pacer.next_turn());
     EXPECT_TRUE(turn > 5 || now == rested);
-    pacer.on_turn(now, 0);
+    pacer.on_turn(now);
   }
   EXPECT_NEAR((now - rested) / 500us, 1000, 10);
 }

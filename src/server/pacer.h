@@ -12,11 +12,7 @@ class Pacer {
  public:
   explicit Pacer(Duration pace) : pace_(pace) {}
 
-  /// A relay writes to dozens of children in a turn, and so has the most to gain from fewer turns.
-  void on_turn(Instant start, std::size_t writes) {
-    next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) +
-            std::clamp<Duration>(writes * pace_ / 12, pace_, 2 * pace_);
-  }
+  void on_turn(Instant start) { next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) + pace_; }
   Instant next_turn() const { return next_; }
 
  private:

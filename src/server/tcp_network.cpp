@@ -275,14 +275,13 @@ void TcpNetwork::queue_to_write(Connection& connection) {
   if (!std::exchange(connection.queued_to_write, true)) to_write_[raw(connection.port)].push_back(&connection);
 }
 
-std::size_t TcpNetwork::send_output(Instant now) {
-  const std::size_t to_peers = write_queued(Port::peer);
+void TcpNetwork::send_output(Instant now) {
+  write_queued(Port::peer);
   // A write costs as much as hundreds of deliveries, so the more clients there are to write to, the less often.
   if (now >= next_client_writes_)
     next_client_writes_ =
         now + options_.client_pace * std::min(write_queued(Port::client), kManyClients) / kManyClients;
   discarded_.release();
-  return to_peers;
 }
 
 std::size_t TcpNetwork::write_queued(Port port) {

@@ -53,8 +53,8 @@ class TcpNetwork final : public Network {
   // A turn calls these three in this order.
   void note(const epoll_event& event);
   void report_input(Receiver& receiver, Instant now);
-  /// Returns how many peers were written to. Clients may be left for a later turn.
-  std::size_t send_output(Instant now);
+  /// Clients may be left for a later turn.
+  void send_output(Instant now);
 
   /// When a turn is needed even if the poller says nothing. In the past if there is input left over.
   Instant due() const;

@@ -38,7 +38,9 @@ Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
       catch_up_(board, dispatcher_, intake_.summary(), *this) {}
 
 void Edge::lead(Replica& replica) {
-  groups_.try_emplace(replica.id(), replica, clock_, [this](const auto& sessions) { close_windows(sessions); });
+  groups_.try_emplace(replica.id(), replica, clock_, [this](const auto& sessions) {
+    to_close_.insert(to_close_.end(), sessions.begin(), sessions.end());
+  });
   count_usage();
 }
 
@@ -251,7 +253,9 @@ void Edge::consume(const flow::Batch& batch) {
   }
   if (cut_ && (*cut_)[batch.stream] != batch.to) cut_ = nullptr;
   dispatcher_.gather_live(batch);
-  if (dispatcher_.gathered_bytes() > context_.settings.chunk_bytes) deliver();
+  if (dispatcher_.gathered_bytes() <= 4 * context_.settings.chunk_bytes) return;
+  deliver();
+  next_beat_ = context_.now;  // It must see what has been written.
 }
 
 /// Until this has been called, cut() is ahead of what sessions have been sent.
@@ -272,8 +276,16 @@ bool Edge::is_gathering_cohort() const {
   return !to_install_.empty() && context_.now - joins_began_ < context_.settings.heartbeat;
 }
 
+/// All that makes a packet is done together, so that each client, relay and backup gets one for each beat. An edge that
+/// has delivered nothing lately does not wait.
 void Edge::work() {
   intake_.pull();
+  if (context_.chores || context_.due(next_beat_)) beat();
+}
+
+void Edge::beat() {
+  close_windows(to_close_);
+  to_close_.clear();
   deliver();
   catch_up_.work();
   int budget = kFiltersPerTurn;
@@ -285,7 +297,10 @@ void Edge::work() {
   if (!arrivals_.empty() && (arrivals_.size() >= kArrivalsWorthTaking || intake_.may_fence())) take_arrivals();
   budget = std::max(budget, kFiltersPerTurn / 2);
   admit_changes(budget);
-  if (!to_install_.empty() || !to_admit_.empty() || !to_wake_.empty()) context_.wake_at(context_.now);
+  const bool has_more = !to_install_.empty() || !to_admit_.empty() || !to_wake_.empty();
+  if (has_more) context_.wake_at(context_.now);
+  const bool rests = !has_more && !catch_up_.is_replaying() && !dispatcher_.written().empty();
+  next_beat_ = context_.now + (rests ? context_.settings.edge_tick : 0s);
 
   for (Line* line : dispatcher_.written()) check_backlog(*line);
   if (catch_up_.has_waiting() && !is_gathering_cohort()) catch_up_.start(cut());

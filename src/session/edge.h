@@ -81,6 +81,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   void remove(Session& session);
   void send_elsewhere(const Group& group);
   void consume(const flow::Batch& batch) override;
+  void beat();
   void deliver();
   void on_caught_up(Session& session) override;
   void on_events_lost(Session& session) override;
@@ -132,11 +133,12 @@ class Edge : private Consumer, private CatchUp::Listener {
   Cut cut_;  ///< Null if a cursor has moved since it was made.
 
   std::vector<Arrival> arrivals_;
+  std::vector<SessionRef> to_close_;  ///< Their windows are saved.
   std::deque<SessionRef> to_install_, to_join_, to_admit_, to_wake_;
   std::deque<std::pair<flow::FenceNumber, SessionRef>> fenced_;
   std::vector<ConnectionId> to_checkpoint_;
   std::uint64_t checkpoints_ = 0;
-  Instant joins_began_, usage_counted_at_;
+  Instant next_beat_, joins_began_, usage_counted_at_;
   std::size_t backlog_bytes_ = 0;
   ConnectionId last_routine_{};
   Instant next_routine_;
