@@ -5,22 +5,17 @@
 #include <initializer_list>
 #include <iterator>
 
+#include "base/split_mix.h"
 #include "base/time.h"
 
 namespace weir::sim {
 
 /// SplitMix64 with a few distributions of our own: the standard library's differ between implementations, and a seed
 /// must mean the same run everywhere.
-class Random {
+class Random : public SplitMix {
  public:
-  explicit Random(std::uint64_t seed) : state_(seed) {}
+  using SplitMix::SplitMix;
 
-  std::uint64_t next() {
-    std::uint64_t bits = state_ += 0x9e3779b97f4a7c15;
-    bits = (bits ^ (bits >> 30)) * 0xbf58476d1ce4e5b9;
-    bits = (bits ^ (bits >> 27)) * 0x94d049bb133111eb;
-    return bits ^ (bits >> 31);
-  }
   /// A generator whose draws do not disturb this one's.
   Random fork() { return Random(next()); }
 
@@ -47,9 +42,6 @@ class Random {
   decltype(auto) pick(Range&& range) {
     return *std::next(std::begin(range), below(std::size(range)));
   }
-
- private:
-  std::uint64_t state_;
 };
 
 }  // namespace weir::sim

@@ -66,7 +66,7 @@ struct Core::Parts {
   Instant now;
   AddressBook book;
   Links links;
-  Random random;
+  SplitMix random;
   Inbox inbox;
   Finder finder{links, book, random, now};
   Questions questions{links, book};

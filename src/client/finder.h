@@ -2,9 +2,9 @@
 
 #include <map>
 
+#include "base/split_mix.h"
 #include "client/channel.h"
 #include "client/links.h"
-#include "client/random.h"
 
 namespace weir::client {
 
@@ -15,7 +15,7 @@ namespace weir::client {
 /// first Opened wins. It does the same for an open channel whose requests stop being answered.
 class Finder {
  public:
-  Finder(Links& links, AddressBook& book, Random& random, const Instant& now)
+  Finder(Links& links, AddressBook& book, SplitMix& random, const Instant& now)
       : links_(links), book_(book), random_(random), now_(now) {}
 
   void start(Channel& channel);
@@ -50,7 +50,7 @@ class Finder {
 
   Links& links_;
   AddressBook& book_;
-  Random& random_;
+  SplitMix& random_;
   const Instant& now_;
   Instant round_;  ///< When the latest pause ends.
   std::map<std::pair<Instant, std::uint64_t>, Channel*> timers_;

@@ -6,14 +6,11 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/split_mix.h"
+
 namespace weir::bench {
 
-/// SplitMix64's finaliser.
-inline std::uint64_t scramble(std::uint64_t x) {
-  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
-  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
-  return x ^ (x >> 31);
-}
+inline std::uint64_t scramble(std::uint64_t bits) { return SplitMix::scramble(bits); }
 
 /// A generator that costs nothing to seed, so that each filter and each client can have a sequence of its own.
 class Random {
@@ -40,7 +37,7 @@ class Random {
   int between(int least, int most) { return least + below(most - least + 1); }
 
  private:
-  static constexpr std::uint64_t kStep = 0x9e3779b97f4a7c15;
+  static constexpr std::uint64_t kStep = SplitMix::kStep;
   std::uint64_t state_;
 };
 
