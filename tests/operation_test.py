@@ -2,7 +2,11 @@
 
 import json
 import os
+import re
+import shlex
 import signal
+import socket
+import subprocess
 import unittest
 from pathlib import Path
 
@@ -94,6 +98,34 @@ class PlanAndNode(WeirTest):
         self.await_health()  # The node has started it again.
         self.publish("east-2", [{"n": 3}])
         self.assertEqual(subscriber.events(3), [{"n": 1}, {"n": 2}, {"n": 3}])
+
+    def test_a_node_whose_stomp_port_is_taken_says_so_instead_of_restarting_for_ever(self):
+        self.plan(["127.7.2.1"])
+        self.enterContext(socket.create_server(("127.7.1.2", self.port + 1)))
+        result = weir("node", "--plan", self.folder / "plan", "--host", "127.7.1.2", "--data", self.folder / "data")
+        self.assertEqual(result.returncode, 1)
+        self.assertIn(f"127.7.1.2:{self.port + 1}", result.stderr)
+
+    def unit(self):
+        """The systemd unit, with this test's paths."""
+        text = (Path(__file__).resolve().parents[1] / "packaging" / "weir@.service").read_text()
+        paths = {"/usr/local/bin/weir": WEIR, "/etc/weir": self.folder / "plan", "/var/lib/weir": self.folder / "data"}
+        return re.sub("|".join(paths), lambda found: str(paths[found[0]]), text)
+
+    def test_systemd_has_no_complaint_about_the_unit(self):
+        (self.folder / "weir@.service").write_text(self.unit())
+        result = subprocess.run(["systemd-analyze", "verify", self.folder / "weir@127.7.1.1.service"], capture_output=True,
+                                text=True)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertNotIn("weir@", result.stdout + result.stderr)  # A misspelt key is only a warning.
+
+    def test_the_units_command_runs_a_node_that_stops_cleanly_when_it_alone_is_signalled(self):
+        self.plan(["127.7.2.1"])
+        command = re.search("^ExecStart=(.+)$", self.unit(), re.M)[1]
+        nodes = [self.spawn(*shlex.split(command.replace("%i", broker["host"])), cwd="/") for broker in self.brokers.values()]
+        self.await_health()
+        self.assertEqual([stop(node) for node in nodes], [0] * len(nodes))
+        self.assertFalse(any(is_listening(broker["client"]) for broker in self.brokers.values()))
 
     def test_a_host_outside_the_plan_is_refused(self):
         self.plan(["127.7.2.1"])

@@ -144,7 +144,7 @@ Job Plan::broker_job(const server::Place& broker) const {
           {os::own_program(), "broker", "--config", folder_ / "brokers" / (broker.name + ".toml"), "--data",
            inventory_.data / broker.name}};
   if (inventory_.security == Inventory::Security::none) job.command.push_back("--insecure");
-  for (const Service service : {Service::client, Service::http, Service::peer}) {
+  for (const Service service : {Service::client, Service::stomp, Service::http, Service::peer}) {
     job.listens_on.push_back(to_listen_on(address_of(service, broker.address)));
   }
   return job;
