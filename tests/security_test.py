@@ -80,6 +80,25 @@ class Strangers(PlanningTest):
             plain.sendall(upgrade)
             self.assertNotIn(b" 101 ", plain.recv(4096))
 
+    def test_a_firms_nameless_stomp_publishers_use_up_no_more_names_than_it_has_had_at_once(self):
+        address = self.brokers["a1"]["stomp"]
+
+        def say(caller, frame):
+            caller.sendall(frame.encode() + b"\n\n\0")
+            return caller.recv(4096)
+
+        def publish(credential):
+            caller = self.enterContext(self.tls().wrap_socket(connect(address), server_hostname=address.split(":")[0]))
+            self.assertIn(b"CONNECTED", say(caller, f"CONNECT\naccept-version:1.2\npasscode:{credential}"))
+            self.assertIn(b"RECEIPT", say(caller, "SEND\ndestination:/topic/t\nreceipt:r"))
+            return caller
+
+        for caller in [publish(self.operator) for _ in range(3)]:
+            say(caller, "DISCONNECT\nreceipt:r")
+        acme = self.firm("add", "acme", "--rights", "publish", "--max-publishers", 1)
+        for _ in range(3):
+            say(publish(acme), "DISCONNECT\nreceipt:r")
+
     def test_the_peer_port_needs_a_certificate_of_this_cluster(self):
         address = self.brokers["a1"]["peer"]
 

@@ -52,6 +52,13 @@ constexpr Plain kPlain[] = {
     {"shell", "bytes_written", "written_bytes_total", "Bytes written to clients and brokers."},
     {"shell", "accepted", "connections_accepted_total", "Connections accepted."},
     {"shell", "turned_away", "connections_turned_away_total", "Connections refused because there were too many."},
+    {"shell", "tls_failures", "tls_failures_total", "Clients' and brokers' connections on which TLS failed."},
+    {"stomp", "connections", "stomp_connections", "Connections to the STOMP port, WebSockets included."},
+    {"stomp", "accepted", "stomp_connections_accepted_total", "Connections accepted on the STOMP port."},
+    {"stomp", "turned_away", "stomp_turned_away_total", "STOMP clients refused for lack of open files."},
+    {"stomp", "events_taken", "stomp_sends_total", "SEND frames passed on to the cluster."},
+    {"stomp", "messages_sent", "stomp_messages_total", "MESSAGE frames written."},
+    {"stomp", "errors_sent", "stomp_errors_total", "STOMP connections that ended with an ERROR frame."},
 };
 
 constexpr std::pair<std::string_view, std::string_view> kTimings[] = {

@@ -17,7 +17,8 @@ constexpr Duration kStopCheck = 200ms;
 /// Lets callers in, and owns their visits.
 class Gateway::Porter final : public client::Reactor::Actor {
  public:
-  Porter(os::Descriptor listener, Options options) : commons_{std::move(options)}, listener_(std::move(listener)) {
+  Porter(os::Descriptor listener, Options options, Figures& figures)
+      : commons_{std::move(options), figures}, listener_(std::move(listener)) {
     listen(EPOLLIN);
     thread_ = std::jthread([this](std::stop_token stop) { run(stop); });
   }
@@ -34,12 +35,14 @@ class Gateway::Porter final : public client::Reactor::Actor {
       if (!socket && errno == EAGAIN) break;
       // Most likely out of descriptors, which trying again at once would not mend.
       if (!socket && errno != ECONNABORTED) return listen(0), now + 100ms;
-      if (socket && commons_.has_room_for(1)) admit(std::move(socket), now);
+      if (socket) admit(std::move(socket), now);
     }
     return listen(EPOLLIN), kNever;
   }
 
   void admit(os::Descriptor socket, Instant now) {
+    if (!commons_.has_room_for(1)) return void(++commons_.figures.turned_away);
+    ++commons_.figures.accepted;
     auto visit = std::make_unique<Visit>(commons_, std::move(socket), now, [this](Visit& over) {
       commons_.reactor->retire(std::move(visits_.extract(&over).mapped()));
     });
@@ -58,8 +61,8 @@ class Gateway::Porter final : public client::Reactor::Actor {
   std::jthread thread_;
 };
 
-Gateway::Gateway(os::Descriptor listener, Options options)
-    : porter_(std::make_unique<Porter>(std::move(listener), std::move(options))) {}
+Gateway::Gateway(os::Descriptor listener, Options options, Figures& figures)
+    : porter_(std::make_unique<Porter>(std::move(listener), std::move(options), figures)) {}
 
 Gateway::~Gateway() = default;
 

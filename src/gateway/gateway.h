@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "os/descriptor.h"
@@ -7,6 +8,11 @@
 #include "weir/client_options.h"
 
 namespace weir::gateway {
+
+/// Written by the gateway's thread, and read by any.
+struct Figures {
+  std::atomic<std::uint64_t> connections, accepted, turned_away, events_taken, messages_sent, errors_sent;
+};
 
 struct Options {
   std::string broker;     ///< The name of the broker that it runs in.
@@ -18,7 +24,7 @@ struct Options {
 /// Serves STOMP on a thread of its own. To the broker beside it, it is only some more native clients.
 class Gateway {
  public:
-  Gateway(os::Descriptor listener, Options options);
+  Gateway(os::Descriptor listener, Options options, Figures& figures);
   ~Gateway();
 
  private:

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "client/driver.h"
+#include "firm/credential.h"
 
 namespace weir::gateway {
 namespace {
@@ -41,6 +42,7 @@ class RealClient final : public stomp::Native {
 Visit::Visit(Commons& commons, os::Descriptor socket, Instant now, std::function<void(Visit&)> on_over)
     : commons_(commons), socket_(std::move(socket)), on_over_(std::move(on_over)), conversation_(*this, now) {
   ++commons_.descriptors;
+  ++commons_.figures.connections;
   if (commons_.options.tls) tls_.emplace(commons_.options.tls);
   wake();
 }
@@ -48,6 +50,7 @@ Visit::Visit(Commons& commons, os::Descriptor socket, Instant now, std::function
 Visit::~Visit() {
   watch(0);
   --commons_.descriptors;
+  --commons_.figures.connections;
 }
 
 Instant Visit::turn(Instant now, int readable_fd) {
@@ -120,19 +123,35 @@ void Visit::watch(std::uint32_t events) {
 }
 
 std::unique_ptr<stomp::Native> Visit::dial(ClientOptions wanted) {
-  if (!commons_.has_room_for(Commons::kDescriptorsPerClient)) return nullptr;
+  if (!commons_.has_room_for(Commons::kDescriptorsPerClient)) return ++commons_.figures.turned_away, nullptr;
   ClientOptions options = commons_.options.cluster;
   // Many clients always send a passcode, which means nothing to a cluster without security.
   if (commons_.options.tls) options.credential = std::move(wanted.credential);
+  firm_ = firm_of(options.credential);
   options.on_checkpoint = std::move(wanted.on_checkpoint);
   return std::make_unique<RealClient>(commons_, std::move(options));
 }
 
 std::string Visit::borrow_name() {
-  if (commons_.spare_names.empty()) return fmt::format("stomp-{}-{}", commons_.options.broker, ++commons_.names_made);
-  std::string name = std::move(commons_.spare_names.front());
-  commons_.spare_names.pop_front();
+  Commons::Names& names = commons_.names[firm_];
+  // Firms with public names share one set of them.
+  if (names.spare.empty())
+    return fmt::format("stomp-{}-{}{}{}", commons_.options.broker, ++names.made, firm_.empty() ? "" : "-", firm_);
+  std::string name = std::move(names.spare.front());
+  names.spare.pop_front();
   return name;
+}
+
+void Visit::count(stomp::Happening happening) {
+  Figures& figures = commons_.figures;
+  switch (happening) {
+    case stomp::Happening::event_taken:
+      return void(++figures.events_taken);
+    case stomp::Happening::message_sent:
+      return void(++figures.messages_sent);
+    case stomp::Happening::error_sent:
+      return void(++figures.errors_sent);
+  }
 }
 
 }  // namespace weir::gateway

@@ -26,12 +26,14 @@ class Visit final : public client::Reactor::Actor, private stomp::Host {
   std::unique_ptr<stomp::Native> dial(ClientOptions options) override;
   void wake() override { commons_.reactor->wake(*this); }
   std::string borrow_name() override;
-  void return_name(std::string name) override { commons_.spare_names.push_back(std::move(name)); }
+  void return_name(std::string name) override { commons_.names[firm_].spare.push_back(std::move(name)); }
+  void count(stomp::Happening happening) override;
 
   Commons& commons_;
   os::Descriptor socket_;
   std::optional<tls::Stream> tls_;
   std::function<void(Visit&)> on_over_;
+  std::string firm_;  ///< Empty without security. It has been proved by the time that names are borrowed.
   std::uint32_t watched_ = 0;
   bool is_drained_ = false, is_shut_ = false;
   Instant due_ = kNever, leave_at_ = kNever;

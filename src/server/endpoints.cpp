@@ -49,7 +49,7 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
   respond({404, "try /, /healthz, /readyz, /metrics or /status\n"});
 }
 
-void add_shell_figures(const EventLoop& loop, json::object& report) {
+void add_shell_figures(const EventLoop& loop, const gateway::Figures& stomp, json::object& report) {
   const Durations& turns = loop.turns();
   const TcpNetwork::Counters& counters = loop.network().counters();
   report["shell"] = json::object{{"processor_us", os::processor_time().count()},
@@ -70,6 +70,10 @@ void add_shell_figures(const EventLoop& loop, json::object& report) {
                                  {"tls_failures", counters.tls_failures},
                                  {"dropped_for_garbage", counters.dropped_for_garbage},
                                  {"dropped_for_silence", counters.dropped_for_silence}};
+  report["stomp"] =
+      json::object{{"connections", stomp.connections.load()},     {"accepted", stomp.accepted.load()},
+                   {"turned_away", stomp.turned_away.load()},     {"events_taken", stomp.events_taken.load()},
+                   {"messages_sent", stomp.messages_sent.load()}, {"errors_sent", stomp.errors_sent.load()}};
 }
 
 }  // namespace weir::server

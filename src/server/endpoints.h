@@ -1,6 +1,7 @@
 #pragma once
 
 #include "console/console.h"
+#include "gateway/gateway.h"
 #include "server/event_loop.h"
 
 namespace weir::server {
@@ -29,7 +30,7 @@ class Endpoints {
   console::Console console_;
 };
 
-/// Adds what the process and its event loop have done to a broker's report.
-void add_shell_figures(const EventLoop& loop, boost::json::object& report);
+/// Adds what the process, its event loop and its gateway have done to a broker's report.
+void add_shell_figures(const EventLoop& loop, const gateway::Figures& stomp, boost::json::object& report);
 
 }  // namespace weir::server

@@ -60,7 +60,7 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
           .tls = std::move(tls)};
 }
 
-BrokerOptions broker_options(const Config& config, const EventLoop& loop) {
+BrokerOptions broker_options(const Config& config, const EventLoop& loop, const gateway::Figures& stomp) {
   std::random_device random;
   return {.self = config.place.member(),
           .founders = config.founders,
@@ -68,7 +68,7 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop) {
           .seed = std::uint64_t{random()} << 32 | random(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
-          .add_to_report = std::bind_front(add_shell_figures, std::cref(loop))};
+          .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(stomp))};
 }
 
 ClientOptions as_own_client(const Config& config) {
@@ -90,14 +90,15 @@ class Shell final : public Protocol {
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes}),
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                     std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
-        broker_(broker_options(config, loop_), loop_.network(), disk_, directory_, Instant::clock::now()),
+        broker_(broker_options(config, loop_, stomp_figures_), loop_.network(), disk_, directory_,
+                Instant::clock::now()),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config)),
         http_(std::move(claims.http), network.tls.for_clients,
               [this](http::Server::Request request, http::Server::Respond respond) {
                 loop_.post([=, this] { endpoints_.answer(request, respond); });
               }),
-        gateway_(std::move(claims.stomp), gateway_options(config, network.tls)) {
+        gateway_(std::move(claims.stomp), gateway_options(config, network.tls), stomp_figures_) {
     loop_.network().listen(std::move(claims.peer), Port::peer);
     loop_.network().listen(std::move(claims.client), Port::client);
   }
@@ -117,6 +118,7 @@ class Shell final : public Protocol {
   EventLoop loop_;
   FileDisk disk_;
   etcd::EtcdDirectory directory_;
+  gateway::Figures stomp_figures_;
   Broker broker_;
   Endpoints endpoints_;
   http::Server http_;

@@ -18,6 +18,9 @@ class Native {
   virtual client::Core& core() = 0;
 };
 
+/// What is counted for operators.
+enum class Happening : std::uint8_t { event_taken, message_sent, error_sent };
+
 /// What a conversation needs of the world.
 class Host {
  public:
@@ -28,7 +31,9 @@ class Host {
   /// Asks for Conversation::advance() to be called soon.
   virtual void wake() = 0;
 
-  /// The cluster remembers every publisher's name for ever, so callers without a name of their own take turns.
+  virtual void count(Happening) {}
+
+  /// The cluster remembers every publisher's name for ever, so a firm's callers without names of their own take turns.
   virtual std::string borrow_name() = 0;
   virtual void return_name(std::string name) = 0;
 };

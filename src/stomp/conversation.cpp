@@ -125,6 +125,7 @@ Result<Step> Conversation::send(const Frame& frame, const Receipt& receipt) {
   native_->wake();
   publisher_->publish(event_.bytes());
   unanswered_.push_back(receipt);
+  caller_.host.count(Happening::event_taken);
   return Step::done;
 }
 
@@ -135,9 +136,8 @@ void Conversation::open_publisher() {
     unanswered_.pop_front();
   };
   const auto on_ended = [this, is_borrowed](const Ending& ending) {
-    if (ending.error.code != Code::closed) return caller_.fail(ending.error);
-    if (is_borrowed) caller_.host.return_name(publisher_->name());
-    caller_.host.wake();
+    if (is_borrowed && ending.error.code != Code::fenced) caller_.host.return_name(publisher_->name());
+    ending.error.code == Code::closed ? caller_.host.wake() : caller_.fail(ending.error);
   };
   publisher_ = &native_->core().open_publisher(
       {.name = is_borrowed ? caller_.host.borrow_name() : "stomp:" + name_part(caller_.client_id),
@@ -179,6 +179,7 @@ void Conversation::finish() {
     caller_.fail({Code::unavailable, why}, farewell_);
   }
   caller_.failure() ? line().send(encode(*caller_.failure(), caller_.version)) : caller_.answer(farewell_);
+  if (caller_.failure()) caller_.host.count(Happening::error_sent);
   line().close();
   stage_ = Stage::over;
 }

@@ -111,6 +111,7 @@ void Feed::forward(const Subscription& subscription, const std::string& message_
   header("content-length", std::to_string(payload.size()));
   frame.append(attributes).append(1, '\n').append(payload).append(1, '\0');
   caller_.send(frame);
+  caller_.host.count(Happening::message_sent);
   progress_.on_forwarded(message_id);
 }
 

@@ -1,4 +1,5 @@
 // @stomp/stompjs over WebSocket, against the brokers whose URLs are in WEIR_READER and WEIR_WRITER.
+// In a secure cluster WEIR_PASSCODE is a credential, and Node is given the authority in NODE_EXTRA_CA_CERTS.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
@@ -6,13 +7,16 @@ import { test } from "node:test";
 import { Client } from "@stomp/stompjs";
 import WebSocket from "ws";
 
+const { WEIR_READER, WEIR_WRITER, WEIR_PASSCODE } = process.env;
+
 /** A connected client whose messages, errors and heart-beats can be awaited in turn. */
-async function call(context, brokerURL, options = {}) {
+async function call(context, brokerURL, { connectHeaders, expecting = "CONNECTED", ...options } = {}) {
   const arrived = [];
   let wake = () => {};
   const note = (frame) => (arrived.push(frame), wake());
   const client = new Client({
     webSocketFactory: () => new WebSocket(brokerURL, ["v10.stomp", "v11.stomp", "v12.stomp"]),
+    connectHeaders: { passcode: WEIR_PASSCODE ?? "", ...connectHeaders },
     reconnectDelay: 0,
     onConnect: note,
     onStompError: note,
@@ -33,10 +37,8 @@ async function call(context, brokerURL, options = {}) {
   };
   client.activate();
   context.after(() => client.deactivate());
-  return { client, next, subscribe, publish, greeting: await next("CONNECTED") };
+  return { client, next, subscribe, publish, greeting: await next(expecting) };
 }
-
-const { WEIR_READER, WEIR_WRITER } = process.env;
 
 test("a selector picks messages, and replace:true moves it", async (context) => {
   const reader = await call(context, WEIR_READER), writer = await call(context, WEIR_WRITER);
@@ -99,4 +101,9 @@ test("a malformed selector gets an ERROR that points at the place", async (conte
   assert.equal(error.headers.code, "invalid_filter");
   assert.match(error.body, /price >\n +\^/);
   await reader.next("closed");
+});
+
+test("a wrong passcode gets an ERROR", { skip: !WEIR_PASSCODE }, async (context) => {
+  const { greeting } = await call(context, WEIR_READER, { connectHeaders: { passcode: "guess" }, expecting: "ERROR" });
+  assert.equal(greeting.headers.code, "unauthenticated");
 });
