@@ -16,7 +16,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kTimeout = 20s, kRefreshTimeout = 3s;
+constexpr Duration kTimeout = 20s, kRefreshTimeout = 5s;
 
 struct QuotaFlag {
   const char *option, *field, *help;
@@ -76,32 +76,23 @@ int issue(const FirmFlags& flags, std::string_view action) {
 }
 
 /// Has every broker read the firm's record afresh, and names those that could not be seen to.
-std::vector<std::string> spread(const FirmFlags& flags, const admin::Health& roster) {
-  Loop loop;
-  std::vector<Client> clients;
+std::vector<std::string> spread(const FirmFlags& flags, admin::Observer& cluster) {
   std::vector<std::string> unconfirmed;
-  std::size_t answers = 0;
-  ClientOptions options = flags.options();
-  for (const admin::BrokerHealth& broker : roster.brokers) {
-    if (broker.retired) continue;
-    options.servers = {broker.client};
-    clients.emplace_back(loop, options)
-        .ask(json::serialize(flags.request("refresh")), kRefreshTimeout, [&](Result<std::string> reply) {
-          // To be refused is proof too: the credential that was just revoked may be our own.
-          if (reply ? *reply != "{}" : reply.error().code != Code::unauthenticated) unconfirmed.push_back(broker.name);
-          ++answers;
-        });
-  }
-  while (answers < clients.size()) loop.poll(kRefreshTimeout);
+  cluster.ask_all(flags.request("refresh"), [&](std::size_t place, const admin::Reply& reply) {
+    // To be refused is proof too: the credential or the right that was just taken away may be our own.
+    const bool is_confirmed =
+        reply || reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden;
+    if (!is_confirmed) unconfirmed.push_back(cluster.roster().brokers[place].name);
+  });
   return unconfirmed;
 }
 
 int change(const FirmFlags& flags, std::string_view action) {
-  const auto members = admin::ask(flags.options(), json::object{{"op", "roster"}}, kTimeout);
-  if (!members) return fail(members.error());
+  admin::Observer cluster(flags.options(), kRefreshTimeout);
+  if (const Error error = cluster.refresh_roster(); error.code != Code::ok) return fail(error);
   if (const auto reply = admin::ask(flags.options(), flags.request(action), kTimeout); !reply)
     return fail(reply.error());
-  const auto unconfirmed = spread(flags, admin::Health::from_roster(members));
+  const auto unconfirmed = spread(flags, cluster);
   if (flags.json) {
     const json::object line{{"firm", flags.name}, {"unconfirmed", json::array(unconfirmed.begin(), unconfirmed.end())}};
     fmt::print("{}\n", json::serialize(line));
@@ -155,7 +146,11 @@ void declare_set(Command command) {
   declare_terms(command, flags);
   command.flag("--no-entitlement", flags.unrestricted, "Let it receive and publish anything");
   command.examples("weir firm set acme --max-changes 2000");
-  command.run([&] { return change(flags, "set"); });
+  command.run([&] {
+    if (flags.unrestricted && !flags.entitlement.empty())
+      return fail({Code::invalid_request, "--entitlement and --no-entitlement exclude each other"});
+    return change(flags, "set");
+  });
 }
 
 void declare_issue(Command command) {
