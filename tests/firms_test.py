@@ -51,6 +51,10 @@ class Rights(FirmTest):
         self.firm("revoke", "acme")
         self.assert_fatal(staying, "unauthenticated")
 
+    def test_an_administrator_who_gives_up_the_right_is_told_that_it_worked(self):
+        with acting_as(self.firm("add", "deputy", "--rights", "administer")):
+            self.assertIn("in force at every broker", self.firm("set", "deputy", "--rights", "subscribe"))
+
     def test_the_first_operator_credential_can_be_replaced_but_not_lost(self):
         self.assert_refused(weir("firm", "revoke", "operator", "--server", self.server), "must keep a credential")
         self.assert_refused(weir("firm", "add", "operator", "--server", self.server), "exists already")
@@ -194,6 +198,14 @@ class Quotas(FirmTest):
     def test_a_new_firm_has_limits_on_all_that_takes_memory(self):
         self.firm("add", "acme")
         self.assertIn("most sessions: 1000 (0 in use)", self.firm("list"))
+
+    def test_a_session_without_a_name_stops_counting_when_it_expires(self):
+        acme = self.firm("add", "acme", "--max-sessions", 1, "--max-lag", 1)
+        nameless = self.listen(acme, "")
+        self.assert_fatal(self.session(acme, "next"), "quota_exceeded")
+        nameless.process.kill()
+        wait_until(lambda: "most sessions: 1 (0 in use)" in self.firm("list"), "it to be deleted")
+        self.listen(acme, "next")
 
     def test_bytes_of_filters(self):
         subscriber = self.session(self.firm("add", "acme", "--max-filter-bytes", 25_000), "s")

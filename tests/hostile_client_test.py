@@ -7,9 +7,10 @@ import unittest
 import urllib.request
 
 from harness import WeirTest, connect, stop, wait_until, weir
+from secure_harness import SecureTest
 
 HELLO, OPEN, PUBLISH, CHANGE, CONFIRM, CLOSE = 1, 2, 3, 4, 5, 6
-OPENED, ANSWERED, REFUSED, DELIVERIES, CHECKPOINT, ENDED = 33, 35, 36, 37, 38, 39
+WELCOME, OPENED, ANSWERED, REFUSED, DELIVERIES, CHECKPOINT, ENDED = 32, 33, 35, 36, 37, 38, 39
 PUBLISHER, SUBSCRIBER, NO_LOG = 0, 1, 2**32 - 1
 EMPTY_EVENT, BAD_EVENT = b"\4\0\0\0\0", b"\0"  # Each with its length.
 
@@ -23,8 +24,8 @@ def frame(kind, *fields):
     return struct.pack("<IB", len(body) + 1, kind) + body
 
 
-def opening(channel, role, name):
-    return frame(OPEN, channel, role, name, 1, 0, NO_LOG, 0, b"", 0)
+def opening(channel, role, name, advertisement=b""):
+    return frame(OPEN, channel, role, name, 1, 0, NO_LOG, 0, advertisement, 0)
 
 
 class RawClient(WeirTest):
@@ -104,6 +105,15 @@ class Limits(RawClient):
         self.assertIn(b"collected", self.next(ENDED, REFUSED)[1])
         self.publish("a1", [{"n": 1}])
 
+    def test_advertisements_count_as_pending_bytes_while_their_publishers_are_open(self):
+        self.up_and_greet("pending_bytes=64KiB")
+        large = b"m > 0" + b" " * 40_000
+        for channel, answer in ((1, OPENED), (2, ENDED)):
+            self.wire.sendall(opening(channel, PUBLISHER, b"p%d" % channel, large))
+            self.assertEqual(self.next(OPENED, ENDED)[0], answer)
+        self.wire.sendall(frame(CLOSE, 1, 0) + opening(3, PUBLISHER, b"p2", large))
+        self.assertEqual(self.next(OPENED, ENDED)[0], OPENED)
+
     def test_a_full_broker_takes_no_new_sessions_but_resumes_old_ones(self):
         self.up_and_greet("most_sessions=1")
         stop(self.subscribe("a1", "old", "n > 0").process)
@@ -124,6 +134,31 @@ class Limits(RawClient):
         self.wire.sendall(b"".join(opening(n, SUBSCRIBER, b"s%d" % n) + frame(CLOSE, n, 0) for n in range(1, 50)))
         self.open(50, SUBSCRIBER, b"kept")
         wait_until(lambda: self.ties() == 1, "the names to go")
+
+
+class HostileFirm(RawClient, SecureTest):
+    def greet(self, credential):
+        self.wire = self.enterContext(self.tls().wrap_socket(connect(self.server), server_hostname=self.server.split(":")[0]))
+        self.input = self.enterContext(self.wire.makefile("rb"))
+        self.wire.sendall(frame(HELLO, b"weir", 1, credential.encode()))
+        self.next(WELCOME)
+
+    def test_the_largest_of_its_unfinished_frames_is_cut_off_once_together_they_are_too_much(self):
+        self.up_secure(2, 1, "--set", "edge_backlog_bytes=1MiB")
+        bystander, acme = self.listen(self.firm("add", "rival"), "s"), self.firm("add", "acme")
+        for size in (700_000, 700_000, 900_000):
+            self.greet(acme)
+            self.wire.sendall(struct.pack("<I", 1_000_000) + bytes(size))
+        self.assertIn(b"unread or unfinished", self.next(ENDED)[1])
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(bystander.events(1), [{"n": 1}])
+
+    def test_publishers_names_that_it_abandons_count_too(self):
+        self.up_secure(2, 1, "--streams", 1)
+        self.greet(self.firm("add", "acme", "--rights", "publish", "--max-publishers", 5))
+        self.wire.sendall(b"".join(opening(n, PUBLISHER, b"p%d" % n) + frame(CLOSE, n, 0) for n in range(1, 50)))
+        self.wire.sendall(opening(50, PUBLISHER, b"last"))
+        self.assertIn(b"at most 5 publishers", self.next(OPENED, ENDED)[1])
 
 
 class HostileClient(RawClient):

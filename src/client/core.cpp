@@ -272,7 +272,7 @@ PublisherChannel& Core::open_publisher(PublisherOptions options) {
 
 SessionChannel& Core::open_session(SessionOptions options) {
   const bool temporary = options.name.empty();
-  if (temporary) options.name = parts_->made_up_name("sub");
+  if (temporary) options.name = parts_->made_up_name(wire::kTemporaryMark + std::string("sub"));
   return parts_->adopt(std::make_unique<SessionChannel>(std::move(options), temporary, parts_->inbox,
                                                         parts_->new_identity(), parts_->agenda));
 }

@@ -218,7 +218,12 @@ void Edge::end(Session& session, Error why) {
 
 void Edge::end_for_good(Group& group, const Registry::Session& record, Code code) {
   context_.notice(name_of(code), record.name);
-  group.note(Registry::Ended{record.number, code});
+  if (code == Code::session_expired && is_temporary(record)) {
+    group.note(Registry::Erased{record.number});
+    group.then([this, name = record.name, tie = record.tie] { on_erased_(name, tie); });
+  } else {
+    group.note(Registry::Ended{record.number, code});
+  }
   if (Session* session = group.attached(record.number)) end(*session, reason_for(code));
 }
 

@@ -106,6 +106,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   // edge_quotas.cpp
   /// If it returns false, the session has been dealt with.
   bool check_entitlement(Session& session, const Registry::Session& record);
+  bool is_temporary(const Registry::Session& record) const;
   /// If it returns false, the session has been ended.
   bool queue_change(Session& session, Change request);
   Error charge(const Session& session, const Change& change);

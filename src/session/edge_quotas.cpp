@@ -41,6 +41,11 @@ bool Edge::check_entitlement(Session& session, const Registry::Session& record) 
   return group.flush(), false;
 }
 
+bool Edge::is_temporary(const Registry::Session& record) const {
+  const std::size_t own_name = context_.operator_hash.empty() ? 0 : record.name.find('/') + 1;
+  return record.name[own_name] == wire::kTemporaryMark;
+}
+
 /// Not reading the connection would be kinder than refusing, but the confirmation that would free the memory comes on
 /// it.
 bool Edge::queue_change(Session& session, Change request) {

@@ -38,6 +38,8 @@ using SubscriptionId = std::int64_t;
 
 inline constexpr Bytes kClientMagic = "weir";
 inline constexpr std::size_t kMaxNameBytes = 128;
+/// A session whose name starts with this is temporary: when it expires it is deleted, since nobody would come to do so.
+inline constexpr char kTemporaryMark = '~';
 /// A client never has more requests than this unanswered on a channel.
 inline constexpr std::uint64_t kMaxUnansweredEvents = 1'000'000;
 inline constexpr std::uint64_t kMaxUnansweredChanges = 4096;
