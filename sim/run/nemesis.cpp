@@ -73,6 +73,16 @@ void Nemesis::split_brain() {
   cluster_.mend(misled, others);
 }
 
+void Nemesis::reset_links_between_brokers() {
+  const std::vector<Machine*> machines = cluster_.machines();
+  const auto is_broker = [&](const Host* host) {
+    return std::ranges::any_of(machines, [host](Machine* machine) { return &machine->host() == host; });
+  };
+  for (Socket* socket : cluster_.fabric().open_sockets())
+    if (is_broker(socket->host) && is_broker(socket->peer->host) && random_.percent(20))
+      cluster_.fabric().reset(*socket);
+}
+
 void Nemesis::heal() {
   world_.note("nemesis", "HEALS ALL");
   for (Undo& undo : undos_)

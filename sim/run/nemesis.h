@@ -14,6 +14,7 @@ class Nemesis {
   void storm(bool crashes);
   /// Keeps a stream's primary, and some who trust it, apart from its backup and the directory, for a good while.
   void split_brain();
+  void reset_links_between_brokers();
   /// Ends every fault now.
   void heal();
   /// How many orders to end a brief drain of this broker have been answered. One may be on its way long after `heal`.

@@ -56,6 +56,7 @@ class Run {
     if (draw < 43 && spare_broker) return begin("retire"), retire();
     if (draw < 48) return begin("etcd_outage"), etcd_outage();
     if (draw < 53 && spare_broker) return begin("split_brain"), nemesis_.split_brain();
+    if (draw >= 92 && spare_broker) return begin("stalled_move"), stalled_move();
     if (draw < 60) begin("join"), cluster_.join(random_.below(cluster_.plan().shape.sites));
     nemesis_.storm(true);
   }
@@ -108,6 +109,30 @@ class Run {
     cluster_.etcd().set_down(true);
     expect_progress("with only etcd down");
     cluster_.etcd().set_down(false);
+  }
+
+  /// Logs begin to move, and etcd goes while one broker's swaps are on their way. That broker may not live to hear.
+  void stalled_move() {
+    Machine &leaving = any_machine(), &proposer = any_machine();
+    if (!set_state(leaving, "draining")) return;
+    Etcd& etcd = cluster_.etcd();
+    etcd.waylay_swaps(proposer.host());
+    world_.run_for(random_.scaled(silence_ / 8, 4 * silence_));
+    etcd.set_down(true);
+    for (auto resets = random_.between(1, 4); resets > 0; --resets) {
+      world_.run_for(random_.scaled(1ms, silence_));
+      nemesis_.reset_links_between_brokers();
+    }
+    expect_progress("with etcd down in the middle of a move");
+    if (random_.percent(40)) {
+      proposer.crash(any_crash());
+      proposer.gone = true;
+      world_.run_for(random_.scaled(1ms, 3 * silence_));
+    }
+    etcd.set_down(false);
+    world_.run_for(random_.scaled(10us, silence_));
+    etcd.let_swaps_through();
+    set_state(leaving, "active");
   }
 
   void retire() {
