@@ -23,8 +23,8 @@ price is that a backup's restart stalls its logs while etcd is down. A broker al
 a placement older than the entries on its disk. The seeds were then taught both tricks, and the old code failed 15 of 1,000.
 
 The same reasoning found, with no seed, that a recruit could be told to discard its copy by a primary not yet aware of being
-deposed, and then be trusted with nothing when the new placement arrived. Discarding now withdraws that trust. No test
-reaches this one.
+deposed, and then be trusted with nothing when the new placement arrived. Discarding now withdraws that trust. The story is
+`Move.DoesNotTrustACopy...`.
 
 ## The rest
 
@@ -45,6 +45,7 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | 18153 | The same, with one of them leading | The fix above chose by broker id, so a backup could turn down its primary | The primary's invitation stands |
 | 15541 | A catch-up never finished, and a link flapped | On a slow link one frame took longer than the silence, with the heartbeats behind it, and was asked for again each time | Part of a frame is a sign of life, for clients too |
 | 101816 | A busy session got its events, but its changes were never answered | More came during each replay than could be held, so it set out again for ever and was never live | Each overflow doubles what may be held, up to 32 times, within the edge's overall limit |
+| 35791 | With only etcd down, a log acknowledged nothing | Its recruit dropped out under an undecided proposal | [Invite it again](replication.md#a-proposal-that-stays-undecided) |
 | A story | `weir recover` said that all was well, and did nothing | A broker that had never held the log forgot the order when it learned the placement | Read the placement first |
 
 ## Where the simulator was wrong
@@ -68,7 +69,7 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 |---|---|---|
 | `20403fd` | 1 to 100,000 | 11. One was seed 57201. Four were repeats after a clean close (three were traced, all to the power cut above). Six were a log or a catch-up that was stuck: seeds 15541 and 18153, and four that looked the same |
 | `3154e5a` | 1 to 100,000 | 1: seed 84793, the simulator's own fault |
-| `9e95a12` and later | | See [the final check](final-check.md), which leaves three seeds open |
+| `9e95a12` and later | | See [the final check](final-check.md) |
 
 The second took 78 minutes of CPU on a busy machine, 47 ms a seed. It simulated 290 hours, 2.1 million takeovers and 34 million
 events, and insisted on 31 million deliveries. Its tally of rare paths is in `bench/results/simulation-100000-seeds.txt`. In

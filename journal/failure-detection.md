@@ -49,6 +49,21 @@ the logs' tails in about 45 ms, had taken over by 100 ms, and began the returnin
 6.3 s after silence, and only three met their targets; a trial cut before them took 6.8 s. In most of the worst, delays were already
 long before the fault.
 
+## A broker that is late itself
+
+A broker that woke late already excused its peers' silence. Reading that code again found three gaps. Each is fixed, and the
+first two have stories; their effect on a starved machine has not been measured.
+
+- **It woke to closed links, and took them for deaths.** Its peers had hung up on it, so a slow backup deposed a healthy
+  primary whenever that was slow to call back. For one `silence` after a stall, a closed link is now dialled again at once, and
+  only that call's failure counts. A killed peer refuses it in one round trip.
+- **Every stall began the silence afresh**, so a broker that was always late never missed anyone. Now the first stall does,
+  and after it only the time lost is excused.
+- Lateness of less than a heartbeat was counted as silence, and any lateness counted against a call in progress.
+
+After a reset no timer is waited for. A takeover takes the recruit's snapshot, a read of etcd and the backup's own
+flush, side by side, and then the swap. The flush is [needed](replication.md#after-a-restart).
+
 ## Wrong guesses
 
 - That heavy load would cause false takeovers first. It caused none even at 50 ms: any frame counts as a sign of life,

@@ -7,7 +7,7 @@ lines are in `bench/results/final-check/`. The machine had about twice as much w
 
 | Commit | Check | Result |
 |---|---|---|
-| `9e95a12` | Simulator, seeds 1 to 100,000 | **2 failed**: 35791 and 94250, both [still open](#still-open) |
+| `9e95a12` | Simulator, seeds 1 to 100,000 | **2 failed**: 35791 and 94250, both [closed since](#left-open-and-closed-since) |
 | | Audit, secure and plain | **Both failed**, on the reason given for a refusal |
 | | Referee, 8 plain and 4 secure | Passed |
 | `adc3916` | Audit, secure with the seed that had failed, and plain | Passed |
@@ -19,7 +19,7 @@ lines are in `bench/results/final-check/`. The machine had about twice as much w
 | | Simulator, seeds 1 to 50,000 | **1 failed**: 12717 again |
 
 Half of the referee's runs had `weir bench` in the background. No run lost an acknowledged event or change. Any change to
-the broker reshuffles a seed, so one that passes at a later commit proves nothing: 35791 and 94250 do, and are not fixed.
+the broker reshuffles a seed, so one that passes at a later commit proves nothing: 35791 and 94250 did before they were fixed.
 Both of the first two long runs found something new, so more faults of this rarity are to be expected.
 
 ## Fixed
@@ -29,16 +29,15 @@ Both of the first two long runs found something new, so more faults of this rari
 - **Commands looked for only the first broker of `weir up`.** With that one killed, `weir pub` had nobody to ask.
 - **A backup could take over before its own copy was on disk** (seed 11078: a damaged disk, a crash and two power cuts
   everywhere). The placement then named two brokers without the log, which waited for an operator. It now flushes first.
-  The cause was read from the trace, and no story holds it yet. Older entries that were fetched behind may still be
-  unflushed at that moment.
+  Older entries that were fetched behind turned out to [matter too](replication.md#after-a-restart). Each case has a story.
 
-## Still open
+## Left open, and closed since
 
-| Seed, at | What happens | Why it is left |
+| Seed, at | What happens | What was done |
 |---|---|---|
-| 35791, `9e95a12` | etcd goes while a primary is moving to a new backup. The old backup, after a broken link, recruits that same broker. It seems that the primary's proposal is undecided, and its recruit gone, so nothing commits without etcd | It breaks "without etcd, existing publishers carry on", and loses nothing. Pairing again under a pending proposal needs thought and a long run |
-| 94250, `9e95a12` | Both holders lose power. A restarted subscriber with a new filter gets a republished event, after a later one that its last process had | It is the hole in order that the promises own up to. Closing it means delivering only after the flush. The checker does not excuse it |
-| 12717, `2385acd` | A usurping process is dropped, and the one before it is told `session_expired`. `Workload::all_present` waits for the dropped one to be told too | The simulator's fault. It has not been changed |
+| 35791, `9e95a12` | etcd goes while a primary is moving to a new backup. The old backup, after a broken link, recruits that same broker. It seems that the primary's proposal is undecided, and its recruit gone, so nothing commits without etcd | The primary [pairs with it again](replication.md#a-proposal-that-stays-undecided) |
+| 94250, `9e95a12` | Both holders lose power. A restarted subscriber with a new filter gets a republished event, after a later one that its last process had | Events are delivered only once they are [on a disk](flush-policy.md) |
+| 12717, `2385acd` | A usurping process is dropped, and the one before it is told `session_expired`. `Workload::all_present` waits for the dropped one to be told too | The simulator's fault. It now starts another process, which must be told |
 
 ## Were the corrected tests as strict?
 
@@ -75,7 +74,7 @@ With that, 224 repeats of 224 passed.
 
 The two test changes above were then read by someone else. The audit's is at least as strict. The simulator's is stricter
 overall, with one new leniency: a drain may be ordered again while the broker is still draining, which could nudge a stalled
-one. Requiring both conditions would close that, and has not been done.
+one. Both conditions are now required.
 
 At `d768fcb`, after these last fixes, the secure audit passed, as did the referee on seeds 237364 and, under load, 77472,
 and simulator seeds 1 to 1,000.

@@ -47,9 +47,56 @@ Wrong guesses on the way:
 - "The same backup, back in a new process, needs no new epoch." That lost acknowledged work in simulation, at seed 57,201
   (`bugs-found-by-simulation.md`).
 
+## A proposal that stays undecided
+
+While a swap's outcome is unknown, commits wait for the recruit. If that pairing broke while etcd was down, nothing
+committed (seed 35791). The primary now invites the same *process* again. That is safe because a process that had acted on
+the proposal would know the later placement, and decline.
+
+- **Reusing the ticket** was the first idea. A late `Part` from the old pairing would end the new one, and the next
+  invitation would draw another, for ever. So a pairing has a fresh ticket, and a *title* by which the placement knows it.
+- **A recruit kept one ticket**, and forgot it at the next invitation. Reading that code showed a hole that no seed had:
+  the primary proposes and dies, the old backup recruits the same broker, the swap lands, and nobody is trusted. One crash
+  then needed an operator (`Move.NeedsNoOperator...`). A recruit now keeps a title for each source.
+- That is sound only if a broker in step with *either* holder has every committed entry. The backup can set the recruit
+  back, behind what it had reported to the primary. So a primary that pairs with its backup anew also starts again with
+  its recruit, and never counts one that has gone.
+
+The simulator now has a round for this. Without the second invitation, 21 of its first 588 seeds fail.
+
+## Full disks
+
+Heartbeats say how much each disk has beyond its reserve, and a planned move treats a full holder like a draining one.
+
+| Danger | Answer |
+|---|---|
+| The log leaves, the disk has room again, and the log comes back to fill it | A newcomer needs twice the log's size to spare, and no shortage for `settle` |
+| Every disk fills at once, as when a session is absent | Nothing moves for room unless two brokers have it |
+| Several logs choose the same broker | A recruit that becomes full is dismissed |
+| Looking for room links every broker to every other | The search gives up after six full ones |
+
+The wait for `settle` first applied to present holders too. When all disks got room together, each primary's own wait ended
+a heartbeat after its peers', and it gave its log away for nothing.
+
+Events that are sent again may have been delivered, so refusing them would be a lie, and taking them all let each publisher
+put a million into the reserve. A third answer, none, is always true. Past `unsaved_bytes` they are dropped unanswered,
+and their publisher is told to open again when there is room.
+
 ## After a restart
 
 A restarted process is trusted for nothing. If its partner stayed up, the partner decides. If both restarted, each offers
 its copy and the complete one that goes further leads: whatever was acknowledged reached both disks, and one may be bad.
 If only one comes back, it waits, because it cannot tell its disk from an old one; `weir recover` is the operator's way to
 say that it can be believed. The first placement vouches for a first entry, so two empty disks never pass for a new log.
+
+A backup takes over only when its whole copy is on disk. Waiting for the head alone (seed 11078) was not enough, since
+older entries are written after it. If they had come from the former holder, whom the new placement no longer names, a power cut
+left acknowledged events where nobody would look for them (`Move.IsNotMadeByABackupWhoseOlderEntries...`).
+
+Three ways for a restarted backup to rejoin without etcd were weighed, and none built:
+
+| Way | Why not |
+|---|---|
+| It writes to disk before it proposes a takeover, and rejoins if it finds no such note | An old or emptied disk has no note either, and that is one failure, which must be survived |
+| The primary reasons that it died too soon to have proposed anything | That is a promise resting on a clock |
+| The primary asks every other broker whether the dead process recruited it | Sound, if all answer and none has restarted. It is a second agreement protocol, unanimous among up to 1,000 brokers, and the backup would also need a roster and the firms' credentials without etcd |
