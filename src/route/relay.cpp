@@ -50,7 +50,9 @@ void Relay::want_lanes() {
 /// many.
 bool Relay::is_congested(Subscriber& child) const {
   const std::uint64_t limit = context_.settings.link_backlog_bytes;
-  return child.is_skipped = peers_.backlog(child.link) > (child.is_skipped ? limit / 2 : limit);
+  const bool is_over = peers_.backlog(child.link) > (child.is_skipped ? limit / 2 : limit);
+  if (is_over && !child.is_skipped) context_.notice("child_skipped", context_.name_of(child.link.peer));
+  return child.is_skipped = is_over;
 }
 
 void Relay::consume(const flow::Batch& batch) {

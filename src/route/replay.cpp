@@ -34,6 +34,7 @@ void Replay::on(const flow::Batch& batch) {
 
 void Replay::send_summary() {
   board_.context.notice("replay_filtered");
+  board_.context.counters.replay_entries_sent += summary_().entries();
   Buffer changes;
   summary_().for_each_entry([&](Summary::EntryId entry, const Term& term) {
     flow::write_put(changes, entry, term);

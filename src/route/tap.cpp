@@ -44,6 +44,7 @@ void Tap::work() {
   }
   if (waiting_.empty()) return;
   // The summary as it is now will do: a filter added later has its fence, and so its marker, beyond this range.
+  if (waiting_.front().covered < passed_) board_.context.notice("parent_behind_in_fences");
   board_.context.notice("gap_repaired", board_.context.roster.name_of(LogId{stream_}));
   repair_ = std::make_unique<Replay>(board_, stream_, cursor_, waiting_.front().head.from,
                                      [this]() -> const Summary& { return summary_; });

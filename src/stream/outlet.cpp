@@ -161,7 +161,11 @@ void Outlet::advance(std::vector<Reading*>& replays) {
   together_.assign(first, ahead);
   Position limit = ahead == replays.end() ? replica_.committed() : (*ahead)->cursor;
   for (const Reading* child : together_) limit = std::min(limit, limit_of(*child));
+  Counters& counters = context_.counters;
+  const std::uint64_t offered = audience_.offered(), forwarded = counters.events_forwarded;
   read_for(together_, limit);
+  counters.replay_events_scanned += audience_.offered() - offered;
+  counters.replay_events_sent += counters.events_forwarded - forwarded;
   for (Reading* child : together_) flush(*child);
   if (replays.size() > 1) context_.wake_at(context_.now);
 }
