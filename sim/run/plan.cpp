@@ -43,6 +43,8 @@ Settings draw_settings(Random& random) {
   shrink(settings.client_backlog_bytes, 512);
   shrink(settings.edge_backlog_bytes, 4096);
   shrink(settings.hold_bytes, 128);
+  shrink(settings.recording_bytes, 512);
+  shrink(settings.replay_cache_bytes, 256);
   return settings;
 }
 

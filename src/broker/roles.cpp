@@ -23,9 +23,9 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
   };
   const bool understood =
       wire::dispatch<Batch, Advertisement, Dismiss>(frame, to_child) ||
-      wire::dispatch<Fence, Entries, Steered, More, Floors, Lanes, Detach>(frame, to_parent) ||
+      wire::dispatch<Fence, Entries, Steered, More, Floors, Lanes, Pause, Detach>(frame, to_parent) ||
       replication::dispatch(frame, to_replica) ||
-      wire::dispatch<Attach>(frame, [&](const Attach& message) { attach(from, message); }) ||
+      wire::dispatch<Attach, Rerun>(frame, [&](const auto& message) { attach(from, message); }) ||
       wire::dispatch<Tally::Statement>(frame, [&](const auto& message) { tally.receive(from, message); });
   if (!understood) host.peers.cut(from, "it sent a malformed frame");
 }
@@ -42,10 +42,15 @@ void Roles::attach(Link from, const flow::Attach& attach) {
   host.peers.send(from, flow::Dismiss{attach.flow});
 }
 
+void Roles::attach(Link from, const flow::Rerun& rerun) {
+  const auto relay = relays.find(rerun.tier);
+  relay == relays.end() ? host.peers.send(from, flow::Dismiss{rerun.flow}) : relay->second.reruns().on(from, rerun);
+}
+
 template <class Message>
 void Roles::pass_to_parent(Link from, const Message& message) {
   for (auto& [tier, relay] : relays)
-    if (relay.receive(from, message)) return;
+    if (relay.receive(from, message) || relay.reruns().receive(from, message)) return;
   for (auto& [log, stream] : logs.streams())
     if (stream.outlet.receive(from, message)) return;
 }

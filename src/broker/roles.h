@@ -23,6 +23,7 @@ struct Roles {
 
  private:
   void attach(Link from, const flow::Attach& attach);
+  void attach(Link from, const flow::Rerun& rerun);
   template <class Message>
   void pass_to_parent(Link from, const Message& message);
 };

@@ -93,6 +93,8 @@ const std::map<std::string_view, Setter>& setters() {
       {"client_backlog_bytes", size(&Tuning::client_backlog_bytes)},
       {"edge_backlog_bytes", size(&Tuning::edge_backlog_bytes)},
       {"hold_bytes", size(&Tuning::hold_bytes)},
+      {"recording_bytes", size(&Tuning::recording_bytes)},
+      {"replay_cache_bytes", size(&Tuning::replay_cache_bytes)},
       {"disk_reserve_bytes", size(&Tuning::disk_reserve_bytes, 0)},
       {"pending_bytes", size(&Tuning::pending_bytes)},
       {"most_sessions", count(&Tuning::most_sessions, 1, 1'000'000'000)},

@@ -18,6 +18,7 @@ struct Child {
 
   flow::EventWriter events;  ///< Chosen for the batch being made.
   Buffer deferred;           ///< Its frames that are waiting to be handled.
+  std::uint64_t deferred_bytes_handled = 0;
   std::uint64_t forwarded = 0, offered = 0;
   std::size_t entry_count = 0;
 
@@ -65,10 +66,15 @@ class Audience {
     const auto forward = [this](const flow::Event& event, const BatchMatcher::Tags& slots) {
       this->forward(event, slots);
     };
-    if (unfiltered_.size() < chosen_.size())
-      return matcher_.run(
-          index_, next, [](const auto&) {}, forward);
+    if (unfiltered_.size() < chosen_.size()) return match(next, forward);
     for (flow::Event event; next(event);) forward(event, {});
+  }
+
+  /// Only calls visit(event, slots) for each. A slot may be listed more than once.
+  template <class Next, class Visit>
+  void match(Next next, Visit visit) {
+    matcher_.run(
+        index_, next, [](const auto&) {}, visit);
   }
 
   std::uint64_t offered() const { return events_; }

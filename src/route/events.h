@@ -27,6 +27,7 @@ class EventWriter {
 
   bool empty() const { return bytes_.empty(); }
   std::size_t size() const { return bytes_.size(); }
+  std::size_t capacity() const { return bytes_.capacity(); }
   Bytes view() const { return bytes_.view(); }
   void clear() { bytes_.clear(), abridger_ = {}, position_ = 0; }
   void release() { clear(), bytes_.release(); }
@@ -45,13 +46,17 @@ class EventList {
   void clear() { bytes_.clear(), places_.clear(); }
   std::size_t bytes() const { return bytes_.size(); }
 
-  /// Returns a function that yields the events one by one. They are valid until the list changes.
+  /// Valid until the list changes.
+  Event operator[](std::size_t index) const {
+    const Place& at = places_[index];
+    const char* const bytes = bytes_.view().data();
+    return {at.position, {{bytes + at.name, at.name_size}, at.number, {bytes + at.event, at.event_size}}, at.kin};
+  }
+
+  /// Returns a function that yields the events one by one.
   auto each() const {
-    return [bytes = bytes_.view().data(), next = places_.begin(), end = places_.end()](Event& event) mutable {
-      if (next == end) return false;
-      const Place& at = *next++;
-      event = {at.position, {{bytes + at.name, at.name_size}, at.number, {bytes + at.event, at.event_size}}, at.kin};
-      return true;
+    return [this, next = std::size_t{0}](Event& event) mutable {
+      return next < places_.size() && (event = (*this)[next++], true);
     };
   }
 

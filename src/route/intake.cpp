@@ -31,7 +31,7 @@ void Intake::want(flow::LaneSet lanes) {
     if (!(flow::lane_of(stream, board_.context.roster.shape.lanes) & lanes))
       taps_[stream].reset();
     else if (!taps_[stream])
-      taps_[stream] = std::make_unique<Tap>(board_, stream, *summary_, consumer_);
+      taps_[stream] = std::make_unique<Tap>(board_, stream, *summary_, uplinks_, consumer_);
   }
 }
 

@@ -16,6 +16,7 @@ class Intake {
   Intake(Switchboard& board, Consumer& consumer, std::uint32_t tier);
 
   void want(flow::LaneSet lanes);
+  void pause(bool is_paused) { uplinks_.pause(is_paused); }
 
   Summary& summary() { return *summary_; }
   const Summary& summary() const { return *summary_; }

@@ -36,6 +36,22 @@ struct Attach {
   Position until;  ///< If not zero this is a replay, which ends there.
 };
 
+/// Asks a relay for a replay, chosen by the summary of the standing flow `under` as that has been sent so far.
+struct Rerun {
+  static constexpr auto kType = PeerType::rerun;
+  Id flow, under;
+  std::uint32_t tier;
+  Stream stream;
+  Position from, until;
+};
+
+/// From a relay whose children cannot keep up, to a primary: the log is a better place to wait than their links.
+struct Pause {
+  static constexpr auto kType = PeerType::pause;
+  Id flow;
+  bool is_paused;
+};
+
 /// What a relay is to carry from now on. A lane that is new starts at the next fence's marker.
 struct Lanes {
   static constexpr auto kType = PeerType::lanes;

@@ -9,7 +9,8 @@ constexpr std::size_t kManyChildren = 24;
 Relay::Relay(Switchboard& board, std::uint32_t tier)
     : Parent(board.context, board.peers),
       intake_(board, *this, tier),
-      audience_(context_, peers_, &intake_.summary()) {}
+      audience_(context_, peers_, &intake_.summary()),
+      reruns_(board, audience_) {}
 
 template <class Visit>
 void Relay::for_each_child(Visit&& visit) {
@@ -55,6 +56,20 @@ bool Relay::is_congested(Subscriber& child) const {
   return child.is_skipped = is_over;
 }
 
+/// One slow child is skipped. But after an outage, or in an overload, events come faster than most can take them, and
+/// skipping them all would only have every event sent twice. Then the whole lane runs behind instead.
+void Relay::push_back() {
+  std::size_t children = 0, backed_up = 0;
+  for_each_child([&](const Subscriber& child) {
+    children += child.lanes != 0;
+    backed_up += child.lanes != 0 && peers_.backlog(child.link) > context_.settings.link_backlog_bytes / 4;
+  });
+  const bool was_paused = std::exchange(is_paused_, 2 * backed_up > children);
+  intake_.pause(is_paused_);
+  if (is_paused_ && !was_paused) context_.notice("lane_paused");
+  if (is_paused_) context_.wake_at(context_.now + context_.settings.heartbeat / 32);  // Draining wakes nobody.
+}
+
 void Relay::consume(const flow::Batch& batch) {
   Gathered& gathered = gathered_[batch.stream];
   if (batch.lost) hand_out(gathered);
@@ -71,7 +86,7 @@ void Relay::hand_out(Gathered& gathered) {
   for_each_child([&](Subscriber& child) {
     Progress& progress = child.streams[batch.stream];
     if (progress.from == 0) return;
-    // A slow child must not cost us memory or the others time. It will see the gap, and read it from the log.
+    // A slow child must not cost us memory or the others time. It will see the gap, and ask for it.
     if (is_congested(child))
       progress.from = batch.to;
     else if (batch.lost)
@@ -137,6 +152,8 @@ void Relay::work() {
   if (context_.chores) want_lanes();
   intake_.pull();
   if (context_.chores || context_.due(next_beat_)) beat();
+  reruns_.work();
+  push_back();
   intake_.push(audience_.offered(), audience_.wanted());
 }
 

@@ -2,6 +2,7 @@
 
 #include "route/intake.h"
 #include "route/parent.h"
+#include "route/reruns.h"
 
 namespace weir {
 
@@ -14,6 +15,7 @@ class Relay : public Parent, private Consumer {
 
   Audience& audience() override { return audience_; }
   const Intake& intake() const { return intake_; }
+  Reruns& reruns() { return reruns_; }
   bool is_idle() const { return audience_.is_idle(); }
   void on(Link from, const flow::Attach& attach) override;
   void on(Child& child, const flow::Fence& fence) override;
@@ -50,6 +52,7 @@ class Relay : public Parent, private Consumer {
   void send(Subscriber& child, flow::Stream stream, bool lost = false);
   void send_news(Subscriber& child);
   bool is_congested(Subscriber& child) const;
+  void push_back();
   template <class Visit>
   void for_each_child(Visit&& visit);
 
@@ -59,6 +62,8 @@ class Relay : public Parent, private Consumer {
   Audience audience_;
   std::vector<Gathered> gathered_ = std::vector<Gathered>(context_.roster.shape.streams);
   Instant next_beat_;
+  Reruns reruns_;
+  bool is_paused_ = false;
 };
 
 }  // namespace weir

@@ -6,30 +6,47 @@ namespace weir {
 namespace {
 constexpr std::uint32_t kUnfilteredBatches = 2 * flow::kReplayWindow;
 constexpr std::uint64_t kLogEntriesInShortRange = 64;
-/// About one batch's worth of bytes.
-constexpr std::size_t kEntriesInSmallSummary = 2500;
+constexpr std::size_t kBytesInAnEntry = 50;
 }  // namespace
 
-Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until,
-               std::function<const Summary&()> summary)
-    : ChildEnd(board), stream_(stream), until_(until), received_(from), summary_(std::move(summary)) {}
+Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until)
+    : ChildEnd(board), stream_(stream), until_(until), received_(from) {}
 
-void Replay::start(Link primary) {
-  attach(primary, 0, stream_, received_, until_);
-  batches_ = 0;
-  const bool is_long = count_of(until_) > count_of(received_) + kLogEntriesInShortRange;
-  if (!is_long || summary_().entries() > kEntriesInSmallSummary) return;
-  batches_ = kUnfilteredBatches;
-  send_summary();
+Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Parents& parents,
+               std::function<const Summary&()> summary)
+    : ChildEnd(board),
+      stream_(stream),
+      until_(until),
+      received_(from),
+      parents_(&parents),
+      summary_(std::move(summary)) {}
+
+bool Replay::is_worth_describing() const {
+  return summary_ && count_of(until_) > count_of(received_) + kLogEntriesInShortRange &&
+         summary_().entries() * kBytesInAnEntry <= board_.context.settings.chunk_bytes;
+}
+
+void Replay::start() {
+  const bool is_described = is_worth_describing();
+  patience_ = 0;
+  if (!is_described && parents_ && parents_->tier() > 0) {
+    const ChildEnd* standing = parents_->relay_of(stream_);
+    if (standing && may_retry())
+      attach(standing->link(), flow::Rerun{0, standing->id(), parents_->tier(), stream_, received_, until_});
+  } else if (const Link primary = find_primary(stream_)) {
+    attach(primary, 0, stream_, received_, until_);
+    // A short range is cheaper to take whole than to describe, so a large summary is sent only if the replay goes on.
+    is_described ? send_summary() : void(patience_ = summary_ ? kUnfilteredBatches : 0);
+  }
 }
 
 void Replay::on(const flow::Batch& batch) {
-  if (batch.stream != stream_ || batch.from != received_ || batch.to < batch.from)
+  if (batch.stream != stream_ || batch.from != received_ || batch.to <= batch.from)
     return board_.peers.cut(link(), "it replayed the wrong range");
   received_ = batch.to;
   arrived_.emplace_back(batch);
   if (received_ >= until_) return detach();
-  if (++batches_ == kUnfilteredBatches) send_summary();
+  if (patience_ > 0 && --patience_ == 0) send_summary();
 }
 
 void Replay::send_summary() {
@@ -46,18 +63,21 @@ void Replay::send_summary() {
   send(flow::Steered{id(), 0});
 }
 
-std::optional<flow::KeptBatch> Replay::next() {
-  if (received_ < until_ && !is_attached() && arrived_.empty()) {
-    if (const Link primary = find_primary(stream_)) start(primary);
-  }
+std::optional<flow::KeptBatch> Replay::take() {
+  if (received_ < until_ && !is_attached() && arrived_.empty()) start();
   if (board_.context.chores && is_attached()) board_.peers.reach(link().peer);
   if (arrived_.empty()) return std::nullopt;
   board_.context.wake_at(board_.context.now);
-  if (board_.replay_budget <= 0) return std::nullopt;
   std::optional<flow::KeptBatch> batch = std::move(arrived_.front());
   arrived_.pop_front();
-  board_.replay_budget -= batch->events.size() + 1;
   if (is_attached()) send(flow::More{id()});
+  return batch;
+}
+
+std::optional<flow::KeptBatch> Replay::next() {
+  if (!arrived_.empty() && board_.replay_budget <= 0) return board_.context.wake_at(board_.context.now), std::nullopt;
+  std::optional<flow::KeptBatch> batch = take();
+  if (batch) board_.replay_budget -= batch->events.size() + 1;
   return batch;
 }
 

@@ -8,30 +8,51 @@
 
 namespace weir {
 
-/// Reads one stream's positions (from, until] out of its primary's log, whoever the primary is or becomes.
-/// A short range is cheaper to take whole than to describe, so a large summary is sent only if the replay goes on.
+/// The standing flows of an edge or a relay, as a replay sees them.
+class Parents {
+ public:
+  virtual ~Parents() = default;
+  /// Zero if they come straight from the streams' primaries.
+  virtual std::uint32_t tier() const = 0;
+  /// The flow that brings the stream just now, if there is one. Its relay has been sent the whole summary.
+  virtual const ChildEnd* relay_of(flow::Stream stream) const = 0;
+};
+
+/// Reads one stream's positions (from, until] again, from whoever can give them most cheaply, through any failure.
+///
+/// That is usually the stream's relay, which has the summary already, and shares the work among its children. The
+/// primary is asked if there are no relays, or if the range is long and what is wanted of it is soon described.
 class Replay : public ChildEnd {
  public:
-  /// `summary` is asked for only if it is needed, and must then cover everything that the range is being read for.
-  Replay(Switchboard& board, flow::Stream stream, Position from, Position until,
+  /// Of every event.
+  Replay(Switchboard& board, flow::Stream stream, Position from, Position until);
+  /// Of at least the events that are covered both by `summary`, which is asked for only if it is needed, and by all
+  /// that `parents` have been fenced for.
+  Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Parents& parents,
          std::function<const Summary&()> summary);
 
   /// The next batch, if there is one and this turn has time for it.
   std::optional<flow::KeptBatch> next();
+  /// The same, for a caller that keeps its turns short by itself.
+  std::optional<flow::KeptBatch> take();
   bool is_done() const { return received_ >= until_ && arrived_.empty(); }
+  Position until() const { return until_; }
 
   void on(const flow::Batch& batch) override;
 
  private:
-  void start(Link primary);
+  void start();
+  bool is_worth_describing() const;
   void send_summary();
 
   const flow::Stream stream_;
   const Position until_;
   Position received_;
+  const Parents* const parents_ = nullptr;
   const std::function<const Summary&()> summary_;
   std::deque<flow::KeptBatch> arrived_;
-  std::uint32_t batches_ = 0;
+  /// How many more batches may come unfiltered before the summary is sent after all. Zero if it will not be.
+  std::uint32_t patience_ = 0;
 };
 
 }  // namespace weir

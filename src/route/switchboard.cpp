@@ -14,15 +14,11 @@ Link ChildEnd::find_primary(flow::Stream stream) {
   const Link link = board_.peers.reach(board_.placements.of(log).primary);
   // The watch may be stuck behind the very fault that we are waiting out.
   if (!link || std::exchange(was_dismissed_, false)) board_.placements.refresh(log);
-  return link && board_.context.due(retry_at_) ? link : Link{};
+  return link && may_retry() ? link : Link{};
 }
 
 void ChildEnd::attach(Link link, std::uint32_t tier, flow::Stream stream, Position from, Position until) {
-  detach();
-  link_ = link;
-  id_ = ++board_.last_flow;
-  board_.ends[id_] = this;
-  send(flow::Attach{id_, tier, stream, from, until});
+  attach(link, flow::Attach{0, tier, stream, from, until});
 }
 
 void ChildEnd::detach() {

@@ -44,7 +44,18 @@ class ChildEnd {
   /// The link to the stream's primary, once there is one that is worth trying.
   Link find_primary(flow::Stream stream);
   void attach(Link link, std::uint32_t tier, flow::Stream stream, Position from, Position until);
+  /// Fills in the request's flow.
+  template <class Request>
+  void attach(Link link, Request request) {
+    detach();
+    link_ = link;
+    request.flow = id_ = ++board_.last_flow;
+    board_.ends[id_] = this;
+    send(request);
+  }
   void detach();
+  /// False for a moment after a dismissal.
+  bool may_retry() { return board_.context.due(retry_at_); }
 
   template <class Message>
   void send(const Message& message) {

@@ -28,27 +28,38 @@ void Tap::pass_on(flow::Batch batch) {
   consumer_.consume(batch);
 }
 
-void Tap::work() {
-  if (repair_ && waiting_.front().head.from <= cursor_) repair_.reset();  // Another parent has filled the gap.
-  while (repair_) {
-    if (const auto batch = repair_->next())
-      pass_on(batch->get());
-    else if (repair_->is_done())
-      repair_.reset();
-    else
-      return;
-  }
+void Tap::pass_waiting() {
   for (; !waiting_.empty() && can_pass(waiting_.front().head, waiting_.front().covered); waiting_.pop_front()) {
     pass_on(waiting_.front().get());
     waiting_bytes_ -= waiting_.front().events.size() + sizeof(flow::Batch);
   }
-  if (waiting_.empty()) return;
+}
+
+/// A parent that is behind in fences makes a gap with every batch, far faster than they could be repaired one by one.
+Position Tap::end_of_gaps() const {
+  Position end = cursor_, cursor = cursor_;
+  flow::FenceNumber passed = passed_;
+  for (const Waiting& waiting : waiting_) {
+    const Position from = waiting.covered < passed ? waiting.head.to : waiting.head.from;
+    if (from > cursor) end = from;
+    cursor = std::max(cursor, waiting.head.to);
+    passed = std::max(passed, waiting.head.marker);
+  }
+  return end;
+}
+
+void Tap::work() {
+  while (const auto batch = repair_ ? repair_->next() : std::nullopt) pass_on(batch->get());
+  pass_waiting();
+  if (repair_ && cursor_ >= repair_->until()) repair_.reset();  // Perhaps thanks to another parent.
+  if (repair_ || waiting_.empty()) return;
+  Context& context = board_.context;
+  if (waiting_.front().covered < passed_) context.notice("parent_behind_in_fences");
+  context.notice("gap_repaired", context.roster.name_of(LogId{stream_}));
   // The summary as it is now will do: a filter added later has its fence, and so its marker, beyond this range.
-  if (waiting_.front().covered < passed_) board_.context.notice("parent_behind_in_fences");
-  board_.context.notice("gap_repaired", board_.context.roster.name_of(LogId{stream_}));
-  repair_ = std::make_unique<Replay>(board_, stream_, cursor_, waiting_.front().head.from,
+  repair_ = std::make_unique<Replay>(board_, stream_, cursor_, end_of_gaps(), parents_,
                                      [this]() -> const Summary& { return summary_; });
-  board_.context.wake_at(board_.context.now);
+  context.wake_at(context.now);
 }
 
 }  // namespace weir

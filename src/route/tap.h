@@ -12,12 +12,12 @@ class Consumer {
   virtual void consume(const flow::Batch& batch) = 0;
 };
 
-/// One stream's way into a broker. Batches may come from any parent and overlap or leave gaps; a gap is read from the
-/// stream's log while what follows it waits.
+/// One stream's way into a broker. Batches may come from any parent and overlap or leave gaps; a gap is replayed
+/// while what follows it waits.
 class Tap {
  public:
-  Tap(Switchboard& board, flow::Stream stream, const Summary& summary, Consumer& consumer)
-      : board_(board), stream_(stream), summary_(summary), consumer_(consumer) {}
+  Tap(Switchboard& board, flow::Stream stream, const Summary& summary, const Parents& parents, Consumer& consumer)
+      : board_(board), stream_(stream), summary_(summary), parents_(parents), consumer_(consumer) {}
 
   /// Zero until the first batch.
   Position cursor() const { return cursor_; }
@@ -34,10 +34,13 @@ class Tap {
 
   void pass_on(flow::Batch batch);
   bool can_pass(flow::Batch& batch, flow::FenceNumber covered) const;
+  void pass_waiting();
+  Position end_of_gaps() const;
 
   Switchboard& board_;
   const flow::Stream stream_;
   const Summary& summary_;
+  const Parents& parents_;
   Consumer& consumer_;
   Position cursor_ = 0;
   flow::FenceNumber passed_ = 0;

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "route/uplinks.h"
+
 namespace weir {
 namespace {
 
@@ -37,7 +39,9 @@ class TapTest : public testing::Test, Consumer {
   Placements placements{context, nowhere};
   Switchboard board{context, peers, placements};
   const std::unique_ptr<Summary> summary = make_summary("flood");
-  Tap tap{board, 0, *summary, *this};
+  Taps taps;
+  Uplinks parents{board, *summary, taps};
+  Tap tap{board, 0, *summary, parents, *this};
   std::vector<Range> consumed;
 };
 

@@ -65,7 +65,12 @@ bool StreamUplink::tend() {
   if (link()) board_.context.notice("primary_changed", board_.context.name_of(primary.peer));
   attach(primary, 0, stream_, taps_[stream_]->cursor(), 0);
   forget_summary();
+  is_paused_ = false;
   return true;
+}
+
+void StreamUplink::pause(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) != is_paused) send(flow::Pause{id(), is_paused});
 }
 
 void StreamUplink::on(const flow::Advertisement& advertisement) {

@@ -50,12 +50,14 @@ class StreamUplink final : public Uplink {
   flow::Stream stream() const { return stream_; }
   /// Returns true if it has just attached, and so needs a fence.
   bool tend();
+  void pause(bool is_paused);
 
   using Uplink::on;
   void on(const flow::Advertisement& advertisement) override;
 
  private:
   const flow::Stream stream_;
+  bool is_paused_ = false;
 };
 
 /// From one relay, for any number of lanes. They share one copy of the summary there.

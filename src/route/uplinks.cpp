@@ -33,6 +33,15 @@ bool Uplinks::are_attached() const {
                     : served() == lanes_;
 }
 
+void Uplinks::pause(bool is_paused) {
+  for (const auto& uplink : streams_) uplink->pause(is_paused);
+}
+
+const ChildEnd* Uplinks::relay_of(flow::Stream stream) const {
+  const RelayUplink* relay = serving(stream % board_.context.roster.shape.lanes);
+  return relay && relay->is_attached() ? relay : nullptr;
+}
+
 bool Uplinks::tend_relays() {
   Context& context = board_.context;
   if (!context.chores && are_attached()) return false;

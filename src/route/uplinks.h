@@ -9,7 +9,7 @@ namespace weir {
 /// A relay would take seconds to index its children's summaries from nothing. So when one fails, its lane is first
 /// borrowed from the relay of the next lane, which has them all already. Meanwhile the rightful successor is sent the
 /// summary gently, and takes the lane when it has it.
-class Uplinks {
+class Uplinks : public Parents {
  public:
   Uplinks(Switchboard& board, const Summary& summary, const Taps& taps)
       : board_(board), summary_(summary), taps_(taps) {}
@@ -19,6 +19,11 @@ class Uplinks {
   /// Returns true if a parent has just been given something to carry, and so needs a fence.
   bool tend();
   bool are_attached() const;
+  /// Only primaries heed this, since only they have a log for events to wait in.
+  void pause(bool is_paused);
+
+  std::uint32_t tier() const override { return tier_; }
+  const ChildEnd* relay_of(flow::Stream stream) const override;
 
   template <class Visit>
   void for_each(Visit&& visit) const {

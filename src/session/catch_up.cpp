@@ -19,6 +19,19 @@ bool is_far(const Positions& sent, const Positions& now) {
 
 }  // namespace
 
+CatchUp::CatchUp(Switchboard& board, Dispatcher& dispatcher, const Intake& intake, Listener& listener)
+    : board_(board),
+      dispatcher_(dispatcher),
+      intake_(intake),
+      listener_(listener),
+      recording_(board.context.settings.recording_bytes, board.context.settings.chunk_bytes / 8) {}
+
+void CatchUp::record(const flow::Batch& batch) {
+  if (waiting_.empty() && cohorts_.empty()) return;
+  recording_.add(batch);
+  newly_recorded_bytes_ += batch.events.size();
+}
+
 void CatchUp::fall_behind(Session& session, Cut sent) {
   dispatcher_.discard_held(session);
   session.sent = std::move(sent);
@@ -44,18 +57,15 @@ void CatchUp::start(const Cut& now, bool far) {
   };
   const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), stays);
   if (going == waiting_.end()) return;
-  Cohort& cohort = cohorts_.emplace_back(Cohort{far, now, *now, {going, waiting_.end()}});
+  Cohort& cohort = cohorts_.emplace_back(Cohort{far, *now, Positions(now->size()), {going, waiting_.end()}});
   waiting_.erase(going, waiting_.end());
+  cohort.replays.resize(now->size());
   for (const SessionRef& member : cohort.members) {
     lower(cohort.cursor, *member->sent);
+    if (member->joined && is_short_of(*member->sent, *member->joined)) raise(cohort.joined, *member->joined);
     member->state = State::catching_up;
-    member->is_holding = true;
     member->replayed = &cohort.cursor;
   }
-  for (flow::Stream stream = 0; stream < now->size(); ++stream)
-    cohort.replays.push_back(
-        std::make_unique<Replay>(board_, stream, cohort.cursor[stream], (*now)[stream],
-                                 [this, &cohort]() -> const Summary& { return summary_of(cohort); }));
   board_.context.notice("catch_up_started", std::to_string(cohort.members.size()) + " sessions");
   board_.context.wake_at(board_.context.now);
 }
@@ -65,8 +75,8 @@ const Summary& CatchUp::summary_of(Cohort& cohort) {
   std::vector<const Registry::Session*> records;
   std::size_t filters = 0;
   for (const SessionRef& member : cohort.members)
-    if (member->replayed == &cohort.cursor) filters += records.emplace_back(&member->record())->selectors.size();
-  if (filters > kMostFiltersToSummarise) return edge_summary_;
+    if (cohort.has(member)) filters += records.emplace_back(&member->record())->selectors.size();
+  if (filters > kMostFiltersToSummarise) return intake_.summary();
   cohort.summary = make_summary(board_.context.settings.summary_policy);
   for (const Registry::Session* record : records)
     for (const auto& [id, selector] : record->selectors)
@@ -74,33 +84,71 @@ const Summary& CatchUp::summary_of(Cohort& cohort) {
   return *cohort.summary;
 }
 
-bool CatchUp::advance(Cohort& cohort) {
-  const auto is_member = [&](const SessionRef& session) { return session->replayed == &cohort.cursor; };
-  bool is_done = true;
-  for (flow::Stream stream = 0; stream < cohort.replays.size(); ++stream) {
-    Replay& replay = *cohort.replays[stream];
-    while (const auto kept = replay.next()) {
-      const flow::Batch batch = kept->get();
-      for (const SessionRef& member : cohort.members)
-        if (batch.lost && is_member(member) && (*member->sent)[stream] < batch.to) listener_.on_events_lost(*member);
-      dispatcher_.deliver_replayed(batch, cohort.cursor);
-      cohort.cursor[stream] = batch.to;
+void CatchUp::deliver(Cohort& cohort, const flow::Batch& batch) {
+  if (batch.lost)
+    for (const SessionRef& member : cohort.members)
+      if (cohort.has(member) && (*member->sent)[batch.stream] < batch.to) listener_.on_events_lost(*member);
+  dispatcher_.deliver_replayed(batch, cohort.cursor);
+  cohort.cursor[batch.stream] = batch.to;
+}
+
+bool CatchUp::read_log(Cohort& cohort, flow::Stream stream) {
+  std::unique_ptr<Replay>& replay = cohort.replays[stream];
+  for (;; replay.reset()) {
+    if (!replay) {
+      // This comes round again if the recording has had to let go of its beginning meanwhile.
+      const Position until = std::max(cohort.joined[stream], recording_.start(stream, intake_.cursor(stream)));
+      if (cohort.cursor[stream] >= until) return true;
+      replay = std::make_unique<Replay>(board_, stream, cohort.cursor[stream], until, intake_.uplinks(),
+                                        [this, &cohort]() -> const Summary& { return summary_of(cohort); });
     }
-    is_done &= replay.is_done();
+    while (const auto batch = replay->next()) deliver(cohort, batch->get());
+    if (!replay->is_done()) return false;
   }
-  if (!is_done) return std::ranges::none_of(cohort.members, is_member);
+}
+
+void CatchUp::read_recording(Cohort& cohort, flow::Stream stream, std::ptrdiff_t& budget) {
+  while (const auto batch = recording_.after(stream, cohort.cursor[stream])) {
+    if (budget <= 0) return board_.context.wake_at(board_.context.now);
+    budget -= batch->events.size();
+    deliver(cohort, *batch);
+  }
+}
+
+bool CatchUp::advance(Cohort& cohort) {
+  // More than has just come in, so that it gains however long the edge's turns are.
+  std::ptrdiff_t budget = board_.context.settings.chunk_bytes + 2 * newly_recorded_bytes_;
+  bool is_level = true;
+  for (flow::Stream stream = 0; stream < cohort.cursor.size(); ++stream) {
+    if (read_log(cohort, stream)) read_recording(cohort, stream, budget);
+    is_level &= cohort.cursor[stream] == intake_.cursor(stream);
+  }
+  if (!is_level) return std::ranges::none_of(cohort.members, std::bind_front(&Cohort::has, &cohort));
+  const Cut level = cut_at(cohort.cursor);
   for (const SessionRef& member : cohort.members) {
-    if (!is_member(member)) continue;
+    if (!cohort.has(member)) continue;
     member->replayed = nullptr;
-    member->sent = cohort.until;
-    dispatcher_.release(*member);
+    member->sent = level;
     listener_.on_caught_up(*member);
   }
+  board_.context.notice("caught_up", std::to_string(cohort.members.size()) + " sessions");
   return true;
+}
+
+void CatchUp::trim_recording() {
+  Positions needed(board_.context.roster.shape.streams, std::numeric_limits<Position>::max());
+  for (const Cohort& cohort : cohorts_) lower(needed, cohort.cursor);
+  for (const SessionRef& session : waiting_) lower(needed, *session->sent);
+  recording_.forget_through(needed);
 }
 
 void CatchUp::work() {
   cohorts_.remove_if([&](Cohort& cohort) { return advance(cohort); });
+  newly_recorded_bytes_ = 0;
+  if (waiting_.empty() && cohorts_.empty())
+    recording_.clear();
+  else if (board_.context.chores)
+    trim_recording();
 }
 
 }  // namespace weir

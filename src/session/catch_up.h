@@ -2,13 +2,14 @@
 
 #include <list>
 
-#include "route/replay.h"
+#include "route/intake.h"
 #include "session/dispatcher.h"
+#include "session/recording.h"
 
 namespace weir {
 
-/// Brings sessions that are behind back to the live path. Those that are waiting set out together, as a cohort: it is
-/// replayed the logs up to the cut at which it set out, while live events after that cut are held for it.
+/// Brings sessions that are behind back to the live path. Those that are waiting set out together, as a cohort. It is
+/// replayed the logs as far as the edge's own recording reaches back, and then that, until it is level with the edge.
 class CatchUp {
  public:
   struct Listener {
@@ -18,41 +19,54 @@ class CatchUp {
     virtual bool has_room(const Line& line) const = 0;
   };
 
-  CatchUp(Switchboard& board, Dispatcher& dispatcher, const Summary& edge_summary, Listener& listener)
-      : board_(board), dispatcher_(dispatcher), edge_summary_(edge_summary), listener_(listener) {}
+  CatchUp(Switchboard& board, Dispatcher& dispatcher, const Intake& intake, Listener& listener);
 
   /// The session has everything up to `sent`, and nothing after it until it has been replayed. Its filters must have
   /// been through a fence.
   void fall_behind(Session& session, Cut sent);
+  /// Takes each of the edge's live batches.
+  void record(const flow::Batch& batch);
   /// Whether start() would do anything.
   bool has_waiting() const { return !waiting_.empty(); }
   bool is_replaying() const { return !cohorts_.empty(); }
+  std::size_t recorded_bytes() const { return recording_.bytes(); }
   /// Sends off whoever can go. `now` is the edge's cut.
   void start(const Cut& now);
+  /// Every live batch so far must have been delivered.
   void work();
 
  private:
   struct Cohort {
     bool is_far = false;
-    Cut until;
     Positions cursor;
+    /// Up to here the recording may lack what some member is owed.
+    Positions joined;
     std::vector<SessionRef> members;
     std::unique_ptr<Summary> summary;
-    std::vector<std::unique_ptr<Replay>> replays;
+    std::vector<std::unique_ptr<Replay>> replays;  ///< By stream. Null while it is not reading that log.
+
+    bool has(const SessionRef& session) const { return session->replayed == &cursor; }
   };
 
   void start(const Cut& now, bool far);
   const Summary& summary_of(Cohort& cohort);
   /// Returns true when the cohort is finished with.
   bool advance(Cohort& cohort);
+  /// Returns true if it has no more to read of that log, for now.
+  bool read_log(Cohort& cohort, flow::Stream stream);
+  void read_recording(Cohort& cohort, flow::Stream stream, std::ptrdiff_t& budget);
+  void deliver(Cohort& cohort, const flow::Batch& batch);
+  void trim_recording();
 
   Switchboard& board_;
   Dispatcher& dispatcher_;
-  const Summary& edge_summary_;
+  const Intake& intake_;
   Listener& listener_;
   std::vector<SessionRef> waiting_;
   std::list<Cohort> cohorts_;
   Instant next_start_;
+  Recording recording_;
+  std::size_t newly_recorded_bytes_ = 0;
 };
 
 }  // namespace weir

@@ -133,7 +133,7 @@ void Dispatcher::dispatch(const flow::EventList& events, Deliver&& deliver) {
 }
 
 [[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, const flow::Event& event) {
-  if (session.state != State::live && session.state != State::catching_up) return;
+  if (session.state != State::live) return;
   if (!collect(session, Phase::leaving, ids_) && !session.is_holding) {
     // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
     collect(session, Phase::entering, ids_before_);
@@ -167,7 +167,7 @@ void Dispatcher::deliver_replayed(const flow::Batch& batch, const Positions& cur
 void Dispatcher::hold(Session& session, const flow::Event& event) {
   const Settings& settings = context_.settings;
   Buffer& out = session.held;
-  if (out.size() > settings.hold_bytes << session.overflows || held_bytes_ > settings.edge_backlog_bytes) {
+  if (out.size() > settings.hold_bytes || held_bytes_ > settings.edge_backlog_bytes) {
     if (overflowed_.empty() || overflowed_.back().get() != &session) overflowed_.push_back(&session);
     return;
   }

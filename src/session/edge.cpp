@@ -8,7 +8,6 @@ namespace {
 /// Filters parsed or indexed in one turn. It keeps turns short when a whole firm arrives at once.
 constexpr int kFiltersPerTurn = 600;
 constexpr std::size_t kArrivalsWorthTaking = 32;
-constexpr int kMostHoldDoublings = 5;
 
 }  // namespace
 
@@ -35,7 +34,7 @@ Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
       on_erased_(std::move(on_erased)),
       intake_(board, *this),
       dispatcher_(context_, network, intake_.summary()),
-      catch_up_(board, dispatcher_, intake_.summary(), *this) {}
+      catch_up_(board, dispatcher_, intake_, *this) {}
 
 void Edge::lead(Replica& replica) {
   groups_.try_emplace(replica.id(), replica, clock_, [this](const auto& sessions) {
@@ -175,6 +174,7 @@ void Edge::join(int& budget) {
     Session& session = *to_join_.front();
     if (session.state != State::joining) continue;
     const bool is_owed = session.sent && !session.record().selectors.empty();
+    session.joined = cut();
     is_owed ? catch_up_.fall_behind(session, session.sent) : on_caught_up(session);
   }
 }
@@ -182,7 +182,7 @@ void Edge::join(int& budget) {
 void Edge::on_caught_up(Session& session) {
   session.state = State::live;
   session.is_ahead_of_sent = false;
-  session.overflows = 0;
+  session.joined = nullptr;
   wake(session);
 }
 
@@ -257,6 +257,7 @@ void Edge::consume(const flow::Batch& batch) {
         if ((session->state == State::live && session->sent) || session->replayed) on_events_lost(*session);
   }
   if (cut_ && (*cut_)[batch.stream] != batch.to) cut_ = nullptr;
+  catch_up_.record(batch);
   dispatcher_.gather_live(batch);
   if (dispatcher_.gathered_bytes() <= 4 * context_.settings.chunk_bytes) return;
   deliver();
@@ -268,8 +269,6 @@ void Edge::deliver() {
   dispatcher_.deliver_live();
   for (const SessionRef& session : std::exchange(dispatcher_.overflowed(), {})) {
     if (!session->is_holding) continue;
-    // Otherwise one that is sent more in a replay's round trip than may be held would never be live again.
-    session->overflows = std::min(session->overflows + 1, kMostHoldDoublings);
     context_.notice("hold_overflowed", session->record().name);
     catch_up_.fall_behind(*session, reached(*session));
   }

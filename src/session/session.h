@@ -41,7 +41,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     opening,      ///< Waiting for the log to show that this edge may speak for it.
     joining,      ///< Its filters are going into the index, and then through a fence.
     behind,       ///< Gets nothing until it has a place in a replay.
-    catching_up,  ///< Gets a replay, while live events are held for it.
+    catching_up,  ///< Gets a replay, and no live events.
     live,
     ending,  ///< Waiting for the log before it is told why.
     gone,
@@ -73,7 +73,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   Cut sent;
   bool is_ahead_of_sent = false;        ///< The client may also have later events, until it has caught up.
   const Positions* replayed = nullptr;  ///< How far its replay has got.
-  std::uint8_t overflows = 0;           ///< Of `held`, since it last caught up. Each doubles what may be held.
+  Cut joined;                           ///< What the edge pulls has covered its filters from here on.
   Buffer held;                          ///< Whole frames.
 
   bool is_active() const { return state != State::ending && state != State::gone; }

@@ -51,7 +51,8 @@ void Outlet::place_markers(Reading& child) {
 
 bool Outlet::can_take(const Reading& child) const {
   // A replay is paced by its reader, and the rest by how fast the link drains.
-  return child.until ? child.credit > 0 : peers_.backlog(child.link) < context_.settings.link_backlog_bytes / 4;
+  if (child.until) return child.credit > 0;
+  return !child.is_paused && peers_.backlog(child.link) < context_.settings.link_backlog_bytes / 4;
 }
 
 Position Outlet::limit_of(const Reading& child) const {

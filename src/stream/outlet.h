@@ -20,6 +20,7 @@ class Outlet : public Parent {
   void on(Child& child, const flow::Floors& floors) override;
   void on(Child& child, const flow::Steered& steered) override;
   void on(Child& child, const flow::More&) override { ++static_cast<Reading&>(child).credit; }
+  void on(Child& child, const flow::Pause& pause) override { static_cast<Reading&>(child).is_paused = pause.is_paused; }
   /// False while the child is sent everything, because its entries were chosen under an older advertisement.
   bool is_filtered(const Child& child) const;
   void work();
@@ -30,6 +31,7 @@ class Outlet : public Parent {
     Position cursor = 0;  ///< How far the log has been read for it. Zero until it has a place to start.
     Position until = 0;   ///< Zero unless it is a replay.
     std::uint32_t credit = flow::kReplayWindow;
+    bool is_paused = false;
     std::size_t scanned_bytes = 0;
     /// The version of the advertisement that it has been sent, and that its entries are complete for.
     std::optional<std::uint64_t> told, steered;

@@ -34,6 +34,8 @@ enum class PeerType : std::uint8_t {
   floors,
   detach,
   lanes,
+  rerun,
+  pause,
   // route/messages.h, from parent to child
   batch = 128,
   advertisement,
