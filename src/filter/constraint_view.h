@@ -15,6 +15,7 @@ struct ConstraintView {
 
   static ConstraintView of(const Constraint& constraint);
   static ConstraintView read(Reader& in);
+  void encode(Buffer& out) const;
 
   /// `value` is the attribute's, if the event has it.
   bool holds(const std::optional<Value>& value) const;

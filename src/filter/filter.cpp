@@ -3,6 +3,7 @@
 #include "filter/constraint_view.h"
 #include "filter/expansion.h"
 #include "filter/parser.h"
+#include "filter/plain.h"
 #include "filter/program.h"
 
 namespace weir {
@@ -20,30 +21,34 @@ Parts parts_of(const char* code) {
 
 }  // namespace
 
-Filter::Filter(const std::vector<Term>& terms, Bytes program) {
-  Buffer encoded;
-  for (const Term& term : terms) encode_term(encoded, term);
-  const std::uint32_t sizes[] = {static_cast<std::uint32_t>(encoded.size()),
+Filter::Filter(Bytes encoded_terms, Bytes program) {
+  const std::uint32_t sizes[] = {static_cast<std::uint32_t>(encoded_terms.size()),
                                  static_cast<std::uint32_t>(program.size())};
-  encoded.append(program);
-  auto code = std::make_shared_for_overwrite<char[]>(sizeof sizes + encoded.size());
+  auto code = std::make_shared_for_overwrite<char[]>(sizeof sizes + encoded_terms.size() + program.size());
   std::memcpy(code.get(), sizes, sizeof sizes);
-  std::ranges::copy(encoded.view(), code.get() + sizeof sizes);
+  std::ranges::copy(program, std::ranges::copy(encoded_terms, code.get() + sizeof sizes).out);
   code_ = std::move(code);
 }
 
 Result<Filter> Filter::parse(Bytes selector) {
-  Buffer program;
-  if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;
-  return compile(program.view());
+  Buffer code;
+  if (selector.size() <= kMaxSelectorBytes && encode_if_plain(selector, code)) return Filter(code.view(), {});
+  if (Error error = parse_selector(selector, code); error.code != Code::ok) return error;
+  return compile(code.view());
 }
 
 Filter Filter::compile(Bytes program) {
   const auto [terms, exact] = expand(program);
-  return Filter(terms, exact ? Bytes{} : program);
+  Buffer encoded;
+  for (const Term& term : terms) encode_term(encoded, term);
+  return Filter(encoded.view(), exact ? Bytes{} : program);
 }
 
-Filter Filter::of(const Term& term) { return Filter({term}, {}); }
+Filter Filter::of(const Term& term) {
+  Buffer encoded;
+  encode_term(encoded, term);
+  return Filter(encoded.view(), {});
+}
 
 bool Filter::accepts(EventView event) const {
   const auto [terms, program] = parts_of(code_.get());
@@ -71,6 +76,8 @@ void Filter::terms(std::vector<Term>& terms) const {
     read_term(in, count < terms.size() ? terms[count] : terms.emplace_back());
   terms.resize(count);
 }
+
+Bytes Filter::encoded_terms() const { return parts_of(code_.get()).terms; }
 
 bool Filter::terms_are_exact() const { return parts_of(code_.get()).program.empty(); }
 

@@ -37,6 +37,9 @@ class Filter {
   /// The same, reusing the memory of `terms`.
   void terms(std::vector<Term>& terms) const;
 
+  /// The same, one after another as encode_term() lays them out.
+  Bytes encoded_terms() const;
+
   /// Whether the terms also accept nothing else.
   bool terms_are_exact() const;
 
@@ -49,7 +52,7 @@ class Filter {
   static constexpr std::size_t kUsualBytes = 160;
 
   friend class Bound;
-  Filter(const std::vector<Term>& terms, Bytes program);
+  Filter(Bytes encoded_terms, Bytes program);
   static Filter compile(Bytes program);
 
   /// Two sizes, the encoded terms, and the program (program.h), which is left out if the terms are exact.

@@ -3,15 +3,24 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 namespace weir {
 namespace {
 
-bool is_digit(char c) { return c >= '0' && c <= '9'; }
+constexpr bool is_digit(char c) { return c >= '0' && c <= '9'; }
 bool is_space(char c) { return c == ' ' || (c >= '\t' && c <= '\r'); }
-bool starts_name(char c) { return ((c | 0x20) >= 'a' && (c | 0x20) <= 'z') || c == '_' || c == '$' || (c & 0x80); }
-bool continues_name(char c) { return starts_name(c) || is_digit(c) || c == '.'; }
+constexpr bool starts_name(char c) {
+  return ((c | 0x20) >= 'a' && (c | 0x20) <= 'z') || c == '_' || c == '$' || (c & 0x80);
+}
+
+constexpr auto kContinuesName = [] {
+  std::array<bool, 256> table{};
+  for (int c = 0; c < 256; ++c) table[c] = starts_name(c) || is_digit(c) || c == '.';
+  return table;
+}();
+constexpr auto continues_name = [](char c) { return kContinuesName[static_cast<std::uint8_t>(c)]; };
 
 /// A short word, without its case, as one number to switch on.
 constexpr std::uint64_t folded(Bytes word) {
@@ -61,7 +70,7 @@ void Lexer::advance() {
 }
 
 void Lexer::read_word() {
-  while (continues_name(peek())) ++at_;
+  at_ = std::find_if_not(text_.begin() + at_, text_.end(), continues_name) - text_.begin();
   value_ = {.text = text_.substr(start_, at_ - start_)};
   token_ = [&] {
     switch (const std::uint64_t word = folded(value_.text)) {
@@ -83,7 +92,26 @@ void Lexer::read_word() {
   }();
 }
 
+/// Up to 15 digits are a whole number that a double holds exactly, as it does the power of ten. One division then
+/// rounds correctly.
+bool Lexer::read_short_number() {
+  constexpr std::size_t kMostDigits = 15;
+  double digits = 0, scale = 1;
+  std::size_t length = 0;
+  for (; is_digit(peek(length)) && length < kMostDigits; ++length) digits = digits * 10 + (peek(length) - '0');
+  if (length == 0) return false;
+  if (peek(length) == '.')
+    for (++length; is_digit(peek(length)) && length <= kMostDigits; ++length, scale *= 10)
+      digits = digits * 10 + (peek(length) - '0');
+  if (continues_name(peek(length))) return false;
+  at_ += length;
+  token_ = Token::literal;
+  value_ = {Facet::number, digits / scale};
+  return true;
+}
+
 void Lexer::read_number() {
+  if (read_short_number()) return;
   if (peek() == '+' && peek(1) != '-') ++at_;
   const std::size_t sign = peek() == '-';
   if (!is_digit(peek(sign)) && !(peek(sign) == '.' && is_digit(peek(sign + 1))))

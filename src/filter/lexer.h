@@ -53,6 +53,7 @@ class Lexer {
  private:
   void read_word();
   void read_number();
+  bool read_short_number();
   void read_quoted(char quote);
   void read_symbol();
   char peek(std::size_t ahead = 0) const { return at_ + ahead < text_.size() ? text_[at_ + ahead] : '\0'; }

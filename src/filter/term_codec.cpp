@@ -37,25 +37,25 @@ bool is_sound(const Constraint& constraint) {
   }
 }
 
-void encode_constraint(Buffer& out, const ConstraintView& view) {
-  const bool is_set = !view.keys.empty(), has_low = !is_set && view.interval.low != Interval{}.low,
-             has_high = !is_set && view.interval.high != Interval{}.high;
-  char* to = out.room(3 + view.attribute.size() + 2 * sizeof(double) + view.keys.size());
-  *to++ = static_cast<char>(view.attribute.size());
-  to = std::copy(view.attribute.begin(), view.attribute.end(), to);
-  *to++ = static_cast<char>(static_cast<int>(view.facet) | is_set * kIsSet | has_low * kHasLow | has_high * kHasHigh);
-  if (has_length(view.facet)) *to++ = static_cast<char>(view.length);
-  if (has_low) store(to, view.interval.low), to += sizeof(double);
-  if (has_high) store(to, view.interval.high), to += sizeof(double);
-  if (is_set) to = std::copy(view.keys.begin(), view.keys.end(), store_varint(to, view.keys.size() / sizeof(Key)));
+}  // namespace
+
+void ConstraintView::encode(Buffer& out) const {
+  const bool is_set = !keys.empty(), has_low = !is_set && interval.low != Interval{}.low,
+             has_high = !is_set && interval.high != Interval{}.high;
+  char* to = out.room(3 + attribute.size() + 2 * sizeof(double) + keys.size());
+  *to++ = static_cast<char>(attribute.size());
+  to = std::copy(attribute.begin(), attribute.end(), to);
+  *to++ = static_cast<char>(static_cast<int>(facet) | is_set * kIsSet | has_low * kHasLow | has_high * kHasHigh);
+  if (has_length(facet)) *to++ = static_cast<char>(length);
+  if (has_low) store(to, interval.low), to += sizeof(double);
+  if (has_high) store(to, interval.high), to += sizeof(double);
+  if (is_set) to = std::copy(keys.begin(), keys.end(), store_varint(to, keys.size() / sizeof(Key)));
   out.commit_to(to);
 }
 
-}  // namespace
-
 void encode_term(Buffer& out, const Term& term) {
   out.append_varint(term.constraints.size());
-  for (const Constraint& constraint : term.constraints) encode_constraint(out, ConstraintView::of(constraint));
+  for (const Constraint& constraint : term.constraints) ConstraintView::of(constraint).encode(out);
 }
 
 ConstraintView ConstraintView::read(Reader& in) {
