@@ -5,6 +5,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "filter/constraint_view.h"
+
 namespace weir::summary {
 namespace {
 
@@ -17,29 +19,40 @@ constexpr double kWeakRatio = 16;
 constexpr double kSideShare = 1.0 / 8;
 constexpr std::int64_t kBoundsSampled = 4096;
 
-bool is_ordered(const Dimension& dimension) {
-  return dimension.facet == Facet::number || dimension.facet == Facet::order;
-}
+bool is_ordered(Facet facet) { return facet == Facet::number || facet == Facet::order; }
 
 /// Empty if some key is not listed and the list is full.
-std::optional<std::uint64_t> choices_of(const Keys& keys, std::vector<Key>& listed) {
+std::optional<std::uint64_t> choices_of(KeyRun keys, std::vector<Key>& listed) {
   if (keys.size() > kMaxListed) return std::nullopt;
-  std::uint64_t choices = 0;
-  for (const Key key : keys) {
+  std::optional<std::uint64_t> choices = 0;
+  keys.for_each([&](Key key) {
     const std::size_t index = std::ranges::find(listed, key) - listed.begin();
-    if (index == kMaxListed) return std::nullopt;
+    if (!choices || index == kMaxListed) return choices.reset();
     if (index == listed.size()) listed.push_back(key);
-    choices |= std::uint64_t{1} << index;
-  }
+    *choices |= std::uint64_t{1} << index;
+  });
   return choices;
+}
+
+/// The smallest range around a demand on numbers.
+Interval range_of(const Demand& demand) {
+  if (!demand.is_set()) return demand.interval;
+  Interval range{Interval::kInfinity, -Interval::kInfinity};
+  demand.keys.for_each([&](Key key) {
+    range = {std::min(range.low, number_of(key)), std::max(range.high, number_of(key))};
+  });
+  return range;
 }
 
 }  // namespace
 
-AxisId Axes::intern(const Dimension& dimension) {
-  const auto id_at = [&](std::size_t index) { return static_cast<AxisId>(2 * index + !is_ordered(dimension)); };
+AxisId Axes::intern(Bytes attribute, Facet facet, std::uint8_t length) {
+  const auto id_at = [&](std::size_t index) { return static_cast<AxisId>(2 * index + !is_ordered(facet)); };
   for (std::size_t i = 0; i < std::min(axes_.size(), kAxesScanned); ++i)
-    if (axes_[i].dimension == dimension) return id_at(i);
+    if (const Dimension& known = axes_[i].dimension;
+        known.facet == facet && known.length == length && known.attribute == attribute)
+      return id_at(i);
+  const Dimension dimension{std::string(attribute), facet, length};
   if (const auto known = ids_.find(dimension); known != ids_.end()) return known->second;
   if (axes_.size() == kMaxAxes) return kNoAxis;
   axes_.push_back({dimension});
@@ -48,33 +61,41 @@ AxisId Axes::intern(const Dimension& dimension) {
 }
 
 Sketch Axes::sketch(const Term& term) {
-  Sketch sketch;
-  boost::container::small_vector<AxisId, 16> ids;
-  double best_share = Interval::kInfinity;
+  Demands demands;
   for (const Constraint& constraint : term.constraints) {
-    const AxisId id = ids.emplace_back(intern(constraint.dimension));
-    if (id == kNoAxis || !constraint.is_set()) continue;
-    Axis& axis = at(id);
-    count(axis, constraint.keys);
-    const double share = constraint.keys.size() / axis.values;
-    if (!axis.is_key || std::pair(share, id) > std::pair(best_share, sketch.key_axis)) continue;
-    best_share = share, sketch.key_axis = id, sketch.keys = {constraint.keys.data(), constraint.keys.size()};
+    const ConstraintView view = ConstraintView::of(constraint);
+    if (const AxisId axis = intern(view.attribute, view.facet, view.length); axis != kNoAxis)
+      demands.push_back({axis, {view.keys}, view.interval});
   }
-  for (std::size_t i = 0; i < ids.size(); ++i)
-    if (ids[i] != kNoAxis && !(ids[i] == sketch.key_axis && has_choices(ids[i])))
-      add_side(sketch.box, ids[i], term.constraints[i]);
+  return sketch(demands);
+}
+
+Sketch Axes::sketch(const Demands& term) {
+  Sketch sketch;
+  double best_share = Interval::kInfinity;
+  for (const Demand& demand : term) {
+    if (!demand.is_set()) continue;
+    Axis& axis = at(demand.axis);
+    count(axis, demand.keys);
+    const double share = demand.keys.size() / axis.values;
+    if (!axis.is_key || std::pair(share, demand.axis) > std::pair(best_share, sketch.key_axis)) continue;
+    best_share = share, sketch.key_axis = demand.axis, sketch.keys = demand.keys;
+  }
+  for (const Demand& demand : term)
+    if (demand.axis != sketch.key_axis || !has_choices(demand.axis)) add_side(sketch.box, demand);
   return sketch;
 }
 
-void Axes::add_side(Box& box, AxisId id, const Constraint& constraint) {
+void Axes::add_side(Box& box, const Demand& demand) {
+  const AxisId id = demand.axis;
   Axis& axis = at(id);
   Side side;
   if (has_choices(id)) {
-    const auto choices = constraint.is_set() ? choices_of(constraint.keys, axis.listed) : std::nullopt;
+    const auto choices = demand.is_set() ? choices_of(demand.keys, axis.listed) : std::nullopt;
     if (!choices) return;
     side = {.choices = *choices};
   } else {
-    side.range = range_of(constraint);
+    side.range = range_of(demand);
     for (const double bound : {side.range.low, side.range.high}) {
       if (axis.bounds == kBoundsSampled || !std::isnormal(bound)) continue;
       axis.exponents += std::ilogb(bound);
@@ -124,9 +145,9 @@ double Axes::extent(AxisId id, const Side& side) const {
   return std::max(share_below(side.range.high) - share_below(side.range.low), 0.0) + kPoint;
 }
 
-void Axes::count(Axis& axis, const Keys& keys) {
+void Axes::count(Axis& axis, KeyRun keys) {
   bool changed = false;
-  for (const Key key : keys) changed |= axis.counter.add(key);
+  keys.for_each([&](Key key) { changed |= axis.counter.add(key); });
   if (changed && axis.counter.estimate() > axis.values * kCountStep) follow_counter(axis);
 }
 

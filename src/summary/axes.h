@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
-#include <span>
 #include <vector>
 
 #include "filter/term.h"
@@ -19,10 +19,30 @@ struct CellKey {
   friend std::size_t hash_value(CellKey cell) { return cell.key + cell.axis * 0x9e3779b97f4a7c15; }
 };
 
+/// Keys that lie anywhere in memory.
+struct KeyRun {
+  Bytes bytes;
+
+  std::size_t size() const { return bytes.size() / sizeof(Key); }
+  void for_each(auto visit) const {
+    for (std::size_t at = 0; at < bytes.size(); at += sizeof(Key)) visit(load<Key>(bytes.data() + at));
+  }
+};
+
+/// A Constraint whose dimension has been given a number.
+struct Demand {
+  AxisId axis;
+  KeyRun keys;
+  Interval interval;
+
+  bool is_set() const { return keys.size() > 0; }
+};
+using Demands = boost::container::small_vector<Demand, 8>;
+
 /// A term as a summary sees it: the values of its key, and a box. Together they admit all that the term does.
 struct Sketch {
   AxisId key_axis = kNoAxis;  ///< Stays so if no set in the term can serve as a key.
-  std::span<const Key> keys;  ///< Points into the term.
+  KeyRun keys;                ///< Points into the term.
   Box box;                    ///< A numeric key is here as well, as a range, so that a box with no key can cover it.
 };
 
@@ -37,6 +57,7 @@ class Axes {
   explicit Axes(std::size_t max_keys) : max_keys_(max_keys) {}
 
   /// Also learns from the term.
+  Sketch sketch(const Demands& term);
   Sketch sketch(const Term& term);
   /// The reverse, reusing the memory of `term`.
   void render(CellKey key, const Box& box, Term& term) const;
@@ -47,7 +68,7 @@ class Axes {
   double values(AxisId axis) const { return at(axis).values; }
   const Dimension& dimension(AxisId axis) const { return at(axis).dimension; }
   /// kNoAxis if the table is full.
-  AxisId intern(const Dimension& dimension);
+  AxisId intern(Bytes attribute, Facet facet, std::uint8_t length);
 
   /// Counts only rise, except across these two calls, between which every member must be sketched again.
   void begin_recount();
@@ -57,20 +78,20 @@ class Axes {
  private:
   struct Axis {
     Dimension dimension;
-    DistinctCounter counter;
     double values = 1;  ///< Follows the counter in steps, so that keys are not chosen anew for every wobble.
     bool is_key = true;
     std::vector<Key> listed;  ///< The first values met, which Side::choices refers to.
     double scale = 1;         ///< The typical size of a bound.
     std::int64_t exponents = 0, bounds = 0;
+    DistinctCounter counter;
   };
 
   Axis& at(AxisId axis) { return axes_[axis / 2]; }
   const Axis& at(AxisId axis) const { return axes_[axis / 2]; }
-  void count(Axis& axis, const Keys& keys);
+  void count(Axis& axis, KeyRun keys);
   void follow_counter(Axis& axis);
   bool is_weak(const Axis& axis) const;
-  void add_side(Box& box, AxisId axis, const Constraint& constraint);
+  void add_side(Box& box, const Demand& demand);
   double extent(AxisId axis, const Side& side) const;
 
   std::size_t max_keys_;

@@ -28,6 +28,8 @@ Pairing best_partner(const Axes& axes, const std::vector<Box>& boxes, std::size_
 }  // namespace
 
 Cell::Entry& Cell::open(const Box& box, const Context& context) {
+  // Cells are many and small, so doubling would waste much.
+  if (entries_.size() == entries_.capacity()) entries_.reserve(entries_.size() + 1 + entries_.size() / 4);
   return entries_.emplace_back(Entry{box, context.ledger.open_withheld(context.self), true});
 }
 
@@ -90,7 +92,7 @@ void Cell::regroup(const Context& context) {
 
 void Cell::settle(const Context& context, Cell* retired) {
   if (worth_regrouping(context)) regroup(context);
-  groups_.clear();
+  std::vector<Box>().swap(groups_);
   population_ = std::exchange(witnessed_, 0), arrivals_ = 0;
 
   const Tuning& tuning = context.tuning;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "summary/axes.h"
 #include "summary/ledger.h"
 #include "summary/tuning.h"
@@ -11,9 +12,10 @@ namespace weir::summary {
 
 /// What one member asks of a cell.
 struct Claim {
-  Box exact;            ///< Must be covered.
-  Box padded;           ///< With room to move, which an entry allows whenever it is changing anyway.
-  bool hidden = false;  ///< A retired entry covers it until the sweep ends, so its own entry can wait until then.
+  Box exact;                  ///< Must be covered.
+  Box padded;                 ///< With room to move, which an entry allows whenever it is changing anyway.
+  bool hidden = false;        ///< A retired entry covers it until the sweep ends, so its own entry can wait until then.
+  bool behind_sweep = false;  ///< The sweep under way is at its member, or past it.
 };
 
 /// The entries filed under one key value, or under none, and what a sweep has found out about them.
@@ -55,9 +57,8 @@ class Cell {
   void count_arrival() { ++arrivals_; }
 
   void prefetch() const {
-    for (const void* address : {static_cast<const void*>(entries_.data()), static_cast<const void*>(groups_.data())})
-      for (int offset = 0; address && offset < 192; offset += 64)
-        __builtin_prefetch(static_cast<const char*>(address) + offset);
+    weir::prefetch(entries_.data(), std::min<std::size_t>(entries_.size(), 4) * sizeof(Entry));
+    weir::prefetch(groups_.data(), std::min<std::size_t>(groups_.size(), 4) * sizeof(Box));
   }
 
   Entry* find_cover(const Claim& claim) {

@@ -22,7 +22,7 @@ ExactSummary::ExactSummary() : axes_(std::numeric_limits<std::size_t>::max()) {}
 
 Summary::Member ExactSummary::add(const Filter& filter) { return members_.insert(cut(filter)); }
 
-void ExactSummary::replace(Member member, Term term) {
+void ExactSummary::replace(Member member, const Term& term) {
   for (const PieceId old : std::exchange(members_[member], cut(Filter::of(term)))) uproot(old);
 }
 
@@ -38,7 +38,9 @@ ExactSummary::Pieces ExactSummary::cut(const Filter& filter) {
     Term& term = planted_[index];
     const Sketch sketch = axes_.sketch(term);
     if (sketch.key_axis == kNoAxis) plant(pieces.emplace_back(pieces_.insert({filter, index})), term);
-    for (const Key key : Keys(sketch.keys.begin(), sketch.keys.end())) {
+    Keys keys;
+    sketch.keys.for_each([&](Key key) { keys.push_back(key); });
+    for (const Key key : keys) {
       keys_on(term, axes_.dimension(sketch.key_axis)) = {key};
       plant(pieces.emplace_back(pieces_.insert({filter, index, {sketch.key_axis, key}})), term);
     }
@@ -68,7 +70,8 @@ ExactSummary::PieceId ExactSummary::find_cover(const Term& term, const Outline& 
   };
   for (const Constraint& constraint : term.constraints) {
     if (constraint.keys.size() != 1) continue;
-    const auto found = keyed_.find(CellKey{axes_.intern(constraint.dimension), constraint.keys[0]});
+    const auto& [attribute, facet, length] = constraint.dimension;
+    const auto found = keyed_.find(CellKey{axes_.intern(attribute, facet, length), constraint.keys[0]});
     if (found == keyed_.end()) continue;
     if (const PieceId cover = search(found->second); cover != kNone) return cover;
   }

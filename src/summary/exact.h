@@ -19,8 +19,8 @@ class ExactSummary final : public Summary {
   ExactSummary();
 
   Member add(const Filter& filter) override;
-  Member add(Term term) override { return add(Filter::of(term)); }
-  void replace(Member member, Term term) override;
+  Member add(const Term& term) override { return add(Filter::of(term)); }
+  void replace(Member member, const Term& term) override;
   void remove(Member member) override;
 
   void take_changes(const Put& put, const Drop& drop) override { ledger_.take_changes(renderer(), put, drop); }

@@ -10,11 +10,11 @@ namespace weir::summary {
 class FloodSummary final : public Summary {
  public:
   Member add(const Filter&) override { return add(Term{}); }
-  Member add(Term) override {
+  Member add(const Term&) override {
     if (!entry_) entry_ = ledger_.open(0);
     return ++members_, 0;
   }
-  void replace(Member, Term) override {}
+  void replace(Member, const Term&) override {}
   void remove(Member) override { --members_; }
 
   void take_changes(const Put& put, const Drop& drop) override { ledger_.take_changes(renderer(), put, drop); }

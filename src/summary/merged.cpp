@@ -13,7 +13,7 @@ constexpr std::uint64_t kSlotEffort = 5, kTermEffort = 150, kCellEffort = 150, k
 // A change is cheap here, but a parent may hear from dozens of children at once. This holds each to 16 a slice.
 constexpr std::uint64_t kChangeEffort = Tuning{}.slice_effort / 16;
 
-constexpr int kBatch = 16;
+constexpr std::size_t kBatch = 16, kMostNews = 64;
 
 /// The rest between slices: shorter in a large summary, so that a sweep takes a second or two at any size.
 Duration rest(std::size_t members) {
@@ -26,22 +26,48 @@ MergedSummary::MergedSummary(const Tuning& tuning) : tuning_(tuning), axes_(tuni
   while (cells_.end() < kFirstKeyed) cells_.insert({});
 }
 
-void MergedSummary::replace(Member member, Term term) {
-  members_[member] = {Filter::of(term), true};
-  admit(member);
+Summary::Member MergedSummary::add(const Filter& filter) {
+  return queue({.member = members_.reserve(), .terms = {filter, axes_, packing_}});
+}
+
+Summary::Member MergedSummary::add(const Term& term) {
+  return queue({.member = members_.reserve(), .relayed = true, .terms = {term, axes_, packing_}});
+}
+
+void MergedSummary::replace(Member member, const Term& term) {
+  queue({.member = member, .relayed = true, .terms = {term, axes_, packing_}});
 }
 
 void MergedSummary::remove(Member member) {
-  members_.erase(member);
-  sweeps_owed_ = tuning_.regroup_period;
+  ++leaving_;
+  queue({.member = member, .is_removal = true});
 }
 
-Summary::Member MergedSummary::admit(Member member) {
+Summary::Member MergedSummary::queue(News news) {
   sweeps_owed_ = tuning_.regroup_period;
-  lodge_claims(member, true);
-  run_errands(true, step_ == Step::covering_members ? member < cursor_ : step_ == Step::fitting_keyed);
+  const Member member = news_.emplace_back(std::move(news)).member;
+  if (news_.size() == kMostNews) read_news();
   return member;
 }
+
+void MergedSummary::read_news() {
+  for (const News& news : news_) prefetch(&members_[news.member]);
+  for (News& news : news_) {
+    if (news.is_removal) {
+      members_.erase(news.member);
+      continue;
+    }
+    members_[news.member] = {std::move(news.terms), news.relayed};
+    lodge_claims(news.member, true);
+    if (errands_.size() >= kBatch) run_errands(true);
+  }
+  run_errands(true);
+  news_.clear();
+  leaving_ = 0;
+}
+
+/// Reading the news changes nothing that a caller could tell, and no summary is itself a constant.
+const MergedSummary& MergedSummary::current() const { return const_cast<MergedSummary&>(*this).read_news(), *this; }
 
 Claim MergedSummary::claim_of(const Sketch& sketch, const Held& held) const {
   return {sketch.box, padded(sketch.box, tuning_.slack * (held.relayed ? tuning_.relayed_slack : 1))};
@@ -52,35 +78,43 @@ void MergedSummary::lodge_claims(Member member, bool is_new) {
   Held& held = members_[member];
   Cell& broad = cells_[kBroad];
   held.keyless = false;
-  held.filter.terms(terms_);
-  for (const Term& term : terms_) {
-    const Sketch sketch = axes_.sketch(term);
+  const bool behind_sweep = step_ == Step::covering_members ? member < cursor_ : step_ == Step::fitting_keyed;
+  for (Bytes terms = held.terms.bytes(); !terms.empty();) {
+    PackedTerms::read_term(terms, term_);
+    const Sketch sketch = axes_.sketch(term_);
     Claim claim = claim_of(sketch, held);
     held.keyless |= sketch.key_axis == kNoAxis;
     effort_ += kTermEffort + kBoxEffort * broad.entries().size();
-    if (broad.find_cover(claim)) continue;
-    if (sketch.key_axis == kNoAxis) broad.widen(claim, context(kBroad)).release(ledger_);
+    if (broad_outline_.covers(claim.exact) && broad.find_cover(claim)) continue;
+    if (sketch.key_axis == kNoAxis) broad.widen(claim, context(kBroad)).release(ledger_), outline_broad();
     claim.hidden = !is_new && cells_[kRetired].find_cover(claim);
-    for (const Key key : sketch.keys) errands_.push_back({{sketch.key_axis, key}, std::uint32_t(claims_.size())});
+    claim.behind_sweep = behind_sweep;
+    sketch.keys.for_each([&](Key key) { errands_.push_back({{sketch.key_axis, key}, std::uint32_t(claims_.size())}); });
     claims_.push_back(claim);
   }
 }
 
-void MergedSummary::run_errands(bool is_new, bool behind_sweep) {
+void MergedSummary::outline_broad() {
+  const auto& entries = cells_[kBroad].entries();
+  if (!entries.empty()) broad_outline_ = entries.front().box;
+  for (const Cell::Entry& entry : entries) broad_outline_ = hull(broad_outline_, entry.box);
+}
+
+void MergedSummary::run_errands(bool is_new) {
   for (Errand& errand : errands_) {
     const auto found = keyed_.find(errand.key);
-    if (found != keyed_.end()) __builtin_prefetch(&cells_[errand.cell = found->second]);
+    if (found != keyed_.end()) prefetch(&cells_[errand.cell = found->second], sizeof(Cell));
   }
   for (const Errand& errand : errands_) cells_[errand.cell].prefetch();
   for (Errand& errand : errands_) {
-    cover_under_key(errand, behind_sweep);
+    cover_under_key(errand);
     if (is_new) cells_[errand.cell].count_arrival();
   }
   errands_.clear();
   claims_.clear();
 }
 
-void MergedSummary::cover_under_key(Errand& errand, bool behind_sweep) {
+void MergedSummary::cover_under_key(Errand& errand) {
   if (errand.cell == kBroad && spare_entries() > 0) {
     const auto [found, is_new] = keyed_.try_emplace(errand.key);
     if (is_new) found->second = cells_.insert(Cell(errand.key));
@@ -94,9 +128,10 @@ void MergedSummary::cover_under_key(Errand& errand, bool behind_sweep) {
   Cell& cell = cells_[errand.cell];
   Cell::Entry* entry = cell.find_cover(claim);
   if (!entry) entry = &cell.widen(claim, context(errand.cell));
+  if (!is_keyed) outline_broad();
   if (!claim.hidden || !is_keyed) entry->release(ledger_);
   const bool is_settled = !is_keyed || (step_ == Step::fitting_keyed && errand.cell < cursor_);
-  if (behind_sweep && !is_settled) cell.witness(claim, *entry, context(errand.cell));
+  if (claim.behind_sweep && !is_settled) cell.witness(claim, *entry, context(errand.cell));
   effort_ += kCellEffort + kBoxEffort * cell.entries().size();
 }
 
@@ -123,13 +158,17 @@ Ledger::Render MergedSummary::renderer() const {
   };
 }
 
-void MergedSummary::take_changes(const Put& put, const Drop& drop) { ledger_.take_changes(renderer(), put, drop); }
+void MergedSummary::take_changes(const Put& put, const Drop& drop) {
+  read_news();
+  ledger_.take_changes(renderer(), put, drop);
+}
 
-void MergedSummary::for_each_entry(const Put& put) const { ledger_.for_each_entry(renderer(), put); }
+void MergedSummary::for_each_entry(const Put& put) const { current().ledger_.for_each_entry(renderer(), put); }
 
 Instant MergedSummary::work(Instant now) {
   const auto due = [&] { return step_ != Step::idle ? next_slice_ : sweeps_owed_ > 0 ? next_sweep_ : kNever; };
   if (now < due()) return due();
+  read_news();
   if (step_ == Step::idle) {
     ++sweeps_, --sweeps_owed_;
     next_sweep_ = now + tuning_.sweep_period;
@@ -157,20 +196,21 @@ void MergedSummary::advance() {
 }
 
 void MergedSummary::cover_next_members() {
-  for (int taken = 0; taken < kBatch && errands_.size() < kBatch && cursor_ < members_.end(); ++taken) {
-    if (cursor_ + kBatch < members_.end()) members_[cursor_ + kBatch].filter.prefetch();
+  for (std::size_t taken = 0; taken < kBatch && errands_.size() < kBatch && cursor_ < members_.end(); ++taken) {
+    if (cursor_ + 2 * kBatch < members_.end()) prefetch(&members_[cursor_ + 2 * kBatch]);
+    if (cursor_ + kBatch < members_.end()) members_[cursor_ + kBatch].terms.prefetch();
     lodge_claims(cursor_++, false);
   }
-  run_errands(false, true);
+  run_errands(false);
 }
 
 /// Missing a member here is safe, since the next step covers every one before anything retired is dropped.
 void MergedSummary::witness_if_keyless(Member member) {
   if (!members_[member].keyless) return;
   Cell& broad = cells_[kBroad];
-  members_[member].filter.terms(terms_);
-  for (const Term& term : terms_) {
-    const Sketch sketch = axes_.sketch(term);
+  for (Bytes terms = members_[member].terms.bytes(); !terms.empty();) {
+    PackedTerms::read_term(terms, term_);
+    const Sketch sketch = axes_.sketch(term_);
     effort_ += kTermEffort + 2 * kBoxEffort * broad.entries().size();
     if (sketch.key_axis != kNoAxis) continue;
     const Claim claim = claim_of(sketch, members_[member]);
@@ -181,11 +221,13 @@ void MergedSummary::witness_if_keyless(Member member) {
 void MergedSummary::settle_broad() {
   cells_[kBroad].settle(context(kBroad), &cells_[kRetired]);
   for (const Cell::Entry& entry : cells_[kRetired].entries()) ledger_.set_owner(entry.id, kRetired);
+  outline_broad();
   axes_.begin_recount();
   begin(Step::covering_members);
 }
 
 void MergedSummary::settle_keyed(CellIndex index) {
+  if (index + kBatch / 4 < cells_.end()) cells_[index + kBatch / 4].prefetch();
   Cell& cell = cells_[index];
   if (cell.entries().empty()) return;  // A vacant slot.
   effort_ += kCellEffort + 4 * kBoxEffort * cell.entries().size();

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "summary/cell.h"
+#include "summary/packed_terms.h"
 
 namespace weir::summary {
 
@@ -20,25 +21,28 @@ namespace weir::summary {
 ///   retired ones.
 ///
 /// A member that arrives behind the sweep is shown to it at once, so step 3 never acts on a partial view.
+///
+/// Nobody can tell what a change of members does until the entries are asked for. Until then changes are only queued,
+/// so that they are made many together, with their cache misses overlapping.
 class MergedSummary final : public Summary {
  public:
   explicit MergedSummary(const Tuning& tuning = {});
 
-  Member add(const Filter& filter) override { return admit(members_.insert({filter})); }
-  Member add(Term term) override { return admit(members_.insert({Filter::of(term), true})); }
-  void replace(Member member, Term term) override;
+  Member add(const Filter& filter) override;
+  Member add(const Term& term) override;
+  void replace(Member member, const Term& term) override;
   void remove(Member member) override;
 
   void take_changes(const Put& put, const Drop& drop) override;
   void for_each_entry(const Put& put) const override;
   bool inspect(EntryId first, EntryId end, const Put& put) const override {
-    return ledger_.inspect(first, end, renderer(), put);
+    return current().ledger_.inspect(first, end, renderer(), put);
   }
   Instant work(Instant now) override;
   bool is_resting() const override { return step_ == Step::idle; }
 
-  std::size_t entries() const override { return ledger_.entries(); }
-  std::size_t members() const override { return members_.size(); }
+  std::size_t entries() const override { return current().ledger_.entries(); }
+  std::size_t members() const override { return members_.size() - leaving_; }
   Counters counters() const override { return ledger_.counters(); }
 
  private:
@@ -47,10 +51,17 @@ class MergedSummary final : public Summary {
 
   enum class Step { idle, fitting_broad, covering_members, fitting_keyed };
 
-  struct Held {
-    Filter filter;
+  struct alignas(64) Held {
+    PackedTerms terms;
     bool relayed = false;
     bool keyless = false;  ///< Some term of it was, when it was last looked at.
+  };
+
+  /// A change of one member, waiting to be made.
+  struct News {
+    Member member;
+    bool is_removal = false, relayed = false;
+    PackedTerms terms;
   };
 
   /// A claim on its way to the cell of one key value. Claims go in batches, so that their cache misses overlap.
@@ -60,10 +71,13 @@ class MergedSummary final : public Summary {
     CellIndex cell = kBroad;  ///< Until one is found.
   };
 
-  Member admit(Member member);
+  Member queue(News news);
+  void read_news();
+  const MergedSummary& current() const;
   void lodge_claims(Member member, bool is_new);
-  void run_errands(bool is_new, bool behind_sweep);
-  void cover_under_key(Errand& errand, bool behind_sweep);
+  void run_errands(bool is_new);
+  void outline_broad();
+  void cover_under_key(Errand& errand);
   Claim claim_of(const Sketch& sketch, const Held& held) const;
   Cell::Context context(CellIndex cell);
   std::size_t spare_entries() const;
@@ -84,13 +98,19 @@ class MergedSummary final : public Summary {
   Slots<Cell> cells_;
   boost::unordered_flat_map<CellKey, CellIndex> keyed_;
 
+  Box broad_outline_;  ///< Covers every broad entry, if there is any. Most members are outside it.
+
   Step step_ = Step::idle;
   std::uint32_t cursor_ = 0;  ///< The next member, or in the last step the next cell.
   unsigned sweeps_ = 0, sweeps_owed_ = 0;
   Instant next_sweep_ = {}, next_slice_ = {};
   std::uint64_t effort_ = 0;  ///< A running estimate of the time spent, in nanoseconds, which sizes the slices.
 
-  std::vector<Term> terms_;
+  std::vector<News> news_;
+  std::size_t leaving_ = 0;  ///< Removals among the news.
+
+  Buffer packing_;
+  Demands term_;
   std::vector<Claim> claims_;
   std::vector<Errand> errands_;
   mutable Term rendered_;

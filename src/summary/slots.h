@@ -14,13 +14,19 @@ class Slots {
   using Index = std::uint32_t;
 
   Index insert(T value) {
+    const Index index = reserve();
+    (*this)[index] = std::move(value);
+    return index;
+  }
+
+  /// Takes a vacant slot without touching it.
+  Index reserve() {
     if (vacant_.empty()) {
       if (end_ % kChunk == 0) chunks_.push_back(std::make_unique<T[]>(kChunk));
       vacant_.push_back(end_++);
     }
     const Index index = vacant_.back();
     vacant_.pop_back();
-    (*this)[index] = std::move(value);
     return index;
   }
 

@@ -33,12 +33,12 @@ class Summary {
 
   virtual ~Summary() = default;
 
-  /// Adds a subscription's filter. The summary keeps a copy, which shares the filter's memory.
+  /// Adds a subscription's filter. The summary keeps what it needs of it.
   virtual Member add(const Filter& filter) = 0;
   /// Adds an entry of a child's summary.
-  virtual Member add(Term term) = 0;
+  virtual Member add(const Term& term) = 0;
   /// Changes a member that was added as a Term.
-  virtual void replace(Member member, Term term) = 0;
+  virtual void replace(Member member, const Term& term) = 0;
   virtual void remove(Member member) = 0;
 
   /// Reports each entry that changed since the last call, once, and all puts before any drop.
