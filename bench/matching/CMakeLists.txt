@@ -1,5 +1,5 @@
-add_executable(index_bench main.cpp workloads.cpp)
-target_link_libraries(index_bench PRIVATE weir_match)
+add_executable(index_bench main.cpp system_load.cpp workloads.cpp)
+target_link_libraries(index_bench PRIVATE weir_match weir_bench_workload)
 
 # The same allocator as the program, set up in the same way.
 if(NOT WEIR_SANITIZE)

@@ -21,7 +21,7 @@ namespace {
 
 struct Options {
   std::string shape = "tidewater", kernels = match::usable_kernels().front().name;
-  std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, batch = 1, lag = 0, evict_every = 0;
+  std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, batch = 1, lag = 0, evict_every = 0, pulled = 0;
   double matches = 20, changes_per_event = 0.3;
   std::uint64_t seed = 1;
   bool yardstick = false;
@@ -68,20 +68,37 @@ void write_standing(Script& script, Workload& workload, std::size_t count) {
   script.filter_bytes = sizeof(Filter) + (heap_bytes() - heap) / count;
 }
 
+/// Stands for the summaries upstream of an edge: they pass what its filters want, and what some others like them would.
+Index loose_summary(Workload& workload, const Script& script, std::size_t filters) {
+  Index summary;
+  for (std::size_t place = 0; place < filters; ++place)
+    summary.add(place < script.standing.size() ? script.standing[place] : *Filter::parse(workload.selector(place, false)), 0);
+  return summary;
+}
+
+Event next_event(Workload& workload, Index& summary) {
+  for (std::vector<std::uint32_t> tags;;) {
+    const Event event = workload.event();
+    summary.match(event.bytes(), tags);
+    if (summary.size() == 0 || !tags.empty()) return event;
+  }
+}
+
 Script write_script(const Options& options) {
   constexpr std::size_t kUnchanging = 20;
-  const auto workload = make_workload(options.shape, options.filters, options.matches, options.seed);
+  const auto workload = make_workload(options.shape, options.filters * std::max<std::size_t>(1, options.pulled), options.matches, options.seed);
   Script script;
   write_standing(script, *workload, options.filters);
+  Index summary = loose_summary(*workload, script, options.filters * options.pulled);
   std::mt19937_64 random(options.seed);
   std::vector<std::size_t> starts{0};
   for (std::size_t event = 0; event < options.events; ++event) {
-    starts.push_back(script.event_bytes.append(workload->event().bytes()).size());
+    starts.push_back(script.event_bytes.append(next_event(*workload, summary).bytes()).size());
     while (script.change_count < options.changes_per_event * event) {
       const std::uint32_t place = kUnchanging + random() % (options.filters - kUnchanging);
-      const bool fresh = random() % 9 == 0;
+      const auto [selector, fresh] = workload->change(place, random() % 9 == 0);
       script.changes.push_back({event / options.batch * options.batch + options.batch - 1, place,
-                                *Filter::parse(workload->selector(place, fresh)), fresh});
+                                *Filter::parse(selector), fresh});
       script.change_count += fresh ? 2 : 1;
     }
   }
@@ -157,6 +174,8 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
   for (std::size_t first = 0; first < options.events; first += options.batch) {
     const auto events = std::span(script.events).subspan(first, std::min(options.batch, options.events - first));
     if (options.evict_every && first % options.evict_every == 0) evict();
+    // A broker has just read them from a socket.
+    for (const Bytes event : events) WEIR_CHECK(validate_event(event).code == Code::ok);
     watch.time(totals.match_ns, [&] { index.match(events, tags); });
     for (std::size_t i = 0; i < events.size(); ++i) totals.count(tags[i], first + i);
     for (; change != script.changes.end() && change->after_event < first + events.size(); ++change) {
@@ -238,6 +257,7 @@ int main(int argc, char** argv) {
   app.add_option("--batch", options.batch, "Events matched in one call")->check(CLI::PositiveNumber);
   app.add_option("--lag", options.lag, "As at an edge, keep a modified filter's old version for this many changes");
   app.add_option("--evict-every", options.evict_every, "Empty the core's caches after this many events");
+  app.add_option("--pulled", options.pulled, "As at an edge, see only events that this many times the filters want");
   app.add_flag("--yardstick", options.yardstick, "Also run hash-then-scan, which knows only the Tidewater shape")
       ->excludes("--lag");
   CLI11_PARSE(app, argc, argv);

@@ -203,11 +203,12 @@ struct OrNotLike : Even {
 }  // namespace
 
 std::vector<std::string> workload_names() {
-  return {"tidewater", "one-key", "three-ranges", "weak-set", "or-not-like"};
+  return {"tidewater", "one-key", "three-ranges", "weak-set", "or-not-like", "system-tidewater", "system-telemetry"};
 }
 
 std::unique_ptr<Workload> make_workload(const std::string& name, std::size_t filters, double matches,
                                         std::uint64_t seed) {
+  if (name.starts_with("system-")) return make_system_load(name.substr(name.find('-') + 1), filters, seed);
   if (name == "one-key") return std::make_unique<OneKey>(matches / filters, seed);
   if (name == "three-ranges") return std::make_unique<ThreeRanges>(matches / filters, seed);
   if (name == "weak-set") return std::make_unique<WeakSet>(matches / filters, seed);

@@ -17,11 +17,21 @@ class Workload {
   /// Some filter for a place below `filters`. Asked again, it gives that filter as modified, or with `fresh` a new one.
   virtual std::string selector(std::size_t place, bool fresh) = 0;
   virtual Event event() = 0;
+
+  struct Change {
+    std::string selector;
+    bool fresh;
+  };
+  /// For workloads that would rather decide for themselves which changes are fresh.
+  virtual Change change(std::size_t place, bool fresh) { return {selector(place, fresh), fresh}; }
 };
 
 /// "tidewater" and the other shapes that the index must grow well on.
 std::vector<std::string> workload_names();
 std::unique_ptr<Workload> make_workload(const std::string& name, std::size_t filters, double matches,
                                         std::uint64_t seed);
+
+/// One of the shapes that `weir bench` runs. Matches grow with the number of filters, as they do from broker to broker.
+std::unique_ptr<Workload> make_system_load(const std::string& shape, std::size_t filters, std::uint64_t seed);
 
 }  // namespace weir::matching
