@@ -72,7 +72,8 @@ void write_standing(Script& script, Workload& workload, std::size_t count) {
 Index loose_summary(Workload& workload, const Script& script, std::size_t filters) {
   Index summary;
   for (std::size_t place = 0; place < filters; ++place)
-    summary.add(place < script.standing.size() ? script.standing[place] : *Filter::parse(workload.selector(place, false)), 0);
+    summary.add(
+        place < script.standing.size() ? script.standing[place] : *Filter::parse(workload.selector(place, false)), 0);
   return summary;
 }
 
@@ -86,7 +87,8 @@ Event next_event(Workload& workload, Index& summary) {
 
 Script write_script(const Options& options) {
   constexpr std::size_t kUnchanging = 20;
-  const auto workload = make_workload(options.shape, options.filters * std::max<std::size_t>(1, options.pulled), options.matches, options.seed);
+  const auto workload = make_workload(options.shape, options.filters * std::max<std::size_t>(1, options.pulled),
+                                      options.matches, options.seed);
   Script script;
   write_standing(script, *workload, options.filters);
   Index summary = loose_summary(*workload, script, options.filters * options.pulled);
@@ -97,8 +99,8 @@ Script write_script(const Options& options) {
     while (script.change_count < options.changes_per_event * event) {
       const std::uint32_t place = kUnchanging + random() % (options.filters - kUnchanging);
       const auto [selector, fresh] = workload->change(place, random() % 9 == 0);
-      script.changes.push_back({event / options.batch * options.batch + options.batch - 1, place,
-                                *Filter::parse(selector), fresh});
+      script.changes.push_back(
+          {event / options.batch * options.batch + options.batch - 1, place, *Filter::parse(selector), fresh});
       script.change_count += fresh ? 2 : 1;
     }
   }
@@ -110,20 +112,25 @@ Script write_script(const Options& options) {
   return script;
 }
 
+struct Time {
+  double ns = 0;
+  double least_ns = 0;  ///< Counting each operation at the least that it has taken in any run so far.
+};
+
 /// Times every operation, the clock's own cost included. Another process can lengthen any of them, but hardly the same
 /// one in every run, so the least time that each has taken is kept too.
 class Stopwatch {
  public:
   void next_run() { operation_ = 0, slowest_ns = 0; }
-  void time(double& total_ns, auto operation) {
+  void time(Time& total, auto operation) {
     const double start = now_ns();
     operation();
     const double took = now_ns() - start;
-    total_ns += took;
+    total.ns += took;
     slowest_ns = std::max(slowest_ns, took);
     if (operation_ == least_ns_.size()) least_ns_.push_back(took);
     float& least = least_ns_[operation_++];
-    least = std::min<float>(least, took);
+    total.least_ns += least = std::min<float>(least, took);
   }
   double slowest_repeatable_ns() const { return std::ranges::max(least_ns_); }
 
@@ -135,13 +142,13 @@ class Stopwatch {
 };
 
 struct Totals {
-  double load_ns = 0, match_ns = 0, change_ns = 0, bytes = 0;
+  Time load, match, change;
+  double bytes = 0;
   std::uint64_t matches = 0, checksum = 0;
 
-  void count(std::vector<std::uint32_t>& tags, std::size_t event) {
+  void count(Matches::Tags tags, std::size_t event) {
     matches += tags.size();
     for (const std::uint32_t tag : tags) checksum += (tag + 1) * (event + 1);
-    tags.clear();
   }
 };
 
@@ -154,11 +161,11 @@ void evict() {
 Totals run_index(const Options& options, const Script& script, Stopwatch& watch) {
   Totals totals;
   std::vector<Index::Handle> handles(options.filters);
-  std::vector<std::vector<std::uint32_t>> tags(options.batch);
+  Matches tags;
   const double heap = heap_bytes();
   Index index(*std::ranges::find(match::usable_kernels(), options.kernels, &match::Kernels::name));
   for (std::uint32_t place = 0; place < options.filters; ++place)
-    watch.time(totals.load_ns, [&] { handles[place] = index.add(script.standing[place], place); });
+    watch.time(totals.load, [&] { handles[place] = index.add(script.standing[place], place); });
 
   std::deque<Index::Handle> outgoing;
   const auto apply = [&](const Script::Change& change) {
@@ -176,13 +183,13 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
     if (options.evict_every && first % options.evict_every == 0) evict();
     // A broker has just read them from a socket.
     for (const Bytes event : events) WEIR_CHECK(validate_event(event).code == Code::ok);
-    watch.time(totals.match_ns, [&] { index.match(events, tags); });
+    watch.time(totals.match, [&] { index.match(events, tags); });
     for (std::size_t i = 0; i < events.size(); ++i) totals.count(tags[i], first + i);
     for (; change != script.changes.end() && change->after_event < first + events.size(); ++change) {
       // A broker has just looked the handle up and parsed the filter, so neither is the index's cache miss.
       WEIR_CHECK(handles[change->place] <= options.filters + options.lag + 1);
       change->filter.terms();
-      watch.time(totals.change_ns, [&] { apply(*change); });
+      watch.time(totals.change, [&] { apply(*change); });
     }
   }
   totals.bytes = heap_bytes() - heap;
@@ -198,10 +205,11 @@ Totals run_yardstick(const Script& script) {
   for (std::uint32_t place = 0; place < held.size(); ++place) scan.add(held[place], place);
   auto change = script.changes.begin();
   for (std::size_t i = 0; i < script.events.size(); ++i) {
-    watch.time(totals.match_ns, [&] { scan.match(script.events[i], tags); });
+    watch.time(totals.match, [&] { scan.match(script.events[i], tags); });
     totals.count(tags, i);
+    tags.clear();
     for (; change != script.changes.end() && change->after_event == i; ++change)
-      watch.time(totals.change_ns, [&] {
+      watch.time(totals.change, [&] {
         scan.remove(std::exchange(held[change->place], change->filter), change->place);
         scan.add(change->filter, change->place);
       });
@@ -222,14 +230,16 @@ void run(const Options& options) {
         R"("slowest_repeatable_us": {:.0f}, "index_bytes": {:.0f}, "filter_bytes": {:.0f}, "parse_ns": {:.0f}, )"
         R"("validate_ns": {:.0f})",
         options.shape, options.filters, options.seed, options.kernels, options.batch, options.lag, options.evict_every,
-        run, index.matches / events, index.match_ns / events, index.change_ns / changes,
-        index.load_ns / options.filters, watch.slowest_ns / 1e3, watch.slowest_repeatable_ns() / 1e3,
+        run, index.matches / events, index.match.ns / events, index.change.ns / changes,
+        index.load.ns / options.filters, watch.slowest_ns / 1e3, watch.slowest_repeatable_ns() / 1e3,
         index.bytes / options.filters, script.filter_bytes, script.parse_ns, script.validate_ns);
+    fmt::print(R"(, "least_event_ns": {:.0f}, "least_change_ns": {:.0f}, "least_load_ns": {:.0f})",
+               index.match.least_ns / events, index.change.least_ns / changes, index.load.least_ns / options.filters);
     if (options.yardstick) {
       const Totals scan = run_yardstick(script);
       WEIR_CHECK(scan.matches == index.matches && scan.checksum == index.checksum);
-      fmt::print(R"(, "scan_event_ns": {:.0f}, "scan_change_ns": {:.0f})", scan.match_ns / events,
-                 scan.change_ns / changes);
+      fmt::print(R"(, "scan_event_ns": {:.0f}, "scan_change_ns": {:.0f})", scan.match.ns / events,
+                 scan.change.ns / changes);
     }
     fmt::print("}}\n");
     std::fflush(stdout);
@@ -254,7 +264,8 @@ int main(int argc, char** argv) {
   app.add_option("--changes", options.changes_per_event, "For each event");
   app.add_option("--runs", options.runs);
   app.add_option("--seed", options.seed);
-  app.add_option("--batch", options.batch, "Events matched in one call")->check(CLI::PositiveNumber);
+  app.add_option("--batch", options.batch, "Events matched in one call")
+      ->check(CLI::Range(std::size_t{1}, Matches::kMostEvents));
   app.add_option("--lag", options.lag, "As at an edge, keep a modified filter's old version for this many changes");
   app.add_option("--evict-every", options.evict_every, "Empty the core's caches after this many events");
   app.add_option("--pulled", options.pulled, "As at an edge, see only events that this many times the filters want");

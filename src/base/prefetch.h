@@ -15,4 +15,7 @@ inline constexpr auto prefetch = [](const void* address, std::size_t bytes = 1) 
     asm volatile("prefetcht0 (%0)" : : "r"(line));
 };
 
+/// The same for one line.
+inline void prefetch_line(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
+
 }  // namespace weir

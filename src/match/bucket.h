@@ -2,13 +2,12 @@
 
 #include <algorithm>
 #include <span>
-#include <vector>
 
 #include "match/node.h"
 
 namespace weir::match {
 
-/// The trees of one key, one for each layout. Nearly always there is just one, which is then held in place.
+/// The trees of one key, one for each layout. Most often there is just one, which is then held in place.
 /// Plain data, so that tables can move it about: its owner calls destroy().
 class Bucket {
  public:
@@ -17,35 +16,42 @@ class Bucket {
 
   Key key() const { return only_.key; }
   bool empty() const { return !only_.root; }
-  std::span<Tree> trees() { return has_several() ? std::span(several()) : std::span(&only_, !empty()); }
+  bool has_several() const { return only_.layout == kSeveral; }
+  std::span<Tree> trees() { return has_several() ? several() : std::span(&only_, !empty()); }
 
   /// If there is no such tree, makes one with no root, which the caller must give it at once.
   Tree& tree(LayoutId layout) {
     for (Tree& tree : trees())
       if (tree.layout == layout) return tree;
     if (empty()) return only_.layout = layout, only_;
-    if (!has_several()) only_ = {key(), reinterpret_cast<Node*>(new std::vector<Tree>{only_}), kSeveral};
-    return several().emplace_back(Tree{key(), nullptr, layout});
+    resize(trees().size() + 1);
+    return several().back() = {key(), 0, layout};
   }
 
   /// Forgets a tree that has lost its root.
   void drop(Tree& tree) {
     if (!has_several()) return;
-    std::vector<Tree>* trees = &several();
-    tree = trees->back();
-    trees->pop_back();
-    if (trees->size() == 1) only_ = trees->front(), delete trees;
+    tree = several().back();
+    resize(several().size() - 1);
   }
 
   void destroy() {
-    if (has_several()) delete &several();
+    if (has_several()) delete[] several().data();
   }
 
  private:
   static constexpr LayoutId kSeveral = (1 << 27) - 1;
+  using Gate = decltype(Tree::gate);
 
-  bool has_several() const { return only_.layout == kSeveral; }
-  std::vector<Tree>& several() { return *reinterpret_cast<std::vector<Tree>*>(only_.root); }
+  /// Where they are is kept in place of the gate.
+  std::span<Tree> several() const { return std::bit_cast<std::span<Tree>>(only_.gate); }
+
+  void resize(std::size_t count) {
+    Bucket old = *this;
+    if (count > 1) only_ = {key(), ~NodeId{}, kSeveral, 0, std::bit_cast<Gate>(std::span(new Tree[count], count))};
+    std::copy_n(old.trees().begin(), std::min(count, old.trees().size()), count > 1 ? several().data() : &only_);
+    old.destroy();
+  }
 
   Tree only_;
 };

@@ -7,18 +7,25 @@ namespace weir::match {
 namespace {
 
 void assign_columns(Layout& layout, std::span<const Use> uses) {
+  static constexpr const Positions* kSpare = &Positions::kZero;
+  layout.positions.fill(&kSpare), layout.signs.fill(1);
   Geometry& geometry = layout.geometry;
   for (const Role role : {Role::band, Role::floor, Role::ceiling, Role::required}) {
     for (std::size_t i = 0; i < uses.size(); ++i) {
       if (uses[i].role != role) continue;
-      const double* position = layout.axes[i]->position.data();
+      const auto add_column = [&](float sign) {
+        layout.positions[geometry.columns] = &layout.axes[i]->positions;
+        layout.signs[geometry.columns++] = sign;
+      };
       layout.first_columns[i] = geometry.columns;
-      if (role != Role::ceiling) layout.positions[geometry.columns++] = position;
-      if (role == Role::ceiling || role == Role::band) layout.positions[geometry.columns++] = position + 1;
+      if (role != Role::ceiling) add_column(1);
+      if (role == Role::ceiling || role == Role::band) add_column(-1);
       geometry.bands += role == Role::band;
       geometry.thresholds += role == Role::floor || role == Role::ceiling;
     }
   }
+  // It is by their bounds that a search tells the lanes in use from the rest.
+  geometry.columns = std::max<std::uint8_t>(geometry.columns, 1);
 }
 
 void assign_anchor(Layout& layout, std::span<const Use> uses) {
@@ -29,7 +36,15 @@ void assign_anchor(Layout& layout, std::span<const Use> uses) {
   if (anchor != uses.end()) layout.anchor = layout.axes[anchor - uses.begin()];
 }
 
+constexpr Positions all_at(float position) {
+  Positions positions;
+  positions.rounded.fill(position), positions.exact.fill(position);
+  return positions;
+}
+
 }  // namespace
+
+constinit const Positions Positions::kNowhere = all_at(kUnusedLane), Positions::kZero = all_at(0);
 
 void Variety::observe(Key key) {
   const std::uint64_t hash = scramble(key + 1);
@@ -44,7 +59,8 @@ double Variety::estimate() const {
 
 Layout& Catalog::layout(std::span<const Use> uses) {
   signature_.clear();
-  for (const auto [dimension, role] : uses) {
+  for (const auto [dimension, role, origin] : uses) {
+    signature_.append_fixed(origin);
     signature_.append_fixed(std::array<std::uint8_t, 4>{static_cast<std::uint8_t>(role),
                                                         static_cast<std::uint8_t>(dimension->facet), dimension->length,
                                                         static_cast<std::uint8_t>(dimension->attribute.size())});
@@ -62,7 +78,10 @@ Layout& Catalog::add_layout(std::span<const Use> uses) {
   layout.signature = signature_.view();
   by_signature_.emplace(layout.signature, &layout);
 
-  for (const Use& use : uses) layout.axes.push_back(&acquire(*use.dimension));
+  for (const Use& use : uses) {
+    layout.axes.emplace_back(&acquire(use))->placing_layouts += use.role != Role::key;
+    layout.roles.push_back(use.role);
+  }
   layout.first_columns.resize(uses.size());
   assign_columns(layout, uses);
   assign_anchor(layout, uses);
@@ -70,7 +89,10 @@ Layout& Catalog::add_layout(std::span<const Use> uses) {
 }
 
 void Catalog::forget(Layout& layout) {
-  for (Axis* axis : layout.axes) release(*axis);
+  for (std::size_t i = 0; i < layout.axes.size(); ++i) {
+    layout.axes[i]->placing_layouts -= layout.roles[i] != Role::key;
+    release(*layout.axes[i]);
+  }
   by_signature_.erase(layout.signature);
   layouts_[free_ids_.emplace_back(layout.id)].reset();
 }
@@ -81,18 +103,33 @@ std::span<const std::unique_ptr<Axis>> Catalog::axes_of(Bytes attribute) const {
   return found->second;
 }
 
-Axis* Catalog::find(const Dimension& dimension) const {
+Axis* Catalog::find(const Dimension& dimension, double origin) const {
   for (const auto& axis : axes_of(dimension.attribute))
-    if (axis->dimension.facet == dimension.facet && axis->dimension.length == dimension.length) return axis.get();
+    if (axis->dimension.facet == dimension.facet && axis->dimension.length == dimension.length &&
+        axis->origin == origin)
+      return axis.get();
   return nullptr;
 }
 
-Axis& Catalog::acquire(const Dimension& dimension) {
-  Axis* axis = find(dimension);
+// Subtracting is exact within a factor of two, and further off it still keeps numbers outside the band.
+double Catalog::origin_for(const Dimension& dimension, Interval band) const {
+  constexpr double kNarrow = 0x1p-18, kNear = 0x1p-6;
+  constexpr std::size_t kMostOrigins = 4;
+  const double width = band.high - band.low, size = std::abs(band.low);
+  if (dimension.facet != Facet::number || !(width > 0 && width < kNarrow * size)) return 0;
+  std::size_t origins = 0;
+  for (const auto& axis : axes_of(dimension.attribute)) {
+    if (std::abs(band.low - axis->origin) < kNear * size) return axis->origin;
+    origins += axis->origin != 0;
+  }
+  return origins < kMostOrigins ? band.low : 0;
+}
+
+Axis& Catalog::acquire(const Use& use) {
+  Axis* axis = find(*use.dimension, use.origin);
   if (!axis) {
-    axis = axes_[dimension.attribute].emplace_back(std::make_unique<Axis>(dimension, pool_)).get();
-    axis->clear_position();
-    ++version_;
+    auto& siblings = axes_[use.dimension->attribute];
+    axis = siblings.emplace_back(std::make_unique<Axis>(*use.dimension, use.origin, pool_, ++version_)).get();
   }
   ++axis->layouts;
   return *axis;

@@ -6,8 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "filter/dimension.h"
+#include "filter/term.h"
 #include "match/key_table.h"
+#include "match/matches.h"
 #include "match/odds.h"
 
 namespace weir::match {
@@ -23,23 +24,36 @@ class Variety {
   std::array<std::uint32_t, 16> least_;
 };
 
+/// Where each of a group of events lies on an axis. NaN, which passes no bound, for one that has no value there.
+struct alignas(64) Positions {
+  std::array<float, Matches::kMostEvents> rounded;
+  std::array<double, Matches::kMostEvents> exact;
+
+  static const Positions kNowhere, kZero;
+};
+
 /// A dimension that some filter in the index uses.
 struct Axis {
-  Axis(Dimension dimension, Pool& pool) : dimension(std::move(dimension)), keyed(pool) {}
+  Axis(Dimension dimension, double origin, Pool& pool, std::uint64_t serial)
+      : origin(origin), keyed(pool), serial(serial), dimension(std::move(dimension)) {
+    positions = absent();
+  }
   ~Axis() { unkeyed.destroy(); }
 
-  /// Where the event being matched lies, and the negative of that. NaN, which passes no bound, if it has no value here.
-  std::array<double, 2> position;
-  Dimension dimension;
-  KeyTable keyed;  ///< Rows anchored at one key of this axis.
-  Bucket unkeyed;  ///< Rows that have no set to anchor them, but need some value on this axis.
-  Variety variety;
-  std::size_t layouts = 0;
-
-  void clear_position() {
-    const double absent = dimension.facet == Facet::presence ? 0 : std::numeric_limits<double>::quiet_NaN();
-    position = {absent, -absent};
+  const Positions* absent() const {
+    return dimension.facet == Facet::presence ? &Positions::kZero : &Positions::kNowhere;
   }
+
+  const Positions* positions;  ///< Of the events being matched: either absent() or `lent`.
+  Positions* lent = nullptr;
+  double origin;  ///< What numbers are measured from. See Catalog::origin_for().
+  std::size_t layouts = 0;
+  std::size_t placing_layouts = 0;  ///< Those that use it for anything but keys.
+  Bucket unkeyed;                   ///< Rows that have no set to anchor them, but need some value on this axis.
+  KeyTable keyed;                   ///< Rows anchored at one key of this axis.
+  std::uint64_t serial;
+  Dimension dimension;
+  Variety variety;
 };
 
 /// How one constraint of a term is held.
@@ -55,11 +69,14 @@ enum class Role : std::uint8_t {
 struct Use {
   const Dimension* dimension;
   Role role;
+  double origin = 0;
 };
 
 /// A way of laying rows out, shared by all terms that put the same dimensions to the same uses.
 struct Layout {
-  std::array<const double*, kMaxColumns> positions;  ///< For each column, the event's value.
+  /// For each column, where to find the events' values, and what to multiply them by. Spare columns hold zeros.
+  std::array<const Positions* const*, kMaxColumns> positions;
+  Row signs;
   Geometry geometry;
   LayoutId id = 0;
   Axis* anchor = nullptr;  ///< Null if an event with no attributes at all could match.
@@ -67,6 +84,7 @@ struct Layout {
   std::size_t trees = 0;
 
   std::vector<Axis*> axes;                  ///< For each Use.
+  std::vector<Role> roles;                  ///< Likewise.
   std::vector<std::uint8_t> first_columns;  ///< Likewise.
   std::string signature;
 };
@@ -83,7 +101,11 @@ class Catalog {
   void forget(Layout& layout);
 
   std::span<const std::unique_ptr<Axis>> axes_of(Bytes attribute) const;
-  Axis* find(const Dimension& dimension) const;
+  Axis* find(const Dimension& dimension, double origin = 0) const;
+
+  /// Floats cannot tell apart narrow bands far from zero, such as spans of time. Those get an axis of their own that
+  /// is measured from somewhere near them. For any other band this is zero.
+  double origin_for(const Dimension& dimension, Interval band) const;
 
   /// Rows that need no attribute to be present.
   Bucket& everywhere() { return everywhere_; }
@@ -100,7 +122,7 @@ class Catalog {
   using ByName = boost::unordered_flat_map<std::string, T, Hash, std::equal_to<>>;
 
   Layout& add_layout(std::span<const Use> uses);
-  Axis& acquire(const Dimension& dimension);
+  Axis& acquire(const Use& use);
   void release(Axis& axis);
 
   Pool& pool_;

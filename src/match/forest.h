@@ -1,7 +1,7 @@
 #pragma once
 
 #include "match/kernels.h"
-#include "match/node.h"
+#include "match/lanes.h"
 #include "match/odds.h"
 #include "match/pool.h"
 #include "match/records.h"
@@ -25,8 +25,8 @@ class Forest {
 
   struct Descent {
     Tree* tree;
-    Node* beside = nullptr;  ///< A leaf in which the like handle has a row.
-    Node* node = nullptr;    ///< How far the descent has come.
+    NodeId beside = 0;  ///< A leaf in which the like handle has a row.
+    NodeId node = 0;    ///< How far the descent has come.
     bool overwrote = false;
   };
 
@@ -34,23 +34,26 @@ class Forest {
   void plant(Tree& tree, const Geometry& geometry);
 
   /// Adds the row to each of up to kTogether different trees, and the leaves to the entry's record, in the same order.
-  void insert(std::span<Descent> descents, Geometry& geometry, const Row& row, Entry entry, Likeness like);
-
-  static void prefetch_for_erase(const Node& leaf, std::uint32_t handle);
+  void insert(std::span<Descent> descents, Geometry& geometry, Lane& lane, Likeness like);
 
   /// Takes one entry of `handle` out of `leaf`, whose record has already forgotten it.
-  void erase(Tree& tree, Geometry& geometry, Node* leaf, std::uint32_t handle);
+  void erase(Tree& tree, Geometry& geometry, Node& leaf, std::uint32_t handle);
 
  private:
+  Node& at(NodeId id) const { return node_at(pool_, id); }
+
   bool is_worth_trying(const Descent& descent, Geometry& geometry, const Row& row, std::uint32_t like);
+  Odds odds_with(const Tree& tree, Geometry& geometry, const Row& row);
   void descend(std::span<Descent> descents, Geometry& geometry, const Row& row);
-  void add_lane(Tree& tree, Geometry& geometry, Node* node, const Row& row, Node::Link link);
-  void split(Tree& tree, Geometry& geometry, Node* node, const Row& row, Node::Link link);
-  void adopt(Node* from, Node* to, Node::Link link);
-  void dissolve(Tree& tree, Geometry& geometry, Node* leaf);
+  void overwrite(Tree& tree, Node& leaf, std::uint32_t handle, const Lane& lane);
+  void add_lane(Tree& tree, Geometry& geometry, Node& node, const Lane& lane);
+  void split(Tree& tree, Geometry& geometry, Node& node, const Lane& added);
+  void adopt(NodeId from, NodeId to, Entry entry);
+  void tighten(Tree& tree, Node* node);
+  void dissolve(Tree& tree, Geometry& geometry, Node& leaf);
   void resize_root(Tree& tree, std::size_t capacity);
-  Node* make_node(const Tree& tree, std::size_t columns, std::size_t capacity, std::size_t height);
-  void free_node(Node* node);
+  Node& make_node(const Tree& tree, std::size_t columns, std::size_t capacity, std::size_t height);
+  void free_node(Node& node);
 
   Pool& pool_;
   Records& records_;

@@ -9,7 +9,8 @@ namespace weir {
 using namespace match;
 
 struct Index::Parts {
-  explicit Parts(const Kernels& kernels) : placer(pool, catalog, records, kernels), lookup(catalog, records, kernels) {}
+  explicit Parts(const Kernels& kernels)
+      : placer(pool, catalog, records, kernels), lookup(pool, catalog, records, kernels) {}
 
   Handle add(const auto& filter_or_term, std::uint32_t tag, Placer::Like like) {
     const Handle handle = records.acquire(tag);
@@ -30,6 +31,7 @@ struct Index::Parts {
   Catalog catalog{pool};
   Placer placer;
   Lookup lookup;
+  Matches of_one_event;
 };
 
 Index::Index() : Index(usable_kernels().front()) {}
@@ -53,14 +55,17 @@ void Index::remove(Handle handle) {
   parts_->records.release(handle);
 }
 
-void Index::match(Bytes event, std::vector<std::uint32_t>& tags) { parts_->lookup.match({&event, 1}, {&tags, 1}); }
-
-void Index::match(std::span<const Bytes> events, std::span<std::vector<std::uint32_t>> tags) {
-  WEIR_CHECK(tags.size() >= events.size());
-  parts_->lookup.match(events, tags);
+void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
+  match({&event, 1}, parts_->of_one_event);
+  const Matches::Tags found = parts_->of_one_event.all();
+  tags.insert(tags.end(), found.begin(), found.end());
 }
 
-void Index::prefetch(Bytes event) { parts_->lookup.prefetch(event); }
+void Index::match(std::span<const Bytes> events, Matches& matches) {
+  WEIR_CHECK(events.size() <= Matches::kMostEvents);
+  parts_->lookup.match(events, matches);
+}
+
 std::size_t Index::size() const { return parts_->records.size(); }
 std::size_t Index::memory_bytes() const { return parts_->pool.bytes_in_use(); }
 

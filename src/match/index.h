@@ -8,6 +8,7 @@
 #include "base/buffer.h"
 #include "filter/filter.h"
 #include "filter/term.h"
+#include "match/matches.h"
 
 namespace weir {
 
@@ -44,11 +45,8 @@ class Index {
   /// Appends the tag of each handle that accepts the event, once for each such handle. Safe on any bytes.
   void match(Bytes event, std::vector<std::uint32_t>& tags);
 
-  /// The same for many events, appending to `tags[i]` for `events[i]`. Their cache misses overlap, so prefer this.
-  void match(std::span<const Bytes> events, std::span<std::vector<std::uint32_t>> tags);
-
-  /// Starts to load the first thing that match() will need, for callers that must match one event at a time.
-  void prefetch(Bytes event);
+  /// The same for up to Matches::kMostEvents. Their cache misses overlap, so prefer this.
+  void match(std::span<const Bytes> events, Matches& matches);
 
   std::size_t size() const;
   /// Of trees, tables and records. Filters themselves are not counted.

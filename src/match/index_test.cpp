@@ -14,7 +14,6 @@ using Tags = std::vector<std::uint32_t>;
 
 Tags matches(Index& index, Bytes event) {
   Tags tags;
-  index.prefetch(event);
   index.match(event, tags);
   return tags;
 }
@@ -141,6 +140,32 @@ TEST(Index, AgreesWithALinearScanOnHugeBoundsAndManyAttributes) {
       });
 }
 
+TEST(Index, AgreesWithALinearScanOnBoundsThatFloatsCannotTellApart) {
+  Twins twins(8);
+  const double places[] = {0, 0.1, -3, 16777216, 1.7e15, 1.71e15, -1.7e15, 4e9, 5e12, 1e-39, 3.4028235e38};
+  const auto near = [&](double place) {
+    const double step = twins.random.below(2) ? std::nextafter(place, INFINITY) - place : std::abs(place) * 0x1p-26;
+    return place + step * (twins.random.below(9) - 4.0);
+  };
+  const auto any_place = [&] { return places[twins.random.below(std::size(places))]; };
+  twins.run(
+      2000,
+      [&] {
+        const double place = any_place();
+        return fmt::format("x {} {:.17e} AND x {} {:.17e} AND y >= {:.17e}",
+                           twins.random.below(2) ? ">" : ">=", near(place),
+                           twins.random.below(2) ? "<" : "<=", near(place), near(any_place()));
+      },
+      [&] { return Event().set("x", near(any_place())).set("y", near(any_place())); });
+}
+
+TEST(Index, TakesAnyNumberAsATag) {
+  Index index;
+  const Index::Handle handle = index.add(*Filter::parse("x > 1"), UINT32_MAX);
+  index.replace(handle, *Filter::parse("x > 2"));
+  EXPECT_THAT(matches(index, Event().set("x", 3).bytes()), ElementsAre(UINT32_MAX));
+}
+
 TEST(Index, AgreesWithALinearScanWhenOnlyBoundsMove) {
   Twins twins(7);
   const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
@@ -195,10 +220,16 @@ TEST(Index, MatchesABatchAsItWouldEachEvent) {
   Index index;
   for (std::uint32_t tag = 0; tag < 1000; ++tag) index.add(*Filter::parse(random.selector(2).text), tag);
   std::vector<std::string> events;
-  for (int i = 0; i < 100; ++i) events.emplace_back(random.event().bytes());
-  std::vector<Tags> together(events.size());
-  index.match(std::vector<Bytes>(events.begin(), events.end()), together);
-  for (std::size_t i = 0; i < events.size(); ++i) EXPECT_EQ(together[i], matches(index, events[i]));
+  Matches together;
+  for (std::size_t count = 0; count <= Matches::kMostEvents; ++count) {
+    // Runs of one shape are read together.
+    events.resize(count);
+    for (std::size_t i = 0; i < count; ++i)
+      events[i] = i > 0 && random.below(3) ? events[i - 1] : random.event().bytes();
+    index.match(std::vector<Bytes>(events.begin(), events.end()), together);
+    for (std::size_t i = 0; i < count; ++i)
+      ASSERT_THAT(together[i], testing::ElementsAreArray(matches(index, events[i])));
+  }
 }
 
 TEST(Index, SurvivesDamagedEvents) {

@@ -1,98 +1,98 @@
 #include "match/kernels.h"
 
-#include <immintrin.h>
-
 #include <algorithm>
-#include <bit>
 #include <cstring>
+
+#include "match/instruction_sets.h"
 
 namespace weir::match {
 namespace {
 
-// Each instruction set supplies a vector type, and passing(): a bit for each lane whose row accepts the values.
+/// How many visits before its turn a node starts to load.
+constexpr std::size_t kAhead = 12;
 
-struct Sse2 {
-  using Vector = __m128d;
-  static unsigned passing(const Node& node, const Row& values) {
-    unsigned lanes = 0;
-    for (std::size_t lane = 0; lane < node.capacity; lane += 2) {
-      Vector passed = _mm_castsi128_pd(_mm_set1_epi8(-1));
-      for (std::size_t c = 0; c < node.columns; ++c)
-        passed = _mm_and_pd(passed, _mm_cmple_pd(_mm_load_pd(node.column(c) + lane), _mm_set1_pd(values[c])));
-      lanes |= _mm_movemask_pd(passed) << lane;
+/// Keeps the nodes of a queue loading some way ahead of the one being read.
+class Prefetcher {
+ public:
+  Prefetcher(const Pool& pool, const Probe* probes) : pool_(pool), probes_(probes) {}
+
+  void advance(const Visit* queue, std::size_t size, std::size_t reading) {
+    for (const std::size_t end = std::min(size, reading + kAhead); next_ < end; ++next_) {
+      const Probe& probe = probes_[queue[next_].probe];
+      // By columns and not by lines, so that small nodes and large take the same branches.
+      const float* column = columns_of(pool_, queue[next_].node);
+      for (std::size_t c = 0; c <= probe.columns; ++c, column += probe.capacity) prefetch_line(column);
     }
-    return lanes & ((1u << node.count) - 1);
   }
+
+ private:
+  const Pool& pool_;
+  const Probe* probes_;
+  std::size_t next_ = 0;
 };
 
-struct Avx2 {
-  using Vector = __m256d;
-  [[gnu::target("avx2")]] static unsigned passing(const Node& node, const Row& values) {
-    unsigned lanes = 0;
-    for (std::size_t lane = 0; lane < node.capacity; lane += 4) {
-      Vector passed = _mm256_castsi256_pd(_mm256_set1_epi8(-1));
-      for (std::size_t c = 0; c < node.columns; ++c)
-        passed = _mm256_and_pd(
-            passed, _mm256_cmp_pd(_mm256_load_pd(node.column(c) + lane), _mm256_set1_pd(values[c]), _CMP_LE_OQ));
-      lanes |= _mm256_movemask_pd(passed) << lane;
-    }
-    return lanes & ((1u << node.count) - 1);
-  }
-};
-
-struct Avx512 {
-  using Vector = __m512d;
-  [[gnu::target("avx512f")]] static unsigned passing(const Node& node, const Row& values) {
-    static_assert(kFanout == 16);
-    const unsigned used = (1u << node.count) - 1;
-    const __mmask8 used_low = used, used_high = used >> 8;
-    __mmask8 low = used_low, high = used_high;
-    for (std::size_t c = 0; c < node.columns; ++c) {
-      const Vector value = _mm512_set1_pd(values[c]);
-      low = _mm512_mask_cmp_pd_mask(low, _mm512_maskz_loadu_pd(used_low, node.column(c)), value, _CMP_LE_OQ);
-      high = _mm512_mask_cmp_pd_mask(high, _mm512_maskz_loadu_pd(used_high, node.column(c) + 8), value, _CMP_LE_OQ);
-    }
-    return low | high << 8;
-  }
-};
-
-// Breadth first, so that all the cache misses of one level, in all the trees, are waited for together.
+// Breadth first, so that the cache misses of many trees overlap.
 template <class Isa>
-void search(const Probe* probes, std::vector<Visit>& queue) {
-  for (std::size_t next = 0; next < queue.size(); ++next) {
-    const auto [node, probe] = queue[next];
-    unsigned lanes = Isa::passing(*node, probes[probe].values);
-    const Node::Link* links = node->links();
-    if (node->height > 0) {
-      for (; lanes; lanes &= lanes - 1) {
-        const Node* child = links[std::countr_zero(lanes)].child;
-        prefetch_node(child, node->columns);
-        queue.push_back({child, probe});
-      }
-      continue;
-    }
-    for (Findings& findings = *probes[probe].findings; lanes; lanes &= lanes - 1) {
-      const Entry entry = links[std::countr_zero(lanes)].entry;
-      if (entry.doubtful)
-        findings.doubtful.push_back(entry.handle);
-      else
-        findings.tags->push_back(entry.tag);
-    }
+void search_inner(const Pool& pool, Search& search) {
+  const Probe* probes = search.probes.begin();
+  Prefetcher ahead(pool, probes);
+  for (std::size_t next = 0; next < search.inner.size(); ++next) {
+    ahead.advance(search.inner.begin(), search.inner.size(), next);
+    const auto [node, probe] = search.inner[next];
+    const float* columns = columns_of(pool, node);
+    const auto* links = reinterpret_cast<const NodeId*>(columns + probes[probe].columns * kFanout);
+    const unsigned lanes = Isa::compare(columns, probes[probe]).passed;
+    Visit *inner = search.inner.room(kFanout), *leaves = search.leaves.room(kFanout);
+    const bool to_leaves = is_leaf(links[0]);
+    Isa::follow(links, lanes, probe, to_leaves ? leaves : inner);
+    search.leaves.commit_to(leaves + std::popcount(lanes) * to_leaves);
+    search.inner.commit_to(inner + std::popcount(lanes) * !to_leaves);
+  }
+}
+
+template <class Isa>
+void search(const Pool& pool, Search& search) {
+  const Probe* probes = search.probes.begin();
+  Prefetcher ahead(pool, probes);
+  ahead.advance(search.leaves.begin(), search.leaves.size(), 0);
+  search_inner<Isa>(pool, search);
+
+  const std::span<const Visit> leaves(search.leaves.begin(), search.leaves.size());
+  Hit* hit = search.hits.room(leaves.size());
+  for (std::size_t next = 0; next < leaves.size(); ++next) {
+    ahead.advance(leaves.data(), leaves.size(), next);
+    const Probe& probe = probes[leaves[next].probe];
+    const float* columns = columns_of(pool, leaves[next].node);
+    const auto [passed, tied] = Isa::compare(columns, probe);
+    *hit = {reinterpret_cast<const std::uint32_t*>(columns + probe.columns * probe.capacity), leaves[next],
+            static_cast<std::uint16_t>(passed), static_cast<std::uint16_t>(passed & tied), probe.event};
+    hit += passed != 0;
+  }
+  search.hits.commit_to(hit);
+}
+
+template <class Isa>
+void collect(std::span<const Hit* const> hits, std::uint32_t* links) {
+  for (const Hit* hit : hits) {
+    Isa::pack(hit->links, hit->lanes, links);
+    links += std::popcount(hit->lanes);
   }
 }
 
 // An event that enters a child pays for the new row, and one that enters only because the child was stretched pays for
 // all the rows that were there before. Overstating those keeps siblings from creeping over each other.
 template <class Isa>
-std::size_t choose_child(const Node& node, const Row& row, const Odds& odds) {
+std::size_t choose_child(Node& node, const Row& row, const Odds& odds) {
   using Vector = typename Isa::Vector;
   constexpr double kRowsBefore = 10'000;
+  constexpr std::size_t kWidth = sizeof(Vector) / sizeof(double);
   std::array<double, kFanout> costs;
-  for (std::size_t lane = 0; lane < kFanout; lane += sizeof(Vector) / sizeof(double)) {
-    const auto before = [&](std::size_t c, Vector& bound) { std::memcpy(&bound, node.column(c) + lane, sizeof bound); };
+  Vector cheapest = Vector{} + double{kInfinity};
+  for (std::size_t lane = 0; lane < kFanout; lane += kWidth) {
+    const auto before = [&](std::size_t c, Vector& bound) { Isa::widen(node.column(c) + lane, bound); };
     const auto after = [&](std::size_t c, Vector& bound) {
       before(c, bound);
-      const Vector added = Vector{} + row[c];
+      const Vector added = Vector{} + double{row[c]};
       bound = added < bound ? added : bound;
     };
     Vector now, stretched;
@@ -100,39 +100,37 @@ std::size_t choose_child(const Node& node, const Row& row, const Odds& odds) {
     odds.of(after, stretched);
     const Vector cost = stretched + (stretched - now) * kRowsBefore;
     std::memcpy(&costs[lane], &cost, sizeof cost);
+    cheapest = cost < cheapest ? cost : cheapest;
   }
-  std::size_t best = 0;
-  double least = kUnusedLane;
-  for (std::size_t lane = 0; lane < node.count; ++lane) {
-    best = costs[lane] < least ? lane : best;
-    least = std::min(least, costs[lane]);
-  }
-  return best;
+  double least = cheapest[0];
+  for (std::size_t i = 1; i < kWidth; ++i) least = std::min(least, cheapest[i]);
+  unsigned best = 0;
+  for (std::size_t lane = 0; lane < kFanout; lane += 2)
+    best |= _mm_movemask_pd(_mm_cmpeq_pd(_mm_loadu_pd(&costs[lane]), _mm_set1_pd(least))) << lane;
+  return std::countr_zero(best & ((1u << node.count) - 1)) % kFanout;
 }
 
 // `flatten` compiles the whole of a template for the caller's instruction set.
-[[gnu::target("avx2,bmi"), gnu::flatten]] void search_avx2(const Probe* probes, std::vector<Visit>& queue) {
-  search<Avx2>(probes, queue);
-}
-[[gnu::target("avx512f,bmi"), gnu::flatten]] void search_avx512(const Probe* probes, std::vector<Visit>& queue) {
-  search<Avx512>(probes, queue);
-}
-[[gnu::target("avx2"), gnu::flatten]] std::size_t choose_avx2(const Node& node, const Row& row, const Odds& odds) {
-  return choose_child<Avx2>(node, row, odds);
-}
-[[gnu::target("avx512f"), gnu::flatten]] std::size_t choose_avx512(const Node& node, const Row& row, const Odds& odds) {
-  return choose_child<Avx512>(node, row, odds);
-}
+#define WEIR_KERNELS(Isa, features)                                                                                    \
+  [[gnu::target(features), gnu::flatten]] void search_##Isa(const Pool& pool, Search& all) { search<Isa>(pool, all); } \
+  [[gnu::target(features), gnu::flatten]] void collect_##Isa(std::span<const Hit* const> hits, std::uint32_t* links) { \
+    collect<Isa>(hits, links);                                                                                         \
+  }                                                                                                                    \
+  [[gnu::target(features), gnu::flatten]] std::size_t choose_##Isa(Node& node, const Row& row, const Odds& odds) {     \
+    return choose_child<Isa>(node, row, odds);                                                                         \
+  }
+WEIR_KERNELS(Avx2, "avx2,bmi,bmi2,popcnt")
+WEIR_KERNELS(Avx512, "avx512f,bmi,bmi2,popcnt")
 
-constexpr Kernels kKernels[] = {{"avx512", search_avx512, choose_avx512},
-                                {"avx2", search_avx2, choose_avx2},
-                                {"sse2", search<Sse2>, choose_child<Sse2>}};
+constexpr Kernels kKernels[] = {{"avx512", search_Avx512, collect_Avx512, choose_Avx512},
+                                {"avx2", search_Avx2, collect_Avx2, choose_Avx2},
+                                {"sse2", search<Sse2>, collect<Sse2>, choose_child<Sse2>}};
 
 }  // namespace
 
 std::span<const Kernels> usable_kernels() {
   __builtin_cpu_init();
-  const bool avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi");
+  const bool avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") && __builtin_cpu_supports("bmi2");
   return std::span(kKernels).subspan(!avx2 ? 2 : !__builtin_cpu_supports("avx512f") ? 1 : 0);
 }
 

@@ -1,39 +1,60 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
 #include "match/node.h"
 #include "match/odds.h"
+#include "match/scratch.h"
 
 namespace weir::match {
 
-/// What has been found for one event.
-struct Findings {
-  std::vector<std::uint32_t>* tags = nullptr;
-  std::vector<std::uint32_t> doubtful;  ///< Handles.
-};
+struct Layout;
 
 /// One event's way through one tree.
-struct Probe {
-  Probe() {}  // Leaves the values unset, as they are made millions of times a second.
-  Findings* findings;
+struct alignas(64) Probe {
   Row values;
+  const Layout* layout;
+  std::uint8_t event, columns;
+  std::uint8_t capacity;  ///< Of every node in the tree.
 };
 
 /// A node that a probe has yet to read.
 struct Visit {
-  const Node* node;
-  std::size_t probe;
+  NodeId node;
+  std::uint32_t probe;
+};
+
+/// Not std::popcount, which is a call unless the whole program may assume the instruction.
+inline unsigned count_lanes(unsigned lanes) {
+  lanes -= lanes >> 1 & 0x5555;
+  lanes = (lanes & 0x3333) + (lanes >> 2 & 0x3333);
+  return ((lanes + (lanes >> 4)) & 0x0f0f) * 0x0101 >> 8 & 0xff;
+}
+
+/// A leaf in which some rows accept an event, as far as floats can tell.
+struct Hit {
+  const std::uint32_t* links;
+  Visit visit;
+  std::uint16_t lanes;
+  std::uint16_t tied;  ///< Those of `lanes` whose residuals have the last word.
+  std::uint8_t event;
+};
+
+struct Search {
+  Scratch<Probe> probes;
+  Scratch<Visit> inner, leaves;
+  Scratch<Hit> hits;
 };
 
 /// The inner loops, compiled once for each instruction set. All give the same results, to the bit.
 struct Kernels {
   const char* name;
-  /// Makes the visits in `queue` and all that follow from them, to find the entries that accept each probe's values.
-  void (*search)(const Probe* probes, std::vector<Visit>& queue);
+  /// Makes the visits and all that follow from them, and adds the hits.
+  void (*search)(const Pool& pool, Search& search);
+  /// Writes out the links of each hit's lanes, and up to kFanout words of rubbish after them.
+  void (*collect)(std::span<const Hit* const> hits, std::uint32_t* links);
   /// The child of an inner node in which a new row would cost events least.
-  std::size_t (*choose_child)(const Node& node, const Row& row, const Odds& odds);
+  std::size_t (*choose_child)(Node& node, const Row& row, const Odds& odds);
 };
 
 /// Those that this processor can run, fastest first.

@@ -14,7 +14,7 @@ std::uint64_t secret_seed() {
   return seed;
 }
 
-std::size_t segment_bytes(std::size_t slots) { return Pool::kAlignment + slots * sizeof(Bucket); }
+std::size_t segment_lines(std::size_t slots) { return 1 + Pool::lines_for(slots * sizeof(Bucket)); }
 
 }  // namespace
 
@@ -28,7 +28,7 @@ KeyTable::~KeyTable() {
     Segment* segment = directory_[place];
     if (place >> segment->depth) continue;
     for (Bucket& bucket : std::span(segment->slots(), mask_ + 1)) bucket.destroy();
-    pool_.free(segment, segment_bytes(mask_ + 1));
+    pool_.free(segment->line, segment_lines(mask_ + 1));
   }
 }
 
@@ -47,14 +47,15 @@ void KeyTable::erase(Bucket& bucket) {
   Bucket* slots = segment->slots();
   std::size_t gap = &bucket - slots;
   for (std::size_t at = (gap + 1) & mask_; !slots[at].empty(); at = (at + 1) & mask_) {
-    if (((at - hash_of(slots[at].key())) & mask_) < ((at - gap) & mask_)) continue;
+    if (((at - home_of(hash_of(slots[at].key()))) & mask_) < ((at - gap) & mask_)) continue;
     slots[gap] = std::exchange(slots[at], Bucket());
     gap = at;
   }
 }
 
 KeyTable::Segment* KeyTable::make_segment(std::uint32_t depth) {
-  auto* segment = new (pool_.allocate(segment_bytes(mask_ + 1))) Segment{depth};
+  const Pool::Line line = pool_.allocate(segment_lines(mask_ + 1));
+  auto* segment = new (pool_[line]) Segment{line, depth};
   std::uninitialized_default_construct_n(segment->slots(), mask_ + 1);
   return segment;
 }
@@ -80,7 +81,7 @@ void KeyTable::grow(std::uint64_t hash) {
     find(bucket.key()) = bucket;
     ++segment_of(hash_of(bucket.key()))->size;
   }
-  pool_.free(old, segment_bytes(old_slots));
+  pool_.free(old->line, segment_lines(old_slots));
 }
 
 }  // namespace weir::match

@@ -22,18 +22,37 @@ class KeyTable {
 
   bool empty() const { return size_ == 0; }
 
+  /// A look for a key, in steps that each wait for one cache line at most. Valid until the table changes.
+  struct Cursor {
+    Key key;
+    Bucket* slots;
+    std::uint16_t home, mask;
+
+    /// The key's bucket or an empty one, if its first line has either. Otherwise starts to load the next line.
+    Bucket& guess() const {
+      Bucket* slot = slots + home;
+      slot += !ends_at(*slot);
+      prefetch_line(slots + ((home + 2 * !ends_at(*slot)) & mask));
+      return *slot;
+    }
+    Bucket& finish() const {
+      std::size_t at = home;
+      while (!ends_at(slots[at])) at = (at + 1) & mask;
+      return slots[at];
+    }
+    bool ends_at(const Bucket& slot) const { return slot.empty() | (slot.key() == key); }
+  };
+
+  /// Starts to load the key's first line.
+  Cursor start(Key key) const {
+    const std::uint64_t hash = hash_of(key);
+    const Cursor cursor{key, segment_of(hash)->slots(), home_of(hash), static_cast<std::uint16_t>(mask_)};
+    prefetch_line(cursor.slots + cursor.home);
+    return cursor;
+  }
+
   /// The key's bucket, or else an empty one.
-  Bucket& find(Key key) const {
-    const std::uint64_t hash = hash_of(key);
-    Bucket* slots = segment_of(hash)->slots();
-    std::size_t at = hash & mask_;
-    while (!slots[at].empty() && slots[at].key() != key) at = (at + 1) & mask_;
-    return slots[at];
-  }
-  void prefetch(Key key) const {
-    const std::uint64_t hash = hash_of(key);
-    weir::prefetch(segment_of(hash)->slots() + (hash & mask_));
-  }
+  Bucket& find(Key key) const { return start(key).finish(); }
 
   /// A new bucket is empty, and must be filled before the next call.
   Bucket& find_or_add(Key key);
@@ -42,12 +61,15 @@ class KeyTable {
 
  private:
   /// Followed in memory by its slots, which are probed linearly.
-  struct alignas(Pool::kAlignment) Segment {
+  struct alignas(Pool::kLineBytes) Segment {
+    Pool::Line line;
     std::uint32_t depth = 0, size = 0;
     Bucket* slots() { return reinterpret_cast<Bucket*>(this + 1); }
   };
 
   std::uint64_t hash_of(Key key) const { return scramble(key ^ seed_); }
+  /// The first of the two slots in a line.
+  std::uint16_t home_of(std::uint64_t hash) const { return hash & (mask_ - 1); }
   std::size_t place_of(std::uint64_t hash) const { return hash >> 32 & (directory_.size() - 1); }
   Segment* segment_of(std::uint64_t hash) const { return directory_[place_of(hash)]; }
   Segment* make_segment(std::uint32_t depth);

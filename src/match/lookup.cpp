@@ -1,101 +1,149 @@
 #include "match/lookup.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
+#include <numeric>
 
 namespace weir::match {
 
-void Lookup::match(std::span<const Bytes> events, std::span<std::vector<std::uint32_t>> tags) {
-  for (std::size_t first = 0; first < events.size(); first += kTogether) {
-    const std::size_t count = std::min(kTogether, events.size() - first);
-    for (std::size_t i = 1; i < count; ++i) prefetch(events[first + i]);
-    for (std::size_t i = 0; i < count; ++i) {
-      findings_[i].tags = &tags[first + i];
-      start_probes(events[first + i], findings_[i]);
-    }
-    if (queue_.empty()) continue;
-    kernels_.search(probes_.data(), queue_);
-    probes_.clear(), queue_.clear();
-    prefetch_checks(std::span(findings_).first(count));
-    for (std::size_t i = 0; i < count; ++i)
-      if (!findings_[i].doubtful.empty()) settle_doubts(events[first + i], findings_[i]);
-  }
+void Lookup::match(std::span<const Bytes> events, Matches& matches) {
+  count_ = events.size();
+  std::ranges::copy(events, events_.begin());
+  readout_.read(std::span(events_).first(count_));
+  probe_unkeyed(catalog_.everywhere());
+  for (Axis* axis : readout_.unkeyed_axes()) probe_unkeyed(axis->unkeyed);
+  probe_keyed();
+  kernels_.search(pool_, search_);
+  break_ties();
+  collect(matches);
+  settle_doubts(matches);
+  readout_.clear();
+  search_.probes.clear(), search_.inner.clear(), search_.leaves.clear(), search_.hits.clear();
 }
 
-void Lookup::prefetch(const EventView& event) {
-  for (const Reading& reading : shapes_.readings(event)) {
-    const KeyTable& table = reading.axis->keyed;
-    if (table.empty()) continue;
-    if (const std::optional<Key> key = reading.key(event)) table.prefetch(*key);
+// Writes the probe and its visit whether or not the gate is open, as a branch on that could not be foreseen.
+[[gnu::always_inline]] inline void Lookup::probe(const Tree& tree, std::size_t event) {
+  const Layout& layout = catalog_[tree.layout];
+  const auto value = [&](std::size_t c) { return (*layout.positions[c])->rounded[event]; };
+  const auto four_values = [&](std::size_t c) {
+    return _mm_mul_ps(_mm_setr_ps(value(c), value(c + 1), value(c + 2), value(c + 3)), _mm_loadu_ps(&layout.signs[c]));
+  };
+  Probe* probe = search_.probes.room(1);
+  const __m128 first = four_values(0);
+  _mm_store_ps(probe->values.data(), first);
+  __m128 passed = _mm_cmple_ps(_mm_load_ps(tree.gate.data()), first);
+  for (std::size_t c = kGateColumns; c < layout.geometry.columns; c += 4) {
+    const __m128 more = four_values(c);
+    _mm_store_ps(&probe->values[c], more);
+    passed = _mm_and_ps(passed, _mm_cmpord_ps(more, more));
   }
+  const bool open = _mm_movemask_ps(passed) == 0xf;
+  probe->layout = &layout, probe->event = event;
+  probe->columns = layout.geometry.columns, probe->capacity = tree.root_capacity;
+
+  Scratch<Visit>& queue = is_leaf(tree.root) ? search_.leaves : search_.inner;
+  Visit* visit = queue.room(1);
+  *visit = {tree.root, static_cast<std::uint32_t>(search_.probes.size())};
+  queue.commit_to(visit + open);
+  search_.probes.commit_to(probe + open);
 }
 
-void Lookup::start_probes(const EventView& event, Findings& findings) {
-  const std::span<const Reading> readings = shapes_.readings(event);
-  buckets_.clear();
-  bool has_infixes = false;
-  for (const Reading& reading : readings) {
-    Axis& axis = *reading.axis;
-    has_infixes |= reading.facet == Facet::infix;
-    const std::optional<Key> key = reading.key(event);
-    if (!key) continue;
-    const double position = position_of(reading.facet, *key);
-    axis.position = {position, -position};
-    if (!axis.unkeyed.empty()) buckets_.push_back(&axis.unkeyed);
-    if (!axis.keyed.empty()) buckets_.push_back(&axis.keyed.find(*key));
-  }
-
-  // Only now is every position known.
-  if (!catalog_.everywhere().empty()) start_probes(catalog_.everywhere(), findings);
-  for (Bucket* bucket : buckets_) start_probes(*bucket, findings);
-  if (has_infixes)
-    for (const Reading& reading : readings)
-      if (reading.facet == Facet::infix) start_infix_probes(*reading.axis, event.text(reading.index), findings);
-  for (const Reading& reading : readings) reading.axis->clear_position();
-}
-
-void Lookup::start_probes(Bucket& bucket, Findings& findings) {
+// Every event comes to these gates, so they take four at a time.
+void Lookup::probe_unkeyed(Bucket& bucket) {
+  static_assert(Matches::kMostEvents <= 64);
   for (const Tree& tree : bucket.trees()) {
     const Layout& layout = catalog_[tree.layout];
-    const std::size_t columns = layout.geometry.columns;
-    bool open = true;
-    for (std::size_t c = 0; c < columns; ++c)
-      open &= *layout.positions[c] >= (c < kGateColumns ? tree.gate[c] : -kUnusedLane);
-    if (!open) continue;
-    prefetch_node(tree.root, columns, tree.root_capacity);
-    queue_.push_back({tree.root, probes_.size()});
-    Probe& probe = probes_.emplace_back();
-    probe.findings = &findings;
-    for (std::size_t c = 0; c < columns; ++c) probe.values[c] = *layout.positions[c];
+    std::uint64_t open = 0;
+    for (std::size_t first = 0; first < count_; first += 4) {
+      __m128 passed = _mm_castsi128_ps(_mm_set1_epi8(-1));
+      for (std::size_t c = 0; c < kGateColumns; ++c) {
+        const __m128 values = _mm_load_ps(&(*layout.positions[c])->rounded[first]) * layout.signs[c];
+        passed = _mm_and_ps(passed, _mm_cmple_ps(_mm_set1_ps(tree.gate[c]), values));
+      }
+      open |= std::uint64_t(_mm_movemask_ps(passed)) << first;
+    }
+    for (; open && std::size_t(std::countr_zero(open)) < count_; open &= open - 1) probe(tree, std::countr_zero(open));
   }
 }
 
-// A run that recurs in the text is searched once, or a long and dull string would find the same rows without end.
-void Lookup::start_infix_probes(const Axis& axis, Bytes text, Findings& findings) {
-  if (axis.keyed.empty()) return;
-  infixes_.clear();
-  for (std::size_t at = 0, length = axis.dimension.length; at + length <= text.size(); ++at)
-    axis.keyed.prefetch(infixes_.emplace_back(text_key(text.substr(at, length))));
-  std::erase_if(infixes_, [&](Key key) { return axis.keyed.find(key).empty(); });
-  std::ranges::sort(infixes_);
-  infixes_.erase(std::unique(infixes_.begin(), infixes_.end()), infixes_.end());
-  for (const Key key : infixes_) start_probes(axis.keyed.find(key), findings);
-}
-
-void Lookup::prefetch_checks(std::span<const Findings> all) {
-  for (const Findings& findings : all)
-    for (const std::uint32_t handle : findings.doubtful) weir::prefetch(&records_[handle], sizeof(Record));
-  for (const Findings& findings : all)
-    for (const std::uint32_t handle : findings.doubtful) records_[handle].check.prefetch();
-}
-
-void Lookup::settle_doubts(const EventView& event, Findings& findings) {
-  for (const std::uint32_t handle : findings.doubtful) {
-    Record& record = records_[handle];
-    if (std::exchange(record.settled, true)) continue;
-    if (!record.checked || record.check.accepts(event)) findings.tags->push_back(record.tag);
+void Lookup::probe_keyed() {
+  const std::span<const Seek> seeks = readout_.seeks();
+  Bucket** buckets = buckets_.room(seeks.size());
+  for (std::size_t i = 0; i < seeks.size(); ++i) buckets[i] = &seeks[i].cursor.guess();
+  for (std::size_t i = 0; i < seeks.size(); ++i) {
+    if (buckets[i]->key() != seeks[i].cursor.key && !buckets[i]->empty()) buckets[i] = &seeks[i].cursor.finish();
+    if (buckets[i]->has_several()) prefetch(buckets[i]->trees().data(), buckets[i]->trees().size_bytes());
   }
-  for (const std::uint32_t handle : findings.doubtful) records_[handle].settled = false;
-  findings.doubtful.clear();
+  for (std::size_t i = 0; i < seeks.size(); ++i)
+    for (const Tree& tree : buckets[i]->trees()) probe(tree, seeks[i].event);
+}
+
+void Lookup::break_ties() {
+  Hit **first = hits_.room(search_.hits.size()), **end = first;
+  for (Hit& hit : search_.hits) *end = &hit, end += hit.tied != 0;
+
+  const auto for_each_tie = [&](auto act) {
+    for (Hit* hit : std::span(first, end)) {
+      const Probe& probe = search_.probes[hit->visit.probe];
+      const float* columns = columns_of(pool_, hit->visit.node);
+      for (unsigned rest = hit->tied; rest; rest &= rest - 1) {
+        const int lane = std::countr_zero(rest);
+        act(*hit, probe, lane, columns + lane, residuals_of(columns, probe.columns, probe.capacity, lane));
+      }
+    }
+  };
+  for_each_tie([](Hit&, const Probe&, int, const float*, const Residual* residuals) { prefetch_line(residuals); });
+  for_each_tie([](Hit& hit, const Probe& probe, int lane, const float* bounds, const Residual* residuals) {
+    bool failed = false;
+    for (std::size_t c = 0; c < probe.columns; ++c) {
+      const double value = (*probe.layout->positions[c])->exact[probe.event] * probe.layout->signs[c];
+      failed |= restored(bounds[c * probe.capacity], residuals[c]) > value;
+    }
+    hit.lanes &= ~(failed << lane);
+  });
+}
+
+// Sorts the hits by event, by counting.
+void Lookup::collect(Matches& matches) {
+  std::array<std::uint32_t, Matches::kMostEvents + 1> places;
+  std::fill_n(places.begin(), count_ + 1, 0);
+  std::fill_n(matches.starts_.begin(), count_ + 1, 0);
+  for (const Hit& hit : search_.hits) ++places[hit.event + 1], matches.starts_[hit.event + 1] += count_lanes(hit.lanes);
+  for (std::size_t event = 0; event < count_; ++event)
+    places[event + 1] += places[event], matches.starts_[event + 1] += matches.starts_[event];
+  Hit** sorted = hits_.room(search_.hits.size());
+  for (Hit& hit : search_.hits) sorted[places[hit.event]++] = &hit;
+
+  matches.tags_.clear();
+  std::uint32_t* tags = matches.tags_.room(matches.starts_[count_] + kFanout);
+  kernels_.collect({sorted, search_.hits.size()}, tags);
+  matches.tags_.commit_to(tags + matches.starts_[count_]);
+}
+
+// Among the tags are the handles of doubtful entries. Each gives way to its tag, or to nothing.
+void Lookup::settle_doubts(Matches& matches) {
+  Scratch<std::uint32_t>& tags = matches.tags_;
+  if (std::accumulate(tags.begin(), tags.end(), 0u, std::bit_or()) < Entry::kDoubtful) return;
+  std::uint32_t *first = doubtful_.room(tags.size()), *end = first;
+  for (const std::uint32_t link : tags) *end = link - Entry::kDoubtful, end += link >= Entry::kDoubtful;
+  for (const std::uint32_t handle : std::span(first, end)) prefetch_line(&records_[handle]);
+  for (const std::uint32_t handle : std::span(first, end)) records_[handle].check.prefetch();
+
+  std::size_t from = 0, to = 0;
+  for (std::size_t event = 0; event < count_; ++event) {
+    for (end = first; from < matches.starts_[event + 1]; ++from) {
+      if (tags[from] < Entry::kDoubtful) {
+        tags[to++] = tags[from];
+      } else if (Record& record = records_[*end++]; !record.settled) {
+        record.settled = true;
+        if (!record.checked || record.check.accepts(events_[event])) tags[to++] = record.tag;
+      }
+    }
+    for (; first != end; ++first) records_[*first].settled = false;
+    matches.starts_[event + 1] = to;
+  }
+  tags.commit_to(tags.begin() + to);
 }
 
 }  // namespace weir::match

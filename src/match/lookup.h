@@ -2,45 +2,45 @@
 
 #include <array>
 #include <span>
-#include <vector>
 
 #include "match/catalog.h"
 #include "match/kernels.h"
+#include "match/matches.h"
+#include "match/readout.h"
 #include "match/records.h"
-#include "match/shapes.h"
 
 namespace weir::match {
 
-/// Matches events. A few go through each stage together: first the hash tables, then the trees level by level, and last
-/// the filters that must be checked. Each stage prefetches for the next, so their cache misses overlap.
+/// Matches events. A group goes through each stage together: the hash tables, the gates, the trees level by level,
+/// ties, and last the filters that must be checked. Each stage prefetches for the next, so their cache misses overlap.
 class Lookup {
  public:
-  Lookup(Catalog& catalog, Records& records, const Kernels& kernels)
-      : catalog_(catalog), records_(records), kernels_(kernels), shapes_(catalog) {}
+  Lookup(const Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
+      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), readout_(catalog) {}
 
-  void match(std::span<const Bytes> events, std::span<std::vector<std::uint32_t>> tags);
-  void prefetch(const EventView& event);
+  void match(std::span<const Bytes> events, Matches& matches);
 
  private:
-  static constexpr std::size_t kTogether = 16;
+  void probe_unkeyed(Bucket& bucket);
+  void probe_keyed();
+  void probe(const Tree& tree, std::size_t event);
+  void break_ties();
+  void collect(Matches& matches);
+  void settle_doubts(Matches& matches);
 
-  void start_probes(const EventView& event, Findings& findings);
-  void start_probes(Bucket& bucket, Findings& findings);
-  void start_infix_probes(const Axis& axis, Bytes text, Findings& findings);
-  void prefetch_checks(std::span<const Findings> all);
-  void settle_doubts(const EventView& event, Findings& findings);
-
+  const Pool& pool_;
   Catalog& catalog_;
   Records& records_;
   const Kernels& kernels_;
-  Shapes shapes_;
+  Readout readout_;
 
   // Working memory, kept to spare allocations.
-  std::array<Findings, kTogether> findings_;
-  std::vector<Probe> probes_;
-  std::vector<Visit> queue_;
-  std::vector<Bucket*> buckets_;
-  std::vector<Key> infixes_;
+  std::size_t count_ = 0;
+  std::array<EventView, Matches::kMostEvents> events_;
+  Search search_;
+  Scratch<Bucket*> buckets_;
+  Scratch<Hit*> hits_;
+  Scratch<std::uint32_t> doubtful_;
 };
 
 }  // namespace weir::match

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "match/node.h"
+#include "match/row.h"
 
 namespace weir::match {
 
@@ -11,7 +11,7 @@ namespace weir::match {
 struct Geometry {
   std::uint8_t bands = 0, thresholds = 0, columns = 0;
   /// For each threshold column, a running mean of how far a bound is from the loosest in its tree.
-  Row spread{};
+  std::array<double, kMaxColumns> spread{};
 
   std::size_t first_threshold() const { return 2 * bands; }
   std::size_t bounded() const { return 2 * bands + thresholds; }
@@ -28,7 +28,7 @@ struct Odds {
   explicit Odds(const Geometry& geometry) : geometry(geometry) {}
 
   const Geometry& geometry;
-  Row origin;  ///< For each threshold column, a little below the loosest bound.
+  std::array<double, kMaxColumns> origin;  ///< For each threshold column, a little below the loosest bound.
 
   /// `bound(column)` may yield one row's bound, or a vector of several rows'.
   template <class Number, class Bound>

@@ -8,12 +8,16 @@ namespace {
 /// Beyond this many rows, entries are marked doubtful just so that they can say where their record lists them.
 constexpr std::size_t kMostRowsSearched = 512;
 
-void prefetch_leaves(const Record& record, std::size_t first, std::size_t columns) {
-  for (std::size_t i = first; i < std::min(first + Forest::kTogether, record.leaves.size()); ++i)
-    if (record.leaves[i]) prefetch_node(record.leaves[i], columns);
-}
+/// What to prefetch of a leaf whose layout is not yet known.
+constexpr std::size_t kUsualColumns = 3;
 
 }  // namespace
+
+void Placer::prefetch_leaves(Record& record, std::size_t first, std::size_t columns) {
+  const std::span<const NodeId> leaves = record.leaves();
+  for (std::size_t i = first; i < std::min(first + Forest::kTogether, leaves.size()); ++i)
+    if (leaves[i]) prefetch_node(pool_, leaves[i], columns);
+}
 
 void Placer::place(std::uint32_t handle, const Filter& filter, Like like) {
   if (like) records_.prefetch(like->handle);
@@ -40,41 +44,42 @@ void Placer::meet(std::uint32_t handle, Forest::Likeness like) {
 
 bool Placer::place_rows(std::uint32_t handle, const Term& term, bool doubtful, Like like) {
   Record& record = records_[handle];
-  if (like) prefetch_leaves(records_[like->handle], record.leaves.size(), kGateColumns);
+  if (like) prefetch_leaves(records_[like->handle], record.leaves().size(), kUsualColumns);
   plan_.make(term, catalog_);
   const std::span<const Key> keys = plan_.keys;
   const std::size_t rows = keys.size() * plan_.rows.size();
-  const Entry entry{record.tag, handle, doubtful || !plan_.exact || plan_.may_repeat || rows > kMostRowsSearched};
-  record.leaves.reserve(record.leaves.size() + rows);
-  for (const Row& row : plan_.rows)
+  doubtful |= !plan_.exact || plan_.may_repeat || rows > kMostRowsSearched || record.tag >= Entry::kDoubtful;
+  record.reserve(record.leaves().size() + rows);
+  for (const ExactRow& row : plan_.rows) {
+    Lane lane{row, doubtful ? Entry::doubtful(handle, 0) : Entry::sure(record.tag, handle)};
     for (std::size_t i = 0; i < keys.size(); i += Forest::kTogether)
-      place_row(*plan_.layout, keys.subspan(i, std::min(Forest::kTogether, keys.size() - i)), row, entry, like);
+      place_row(*plan_.layout, keys.subspan(i, std::min(Forest::kTogether, keys.size() - i)), lane, like);
+  }
   return plan_.exact;
 }
 
 // Two filters with the same keys list their leaves in the same order, which is how a row finds its counterpart.
-void Placer::place_row(Layout& layout, std::span<const Key> keys, const Row& row, Entry entry, Like like) {
-  const std::size_t placed = records_[entry.handle].leaves.size();
+void Placer::place_row(Layout& layout, std::span<const Key> keys, Lane& lane, Like like) {
+  const std::size_t placed = records_[lane.entry.handle()].leaves().size();
   if (layout.keyed)
-    for (const Key key : keys) layout.anchor->keyed.prefetch(key);
+    for (const Key key : keys) layout.anchor->keyed.start(key);
   if (like) prefetch_leaves(records_[like->handle], placed + Forest::kTogether, layout.geometry.columns);
 
-  Node** counterparts = nullptr;
-  if (like && placed + keys.size() <= records_[like->handle].leaves.size())
-    counterparts = &records_[like->handle].leaves[placed];
+  NodeId* counterparts = nullptr;
+  if (like && placed + keys.size() <= records_[like->handle].leaves().size())
+    counterparts = &records_[like->handle].leaves()[placed];
   std::array<Forest::Descent, Forest::kTogether> descents;
   // A new tree can move others, whose addresses must then be taken again.
   for (bool planted = true; std::exchange(planted, false);)
     for (std::size_t i = 0; i < keys.size(); ++i) {
       Tree& tree = bucket_for(layout, keys[i]).tree(layout.id);
       if (!tree.root) forest_.plant(tree, layout.geometry), ++layout.trees, planted = true;
-      Node* beside = counterparts ? counterparts[i] : nullptr;
-      descents[i] = {&tree, beside && beside->layout == layout.id && beside->key == keys[i] ? beside : nullptr};
+      const Node* beside = counterparts && counterparts[i] ? &node_at(pool_, counterparts[i]) : nullptr;
+      descents[i] = {&tree, beside && beside->layout == layout.id && beside->key == keys[i] ? beside->id : 0};
     }
-  forest_.insert(std::span(descents).first(keys.size()), layout.geometry, row, entry,
-                 like.value_or(Forest::Likeness{}));
+  forest_.insert(std::span(descents).first(keys.size()), layout.geometry, lane, like.value_or(Forest::Likeness{}));
   for (std::size_t i = 0; i < keys.size(); ++i)
-    if (descents[i].overwrote) counterparts[i] = nullptr;
+    if (descents[i].overwrote) counterparts[i] = 0;
 }
 
 Bucket& Placer::bucket_for(const Layout& layout, Key key) {
@@ -85,27 +90,24 @@ Bucket& Placer::bucket_for(const Layout& layout, Key key) {
 // Erasing one row can move the others, so each leaf is read from the record only when its turn comes.
 void Placer::displace(std::uint32_t handle) {
   Record& record = records_[handle];
-  auto& leaves = record.leaves;
-  while (!leaves.empty()) {
-    const std::size_t first = leaves.size() - std::min(Forest::kTogether, leaves.size());
-    prefetch_leaves(record, first, kGateColumns);
-    for (std::size_t i = first; i < leaves.size(); ++i) {
-      if (!leaves[i]) continue;
-      if (const Layout& layout = catalog_[leaves[i]->layout]; layout.keyed)
-        layout.anchor->keyed.prefetch(leaves[i]->key);
-      Forest::prefetch_for_erase(*leaves[i], handle);
+  while (const std::size_t size = record.leaves().size()) {
+    const std::size_t first = size - std::min(Forest::kTogether, size);
+    prefetch_leaves(record, first, kUsualColumns);
+    for (const NodeId id : record.leaves().subspan(first)) {
+      if (!id) continue;
+      Node& leaf = node_at(pool_, id);
+      if (const Layout& layout = catalog_[leaf.layout]; layout.keyed) layout.anchor->keyed.start(leaf.key);
+      prefetch_line(leaf.residuals(leaf.count - 1));
+      if (leaf.parent && size > 1) prefetch_node(pool_, leaf.parent, leaf.columns);
     }
-    while (leaves.size() > first) {
-      Node* leaf = leaves.back();
-      leaves.pop_back();
-      if (leaf) erase_row(handle, leaf);
-    }
+    while (record.leaves().size() > first)
+      if (const NodeId id = record.pop()) erase_row(handle, node_at(pool_, id));
   }
 }
 
-void Placer::erase_row(std::uint32_t handle, Node* leaf) {
-  Layout& layout = catalog_[leaf->layout];
-  Bucket& bucket = bucket_for(layout, leaf->key);
+void Placer::erase_row(std::uint32_t handle, Node& leaf) {
+  Layout& layout = catalog_[leaf.layout];
+  Bucket& bucket = bucket_for(layout, leaf.key);
   Tree& tree = bucket.tree(layout.id);
   forest_.erase(tree, layout.geometry, leaf, handle);
   if (tree.root) return;
@@ -115,8 +117,13 @@ void Placer::erase_row(std::uint32_t handle, Node* leaf) {
 }
 
 void Placer::transfer(std::uint32_t from, std::uint32_t to) {
-  records_[to] = std::move(records_[from]);
-  for (Node* leaf : records_[to].leaves) leaf->links()[leaf->lane_of(from)].entry.handle = to;
+  records_[to].take(records_[from]);
+  for (const NodeId id : records_[to].leaves()) {
+    Node& leaf = node_at(pool_, id);
+    const std::size_t lane = lane_of_handle(leaf, from);
+    const Entry entry{leaf.links()[lane], leaf.notes()[lane]};
+    write_entry(leaf, lane, entry.is_doubtful() ? Entry::doubtful(to, entry.place()) : Entry::sure(entry.link, to));
+  }
 }
 
 }  // namespace weir::match

@@ -16,7 +16,7 @@ namespace weir::match {
 class Placer {
  public:
   Placer(Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
-      : catalog_(catalog), records_(records), forest_(pool, records, kernels) {}
+      : pool_(pool), catalog_(catalog), records_(records), forest_(pool, records, kernels) {}
 
   using Like = std::optional<Forest::Likeness>;
 
@@ -31,10 +31,12 @@ class Placer {
   void meet(std::uint32_t handle, Forest::Likeness like);
   /// Returns whether the rows are exact.
   bool place_rows(std::uint32_t handle, const Term& term, bool doubtful, Like like);
-  void place_row(Layout& layout, std::span<const Key> keys, const Row& row, Entry entry, Like like);
+  void place_row(Layout& layout, std::span<const Key> keys, Lane& lane, Like like);
   Bucket& bucket_for(const Layout& layout, Key key);
-  void erase_row(std::uint32_t handle, Node* leaf);
+  void erase_row(std::uint32_t handle, Node& leaf);
+  void prefetch_leaves(Record& record, std::size_t first, std::size_t columns);
 
+  Pool& pool_;
   Catalog& catalog_;
   Records& records_;
   Forest forest_;

@@ -41,16 +41,16 @@ void Plan::make(const Term& term, Catalog& catalog) {
   const Constraint* anchor = choose_anchor(term, catalog);
   keys = anchor ? std::span<const Key>(anchor->keys.data(), anchor->keys.size()) : kNoKey;
   may_repeat = anchor && anchor->dimension.facet == Facet::infix;
-  assign_roles(term, anchor);
+  assign_roles(term, anchor, catalog);
   layout = &catalog.layout(uses_);
-  rows.assign(1, Row{});
+  rows.assign(1, ExactRow{});
   for (std::size_t i = 0; i < used_.size(); ++i) {
     for (const Key key : used_[i]->keys) layout->axes[i]->variety.observe(key);
-    fill_columns(*used_[i], uses_[i].role, layout->first_columns[i]);
+    fill_columns(*used_[i], uses_[i], layout->first_columns[i]);
   }
 }
 
-void Plan::assign_roles(const Term& term, const Constraint* anchor) {
+void Plan::assign_roles(const Term& term, const Constraint* anchor, const Catalog& catalog) {
   uses_.clear(), used_.clear();
   exact = true;
   std::size_t columns = 0;
@@ -63,20 +63,23 @@ void Plan::assign_roles(const Term& term, const Constraint* anchor) {
       columns += needed;
     exact &= role != Role::unheld;
     if (role == Role::unheld && uses_.size() >= kMostUses) continue;
-    uses_.push_back({&constraint.dimension, role});
+    uses_.push_back({&constraint.dimension, role,
+                     role == Role::band ? catalog.origin_for(constraint.dimension, constraint.interval) : 0});
     used_.push_back(&constraint);
   }
 }
 
-void Plan::fill_columns(const Constraint& constraint, Role role, std::size_t column) {
+void Plan::fill_columns(const Constraint& constraint, const Use& use, std::size_t column) {
+  const Role role = use.role;
   if (role == Role::key || role == Role::unheld) return;
-  const auto fill = [&](std::span<Row> part, Interval interval) {
-    for (Row& row : part) {
-      row[column] = role == Role::ceiling ? -interval.high : interval.low;
-      if (role == Role::band) row[column + 1] = -interval.high;
+  const auto fill = [&](std::span<ExactRow> part, Interval interval) {
+    for (ExactRow& row : part) {
+      exact &= row.set(column, role == Role::ceiling ? -interval.high : interval.low);
+      if (role == Role::band) exact &= row.set(column + 1, -interval.high);
     }
   };
-  if (!constraint.is_set()) return fill(rows, constraint.interval);
+  if (!constraint.is_set())
+    return fill(rows, {constraint.interval.low - use.origin, constraint.interval.high - use.origin});
 
   const Facet facet = constraint.dimension.facet;
   const auto position = [facet](Key key) { return position_of(facet, key); };

@@ -12,7 +12,7 @@ namespace weir::match {
 struct Plan {
   Layout* layout = nullptr;
   std::span<const Key> keys;  ///< In the term itself. One dummy if the layout is not keyed.
-  std::vector<Row> rows;
+  std::vector<ExactRow> rows;
   bool exact = true;        ///< Whether the rows accept no more than the term does.
   bool may_repeat = false;  ///< Whether one event can find more than one of them.
 
@@ -20,8 +20,8 @@ struct Plan {
   void make(const Term& term, Catalog& catalog);
 
  private:
-  void assign_roles(const Term& term, const Constraint* anchor);
-  void fill_columns(const Constraint& constraint, Role role, std::size_t column);
+  void assign_roles(const Term& term, const Constraint* anchor, const Catalog& catalog);
+  void fill_columns(const Constraint& constraint, const Use& use, std::size_t column);
 
   std::vector<Use> uses_;
   std::vector<const Constraint*> used_;

@@ -5,52 +5,44 @@
 #include <algorithm>
 #include <bit>
 #include <new>
+#include <utility>
 
 #include "base/check.h"
 
 namespace weir::match {
-namespace {
-
-constexpr std::size_t kFirstChunkBytes = 4 << 10, kLargestChunkBytes = 1 << 20;
-constexpr std::align_val_t kLine{64};
-
-}  // namespace
 
 Pool::~Pool() {
-  for (const auto [memory, bytes] : chunks_) ::operator delete(memory, kLine);
+  for (char* chunk : chunks_) ::operator delete (chunk, std::align_val_t{kLineBytes});
 }
 
-void* Pool::allocate(std::size_t bytes) {
-  WEIR_CHECK(bytes % kAlignment == 0 && bytes <= kMaxBlockBytes);
-  if (bytes / kAlignment >= free_lists_.size()) free_lists_.resize(bytes / kAlignment + 1);
-  in_use_ += bytes;
-  void*& first_free = free_lists_[bytes / kAlignment];
-  if (void* block = first_free) {
-    ASAN_UNPOISON_MEMORY_REGION(block, bytes);
-    first_free = *static_cast<void**>(block);
+Pool::Line Pool::allocate(std::size_t lines) {
+  WEIR_CHECK(lines * kLineBytes <= kMaxBlockBytes);
+  if (lines >= free_lists_.size()) free_lists_.resize(lines + 1);
+  in_use_ += lines;
+  if (const Line block = free_lists_[lines]) {
+    ASAN_UNPOISON_MEMORY_REGION((*this)[block], lines * kLineBytes);
+    free_lists_[lines] = *reinterpret_cast<Line*>((*this)[block]);
     return block;
   }
-  if (left_ < bytes) add_chunk(bytes);
-  char* block = next_;
-  next_ += bytes, left_ -= bytes;
-  ASAN_UNPOISON_MEMORY_REGION(block, bytes);
-  return block;
+  if (left_ < lines) add_chunk(lines);
+  left_ -= lines;
+  ASAN_UNPOISON_MEMORY_REGION((*this)[next_], lines * kLineBytes);
+  return std::exchange(next_, next_ + lines);
 }
 
-void Pool::free(void* block, std::size_t bytes) {
-  in_use_ -= bytes;
-  void*& first_free = free_lists_[bytes / kAlignment];
-  *static_cast<void**>(block) = first_free;
-  first_free = block;
-  ASAN_POISON_MEMORY_REGION(block, bytes);
+void Pool::free(Line first, std::size_t lines) {
+  in_use_ -= lines;
+  *reinterpret_cast<Line*>((*this)[first]) = std::exchange(free_lists_[lines], first);
+  ASAN_POISON_MEMORY_REGION((*this)[first], lines * kLineBytes);
 }
 
+// The first few are small, as most indexes are.
 void Pool::add_chunk(std::size_t at_least) {
-  const std::size_t doubled = chunks_.empty() ? kFirstChunkBytes : 2 * chunks_.back().bytes;
-  left_ = std::clamp(doubled, std::bit_ceil(at_least), kLargestChunkBytes);
-  next_ = static_cast<char*>(::operator new(left_, kLine));
-  ASAN_POISON_MEMORY_REGION(next_, left_);
-  chunks_.push_back({next_, left_});
+  WEIR_CHECK(chunks_.size() < (1u << 31) / kChunkLines);
+  left_ = chunk_lines_ = std::clamp(2 * chunk_lines_, std::bit_ceil(at_least), kChunkLines);
+  next_ = chunks_.size() * kChunkLines;
+  chunks_.push_back(static_cast<char*>(::operator new (left_* kLineBytes, std::align_val_t{kLineBytes})));
+  ASAN_POISON_MEMORY_REGION(chunks_.back(), left_ * kLineBytes);
 }
 
 }  // namespace weir::match

@@ -1,37 +1,43 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <vector>
 
 namespace weir::match {
 
-/// Memory for one index, which needs blocks of a few sizes only. Freed blocks are reused, and never given back.
+/// Memory for one index, in whole cache lines. It needs blocks of a few sizes only. Freed blocks are reused, and never
+/// given back.
 class Pool {
  public:
-  static constexpr std::size_t kAlignment = 32, kMaxBlockBytes = 32 << 10;
+  static constexpr std::size_t kLineBytes = 64, kMaxBlockBytes = 32 << 10;
+
+  /// Half the size of a pointer. Never zero, below 2^31, and consecutive within a block.
+  using Line = std::uint32_t;
+
+  static constexpr std::size_t lines_for(std::size_t bytes) { return (bytes + kLineBytes - 1) / kLineBytes; }
 
   Pool() = default;
   Pool(const Pool&) = delete;
   Pool& operator=(const Pool&) = delete;
   ~Pool();
 
-  /// `bytes` is a multiple of kAlignment.
-  void* allocate(std::size_t bytes);
-  void free(void* block, std::size_t bytes);
+  Line allocate(std::size_t lines);
+  void free(Line first, std::size_t lines);
 
-  std::size_t bytes_in_use() const { return in_use_; }
+  char* operator[](Line line) const { return chunks_[line / kChunkLines] + line % kChunkLines * kLineBytes; }
+
+  std::size_t bytes_in_use() const { return in_use_ * kLineBytes; }
 
  private:
-  struct Chunk {
-    char* memory;
-    std::size_t bytes;
-  };
+  static constexpr std::size_t kChunkLines = 1 << 14;
+
   void add_chunk(std::size_t at_least);
 
-  std::vector<void*> free_lists_;  ///< By size. A free block starts with the address of the next.
-  std::vector<Chunk> chunks_;
-  char* next_ = nullptr;
-  std::size_t left_ = 0, in_use_ = 0;
+  std::vector<char*> chunks_{nullptr};
+  std::vector<Line> free_lists_;  ///< By size. A free block starts with the number of the next.
+  Line next_ = 0;
+  std::size_t chunk_lines_ = 32, left_ = 0, in_use_ = 0;
 };
 
 }  // namespace weir::match

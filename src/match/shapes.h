@@ -15,16 +15,17 @@ struct Reading {
   std::uint16_t index;
   Type type;
   Facet facet;
-
-  /// Not for Facet::infix.
-  std::optional<Key> key(const EventView& event) const {
-    const std::uint64_t cell = event.cell(index);
-    if (facet == Facet::number)
-      return number_key(type == Type::real ? std::bit_cast<double>(cell) : static_cast<std::int64_t>(cell));
-    if (facet == Facet::text && cell >> event_format::kTopByte < event_format::kLongString) return cell;
-    return key_of(event.value(index, type), facet, axis->dimension.length);
-  }
 };
+
+/// As ==, but without a call, and shapes are short.
+inline bool is_same_shape(Bytes a, Bytes b) {
+  constexpr std::size_t kStep = sizeof(std::uint64_t);
+  if (a.size() != b.size() || a.size() < kStep) return a == b;
+  const auto difference_at = [&](std::size_t at) { return load<std::uint64_t>(&a[at]) ^ load<std::uint64_t>(&b[at]); };
+  std::uint64_t difference = difference_at(a.size() - kStep);
+  for (std::size_t at = 0; at + kStep < a.size(); at += kStep) difference |= difference_at(at);
+  return difference == 0;
+}
 
 /// Remembers how to read the shapes of event that it meets, so that most events cost one comparison and no name lookup.
 class Shapes {
@@ -44,7 +45,7 @@ class Shapes {
     std::vector<Reading> readings;
   };
   bool fits(const Shape& shape, Bytes bytes) const {
-    return shape.version == catalog_.version() && shape.bytes == bytes;
+    return shape.version == catalog_.version() && is_same_shape(shape.bytes, bytes);
   }
   void find(const EventView& event);
   void learn(Shape& shape, const EventView& event) const;

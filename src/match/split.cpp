@@ -13,8 +13,8 @@ using Costs = std::array<double, kRows>;
 
 /// Counts ranks, which for so few rows is quicker than sorting, having no branch to mispredict.
 Order order_by(const Overflow& rows, std::size_t column) {
-  Costs bounds;
-  for (std::size_t i = 0; i < kRows; ++i) bounds[i] = rows[i][column];
+  std::array<float, kRows> bounds;
+  for (std::size_t i = 0; i < kRows; ++i) bounds[i] = rows[i].row.rounded[column];
   Order order;
   for (std::size_t i = 0; i < kRows; ++i) {
     std::size_t rank = 0;
@@ -29,9 +29,9 @@ Order order_by(const Overflow& rows, std::size_t column) {
 template <class Iterator>
 Costs part_costs(const Overflow& rows, Iterator next, const Odds& odds) {
   Costs costs;
-  Row least = rows[*next];
+  Row least = rows[*next].row.rounded;
   for (std::size_t size = 2; size <= kRows - kSmallestPart; ++size) {
-    const Row& row = rows[*++next];
+    const Row& row = rows[*++next].row.rounded;
     for (std::size_t c = 0; c < odds.geometry.bounded(); ++c) least[c] = std::min(least[c], row[c]);
     if (size >= kSmallestPart) costs[size] = odds.of(least) * size;
   }
@@ -44,7 +44,7 @@ unsigned choose_split(const Overflow& rows, const Odds& odds) {
   Order best_order;
   std::iota(best_order.begin(), best_order.end(), 0);
   std::size_t best_size = kRows / 2;
-  double best_cost = kUnusedLane;
+  double best_cost = kInfinity;
   for (std::size_t column = 0; column < odds.geometry.bounded(); ++column) {
     const Order order = order_by(rows, column);
     const Costs front = part_costs(rows, order.begin(), odds), back = part_costs(rows, order.rbegin(), odds);

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "match/node.h"
+#include "match/lanes.h"
 #include "match/odds.h"
 
 namespace weir::match {
 
 /// The rows of a full node, and the one that did not fit.
-using Overflow = std::array<Row, kFanout + 1>;
+using Overflow = std::array<Lane, kFanout + 1>;
 
 /// Parts the rows so that an event is expected to read the fewest. Returns a bit for each row of one of the parts.
 unsigned choose_split(const Overflow& rows, const Odds& odds);

@@ -10,29 +10,29 @@ namespace weir {
 /// Feeds events to an index several at a time. An index is mostly out of the cache, and this lets the misses overlap.
 class BatchMatcher {
  public:
-  using Tags = std::vector<std::uint32_t>;
+  using Tags = Matches::Tags;
 
   /// Takes events from `next` until it yields none, and calls visit(event, tags) for each in order.
-  /// foresee(tags) is called for a whole group first, for the caller to start loads of its own.
+  /// foresee(tags) is called first with those of a whole group, for the caller to start loads of its own.
   template <class Next, class Foresee, class Visit>
   void run(Index& index, Next&& next, Foresee&& foresee, Visit&& visit) {
     for (std::size_t count = kGroup; count == kGroup;) {
       for (count = 0; count < kGroup && next(events_[count]); ++count) {
         bodies_[count] = events_[count].publication.event;
-        tags_[count].clear();
       }
-      index.match(std::span(bodies_).first(count), std::span(tags_).first(count));
-      for (std::size_t at = 0; at < count; ++at) foresee(tags_[at]);
-      for (std::size_t at = 0; at < count; ++at) visit(events_[at], tags_[at]);
+      if (count == 0) return;
+      index.match(std::span(bodies_).first(count), matches_);
+      foresee(matches_.all());
+      for (std::size_t at = 0; at < count; ++at) visit(events_[at], matches_[at]);
     }
   }
 
  private:
-  static constexpr std::size_t kGroup = 16;
+  static constexpr std::size_t kGroup = Matches::kMostEvents;
 
   std::array<flow::Event, kGroup> events_;
   std::array<Bytes, kGroup> bodies_;
-  std::array<Tags, kGroup> tags_;
+  Matches matches_;
 };
 
 }  // namespace weir
