@@ -7,6 +7,9 @@ namespace {
 
 template <class Run>
 auto find_in(Run& run, Position position) {
+  // Within an epoch positions count up by one.
+  if (const Position back = run.empty() ? 0 : run.back().position - position; back < run.size())
+    if (const auto guess = run.end() - 1 - back; guess->position == position) return guess;
   const auto found = std::ranges::lower_bound(run, position, {}, &Chain::Entry::position);
   return found != run.end() && found->position == position ? found : run.end();
 }
@@ -22,6 +25,7 @@ Chain::Iterator Chain::after(Position position) const {
   auto entry = run_.end();
   for (int step = 0; step < 4; ++step, --entry)
     if (entry == run_.begin() || std::prev(entry)->position <= position) return entry;
+  if (const auto found = find_in(run_, position); found != run_.end()) return found + 1;
   return std::ranges::upper_bound(run_, position, {}, &Entry::position);
 }
 
@@ -47,6 +51,7 @@ void Chain::restore(const Record& record, Location location) {
     head_ = record.position;
     run_.push_back(std::move(entry));
   } else if (record.position == start() && !is_complete()) {
+    out_of_order_to_ = std::max(out_of_order_to_, start());
     run_.push_front(std::move(entry));
     rejoin();
   } else {
@@ -69,6 +74,7 @@ void Chain::append(Position position, Bytes body) {
 }
 
 void Chain::prepend(Position previous, Bytes body) {
+  out_of_order_to_ = std::max(out_of_order_to_, start());
   run_.push_front(write(Record::Kind::older_entry, previous, start(), body));
   rejoin();
 }
@@ -104,6 +110,7 @@ void Chain::rejoin() {
       ++run;
       continue;
     }
+    out_of_order_to_ = std::max(out_of_order_to_, start());
     run_.insert(run_.begin(), std::make_move_iterator(run->begin()), std::make_move_iterator(ancestor + 1));
     run->erase(run->begin(), ancestor + 1);
     if (run->empty()) aside_.erase(run);
@@ -122,8 +129,10 @@ bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
   const auto is_old = [&](Location location) {
     return location.segment && journal_.segments_since(location) * segment_bytes > 64ull * snapshot_.length;
   };
-  // History is fetched newest first, so any entry may be the one in the oldest segment.
-  return is_old(snapshot_) || std::ranges::any_of(run_.begin(), kept, is_old, &Entry::location);
+  // History is fetched newest first, so any such entry may be the one in the oldest segment. Of the rest, the first is.
+  const Iterator in_order = after(out_of_order_to_);
+  const Iterator last = in_order < kept ? in_order + 1 : kept;
+  return is_old(snapshot_) || std::ranges::any_of(run_.begin(), last, is_old, &Entry::location);
 }
 
 void Chain::evict(std::size_t keep_bytes) {

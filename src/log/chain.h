@@ -80,6 +80,7 @@ class Chain {
   Journal& journal_;
   const LogId log_;
   Position head_ = 0, trimmed_ = 0, trimmed_on_disk_ = 0, saved_ = 0, snapshot_position_ = 0;
+  Position out_of_order_to_ = 0;  ///< Entries after this one lie in the journal in their own order.
   Location snapshot_;
   Run run_;
   std::vector<Run> aside_;

@@ -97,7 +97,10 @@ void Journal::retire_if_unused(std::uint64_t segment) {
 }
 
 void Journal::hand_over() {
-  if (!unsent_.empty()) disk_.append(segment_, std::exchange(unsent_, {}));
+  if (unsent_.empty()) return;
+  const std::size_t likely = std::min<std::size_t>(2 * unsent_.size(), 256 << 10);
+  disk_.append(segment_, std::exchange(unsent_, {}));
+  unsent_.room(likely);  // Growing by steps would copy every record again.
 }
 
 void Journal::on_flushed(Mark mark) {

@@ -5,7 +5,9 @@
 namespace weir::server {
 namespace {
 
-constexpr Duration kTendEvery = 100ms;
+constexpr Duration kTendEvery = 250ms;
+/// A broker is busy if it appends so much between tendings.
+constexpr std::uint64_t kBusyBytes = 64 << 10;
 
 }  // namespace
 
@@ -55,10 +57,14 @@ void FileDisk::give_removal(std::uint64_t segment) {
 }
 
 void FileDisk::begin_round() {
-  for (const auto& [segment, bytes] : appends_) recent_.append(segment, bytes.view());
+  for (const auto& [segment, bytes] : appends_) {
+    recent_.append(segment, bytes.view());
+    bytes_since_tending_ += bytes.size();
+  }
   appends_.clear();
   round_ = std::exchange(next_, {});
   round_.writes = recent_.take_writes();
+  round_.is_busy = std::max(bytes_since_tending_, bytes_before_tending_) >= kBusyBytes;
   const bool is_usual = round_.writes.size() == 1 && ready_.takes(round_.writes[0]);
   if (is_usual && kernel_.start(ready_.file, round_.writes[0]))
     with_ = With::kernel;
@@ -67,6 +73,7 @@ void FileDisk::begin_round() {
 
   if (const Instant now = Instant::clock::now(); now > next_tending_) {
     next_tending_ = now + kTendEvery;
+    bytes_before_tending_ = std::exchange(bytes_since_tending_, 0);
     worker_.give([this] { tend(); });
   }
 }
@@ -102,11 +109,11 @@ std::optional<std::uint64_t> FileDisk::take_flushed() {
 }
 
 bool FileDisk::write_when_there_is_room(const Write& write) {
-  if (writer_.write(write)) return true;
+  if (writer_.write(write, round_.is_busy)) return true;
   os::log("disk_full", "writes wait until there is room");
   free_bytes_ = 0;
   writer_.shed();
-  while (!writer_.write(write)) {
+  while (!writer_.write(write, round_.is_busy)) {
     if (stopping_) return false;
     std::this_thread::sleep_for(50ms);
   }

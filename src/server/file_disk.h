@@ -38,6 +38,7 @@ class FileDisk final : public Disk {
     std::vector<Write> writes;
     std::vector<std::uint64_t> removals;  ///< Made after the writes, and nobody waits for them.
     std::optional<std::uint64_t> token;
+    bool is_busy = false;
   };
   enum class With { nobody, kernel, thread };
 
@@ -60,6 +61,7 @@ class FileDisk final : public Disk {
   With with_ = With::nobody;
   SegmentWriter::Space ready_;  ///< The thread's to change while it has the round.
   Instant next_tending_;
+  std::uint64_t bytes_since_tending_ = 0, bytes_before_tending_ = 0;
 
   std::atomic<bool> thread_is_done_ = false, stopping_ = false;
   bool gave_up_ = false;

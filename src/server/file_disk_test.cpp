@@ -136,7 +136,7 @@ TEST_F(FileDiskTest, WhatWasFlushedIsInTheFileAndCanBeReadWhateverTheSizes) {
 TEST_F(FileDiskTest, ABrokerThatWritesLittleStaysSmall) {
   open();
   for (int count = 0; count < 100; ++count) append(1, "a few bytes"), flush();
-  EXPECT_LT(file_of(1).size(), 128 << 10);
+  EXPECT_LT(file_of(1).size(), 512 << 10);
 }
 
 TEST_F(FileDiskTest, FilesOfAnEarlierProcessAreNeverReused) {

@@ -9,6 +9,7 @@ namespace {
 
 /// Larger writes take long to start, and are too rare for a thread's cost to matter.
 constexpr std::uint64_t kMostBytes = 1 << 20;
+constexpr Duration kSlowStart = 100us;
 
 long times_slept() {
   rusage used{};
@@ -35,11 +36,13 @@ bool KernelWriter::start(int file, const Write& write) {
   order.aio_offset = write.offset;
   order.aio_flags = IOCB_FLAG_RESFD;
   order.aio_resfd = bell_;
-  const long slept = times_slept();
-  const bool started = syscall(SYS_io_submit, context_, 1, &orders) == 1;
   // Some file systems make the caller wait after all, and any may when its device is overloaded. That is allowed a
-  // hundredth of the caller's time.
-  if (times_slept() != slept) shunned_until_ = began + 100 * (Instant::clock::now() - began);
+  // hundredth of the caller's time. Time alone proves nothing, since the processor may have been taken away.
+  const long slept = was_slow_ ? times_slept() : 0;
+  const bool started = syscall(SYS_io_submit, context_, 1, &orders) == 1;
+  const Duration taken = Instant::clock::now() - began;
+  if (was_slow_ && times_slept() != slept) shunned_until_ = began + 100 * taken;
+  was_slow_ = taken > kSlowStart;
   return started;
 }
 

@@ -26,6 +26,7 @@ class KernelWriter {
  private:
   const int bell_;
   aio_context_t context_ = 0;
+  bool was_slow_ = false;
   Instant shunned_until_;
 };
 

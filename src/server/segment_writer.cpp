@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kMostSpares = 6;
 constexpr Duration kSpareLife = 1min;
-constexpr std::uint64_t kLeastAllocation = 64 << 10;
+constexpr std::uint64_t kLeastAllocation = 256 << 10, kMostAllocation = 1 << 20;
 constexpr std::uint64_t kBallastBytes = 4 << 20;
 
 std::string spare_file_name(std::uint64_t segment) { return fmt::format("{:016x}.spare", segment); }
@@ -60,7 +60,6 @@ SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes)
 }
 
 bool SegmentWriter::open_segment(std::uint64_t segment) {
-  has_filled_a_segment_ = segment_ != 0;
   file_ = {};
   const std::string name = segment_file_name(segment);
   // Old contents can be told from new only if they were written under another number.
@@ -81,11 +80,12 @@ bool SegmentWriter::open_segment(std::uint64_t segment) {
   return true;
 }
 
-void SegmentWriter::allocate(std::uint64_t bytes) {
+void SegmentWriter::allocate(std::uint64_t bytes, bool is_busy) {
   if (bytes <= allocated_) return;
-  // In few steps, so that the file's extents fit in its inode, but a broker that writes little must stay small.
-  const std::uint64_t ample = has_filled_a_segment_ ? segment_bytes_ : std::min(8 * bytes, segment_bytes_);
-  const std::uint64_t wanted = std::max(ample, bytes) + kLeastAllocation;
+  // After more than two steps ext4 has no room for the file's extents in its inode, and each flush takes one more
+  // write.
+  const std::uint64_t step = std::min(std::clamp(bytes, kLeastAllocation, kMostAllocation), segment_bytes_);
+  const std::uint64_t wanted = is_busy && bytes < segment_bytes_ ? segment_bytes_ + kBlockBytes : bytes + step;
   // Failure costs only speed, and the write that follows will meet the cause if it matters.
   fallocate(*file_, 0, allocated_, wanted - allocated_);
   allocated_ = wanted;
@@ -98,9 +98,9 @@ bool SegmentWriter::was_whole(const Write& write, std::int64_t outcome) {
   return false;
 }
 
-bool SegmentWriter::write(const Write& write) {
+bool SegmentWriter::write(const Write& write, bool is_busy) {
   if ((!file_ || write.segment != segment_) && !open_segment(write.segment)) return false;
-  allocate(write.end());
+  allocate(write.end(), is_busy);
   ssize_t count = pwritev(*file_, write.parts.data(), write.parts.size(), write.offset);
   if (count < 0 && errno == EINVAL && std::exchange(is_direct_, false)) {  // Its blocks are larger than ours.
     must(fcntl(*file_, F_SETFL, 0) == 0, "cannot give up direct writes");

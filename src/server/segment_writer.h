@@ -32,7 +32,8 @@ class SegmentWriter {
   const std::vector<std::uint64_t>& found_at_start() const { return found_; }
 
   /// Returns false if the disk is full. The same call must then be made again before any other write.
-  [[nodiscard]] bool write(const Write& write);
+  /// A busy broker's file is given all its space at once.
+  [[nodiscard]] bool write(const Write& write, bool is_busy);
   /// Good until the next write.
   Space ready_space() const { return is_direct_ ? Space{*file_, segment_, allocated_} : Space{}; }
   /// Judges a write by its outcome, a count of bytes or minus an error's number. If not whole, it is to be made again.
@@ -51,7 +52,7 @@ class SegmentWriter {
   };
 
   bool open_segment(std::uint64_t segment);
-  void allocate(std::uint64_t bytes);
+  void allocate(std::uint64_t bytes, bool is_busy);
   void sync_folder();
   void delete_oldest_spare();
 
@@ -65,7 +66,7 @@ class SegmentWriter {
 
   os::Descriptor file_;
   std::uint64_t segment_ = 0, allocated_ = 0;
-  bool is_direct_ = false, has_filled_a_segment_ = false, folder_dirty_ = false;
+  bool is_direct_ = false, folder_dirty_ = false;
 };
 
 }  // namespace weir::server
