@@ -10,6 +10,10 @@ namespace weir {
 /// An object and not a function, or argument-dependent lookup would offer it to Boost's calls of its own prefetch().
 inline constexpr auto prefetch = [](const void* address, std::size_t bytes = 1) {
   constexpr std::uintptr_t kLineBytes = 64;
+  if (__builtin_constant_p(bytes) && bytes == 1) {
+    asm volatile("prefetcht0 (%0)" : : "r"(address));
+    return;
+  }
   const auto first = reinterpret_cast<std::uintptr_t>(address);
   for (std::uintptr_t line = first / kLineBytes * kLineBytes; line < first + bytes; line += kLineBytes)
     asm volatile("prefetcht0 (%0)" : : "r"(line));

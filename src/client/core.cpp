@@ -106,7 +106,7 @@ bool Core::Parts::handle(Link& link, const wire::Opened& opened) {
   if (!channel->listening()) return !channel->search.erasing;
   if (!channel->on_opened(opened)) return false;
   if (auto* session = dynamic_cast<SessionChannel*>(channel))
-    link.sessions.emplace(opened.channel, &session->listener());
+    link.sessions.add({opened.channel, session->listener().column, &session->listener()});
   finder.on_opened(*channel, link, opened);
   return true;
 }
@@ -237,7 +237,6 @@ void Core::begin_turn(Instant now) { parts_->now = now; }
 Instant Core::end_turn() {
   Parts& parts = *parts_;
   const Instant now = parts.now;
-  parts.inbox.end_turn();
   while (Link* link = parts.links.find_silent(now)) {
     parts.lose(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"}, /*timed_out=*/true);
   }

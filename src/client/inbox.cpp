@@ -4,6 +4,39 @@
 #include "wire/abridge.h"
 
 namespace weir::client {
+namespace {
+
+/// An array that is never initialised, and moves to the heap only if it has to.
+template <class T, std::size_t kInPlace>
+class Scratch {
+ public:
+  T* data() const { return data_; }
+  T* make_room(std::size_t used, std::size_t more) {
+    if (used + more > capacity_) grow(used, more);
+    return data_;
+  }
+
+ private:
+  [[gnu::noinline]] void grow(std::size_t used, std::size_t more) {
+    auto larger = std::make_unique_for_overwrite<T[]>(capacity_ = 2 * used + more);
+    std::copy_n(data_, used, larger.get());
+    data_ = (heap_ = std::move(larger)).get();
+  }
+
+  T* data_ = in_place_;
+  std::size_t capacity_ = kInPlace;
+  std::unique_ptr<T[]> heap_;
+  T in_place_[kInPlace];
+};
+
+/// An event for a channel without a session normally means that the broker has not yet seen our Close. But one that is
+/// ahead of its Opened must not be dropped and confirmed.
+[[gnu::cold]] bool is_being_opened(const Link& link, wire::Channel number) {
+  const auto found = link.channels.find(number);
+  return found != link.channels.end() && found->second->listening();
+}
+
+}  // namespace
 
 Listener& Inbox::add(std::function<void(const Delivery&)> on_event) {
   if (free_columns_.empty()) return listeners_.emplace_back(Listener{std::move(on_event), columns_++});
@@ -18,49 +51,113 @@ void Inbox::remove(Listener& listener) {
   free_columns_.size() == columns_ ? repeats_.clear() : repeats_.clear_column(listener.column);
 }
 
-inline bool Inbox::read_subscriptions(Reader& in, std::span<const SubscriptionId>& subscriptions) {
-  const std::uint64_t count = in.varint();
-  if (count > in.rest().size()) return false;
-  if (count > subscriptions_.size()) subscriptions_.resize(count);
-  for (std::size_t index = 0; index < count; ++index) subscriptions_[index] = unzigzag(in.varint());
-  subscriptions = {subscriptions_.data(), count};
-  return in.ok();
-}
+/// Some of a frame's events, taken apart. It lives on the stack, which is warm whichever client's turn it is.
+struct Inbox::Batch {
+  static constexpr std::size_t kMostEvents = 32;
 
-bool Inbox::deliver(const Link& link, Bytes body) {
-  wire::Abridged read;
-  Repeats::Row* row = nullptr;
+  struct Event {
+    const char *publisher, *shape, *values;  ///< The first two are null if they are as before.
+    std::uint32_t shape_bytes, values_bytes, row, last_recipient;
+    std::uint64_t number;
+    Repeats::Key key;
+  };
+  struct Recipient {
+    Listener* listener;
+    wire::Channel channel;
+    std::uint32_t column, first_id, ids;
+  };
+
+  // What runs on from one batch to the next.
+  wire::Abridged run;
+  std::uint32_t row = 0, shape_bytes = 0;
+  Delivery delivery;
+  Scratch<char, 1024> whole_event;
+
+  std::uint32_t event_count = 0;
+  Event events[kMostEvents];
+  Scratch<Recipient, 256> recipients;
+  Scratch<SubscriptionId, 512> ids;
+};
+
+bool Inbox::deliver(Link& link, Bytes body) {
+  Batch batch;
+  repeats_.widen(columns_);
   for (Reader in(body); !in.empty();) {
-    if (!read.read_next(in)) return false;  // The event needs no check: a view is safe on any bytes.
-    // Callbacks only queue work, so neither the row nor the link's sessions change under this loop.
-    if (read.has_new_publisher) row = &repeats_.row_of(read.publisher, columns_);
-    if (read.has_new_shape) event_.clear(), event_.append(read.shape);
-    event_.shrink_to(read.shape.size());
-    event_.commit_to(store_bytes(event_.room(read.values.size()), read.values));
-    if (!hand_out(link, *row, {read.publisher, read.number, EventView(event_.view())}, in)) return false;
+    const bool well_formed = read(link, in, batch);
+    look_up(link, batch);
+    if (!hand_out(link, batch) || !well_formed) return false;
   }
   return true;
 }
 
-inline bool Inbox::hand_out(const Link& link, Repeats::Row& row, Delivery delivery, Reader& in) {
-  const bool new_to_all = delivery.number > row.top;
-  const std::uint16_t frame = ++frame_;
-  for (wire::Channel number; decode(in, number), number != 0;) {
-    if (!read_subscriptions(in, delivery.subscriptions)) return false;
-    const auto found = link.sessions.find(number);
-    if (found == link.sessions.end()) {
-      // Normally the broker has not yet seen our Close. An event ahead of its Opened must not be dropped and confirmed.
-      if (const auto early = link.channels.find(number); early != link.channels.end() && early->second->listening())
-        return false;
-      continue;
+/// An event's own bytes need no check: a view is safe on any.
+[[gnu::always_inline]] inline bool Inbox::read(const Link& link, Reader& frame, Batch& batch) const {
+  Reader in = frame;  // Copies that can stay in registers.
+  wire::Abridged run = batch.run;
+  std::uint32_t recipients = 0, ids = 0;
+  for (batch.event_count = 0; batch.event_count < Batch::kMostEvents && !in.empty(); ++batch.event_count) {
+    if (!run.read_next(in)) return false;
+    Batch::Event& event = batch.events[batch.event_count];
+    event.publisher = run.has_new_publisher ? run.publisher.data() : nullptr;
+    event.shape = run.has_new_shape ? run.shape.data() : nullptr, event.shape_bytes = run.shape.size();
+    event.values = run.values.data(), event.values_bytes = run.values.size();
+    event.number = run.number;
+    if (event.publisher) repeats_.prefetch_row(event.key = Repeats::Key::of(run.publisher));
+
+    for (std::uint64_t number; (number = in.varint()) != 0;) {
+      const auto channel = static_cast<wire::Channel>(number);
+      const std::uint64_t count = in.varint();
+      if (channel != number || count > in.rest().size()) return false;
+      link.sessions.prefetch(channel);
+      batch.recipients.make_room(recipients, 1)[recipients] = {nullptr, channel, 0, ids,
+                                                               static_cast<std::uint32_t>(count)};
+      ++recipients;
+      SubscriptionId* const all = batch.ids.make_room(ids, count);
+      for (const std::size_t end = ids + count; ids < end; ++ids) all[ids] = unzigzag(in.varint());
     }
-    Listener& listener = *found->second;
-    const bool surely_new = std::exchange(listener.last_frame, frame) != frame && new_to_all;
-    if (!listener.listening || (!surely_new && repeats_.has_had(row, listener.column, delivery.number))) continue;
-    repeats_.note(row, listener.column, delivery.number);
-    if (listener.on_event) listener.on_event(delivery);
+    if (!in.ok()) return false;
+    event.last_recipient = recipients;
   }
-  return in.ok();
+  frame = in, batch.run = run;
+  return true;
+}
+
+[[gnu::always_inline]] inline void Inbox::look_up(Link& link, Batch& batch) {
+  Batch::Recipient *const first = batch.recipients.data(), *recipient = first;
+  for (Batch::Event& event : std::span(batch.events, batch.event_count)) {
+    if (event.publisher) batch.row = repeats_.row_of(event.key, {event.publisher, event.key.size});
+    const std::uint64_t* const cells = repeats_.cells(event.row = batch.row);
+    for (; recipient < first + event.last_recipient; ++recipient) {
+      const Routes::Route route = link.sessions.find(recipient->channel);
+      recipient->listener = route.listener, recipient->column = route.column;
+      if (route.listener)
+        prefetch(route.listener), prefetch(&route.listener->listening), prefetch(cells + route.column);
+    }
+  }
+}
+
+/// Callbacks only queue work, so neither the table nor the link's sessions change meanwhile.
+[[gnu::always_inline]] inline bool Inbox::hand_out(const Link& link, Batch& batch) {
+  const Batch::Recipient *const first = batch.recipients.data(), *recipient = first;
+  Delivery& delivery = batch.delivery;
+  for (const Batch::Event& event : std::span(batch.events, batch.event_count)) {
+    char* const whole = batch.whole_event.make_room(batch.shape_bytes, event.shape_bytes + event.values_bytes);
+    if (event.shape) store_bytes(whole, {event.shape, batch.shape_bytes = event.shape_bytes});
+    delivery.event = Bytes(whole, store_bytes(whole + event.shape_bytes, {event.values, event.values_bytes}));
+    delivery.number = event.number;
+    if (event.publisher) delivery.publisher = {event.publisher, event.key.size};
+
+    std::uint64_t* const highest = repeats_.cells(event.row);
+    for (; recipient < first + event.last_recipient; ++recipient) {
+      const Listener* const listener = recipient->listener;
+      if (!listener && is_being_opened(link, recipient->channel)) return false;
+      if (!listener || !listener->listening || event.number <= highest[recipient->column]) continue;
+      highest[recipient->column] = event.number;
+      delivery.subscriptions = {batch.ids.data() + recipient->first_id, recipient->ids};
+      if (listener->on_event) listener->on_event(delivery);
+    }
+  }
+  return true;
 }
 
 }  // namespace weir::client

@@ -10,12 +10,14 @@ namespace weir::client {
 /// All of a session that a delivery needs. Those of one client lie side by side, to take few cache lines.
 struct Listener {
   std::function<void(const Delivery&)> on_event;
-  std::uint32_t column = 0;      ///< In the table of repeats.
-  std::uint16_t last_frame = 0;  ///< Wraps round, so it can only show that a frame has not yet named this session.
+  std::uint32_t column = 0;  ///< In the table of repeats.
   bool listening = true;
 };
 
 /// Hands events to sessions, and drops those that a session has had already.
+///
+/// A delivery needs a route, a row, a cell and a listener, and on a busy machine none is in the cache. So events are
+/// taken in batches, and each is gone through three times, every pass fetching what the next will need.
 class Inbox {
  public:
   /// The listener stays where it is until it is removed.
@@ -23,18 +25,16 @@ class Inbox {
   void remove(Listener& listener);
 
   /// Takes the body of a `deliveries` frame. Returns false if it is malformed.
-  bool deliver(const Link& link, Bytes body);
-  void end_turn() { repeats_.settle(); }
+  bool deliver(Link& link, Bytes body);
 
  private:
-  /// To the sessions that `in` goes on to list.
-  bool hand_out(const Link& link, Repeats::Row& row, Delivery delivery, Reader& in);
-  bool read_subscriptions(Reader& in, std::span<const SubscriptionId>& subscriptions);
+  struct Batch;
 
-  Buffer event_;  ///< The one being handed out, made whole.
-  std::vector<SubscriptionId> subscriptions_;
+  bool read(const Link& link, Reader& in, Batch& batch) const;
+  void look_up(Link& link, Batch& batch);
+  bool hand_out(const Link& link, Batch& batch);
+
   std::uint32_t columns_ = 0;
-  std::uint16_t frame_ = 0;
   Repeats repeats_;
   std::deque<Listener> listeners_;  ///< By column.
   std::vector<std::uint32_t> free_columns_;

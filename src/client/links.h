@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/address_book.h"
+#include "client/routes.h"
 #include "ports/network.h"
 #include "weir/client_options.h"
 #include "wire/client_messages.h"
@@ -12,7 +13,6 @@
 namespace weir::client {
 
 class Channel;
-struct Listener;
 
 /// Decides when a broker has been quiet for too long. It takes several looks, each timed from the one before, so
 /// that however long this process is paused or stuck, the broker is charged for one look at most.
@@ -46,8 +46,8 @@ struct Link {
   ConnectionId connection{};
   Vigil vigil;
   bool welcomed = false;
-  boost::unordered_flat_map<wire::Channel, Listener*> sessions;  ///< Those of `channels` that get deliveries.
-  boost::unordered_flat_map<wire::Channel, Channel*> channels;   ///< Open, or being opened.
+  Routes sessions;                                              ///< Those of `channels` that get deliveries.
+  boost::unordered_flat_map<wire::Channel, Channel*> channels;  ///< Open, or being opened.
   wire::Channel last_channel = 0;
   std::size_t questions = 0;
   std::size_t partial_bytes = 0;  ///< At the vigil's last look.

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <array>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <bit>
 #include <string>
 #include <vector>
 
@@ -11,51 +10,70 @@
 namespace weir::client {
 
 /// The highest number that each session has had from each publisher: a row for a publisher, a column for a session.
-///
-/// The table is too large for the cache, and is hardly ever read: an event above all in its row is new to everyone.
-/// Its cells are fetched in the background and written a little later, before anything can look at them.
+/// Rows are found through a hash table made by hand, because a library's cannot be asked to prefetch a key.
 class Repeats {
  public:
-  struct Row {
-    std::uint64_t top = 0;  ///< No cell is higher.
-    std::vector<std::uint64_t> cells;
+  /// Tells names of up to 16 bytes apart for certain, and longer ones nearly always.
+  struct Key {
+    std::uint64_t head, tail;
+    std::uint32_t size;
+
+    static Key of(Bytes name);
+    std::size_t hash() const {
+      return ((head * 0x9e3779b97f4a7c15 >> 32 ^ head ^ std::rotl(tail, 29)) * 0xbf58476d1ce4e5b9) >> 40;
+    }
   };
 
-  /// Valid until the next call.
-  Row& row_of(Bytes publisher, std::size_t columns);
+  void prefetch_row(const Key& key) const { prefetch(slots_.data() + (key.hash() & (slots_.size() - 1))); }
+  /// Adds a row if need be.
+  std::uint32_t row_of(const Key& key, Bytes publisher) {
+    if (slots_.empty()) return add_row(key, publisher);
+    for (std::size_t at = key.hash();; ++at) {
+      const Slot& slot = slots_[at & (slots_.size() - 1)];
+      if (slot.head == key.head && slot.tail == key.tail && slot.size == key.size &&
+          (key.size <= kLongestExact || names_[slot.row] == publisher))
+        return slot.row;
+      if (slot.size == 0) return add_row(key, publisher);
+    }
+  }
 
-  bool has_had(const Row& row, std::uint32_t column, std::uint64_t number) {
-    return settle(), number <= row.cells[column];
+  /// Makes sure that there are so many columns.
+  void widen(std::size_t columns) {
+    if (columns > width_) lay_out(columns + columns / 8);
   }
-  /// `number` is higher than any that this column has had in this row.
-  void note(Row& row, std::uint32_t column, std::uint64_t number) {
-    if (noted_ == notes_.size()) settle();
-    prefetch(&row.cells[column]);
-    notes_[noted_++] = {&row.cells[column], number};
-    row.top = std::max(row.top, number);
-  }
-  /// Writes what was noted. No answer depends on when.
-  void settle() {
-    for (std::size_t index = 0; index < noted_; ++index) *notes_[index].cell = notes_[index].number;
-    noted_ = 0;
-  }
+  /// Valid until a row or a column is added.
+  std::uint64_t* cells(std::uint32_t row) { return cells_.data() + row * width_; }
 
   void clear_column(std::uint32_t column);
-  void clear() { noted_ = 0, rows_.clear(); }
+  void clear() { *this = {}; }
 
  private:
-  struct Hash : std::hash<Bytes> {
-    using is_transparent = void;
-    using is_avalanching = void;
-  };
-  struct Note {
-    std::uint64_t* cell;
-    std::uint64_t number;
+  static constexpr std::size_t kLongestExact = 16;
+
+  struct Slot {
+    std::uint64_t head = 0, tail = 0;
+    std::uint32_t size = 0, row = 0;  ///< No name is empty.
   };
 
-  boost::unordered_flat_map<std::string, Row, Hash, std::equal_to<>> rows_;
-  std::size_t noted_ = 0;
-  std::array<Note, 32> notes_;
+  std::uint32_t add_row(const Key& key, Bytes publisher);
+  void place(const Key& key, std::uint32_t row);
+  void lay_out(std::size_t width);
+
+  std::vector<Slot> slots_;
+  std::vector<std::uint64_t> cells_;
+  std::size_t width_ = 0;
+  std::vector<std::string> names_;  ///< By row.
 };
+
+inline Repeats::Key Repeats::Key::of(Bytes name) {
+  const char *const first = name.data(), *const end = first + name.size();
+  const auto size = static_cast<std::uint32_t>(name.size());
+  if (size > kLongestExact) return {std::hash<Bytes>()(name), 0, size};
+  if (size >= 8) return {load<std::uint64_t>(first), load<std::uint64_t>(end - 8), size};
+  if (size >= 4) return {load<std::uint32_t>(first), load<std::uint32_t>(end - 4), size};
+  std::uint64_t head = 0;
+  for (const char letter : name) head = head << 8 | static_cast<std::uint8_t>(letter);
+  return {head, 0, size};
+}
 
 }  // namespace weir::client
