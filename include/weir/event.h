@@ -154,8 +154,10 @@ inline std::optional<Value> EventView::find(std::string_view name) const {
 inline std::string_view EventView::payload() const {
   using namespace event_format;
   if (cells_ == 0) return {};
+  bool may_have_strings = false;
+  for (std::size_t index = 0; index < count_; ++index) may_have_strings |= cell(index) >> kTopByte == kLongString;
   std::size_t strings = 0;
-  for (Iterator at = begin(); at != end(); ++at)
+  for (Iterator at = begin(); may_have_strings && at != end(); ++at)
     if (at.type() == Type::string && cell(at.index()) >> kTopByte >= kLongString)
       strings += cell(at.index()) & kSpanMask;
   return tail(strings);

@@ -6,6 +6,8 @@ namespace weir::bench {
 namespace {
 
 constexpr int kMostEventsInOneTurn = 2'000;  // Catching up must not stop the thread from reading.
+constexpr int kEventsInASlice = 256;
+constexpr std::size_t kMostScriptBytes = 4 << 20;
 
 Value to_value(const Datum& datum) {
   switch (datum.kind) {
@@ -47,26 +49,37 @@ Feeder::Feeder(Stage& stage, Tally& tally, Client& client, std::uint32_t index)
   });
 }
 
+bool Feeder::prepare(Micros until) {
+  int count = 0;
+  for (; count < kEventsInASlice && source_->due() < until && script_.size() < kMostScriptBytes; ++count) write_next();
+  return count > 0;
+}
+
 void Feeder::send_due(Micros now) {
-  for (int count = 0; count < kMostEventsInOneTurn && due() <= now && publisher_.ready(); ++count) {
-    const Micros due = source_->due();
-    build_next();
+  for (int count = 0; count < kMostEventsInOneTurn && due() <= now; ++count) {
+    if (script_.empty()) write_next();
+    const auto [due, bytes] = load<Written>(script_.data());
+    const Queued queued = publisher_.try_publish(script_.view().substr(sizeof(Written), bytes), due);
+    if (queued == Queued::full) return;
     tally_.lateness.record(now - due);
-    if (publisher_.try_publish(event_.view(), due) != Queued::yes) {
+    script_.consume(sizeof(Written) + bytes), ++sent_;
+    if (queued == Queued::ended) {
       ended_ = true;
       tally_.findings.note(Wrong::failed, "{} would not take an event", publisher_.name());
     }
   }
 }
 
-void Feeder::build_next() {
-  Stamp stamp{static_cast<std::uint64_t>(source_->due()), index_, ++sent_};
+void Feeder::write_next() {
+  Stamp stamp{static_cast<std::uint64_t>(source_->due()), index_, ++written_};
   payload_.resize(std::max<std::size_t>(source_->take(row_), sizeof stamp));
   stamp.checksum = stamp.checksum_with(row_, payload_.size());
   store(payload_.data(), stamp);
   event_.clear().set_payload(payload_);
   for (std::size_t column = 0; column < row_.size(); ++column)
     if (row_[column].kind != Datum::Kind::absent) event_.set(stage_.workload.columns[column], to_value(row_[column]));
+  script_.append_fixed(Written{stamp.due(), event_.bytes().size()});
+  script_.append(event_.bytes());
 }
 
 void Feeder::on_answer(const PublishAnswer& answer) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/buffer.h"
 #include "bench/drive/stage.h"
 #include "weir/client.h"
 
@@ -11,7 +12,12 @@ class Feeder {
   Feeder(Stage& stage, Tally& tally, Client& client, std::uint32_t index);
 
   /// When it next has something to send, or kEndOfTime.
-  Micros due() const { return !ended_ && source_->due() < stage_.end ? source_->due() : kEndOfTime; }
+  Micros due() const {
+    const Micros due = script_.empty() ? source_->due() : load<Written>(script_.view().data()).due;
+    return !ended_ && due < stage_.end ? due : kEndOfTime;
+  }
+  /// Makes a few more events ahead of time, if any are due before `until`, and says whether it did.
+  bool prepare(Micros until);
   void send_due(Micros now);
   /// Writes down the answers since the last call, as of `now`.
   void note_answers(Micros now);
@@ -22,7 +28,13 @@ class Feeder {
   std::size_t unanswered() const { return ended_ ? 0 : sent_ - answered_; }
 
  private:
-  void build_next();
+  /// Comes before each event in the script.
+  struct Written {
+    Micros due;
+    std::size_t bytes;
+  };
+
+  void write_next();
   void on_answer(const PublishAnswer& answer);
 
   Stage& stage_;
@@ -32,7 +44,8 @@ class Feeder {
   std::vector<Datum> row_;
   std::string payload_;
   Event event_;
-  std::uint32_t sent_ = 0, answered_ = 0;
+  Buffer script_;
+  std::uint32_t written_ = 0, sent_ = 0, answered_ = 0;
   std::uint32_t saved_ = 0;  ///< All up to here were accepted.
   std::uint32_t noted_ = 0;
   bool opened_ = false, ended_ = false;

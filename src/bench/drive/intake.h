@@ -1,69 +1,68 @@
 #pragma once
 
+#include <array>
+
 #include "bench/drive/stage.h"
-#include "bench/verify/session_check.h"
+#include "bench/verify/transcript.h"
 #include "weir/client_options.h"
 
 namespace weir::bench {
 
-/// Times and checks the deliveries of one thread.
+/// Times one thread's deliveries, and writes them down for the examiner.
 ///
-/// Deliveries are checked in small batches. A check is a chain of four cache misses into the filters of 30,000
-/// sessions, and in a batch those of different deliveries overlap. A batch is timed when it is full, so a delivery may
-/// seem a little later than it was, but never earlier.
+/// The clock is read after every few events, so a delivery may seem a little later than it was, but never earlier.
 class Intake {
  public:
-  struct alignas(64) Recipient {
+  /// Sessions that share a transcript, and whose latencies are counted alike.
+  struct Party {
+    Intake& intake;
+    Transcript& transcript;
     std::uint8_t site;
     bool slow;
-    SessionCheck check;
   };
 
   Intake(const Stage& stage, Tally& tally);
 
-  void take(Recipient& recipient, const Delivery& delivery);
+  void take(const Party& party, std::uint32_t session, const Delivery& delivery) {
+    if (!is_open(party, delivery) && !open(party, delivery)) return;
+    party.transcript.delivered(session, delivery.subscriptions);
+    ++untimed_[untimed_count_ - 1].deliveries;
+  }
 
-  /// Checks and counts all that was taken.
-  void flush();
-  /// Must come before an answer to one of the recipient's changes is applied.
-  void flush_for(const Recipient& recipient);
+  /// Times and counts all that was taken. Must come before any transcript is read.
+  void read_clock();
 
  private:
-  struct Taken {
-    Recipient* recipient;
-    std::uint32_t event, first_id, ids;
-  };
-  struct Slot {
-    Type type;
-    std::optional<Column> column;
+  struct Untimed {
+    Micros due;
+    std::uint32_t deliveries;
+    std::uint16_t publisher;
+    std::uint8_t site;
+    bool slow;
   };
 
-  bool is_open(const Delivery& delivery) const;
-  bool open(const Delivery& delivery);
-  bool decode(const EventView& event, std::span<Datum> row, Stamp& stamp);
-  void learn_shape(const EventView& event);
-  void keep_texts(std::span<Datum> row, std::string_view attributes);
-  std::span<Datum> row_of(std::size_t event) { return {rows_.data() + event * columns_, columns_}; }
-  std::span<const std::int64_t> ids_of(const Taken& taken) const { return {ids_.data() + taken.first_id, taken.ids}; }
+  /// An event for several sessions of a party is written down only once.
+  bool is_open(const Party& party, const Delivery& delivery) const {
+    const Bytes bytes = delivery.event.bytes();
+    return delivery.number == open_.number && &party == open_.party && bytes.data() == open_.bytes.data() &&
+           bytes.size() == open_.bytes.size() && std::memcmp(open_.stamp_at, &open_.stamp, sizeof(Stamp)) == 0;
+  }
+  bool open(const Party& party, const Delivery& delivery);
+
+  struct {
+    const Party* party = nullptr;
+    std::uint64_t number = 0;
+    Bytes bytes;
+    const char* stamp_at = nullptr;
+    Stamp stamp;
+  } open_;
 
   const Stage& stage_;
   Tally& tally_;
-  std::size_t columns_;
+  std::string prefix_;
   std::vector<std::uint8_t> publisher_sites_;
-
-  std::vector<Taken> taken_;
-  std::vector<std::int64_t> ids_;
-  std::vector<Stamp> events_;
-  std::vector<Datum> rows_;
-  std::vector<char> texts_;  ///< Never reallocated while rows point into it.
-
-  // An event for several sessions of a connection is opened only once.
-  std::string_view last_bytes_;
-  std::uint64_t last_number_ = 0;
-  std::string last_publisher_;
-
-  std::string shape_;
-  std::vector<Slot> slots_;
+  std::size_t untimed_count_ = 0;
+  std::array<Untimed, 32> untimed_;
 };
 
 }  // namespace weir::bench

@@ -5,20 +5,22 @@ namespace {
 
 constexpr SubscriptionId kMarker = std::numeric_limits<SubscriptionId>::max();
 constexpr std::string_view kMarkerSelector = "weir_bench_marker = 'never'";
+constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max();  // The loop is open.
 
 }  // namespace
 
-Watcher::Watcher(Desk& desk, Client& client, std::uint32_t index)
-    : as_recipient_{static_cast<std::uint8_t>(desk.stage.workload.subscribers[index].site),
-                    desk.stage.workload.subscribers[index].slow,
-                    {desk.stage.session_name(index), desk.stage.workload.publishers.size(),
-                     desk.stage.ledgers[index].get()}},
-      desk_(desk),
+Watcher::Watcher(Desk& desk, const Intake::Party& party, Client& client, std::uint32_t index)
+    : desk_(desk),
+      party_(party),
+      number_(desk.examiner.add_session(
+          {desk.stage.session_name(index), desk.stage.workload.publishers.size(), desk.stage.ledgers[index].get()})),
       source_(desk.stage.workload.subscribers[index].changes()) {
   ++desk_.unopened, ++desk_.live;
   session_ = client.session({
-      .name = check_.name(),
-      .on_event = [this, &intake = desk.intake](const Delivery& delivery) { intake.take(as_recipient_, delivery); },
+      .name = name(),
+      .window_changes = kNoLimit,
+      .window_bytes = kNoLimit,
+      .on_event = [&party, number = number_](const Delivery& delivery) { party.intake.take(party, number, delivery); },
       .on_answer = [this](const ChangeAnswer& answer) { on_answer(answer); },
       .on_status =
           [this](const ConnectionStatus& status) {
@@ -28,44 +30,48 @@ Watcher::Watcher(Desk& desk, Client& client, std::uint32_t index)
   });
 }
 
-bool Watcher::send_next(Micros now) {
-  if (ended_ || !session_.ready()) return false;
+Watcher::Change Watcher::prepare_next(Buffer& selectors) {
   const Micros due = source_->due();
-  PlannedChange& change = desk_.change;
-  source_->take(change);
-  if (due != kStanding) desk_.tally.lateness.record(now - due);
-  const ChangeOp op = change.op == PlannedChange::Op::modify      ? ChangeOp::modify
-                      : change.op == PlannedChange::Op::subscribe ? ChangeOp::subscribe
-                                                                  : ChangeOp::unsubscribe;
-  send(op, change.id, change.selector, due, now);
-  return true;
+  PlannedChange& planned = desk_.change;
+  source_->take(planned);
+  if (planned.op == PlannedChange::Op::unsubscribe) return {due, ChangeOp::unsubscribe, planned.id};
+  selectors.append(planned.selector);
+  return {due, planned.op == PlannedChange::Op::modify ? ChangeOp::modify : ChangeOp::subscribe, planned.id,
+          parse(planned.selector)};
 }
 
-bool Watcher::send_marker(Micros now) {
-  if (ended_) return true;
-  if (!session_.ready()) return false;
-  send(std::exchange(has_marker_, true) ? ChangeOp::modify : ChangeOp::subscribe, kMarker, kMarkerSelector, now, now);
-  return true;
+Predicate Watcher::parse(std::string_view selector) {
+  auto parsed = Predicate::parse(selector, desk_.stage.workload.columns);
+  if (parsed) return std::move(*parsed);
+  desk_.tally.findings.note(Wrong::failed, "{}", parsed.error().message);
+  return {};
 }
 
-void Watcher::send(ChangeOp op, std::int64_t id, std::string_view selector, Micros due, Micros now) {
-  Predicate filter;
-  if (op != ChangeOp::unsubscribe) {
-    auto parsed = Predicate::parse(selector, desk_.stage.workload.columns);
-    if (!parsed) return desk_.tally.findings.note(Wrong::failed, "{}", parsed.error().message);
-    filter = std::move(*parsed);
-  }
-  if (session_.try_change(op, id, selector) != Queued::yes)
+void Watcher::send(Change change, std::string_view selector, Micros now) {
+  if (ended_ || (change.op != ChangeOp::unsubscribe && !change.filter)) return;  // Either has failed the run already.
+  if (change.due != kStanding && change.id != kMarker) desk_.tally.lateness.record(now - change.due);
+  if (session_.try_change(change.op, change.id, selector, static_cast<Tag>(change.due)) != Queued::yes)
     return desk_.tally.findings.note(Wrong::failed, "{} would not take a change", name());
-  check_.sent({id, std::move(filter), due, now});
-  ++desk_.unanswered;
+  party_.transcript.sent(number_, {change.id, std::move(change.filter), change.due, now});
+  ++unanswered_, ++desk_.unanswered;
+}
+
+void Watcher::send_next(Micros now) {
+  desk_.selector.clear();
+  Change change = prepare_next(desk_.selector);
+  send(std::move(change), desk_.selector.view(), now);
+}
+
+void Watcher::send_marker(Micros now) {
+  const ChangeOp op = std::exchange(has_marker_, true) ? ChangeOp::modify : ChangeOp::subscribe;
+  send({now, op, kMarker, parse(kMarkerSelector)}, kMarkerSelector, now);
 }
 
 void Watcher::on_answer(const ChangeAnswer& answer) {
-  desk_.intake.flush_for(as_recipient_);
   Tally& tally = desk_.tally;
-  const Micros now = desk_.stage.clock.now(), due = check_.answered(answer.code == Code::ok, now);
-  --desk_.unanswered;
+  const Micros now = desk_.stage.clock.now(), due = static_cast<Micros>(answer.tag);
+  party_.transcript.answered(number_, answer.code == Code::ok, now);
+  --unanswered_, --desk_.unanswered;
   if (answer.code != Code::ok) {
     if (tally.refused++ == 0)
       tally.findings.examples.push_back(fmt::format("refused: a change by {}: {}", name(), answer.message));
@@ -73,14 +79,14 @@ void Watcher::on_answer(const ChangeAnswer& answer) {
     ++tally.subscriptions;
   } else if (answer.id != kMarker) {
     ++tally.changes_acked;
-    if (!as_recipient_.slow) tally.change_ack.record(now - due);
+    if (!party_.slow) tally.change_ack.record(now - due);
   }
 }
 
 void Watcher::on_ended(const Ending& ending) {
   ended_ = true;
   mark_opened();
-  desk_.unanswered -= check_.unanswered(), --desk_.live;
+  desk_.unanswered -= std::exchange(unanswered_, 0), --desk_.live;
   if (desk_.stage.phase < Phase::closing)
     desk_.tally.findings.note(Wrong::failed, "{} ended: {}: {}", name(), name_of(ending.error.code),
                               ending.error.message);

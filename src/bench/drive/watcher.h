@@ -1,46 +1,58 @@
 #pragma once
 
 #include "bench/drive/intake.h"
-#include "bench/verify/session_check.h"
+#include "bench/verify/examiner.h"
 #include "weir/client.h"
 
 namespace weir::bench {
 
 /// Plays one subscriber.
-class Watcher {
+class alignas(64) Watcher {
  public:
   /// What the watchers of one thread share.
   struct Desk {
     Stage& stage;
     Tally& tally;
+    Examiner examiner{stage.workload};
     Intake intake{stage, tally};
     PlannedChange change;
+    Buffer selector;
     std::size_t unanswered = 0, unopened = 0, live = 0;
   };
 
-  Watcher(Desk& desk, Client& client, std::uint32_t index);
+  /// A change that is ready to be sent, but for its selector's text.
+  struct Change {
+    Micros due;
+    ChangeOp op;
+    SubscriptionId id;
+    Predicate filter;  ///< Empty for an unsubscribe.
+  };
 
-  /// When it next has something to send, or kEndOfTime.
+  Watcher(Desk& desk, const Intake::Party& party, Client& client, std::uint32_t index);
+
+  /// When the first change that is not yet prepared is due, or kEndOfTime.
   Micros due() const { return ended_ ? kEndOfTime : source_->due(); }
-  /// Sends that, unless the window is full.
-  bool send_next(Micros now);
+  /// Appends its selector.
+  Change prepare_next(Buffer& selectors);
+  void send(Change change, std::string_view selector, Micros now);
+  void send_next(Micros now);
   /// Changes a subscription that matches nothing. The answer follows every event acknowledged by now.
-  bool send_marker(Micros now);
+  void send_marker(Micros now);
   void erase() { session_.erase(Timeout::zero()); }
 
-  bool audited() const { return check_.audited(); }
-  std::size_t unanswered() const { return check_.unanswered(); }
-  const std::string& name() const { return check_.name(); }
+  bool audited() const { return desk_.examiner.session(number_).audited(); }
+  std::size_t unanswered() const { return unanswered_; }
+  const std::string& name() const { return desk_.examiner.session(number_).name(); }
 
  private:
-  void send(ChangeOp op, std::int64_t id, std::string_view selector, Micros due, Micros now);
+  Predicate parse(std::string_view selector);
   void on_answer(const ChangeAnswer& answer);
   void on_ended(const Ending& ending);
   void mark_opened();
 
-  Intake::Recipient as_recipient_;
-  SessionCheck& check_ = as_recipient_.check;
   Desk& desk_;
+  const Intake::Party& party_;
+  std::uint32_t number_, unanswered_ = 0;
   bool opened_ = false, ended_ = false, has_marker_ = false;
   std::unique_ptr<ChangeSource> source_;
   Session session_;

@@ -9,18 +9,40 @@ using std::chrono::microseconds;
 
 constexpr Micros kLongestTurn = 10 * kMillisecond, kHandInEvery = 50 * kMillisecond;
 constexpr std::size_t kStandingInFlight = 32'000;
-constexpr int kMostChangesInOneTurn = 2'000;
-constexpr std::uint64_t kBusyDeliveries = 32;  // In one look at the sockets.
+constexpr Micros kLookAhead = 600 * kMillisecond, kLookAheadStep = 20 * kMillisecond;
+constexpr Micros kExamineEvery = 400 * kMillisecond;
+constexpr std::size_t kMostUnexaminedBytes = 128 << 20;  // Beyond that, checking comes first.
+constexpr std::size_t kSessionsInAParty = 64;
+constexpr std::uint64_t kBusyTraffic = 32;  // Deliveries and answers to events, in one look at the sockets.
 
 }  // namespace
 
 Worker::Worker(Stage& stage, const Placement& placement) : stage_(stage) {
   for (const Seat& seat : placement.publishers)
     feeders_.emplace_back(stage, tally_, clients_.emplace_back(loop_, ClientOptions{seat.servers}), seat.clients[0]);
-  for (const Seat& seat : placement.subscribers) {
+  seat_subscribers(placement.subscribers);
+}
+
+/// A connection's sessions are in one party, and small connections share one.
+void Worker::seat_subscribers(std::span<const Seat> seats) {
+  struct Gathering {
+    Intake::Party* party = nullptr;
+    std::size_t sessions = 0;
+  };
+  std::map<std::pair<int, bool>, Gathering> gatherings;
+  for (const Seat& seat : seats) {
+    const SubscriberPlan& plan = stage_.workload.subscribers[seat.clients[0]];
+    Gathering& gathering = gatherings[{plan.site, plan.slow}];
+    if (!gathering.party || gathering.sessions >= kSessionsInAParty) {
+      parties_.push_back(
+          {desk_.intake, desk_.examiner.add_transcript(), static_cast<std::uint8_t>(plan.site), plan.slow});
+      gathering = {&parties_.back()};
+    }
+    gathering.sessions += seat.clients.size();
     Client& client = clients_.emplace_back(loop_, ClientOptions{seat.servers});
-    for (const std::uint32_t subscriber : seat.clients) watchers_.emplace_back(desk_, client, subscriber);
-    if (stage.workload.subscribers[seat.clients[0]].slow) slow_clients_.push_back(&client);
+    for (const std::uint32_t subscriber : seat.clients)
+      watchers_.emplace_back(desk_, *gathering.party, client, subscriber);
+    if (plan.slow) slow_clients_.push_back(&client);
   }
 }
 
@@ -34,12 +56,17 @@ void Worker::run(std::atomic<int>& finished) {
     read_until(local_time() + (next_turn(phase, now) - stage_.clock.now()));
     if (const Phase next = stage_.phase; next != phase) enter(phase = next);
   }
+  desk_.intake.read_clock();
+  desk_.examiner.examine_all(tally_.findings);
   hand_in_tally();
 }
 
 void Worker::enter(Phase phase) {
-  if (phase == Phase::running)
-    for (Watcher& watcher : watchers_) agenda_.push({watcher.due(), &watcher});
+  playing_ = phase == Phase::running;
+  if (phase == Phase::running) {
+    for (Watcher& watcher : watchers_) changes_.add(watcher);
+    lulls_ = {};
+  }
   if (phase != Phase::closing) return;
   note_unanswered();
   for (Client* client : slow_clients_) client->pause_reading(false);
@@ -57,10 +84,10 @@ bool Worker::work(Phase phase, Micros now) {
 
 bool Worker::load(Micros now) {
   while (loaded_ < watchers_.size() && desk_.unanswered < kStandingInFlight) {
-    if (watchers_[loaded_].due() != kStanding) {
+    if (watchers_[loaded_].due() == kStanding) {
+      watchers_[loaded_].send_next(now);
+    } else {
       ++loaded_;
-    } else if (!watchers_[loaded_].send_next(now)) {
-      break;
     }
   }
   return loaded_ == watchers_.size() && desk_.unanswered + desk_.unopened == 0 &&
@@ -69,7 +96,7 @@ bool Worker::load(Micros now) {
 
 bool Worker::play(Micros now) {
   for (Feeder& feeder : feeders_) feeder.send_due(now);
-  send_changes(now);
+  changes_.send(std::min(now, stage_.end - 1), now);
   if (stage_.live_audit && now >= next_markers_) {
     // Otherwise a session that changes nothing would never be known to have had all that it was owed.
     next_markers_ = now + kAuditWindow;
@@ -81,24 +108,11 @@ bool Worker::play(Micros now) {
 }
 
 bool Worker::drain(Micros now) {
-  while (marked_ < watchers_.size() && watchers_[marked_].send_marker(now)) ++marked_;
-  return marked_ == watchers_.size() && desk_.unanswered == 0;
+  while (marked_ < watchers_.size()) watchers_[marked_++].send_marker(now);
+  return desk_.unanswered == 0;
 }
 
-void Worker::send_changes(Micros now) {
-  for (int count = 0; count < kMostChangesInOneTurn && next_change() <= now; ++count) {
-    Watcher* const watcher = agenda_.top().watcher;
-    agenda_.pop();
-    if (watcher->due() >= stage_.end) continue;
-    const bool sent = watcher->send_next(now);
-    agenda_.push({sent ? watcher->due() : std::min(now + kLongestTurn, stage_.end - 1), watcher});
-    if (!sent) return;
-  }
-}
-
-Micros Worker::next_change() const {
-  return !agenda_.empty() && agenda_.top().due < stage_.end ? agenda_.top().due : kEndOfTime;
-}
+Micros Worker::next_change() const { return changes_.due() < stage_.end ? changes_.due() : kEndOfTime; }
 
 Micros Worker::next_turn(Phase phase, Micros now) const {
   if (phase != Phase::running) return now + 2 * kMillisecond;
@@ -112,17 +126,42 @@ void Worker::read_until(Micros deadline) {
   deadline = local_time() + left;
   do {
     const Micros began = local_time();
-    const std::uint64_t deliveries = tally_.deliveries;
+    const std::uint64_t deliveries = tally_.deliveries, events = tally_.events_acked;
     loop_.poll(microseconds(std::max<Micros>(left, 0)));
-    desk_.intake.flush();
+    desk_.intake.read_clock();
     const Micros now = stage_.clock.now();
     for (Feeder& feeder : feeders_) feeder.note_answers(now);
+    const std::uint64_t traffic = tally_.deliveries - deliveries + tally_.events_acked - events;
+    do_chores(traffic);
     // Being woken for every packet costs more than all the checking. A short rest lets a few gather.
-    const Micros period = tally_.deliveries - deliveries < kBusyDeliveries ? stage_.quantum / 2 : stage_.quantum;
+    const Micros period = traffic < kBusyTraffic ? stage_.quantum / 2 : stage_.quantum;
     const Micros rest = std::min(began + period, deadline) - local_time();
     if (rest > 0) std::this_thread::sleep_for(microseconds(rest));
     left = deadline - local_time();
   } while (left > 0);
+}
+
+void Worker::do_chores(std::uint64_t traffic) {
+  const Micros now = local_time();
+  Examiner& examiner = desk_.examiner;
+  const bool overfull = examiner.backlog_bytes() > kMostUnexaminedBytes;
+  if (now >= next_round_ || overfull) examiner.begin_round(), next_round_ = now + kExamineEvery;
+  while (examiner.backlog_bytes() > kMostUnexaminedBytes && examiner.examine_slice(tally_.findings)) continue;
+  const Micros until = now + lulls_.allowance(now, traffic);
+  const Micros horizon = std::min<Micros>(stage_.clock.now() + kLookAhead, stage_.end);
+  while (local_time() < until && do_a_chore(horizon)) continue;
+}
+
+/// The scripts grow a step at a time, which keeps them level, and makes each slice of work long enough to run warm.
+bool Worker::do_a_chore(Micros horizon) {
+  while (playing_) {
+    for (Feeder& feeder : feeders_)
+      if (feeder.prepare(written_until_)) return true;
+    if (changes_.prepare(written_until_)) return true;
+    if (written_until_ + kLookAheadStep > horizon) break;
+    written_until_ += kLookAheadStep;
+  }
+  return desk_.examiner.examine_slice(tally_.findings);
 }
 
 void Worker::note_unanswered() {

@@ -12,10 +12,10 @@ namespace weir::bench {
 /// Latencies, in buckets of 32 µs up to 2 ms and of at most 3% beyond. A percentile is the top of its bucket, so it
 /// never flatters.
 struct Histogram {
-  void record(Micros latency) {
+  void record(Micros latency, std::uint64_t times = 1) {
     const std::size_t bucket = bucket_of(std::max<Micros>(latency, 0));
     if (bucket >= counts.size()) counts.resize(bucket + 1);
-    ++counts[bucket];
+    counts[bucket] += times;
     max = std::max(max, latency);
   }
 

@@ -103,8 +103,27 @@ Truth combine(const Word* node, Row event) {
   }
 }
 
+/// The commonest terms of a conjunction, without the detour through three values.
+[[gnu::always_inline]] inline bool is_true(const Word* node, Row event) {
+  const Header header = header_of(node);
+  if (header.op < Op::is_null) return combine(node, event) == Truth::yes;
+  const Datum& value = event[header.column];
+  if (header.op == Op::compare_real && value.kind == Datum::Kind::real)
+    return relate(value.real(), header.detail, std::bit_cast<double>(node[1])) == Truth::yes;
+  if (header.op == Op::compare_integer && value.kind == Datum::Kind::integer)
+    return relate(value.integer(), header.detail, static_cast<std::int64_t>(node[1])) == Truth::yes;
+  if (header.op == Op::among_texts)
+    return value.kind == Datum::Kind::text && holds(node + 1, header.words - 1, value.bits);
+  return test(node, value) == Truth::yes;
+}
+
 }  // namespace
 
-bool Predicate::accepts(Row event) const { return evaluate(program_.get(), event) == Truth::yes; }
+bool Predicate::accepts(Row event) const {
+  const Word *node = program_.get(), *const end = end_of(node);
+  for (node += header_of(node).op == Op::all; node < end; node = end_of(node))
+    if (!is_true(node, event)) return false;
+  return true;
+}
 
 }  // namespace weir::bench

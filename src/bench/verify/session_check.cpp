@@ -16,14 +16,13 @@ bool has_repeats(std::span<const std::int64_t> ids) {
 
 }  // namespace
 
-Micros SessionCheck::answered(bool accepted, Micros now) {
+void SessionCheck::answered(bool accepted, Micros now) {
   Pending change = std::move(pending_.front());
   pending_.pop_front();
-  if (!accepted) return change.due;
+  if (!accepted) return;
   ++acks_;
   if (ledger_) ledger_->record({change.id, change.filter, change.sent, now});
   in_force_.set(change.id, std::move(change.filter));
-  return change.due;
 }
 
 void SessionCheck::delivered(const Stamp& stamp, Row event, std::span<const std::int64_t> subscriptions,
@@ -48,12 +47,12 @@ void SessionCheck::delivered(const Stamp& stamp, Row event, std::span<const std:
   ledger_->record(stamp.due(), {publisher, listed, stamp.sequence, acks_});
 }
 
-bool SessionCheck::all_accept(std::span<const std::int64_t> subscriptions, Row event) const {
+inline bool SessionCheck::all_accept(std::span<const std::int64_t> subscriptions, Row event) const {
   for (const std::int64_t id : subscriptions) {
     const Predicate& filter = in_force_[id];
     if (!filter || !filter.accepts(event)) return false;
   }
-  return !subscriptions.empty() && !has_repeats(subscriptions);
+  return subscriptions.size() == 1 || (!subscriptions.empty() && !has_repeats(subscriptions));
 }
 
 }  // namespace weir::bench

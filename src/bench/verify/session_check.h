@@ -9,8 +9,9 @@
 
 namespace weir::bench {
 
-/// Follows one session's stream as it arrives, and checks each delivery for order, repetition and the filters in force.
-/// What should have come and did not is the audit's question: a checked session keeps a ledger for it.
+/// Follows one session's stream in the order that it arrived, and checks each delivery for order, repetition and the
+/// filters in force. What should have come and did not is the audit's question: a checked session keeps a ledger for
+/// it.
 class SessionCheck {
  public:
   struct Pending {
@@ -25,20 +26,18 @@ class SessionCheck {
 
   const std::string& name() const { return name_; }
   bool audited() const { return ledger_ != nullptr; }
-  std::size_t unanswered() const { return pending_.size(); }
 
   void sent(Pending change) { pending_.push_back(std::move(change)); }
-  /// The oldest unanswered change has its answer, at this point in the stream. Returns when that change was due.
-  Micros answered(bool accepted, Micros now);
+  /// The oldest unanswered change has its answer, at this point in the stream.
+  void answered(bool accepted, Micros now);
   void delivered(const Stamp& stamp, Row event, std::span<const std::int64_t> subscriptions, Findings& findings);
 
   /// The first and second steps in fetching what delivered() will need.
-  void prefetch_tables(const Stamp& stamp, std::span<const std::int64_t> subscriptions) const {
-    weir::prefetch(&latest_[stamp.publisher]);
-    if (ledger_) weir::prefetch(ledger_);
+  void prefetch_table(std::span<const std::int64_t> subscriptions) const {
     for (const std::int64_t id : subscriptions) in_force_.prefetch(id);
   }
-  void prefetch_filters(std::span<const std::int64_t> subscriptions) const {
+  void prefetch_filters(const Stamp& stamp, std::span<const std::int64_t> subscriptions) const {
+    weir::prefetch(&latest_[stamp.publisher]);
     for (const std::int64_t id : subscriptions) in_force_[id].prefetch();
   }
 
