@@ -27,7 +27,8 @@ std::optional<Error> Channel::defect() const {
 }
 
 wire::Open Channel::open_message() const {
-  return {.name = name_,
+  return {.role = role(),
+          .name = name_,
           .instance = identity_.instance,
           .resuming = search.ever_opened,
           .log = search.log,

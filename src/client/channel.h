@@ -66,6 +66,8 @@ class Channel {
   bool settle(std::uint64_t through, Code code, Bytes message);
   /// Answers the requests at the head of the line that were refused here.
   void settle_refused();
+  virtual wire::Role role() const = 0;
+  virtual bool has_to_send() const = 0;
   /// Writes whatever may now be sent on the open channel.
   virtual void send(Buffer& out, wire::Channel number) = 0;
   void report(const ConnectionStatus& status);

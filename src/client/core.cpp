@@ -58,6 +58,7 @@ struct Core::Parts {
 
   void work_through_agenda();
   void advance(Channel& channel);
+  Buffer& output_for(Channel& channel);
   void finish_closing(Channel& channel);
   void leave_if_deaf(Channel& channel);
   void destroy(Channel& channel);
@@ -193,13 +194,22 @@ void Core::Parts::advance(Channel& channel) {
   if (channel.ended()) return;
 
   if (const Attempt& current = channel.search.current; current.link) {
-    channel.send(links.output(*current.link), current.number);
+    if (channel.has_to_send()) channel.send(output_for(channel), current.number);
     finder.expect_answers(channel);
   } else if (channel.search.idle()) {
     if (book.given_count() == 0) return end(channel, {Code::invalid_config, "no server was given"});
     if (auto defect = channel.defect()) return end(channel, std::move(*defect));
     finder.start(channel);
   }
+}
+
+/// An application that waits for each answer before its next request has no company to wait for.
+Buffer& Core::Parts::output_for(Channel& channel) {
+  Link& link = *channel.search.current.link;
+  const wire::Channel number = channel.search.current.number;
+  const bool alone = std::exchange(link.last_to_request, number) == number && !channel.outbox().awaits_broker();
+  if (alone || channel.wish() != Wish::run) return links.output(link);
+  return links.paced_output(link, channel.role() == wire::Role::publisher ? link.events : link.changes, now);
 }
 
 void Core::Parts::finish_closing(Channel& channel) {

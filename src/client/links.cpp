@@ -5,6 +5,7 @@ namespace weir::client {
 /// Longer than the pauses of a search, which keeps asking the same broker.
 constexpr Duration kLinger = 1s;
 constexpr Duration kLeastSilence = 10ms;
+constexpr std::size_t kMostWaitingBytes = 16 << 10;
 
 Link& Links::to(const std::string& address, Instant now) {
   for (const auto& link : links_) {
@@ -17,6 +18,22 @@ Link& Links::to(const std::string& address, Instant now) {
   if (paused_) network_.pause_input(link.connection, true);
   send(link, wire::Hello{.credential = credential_});
   return link;
+}
+
+Buffer& Links::output(Link& link) {
+  Buffer& output = network_.output(link.connection);
+  if (std::exchange(link.waiting_until, kNever) == kNever) return output;
+  output.append(link.waiting.view());
+  link.waiting.capacity() > 4 * kMostWaitingBytes ? link.waiting.release() : link.waiting.clear();
+  return output;
+}
+
+Buffer& Links::paced_output(Link& link, Pace& pace, Instant now) {
+  if (!network_.output(link.connection).empty()) return output(link);
+  const Duration wait = pace.wait(now);
+  if (wait == Duration{}) return output(link);
+  link.waiting_until = std::min(link.waiting_until, now + wait);
+  return link.waiting;
 }
 
 void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
@@ -50,13 +67,14 @@ Instant Links::tidy(Instant now) {
   Instant due = kNever;
   for (std::size_t index = links_.size(); index-- > 0;) {
     Link& link = *links_[index];
+    if (now >= link.waiting_until || link.waiting.size() > kMostWaitingBytes) output(link);
     const bool used = !link.channels.empty() || link.questions > 0;
     link.unused_since = used ? kNever : std::min(link.unused_since, now);
     const Instant close_at = used ? kNever : link.unused_since + kLinger;
     if (now >= close_at) {
       remove(link);
     } else {
-      due = std::min({due, close_at, paused_ ? kNever : link.vigil.due()});
+      due = std::min({due, close_at, link.waiting_until, paused_ ? kNever : link.vigil.due()});
     }
   }
   return due;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/address_book.h"
+#include "client/pace.h"
 #include "client/routes.h"
 #include "ports/network.h"
 #include "weir/client_options.h"
@@ -53,6 +54,12 @@ struct Link {
   std::size_t partial_bytes = 0;  ///< At the vigil's last look.
   std::vector<Unconfirmed> unconfirmed;
   Instant unused_since = kNever;
+
+  Buffer waiting;  ///< Requests that go with whatever is next written, or else at `waiting_until`.
+  Instant waiting_until = kNever;
+  wire::Channel last_to_request = 0;
+  Pace events{200us, 200us}, changes{8ms, 1500us};
+
   std::string address, broker;
 };
 
@@ -72,11 +79,13 @@ class Links {
 
   /// Dials if there is no link yet.
   Link& to(const std::string& address, Instant now);
-  Buffer& output(const Link& link) { return network_.output(link.connection); }
+  Buffer& output(Link& link);
   template <class Message>
-  void send(const Link& link, const Message& message) {
+  void send(Link& link, const Message& message) {
     wire::write(output(link), message);
   }
+  /// Where to write requests that can wait a moment, if `pace` says that the link is busy.
+  Buffer& paced_output(Link& link, Pace& pace, Instant now);
 
   void on_welcome(Link& link, const wire::Welcome& welcome, Instant now);
   /// Closes the link, and hands it over so that whatever used it can be told.
@@ -84,7 +93,8 @@ class Links {
 
   /// A link whose broker has been quiet for too long, if there is one.
   Link* find_silent(Instant now);
-  /// Closes links that have long been unused, and returns when the links next need a turn.
+  /// Writes requests that have waited enough, closes links that have long been unused, and returns when the links next
+  /// need a turn.
   Instant tidy(Instant now);
 
   bool paused() const { return paused_; }

@@ -21,7 +21,6 @@ Queued PublisherChannel::publish(Bytes event, Tag tag) {
 
 wire::Open PublisherChannel::open_message() const {
   wire::Open open = Channel::open_message();
-  open.role = wire::Role::publisher;
   open.advertisement = advertisement_;
   return open;
 }

@@ -14,6 +14,8 @@ class PublisherChannel final : public Channel {
 
   wire::Open open_message() const override;
   bool on_opened(const wire::Opened& opened) override;
+  wire::Role role() const override { return wire::Role::publisher; }
+  bool has_to_send() const override { return outbox_.can_send(wire::kMaxUnansweredEvents); }
   void send(Buffer& out, wire::Channel number) override;
 
  private:

@@ -30,7 +30,6 @@ void SessionChannel::wish_for(Wish wish) {
 
 wire::Open SessionChannel::open_message() const {
   wire::Open open = Channel::open_message();
-  open.role = wire::Role::subscriber;
   open.erase = search.erasing;
   return open;
 }

@@ -24,6 +24,8 @@ class SessionChannel final : public Channel {
   void wish_for(Wish wish) override;
   wire::Open open_message() const override;
   bool on_opened(const wire::Opened& opened) override;
+  wire::Role role() const override { return wire::Role::subscriber; }
+  bool has_to_send() const override { return outbox_.can_send(wire::kMaxUnansweredChanges) || wish() == Wish::close; }
   void send(Buffer& out, wire::Channel number) override;
 
  private:
