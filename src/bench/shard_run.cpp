@@ -19,8 +19,9 @@ constexpr std::size_t kSessionsInSmallRun = 3'500;
 constexpr Micros kQuantum = 500;
 constexpr std::size_t kFewThreads = 4;  // With more, their writes and wake-ups are a large part of the machine's work.
 constexpr double kAuditedShare = 0.02;
-constexpr double kSessionsPerThread = 2'000, kEventsPerThread = 32'000;  // Under half busy, to leave room for bursts.
-constexpr double kTestimonyBudgetBytes = 4e8, kBytesPerAckStep = 3;      // All that the reference has to send.
+// A crowded machine shares itself out by the thread, so each must need less than a broker does, even in a burst.
+constexpr double kSessionsPerThread = 1'100, kEventsPerThread = 20'000;
+constexpr double kTestimonyBudgetBytes = 4e8, kBytesPerAckStep = 3;  // All that the reference has to send.
 
 double in_seconds(Micros time) { return static_cast<double>(time) / kSecond; }
 Micros from_seconds(double seconds) { return static_cast<Micros>(seconds * kSecond); }

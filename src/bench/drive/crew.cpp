@@ -4,7 +4,7 @@
 
 namespace weir::bench {
 
-constexpr std::size_t kThreadsForOnePublishing = 4;
+constexpr std::size_t kThreadsForOnePublishing = 5;
 
 Crew::Crew(Stage& stage, const Placement& placement, std::size_t threads) : stage_(stage) {
   // Reading takes as long as there is to read, so publishers, who must be punctual, have threads of their own.

@@ -10,8 +10,9 @@ using std::chrono::microseconds;
 constexpr Micros kLongestTurn = 10 * kMillisecond, kHandInEvery = 50 * kMillisecond;
 constexpr std::size_t kStandingInFlight = 32'000;
 constexpr Micros kLookAhead = 600 * kMillisecond, kLookAheadStep = 20 * kMillisecond;
-constexpr Micros kExamineEvery = 400 * kMillisecond;
-constexpr std::size_t kMostUnexaminedBytes = 128 << 20;  // Beyond that, checking comes first.
+constexpr Micros kExamineEvery = 200 * kMillisecond;
+constexpr std::size_t kMostUnexaminedBytes = 64 << 20;  // Beyond that, checking comes first.
+constexpr std::size_t kReservedForASession = 10 << 10;
 constexpr std::size_t kSessionsInAParty = 64;
 constexpr std::uint64_t kBusyTraffic = 32;  // Deliveries and answers to events, in one look at the sockets.
 
@@ -21,6 +22,7 @@ Worker::Worker(Stage& stage, const Placement& placement) : stage_(stage) {
   for (const Seat& seat : placement.publishers)
     feeders_.emplace_back(stage, tally_, clients_.emplace_back(loop_, ClientOptions{seat.servers}), seat.clients[0]);
   seat_subscribers(placement.subscribers);
+  desk_.examiner.reserve(watchers_.size() * kReservedForASession);
 }
 
 /// A connection's sessions are in one party, and small connections share one.

@@ -20,7 +20,15 @@ struct Datum {
   static Datum of_real(double number) { return {std::bit_cast<std::uint64_t>(number), "", 0, Kind::real}; }
   static Datum of_boolean(bool truth) { return {truth, "", 0, Kind::boolean}; }
   static Datum of_text(std::string_view text) {
-    return {XXH3_64bits(text.data(), text.size()), text.data(), static_cast<std::uint32_t>(text.size()), Kind::text};
+    return {hash(text), text.data(), static_cast<std::uint32_t>(text.size()), Kind::text};
+  }
+
+  /// A text of up to seven bytes is its own hash: the bytes, and their number in the top byte.
+  static std::uint64_t hash(std::string_view text) {
+    if (text.size() > 7) return XXH3_64bits(text.data(), text.size()) | std::uint64_t{1} << 63;
+    std::uint64_t bits = text.size() << 56;
+    for (std::size_t i = 0; i < text.size(); ++i) bits |= std::uint64_t{static_cast<std::uint8_t>(text[i])} << 8 * i;
+    return bits;
   }
 
   bool is_number() const { return kind == Kind::integer || kind == Kind::real; }

@@ -4,17 +4,23 @@ namespace weir::bench {
 
 bool Decoder::decode(Bytes start, std::size_t size, std::span<Datum> row, Stamp& stamp) {
   const EventView event(start);
-  if (event.shape() != shape_) learn_shape(event);
-  if (!has_every_column_) std::ranges::fill(row, Datum{});
-  for (std::size_t i = 0; i < slots_.size(); ++i) {
-    const auto& [type, column] = slots_[i];
-    if (!column) return false;
-    row[*column] = type == Type::string    ? Datum::of_text(event.text(i))
-                   : type == Type::integer ? Datum::of_integer(static_cast<std::int64_t>(event.cell(i)))
-                   : type == Type::real    ? Datum::of_real(std::bit_cast<double>(event.cell(i)))
-                                           : Datum::of_boolean(event.cell(i));
+  if (!layout_ || event.shape() != shape_) learn_shape(event);
+  if (!layout_->is_known) return false;
+  if (!layout_->has_every_column) std::ranges::fill(row, Datum{});
+  const char* cell = start.data() + shape_.size();
+  bool has_long_text = false;
+  for (const auto [column, kind] : layout_->slots) {
+    // A short text's cell is just what its hash should be. If it is not, the checksum will say so.
+    const auto bits = load<std::uint64_t>(cell);
+    const auto length = static_cast<std::uint32_t>(bits >> event_format::kTopByte);
+    row[column] = {bits, cell, length, kind};
+    if ((kind == Datum::Kind::text) & (length >= event_format::kLongString)) [[unlikely]] {
+      row[column] = Datum::of_text(event.text((cell - start.data() - shape_.size()) / sizeof bits));
+      has_long_text = true;
+    }
+    cell += sizeof bits;
   }
-  const Bytes payload = event.payload();
+  const Bytes payload = has_long_text ? event.payload() : start.substr(cell - start.data());
   if (payload.size() < sizeof stamp) return false;
   stamp = load<Stamp>(payload.data());
   return stamp.checksum == stamp.checksum_with(row, size - (payload.data() - start.data())) &&
@@ -22,12 +28,20 @@ bool Decoder::decode(Bytes start, std::size_t size, std::span<Datum> row, Stamp&
 }
 
 void Decoder::learn_shape(const EventView& event) {
-  const auto [known, is_new] = shapes_.try_emplace(shape_ = event.shape());
-  for (auto attribute = event.begin(); is_new && attribute != event.end(); ++attribute)
-    known->second.push_back({attribute.type(), find_column(workload_.columns, attribute.name())});
-  slots_ = known->second;
-  has_every_column_ = slots_.size() == workload_.columns.size();
-  for (std::size_t i = 0; i < slots_.size(); ++i) has_every_column_ &= slots_[i].column == i;
+  constexpr Datum::Kind kKinds[] = {Datum::Kind::text, Datum::Kind::integer, Datum::Kind::real, Datum::Kind::boolean};
+  const auto [found, is_new] = shapes_.try_emplace(shape_ = event.shape());
+  Layout& layout = found->second;
+  layout_ = &layout;
+  if (!is_new) return;
+  layout.has_every_column = event.size() == workload_.columns.size();
+  for (auto attribute = event.begin(); attribute != event.end(); ++attribute) {
+    const auto column = find_column(workload_.columns, attribute.name());
+    layout.is_known = column && attribute.type() <= Type::boolean;
+    if (!layout.is_known) return;
+    layout.has_every_column &= *column == attribute.index();
+    layout.slots.push_back({*column, kKinds[static_cast<std::size_t>(attribute.type())]});
+  }
+  layout.is_known = layout.slots.size() == event.size();
 }
 
 }  // namespace weir::bench

@@ -18,17 +18,20 @@ class Decoder {
 
  private:
   struct Slot {
-    Type type;
-    std::optional<Column> column;
+    Column column;
+    Datum::Kind kind;
+  };
+  struct Layout {
+    std::vector<Slot> slots;
+    bool is_known = true, has_every_column = false;
   };
 
   void learn_shape(const EventView& event);
 
   const Workload& workload_;
   std::string shape_;
-  std::span<const Slot> slots_;
-  bool has_every_column_ = false;
-  boost::unordered_flat_map<std::string, std::vector<Slot>> shapes_;
+  const Layout* layout_ = nullptr;
+  boost::unordered_flat_map<std::string, Layout> shapes_;
 };
 
 }  // namespace weir::bench

@@ -16,6 +16,8 @@ class Examiner {
   /// Each session must keep to one transcript.
   Transcript& add_transcript() { return transcripts_.emplace_back(ream_); }
 
+  /// Spares the first burst its page faults.
+  void reserve(std::size_t bytes) { ream_.reserve(bytes); }
   /// The memory that what is not yet checked takes up.
   std::size_t backlog_bytes() const { return ream_.bytes_in_use(); }
 

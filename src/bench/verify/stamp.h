@@ -17,7 +17,8 @@ struct Stamp {
 
   /// Covers the other fields, every attribute, and the payload's length.
   std::uint32_t checksum_with(Row event, std::size_t payload_bytes) const {
-    std::uint64_t sum = scramble(due() ^ (std::uint64_t{sequence} << 32)) + (payload_bytes << 16) + publisher;
+    std::uint64_t sum =
+        (due() | std::uint64_t{publisher} << 48) * 0xbf58476d1ce4e5b9 + (payload_bytes << 32 | sequence);
     for (const Datum& value : event)
       sum = std::rotl(sum * 0x9e3779b97f4a7c15, 29) + value.bits + static_cast<std::uint64_t>(value.kind);
     return static_cast<std::uint32_t>(scramble(sum));

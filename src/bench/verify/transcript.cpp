@@ -4,6 +4,11 @@ namespace weir::bench {
 
 constexpr std::size_t kWordsOnASheet = 4096;
 
+void Transcript::Ream::reserve(std::size_t bytes) {
+  while (spare_.size() * kWordsOnASheet * sizeof(Word) < bytes)
+    spare_.push_back({std::make_unique<Word[]>(kWordsOnASheet), kWordsOnASheet});
+}
+
 Transcript::Sheet Transcript::Ream::take(std::size_t least_words) {
   const std::size_t capacity = std::max(least_words, kWordsOnASheet);
   words_in_use_ += capacity;

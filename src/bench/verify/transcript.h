@@ -32,6 +32,7 @@ class Transcript {
   /// The sheets of one thread's transcripts.
   class Ream {
    public:
+    void reserve(std::size_t bytes);
     Sheet take(std::size_t least_words);
     void give_back(Sheet sheet);
     std::size_t bytes_in_use() const { return words_in_use_ * sizeof(Word); }
@@ -51,7 +52,7 @@ class Transcript {
   void event(Bytes start, std::size_t size) {
     const std::size_t words = (start.size() + sizeof(Word) - 1) / sizeof(Word);
     Word* const to = write(Line::Kind::event, size, words);
-    std::memcpy(to, start.data(), start.size());
+    store_bytes(reinterpret_cast<char*>(to), start);
     prefetch(to + kWordsAhead), prefetch(to + kWordsAhead + 8);
   }
   void delivered(std::uint32_t session, std::span<const std::int64_t> subscriptions) {
