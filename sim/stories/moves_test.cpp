@@ -88,6 +88,20 @@ TEST_F(Move, NeedsNoOperatorWhenItsPrimaryDiesAndTheSwapLandsLate) {
   expect_debt_paid();
 }
 
+TEST_F(Move, DoesNotGiveUpABackupForARecruitThatDiedWhileEtcdWasAway) {
+  plan.settings.silence = 3s;
+  owe(5);
+  cluster->etcd().set_down(true);
+  pass(15s);
+  backup().drive().set_full(true);
+  pass(2s);
+  stand_in().crash(Crash::power_cut);
+  cluster->etcd().set_down(false);
+  pass(2s);
+  EXPECT_EQ(cluster->census().find(kStream, "primary")->partner, backup().name());
+  expect_debt_paid();
+}
+
 TEST_F(Move, WaitsForEtcdWhenTheBackupHasRestarted) {
   owe(5);
   Publisher& elsewhere = publisher("elsewhere", "b1");

@@ -135,7 +135,10 @@ void Replica::advance_recruit() {
   const Progress& progress = recruit_->progress();
   // While there is a working backup, it is not given up for anything less than a complete copy.
   const bool is_ready = backup_ ? progress.complete : recruit_->is_in_step();
-  recruit_counts_ = directory_is_answering() && is_ready;
+  const bool counted = std::exchange(recruit_counts_, directory_is_answering() && is_ready);
+  // Nor for a broker that may have died while we waited for the directory, so it is asked once more.
+  if (leading_ && recruit_counts_ && !counted) recruit_->probe(recruit_round_ = confirm());
+  if (backup_ && progress.round < recruit_round_) return;
   if (!recruit_counts_ || progress.head < (leading_ ? committed_ : chain().head())) return;
   // The holder that leaves may be the only one with the log on disk, and a power cut would then leave us nothing.
   if (!leading_ && (copy_.flushed() < chain().head() || !copy_.is_complete_on_disk())) return;
@@ -200,7 +203,8 @@ Replica::Standing Replica::standing() const {
   standing.role = placement_.primary == self ? "primary" : "backup";
   standing.partner = placement_.partner_of(self);
   if (leading_) {
-    standing.settled = backup_ && !backup_->is_gone() && backup_->progress().complete && !proposal_ && !handing_over_;
+    standing.settled = backup_ && !backup_->is_gone() && backup_->progress().complete && !recruit_counts_ &&
+                       !proposal_ && !handing_over_;
     standing.state = standing.settled ? "leading" : backup_ ? "waiting for the backup's copy" : "looking for a backup";
   } else if (following_) {
     standing.settled = trusted_ && following_->is_settled() && !following_->is_gone();

@@ -146,7 +146,7 @@ class Replica {
   bool handing_over_ = false, backup_was_complete_ = false;
   Instant next_invite_, partnered_at_, resume_at_;
   Position epoch_start_ = 0, committed_ = 0;
-  std::uint64_t round_ = 0, confirmed_ = 0;
+  std::uint64_t round_ = 0, confirmed_ = 0, recruit_round_ = 0;
   std::deque<Unsaved> unsaved_;
   std::size_t unsaved_bytes_ = 0;
 
