@@ -63,6 +63,9 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 - **A storm could leave a broker draining**, so that a later drain had nowhere to go (seed 2896). That round now first
   makes the others active. A storm's order to end a drain could also overtake the round's order to begin one (seed 84793),
   so the round repeats its order, but only once for each such order ([why](final-check.md#were-the-corrected-tests-as-strict)).
+- **The round of stalled moves began too soon** (seed 1022041). A silence left from the round before started a takeover,
+  whose swap was held up until etcd had gone. A backup with such a swap undecided cannot follow its old primary, which the
+  promises own up to. The round now lets such silences play out first.
 
 ## Long runs
 

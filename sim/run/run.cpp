@@ -113,6 +113,9 @@ class Run {
 
   /// Logs begin to move, and etcd goes while one broker's swaps are on their way. That broker may not live to hear.
   void stalled_move() {
+    // A silence left over from the last round may yet start a failover, which is not promised to finish without etcd.
+    world_.run_for(2 * silence_);
+    if (!recover()) return;
     Machine &leaving = any_machine(), &proposer = any_machine();
     if (!set_state(leaving, "draining")) return;
     Etcd& etcd = cluster_.etcd();
