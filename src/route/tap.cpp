@@ -22,6 +22,7 @@ void Tap::on(flow::Batch batch, flow::FenceNumber covered) {
 
 void Tap::pass_on(flow::Batch batch) {
   if (batch.to <= cursor_) batch.events = {}, batch.lost = false;
+  if (batch.to > cursor_) moved_at_ = board_.context.now;
   batch.from = cursor_;
   batch.to = cursor_ = std::max(cursor_, batch.to);
   batch.marker = passed_ = std::max(passed_, batch.marker);
@@ -54,7 +55,11 @@ void Tap::work() {
   if (repair_ && cursor_ >= repair_->until()) repair_.reset();  // Perhaps thanks to another parent.
   if (repair_ || waiting_.empty()) return;
   Context& context = board_.context;
-  if (waiting_.front().covered < passed_) context.notice("parent_behind_in_fences");
+  if (waiting_.front().covered < passed_) {
+    // The parent that is ahead in fences will fill the gap in a moment, unless it has gone.
+    if (!context.due(moved_at_ + context.settings.heartbeat / 8)) return;
+    context.notice("parent_behind_in_fences");
+  }
   context.notice("gap_repaired", context.roster.name_of(LogId{stream_}));
   // The summary as it is now will do: a filter added later has its fence, and so its marker, beyond this range.
   repair_ = std::make_unique<Replay>(board_, stream_, cursor_, end_of_gaps(), parents_,

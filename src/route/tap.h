@@ -43,6 +43,7 @@ class Tap {
   const Parents& parents_;
   Consumer& consumer_;
   Position cursor_ = 0;
+  Instant moved_at_;
   flow::FenceNumber passed_ = 0;
   std::unique_ptr<Replay> repair_;
   std::deque<Waiting> waiting_;

@@ -3,15 +3,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "route/uplinks.h"
-
 namespace weir {
 namespace {
 
 using testing::ElementsAre;
 using Range = std::pair<Position, Position>;
 
-/// Taking in batches needs no network and no directory; only repairing a gap would.
 struct Nowhere : Network, Directory {
   ConnectionId dial(std::string_view) override { return {}; }
   Buffer& output(ConnectionId) override { return discarded; }
@@ -25,8 +22,32 @@ struct Nowhere : Network, Directory {
   Buffer discarded;
 };
 
-class TapTest : public testing::Test, Consumer {
+/// Its relay is this very broker, so that what is asked of it can be read back.
+class TapTest : public testing::Test, Consumer, Parents {
  protected:
+  struct Standing : ChildEnd {
+    explicit Standing(Switchboard& board) : ChildEnd(board) {
+      board.context.roster.members.resize(1);
+      attach(board.peers.reach(board.context.self = BrokerId{0}), 1, 0, 0, 0);
+    }
+    void on(const flow::Batch&) override {}
+  };
+  std::uint32_t tier() const override { return 1; }
+  const ChildEnd* relay_of(flow::Stream) const override { return &standing; }
+
+  std::vector<Range> repairs_asked_for_within(Duration time) {
+    context.now += time;
+    tap.work(), tap.work();
+    Buffer sent;
+    peers.take_loopback(sent);
+    std::vector<Range> ranges;
+    Bytes frames = sent.view();
+    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
+      wire::dispatch<flow::Rerun>(frame,
+                                  [&](const flow::Rerun& asked) { ranges.emplace_back(asked.from, asked.until); });
+    return ranges;
+  }
+
   /// `previous` is the marker of that parent's batch before this one.
   void arrive(Range range, flow::FenceNumber marker, flow::FenceNumber previous) {
     tap.on({.from = range.first, .to = range.second, .marker = marker}, previous);
@@ -39,9 +60,8 @@ class TapTest : public testing::Test, Consumer {
   Placements placements{context, nowhere};
   Switchboard board{context, peers, placements};
   const std::unique_ptr<Summary> summary = make_summary("flood");
-  Taps taps;
-  Uplinks parents{board, *summary, taps};
-  Tap tap{board, 0, *summary, parents, *this};
+  Standing standing{board};
+  Tap tap{board, 0, *summary, *this, *this};
   std::vector<Range> consumed;
 };
 
@@ -65,6 +85,22 @@ TEST_F(TapTest, DoesNotTrustAParentThatHasNotHeardOfAFenceThatAnotherHasPassed) 
   arrive({10, 20}, 2, 1);
   arrive({10, 30}, 1, 1);  // It may have left out an event at 25 that the filter behind fence 2 is owed.
   EXPECT_EQ(tap.cursor(), 20u);
+}
+
+TEST_F(TapTest, RepairsAllTheGapsThatItKnowsOfAtOnce) {
+  arrive({10, 20}, 5, 4);
+  for (Position from = 20; from < 50; ++from) arrive({from, from + 1}, 4, 4);
+  arrive({50, 51}, 5, 4);
+  arrive({51, 60}, 5, 5);
+  EXPECT_THAT(repairs_asked_for_within(1s), ElementsAre(Range{20, 51}));
+}
+
+TEST_F(TapTest, GivesTheParentThatIsAheadInFencesAMomentToFillTheGap) {
+  arrive({10, 20}, 5, 4);
+  arrive({10, 25}, 4, 4);
+  EXPECT_THAT(repairs_asked_for_within(1ms), ElementsAre());
+  arrive({20, 25}, 5, 5);
+  EXPECT_THAT(repairs_asked_for_within(1s), ElementsAre());
 }
 
 }  // namespace

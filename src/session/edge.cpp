@@ -146,7 +146,6 @@ void Edge::finish_opening(Session& session) {
   session.answered = outcomes.taken;
   session.sent = session.logged = session.record().cursor;
   session.state = State::joining;
-  if (to_install_.empty()) joins_began_ = context_.now;
   to_install_.push_back(&session);
 }
 
@@ -175,8 +174,10 @@ void Edge::join(int& budget) {
     if (session.state != State::joining) continue;
     const bool is_owed = session.sent && !session.record().selectors.empty();
     session.joined = cut();
+    if (!first_joined_at_) first_joined_at_ = context_.now;
     is_owed ? catch_up_.fall_behind(session, session.sent) : on_caught_up(session);
   }
+  if (to_install_.empty() && to_join_.empty()) first_joined_at_.reset();
 }
 
 void Edge::on_caught_up(Session& session) {
@@ -276,8 +277,7 @@ void Edge::deliver() {
 
 /// Sessions that arrive together are better replayed together, since a few cost the streams as much as many.
 bool Edge::is_gathering_cohort() const {
-  if (catch_up_.is_replaying() && !(to_install_.empty() && to_join_.empty())) return true;
-  return !to_install_.empty() && context_.now - joins_began_ < context_.settings.heartbeat;
+  return first_joined_at_ && context_.now - *first_joined_at_ < context_.settings.silence;
 }
 
 /// All that makes a packet is done together, so that each client, relay and backup gets one for each beat. An edge that

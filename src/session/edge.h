@@ -139,7 +139,8 @@ class Edge : private Consumer, private CatchUp::Listener {
   std::deque<std::pair<flow::FenceNumber, SessionRef>> fenced_;
   std::vector<ConnectionId> to_checkpoint_;
   std::uint64_t checkpoints_ = 0;
-  Instant next_beat_, joins_began_, usage_counted_at_;
+  Instant next_beat_, usage_counted_at_;
+  std::optional<Instant> first_joined_at_;  ///< Of a crowd of sessions, some of which are still joining.
   std::size_t backlog_bytes_ = 0;
   ConnectionId last_routine_{};
   Instant next_routine_;

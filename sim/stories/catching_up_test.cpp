@@ -1,0 +1,187 @@
+// Who serves those that are behind, and how much work that takes. journal/catching-up.md says why each of these
+// matters.
+
+#include "sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using Serials = std::vector<std::uint64_t>;
+
+class CatchingUp : public Story {
+ protected:
+  /// The brokers of the second site, but for the stream's relay.
+  static constexpr std::array kEdges{"b1", "b2", "b4", "b5"};
+  /// Enough to make a summary that is too large to send with a replay.
+  static constexpr int kManyFilters = 300;
+
+  std::uint64_t count(const std::string& name) { return cluster->census().totals[name]; }
+
+  /// A session that wants `topic`, among other things that never come.
+  Subscriber& desk_at(const std::string& near, const std::string& topic, int filters = 1) {
+    Subscriber& desk = subscriber("desk-" + near, near);
+    for (int id = 1; id < filters; ++id) desk.subscribe(id, topic_is(fmt::format("{}-{}", near, id)));
+    acknowledged(desk.subscribe(0, topic_is(topic)));
+    return desk;
+  }
+
+  std::vector<Subscriber*> desks(const std::string& topic, int filters = 1) {
+    std::vector<Subscriber*> all;
+    for (const char* near : kEdges) all.push_back(&desk_at(near, topic, filters));
+    return all;
+  }
+
+  Subscriber& return_of(Subscriber& away) { return app_near("b2").subscriber(away.life()); }
+
+  void until_it_has(Subscriber& desk, const Serials& owed) {
+    until([&] { return desk.received().size() >= owed.size(); }, desk.name() + " to catch up");
+    EXPECT_EQ(desk.received(), owed);
+  }
+
+  void stop_reading_for(int events) {
+    plan.settings.client_backlog_bytes = 16 << 10;
+    begin();
+    Publisher& feed = publisher();
+    Subscriber& slow = desk_at("b5", "red");
+    slow.app().pause_reading(true);
+    const Serials owed = publish_bulk(feed, "red", events);
+    slow.app().pause_reading(false);
+    until_it_has(slow, owed);
+  }
+
+  /// Events pile up behind a cut between the sites, and then come faster than the links to those edges can carry.
+  void flood(const std::vector<const char*>& slow_edges) {
+    plan.settings.link_backlog_bytes = 512 << 10;
+    begin();
+    Publisher& feed = publisher();
+    const std::vector<Subscriber*> all = desks("red");
+    std::vector<Host*> sites[2];
+    for (Host& host : cluster->fabric().hosts()) sites[host.site].push_back(&host);
+    cluster->cut(sites[0], sites[1]);
+    const Serials owed = publish_bulk(feed, "red", 3000);
+    for (const char* name : slow_edges) broker(name).host().lag = 40ms;
+    release_all();
+    for (Subscriber* desk : all) until_it_has(*desk, owed);
+  }
+};
+
+TEST_F(CatchingUp, ASlowReaderIsServedByItsEdgeAlone) {
+  stop_reading_for(500);
+  EXPECT_GT(count("events_replayed"), 300);
+  EXPECT_EQ(count("replay_events_scanned"), 0);
+}
+
+TEST_F(CatchingUp, WhatTheRecordingHadToDropComesFromTheLog) {
+  plan.settings.recording_bytes = 64 << 10;
+  stop_reading_for(500);
+  EXPECT_GT(count("replay_events_sent"), 200);
+}
+
+TEST_F(CatchingUp, ASessionThatIsSentMoreMeanwhileThanMayBeHeldSetsOutOnlyOnce) {
+  plan.settings.hold_bytes = 2 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = desk_at("b5", "red");
+  desk.app().kill();
+  Serials owed = publish_bulk(feed, "red", 1000);
+  Subscriber& again = return_of(desk);
+  for (const std::uint64_t serial : publish_bulk(feed, "red", 300)) owed.push_back(serial);
+  until_it_has(again, owed);
+  EXPECT_EQ(count("catch_up_started"), 1);
+}
+
+TEST_F(CatchingUp, EdgesWithLargeSummariesShareOneFetchByTheirRelay) {
+  begin();
+  Publisher& feed = publisher();
+  const std::vector<Subscriber*> away = desks("red", kManyFilters);
+  for (Subscriber* desk : away) desk->app().kill();
+  const Serials owed = publish_bulk(feed, "red", 500);
+  pass(1s);
+
+  const std::uint64_t crossed = count("bytes_between_sites");
+  std::vector<Subscriber*> back;
+  for (Subscriber* desk : away) back.push_back(&return_of(*desk));
+  for (Subscriber* desk : back) until_it_has(*desk, owed);
+  EXPECT_EQ(count("replay_entries_sent"), 0);
+  EXPECT_LT(count("bytes_between_sites") - crossed, 2 * 500 * 1000);
+  EXPECT_LT(count("replay_events_scanned"), 3 * 500) << "the primary and the relay should each read it about once";
+}
+
+TEST_F(CatchingUp, ASmallSummaryGoesToThePrimarySoThatLittleCrossesBetweenSites) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = desk_at("b5", "red");
+  desk.app().kill();
+  publish_bulk(feed, "blue", 500);
+  const Serials owed = publish_bulk(feed, "red", 5);
+  until_it_has(return_of(desk), owed);
+  EXPECT_LT(count("replay_events_sent"), 50);
+}
+
+TEST_F(CatchingUp, AFirmThatFailsOverSetsOutAsOneCohort) {
+  begin();
+  Publisher& feed = publisher();
+  App& firm = app_near("b5");
+  const Change* last = nullptr;
+  for (int desk = 0; desk < 100; ++desk) {
+    Subscriber& one = firm.subscriber(cluster->new_session(fmt::format("desk{}", desk)));
+    for (int id = 0; id < 100; ++id) last = &one.subscribe(id, topic_is(fmt::format("topic{}-{}", desk, id)));
+  }
+  acknowledged(*last);
+  pass(1s);
+
+  kill_for_good(edge());
+  publish_bulk(feed, "topic0-0", 10);
+  pass(2s);
+  EXPECT_EQ(count("catch_up_started"), 1);
+}
+
+TEST_F(CatchingUp, ARelaySendsOnlyWhatIsWantedAndMatchesAgainForALatecomer) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber &early = desk_at("b4", "red", kManyFilters), &late = desk_at("b5", "blue", kManyFilters);
+  early.app().kill(), late.app().kill();
+  pass(10s);  // For the summaries to drain.
+  Serials red, blue;
+  for (int i = 0; i < 100; ++i)
+    red.push_back(publish_bulk(feed, "red", 1)[0]), blue.push_back(publish_bulk(feed, "blue", 1)[0]);
+
+  until_it_has(return_of(early), red);
+  const std::uint64_t crossed = count("bytes_between_sites");
+  until_it_has(return_of(late), blue);
+  EXPECT_EQ(count("events_replayed"), 200);
+  EXPECT_LT(count("bytes_between_sites") - crossed, 100 * 1000) << "the relay should still have had the range";
+}
+
+TEST_F(CatchingUp, AReplayOutlivesItsRelayAndThenItsPrimary) {
+  plan.settings.replay_cache_bytes = 16 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = desk_at("b5", "red", kManyFilters);
+  desk.app().kill();
+  const Serials owed = publish_bulk(feed, "red", 1500);
+
+  Subscriber& again = return_of(desk);
+  for (Machine* victim : {&relay(), &primary()}) {
+    const std::size_t had = again.received().size();
+    until([&] { return again.received().size() > had + 200; });
+    kill_for_good(*victim);
+    EXPECT_LT(again.received().size(), owed.size() / 2);
+  }
+  until_it_has(again, owed);
+}
+
+TEST_F(CatchingUp, ALaneRunsBehindRatherThanSkipMostOfItsEdges) {
+  flood({"b1", "b2", "b4", "b5"});
+  EXPECT_GT(count("lane_paused"), 0);
+  EXPECT_EQ(count("child_skipped"), 0);
+}
+
+TEST_F(CatchingUp, OneSlowEdgeIsSkippedAndHoldsUpNoOther) {
+  flood({"b5"});
+  EXPECT_EQ(count("lane_paused"), 0);
+  EXPECT_GT(count("child_skipped"), 0);
+}
+
+}  // namespace
+}  // namespace weir::sim
