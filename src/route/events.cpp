@@ -4,25 +4,30 @@ namespace weir::flow {
 
 void EventList::add(const Batch& batch) {
   wire::Abridged read;
-  Place place{};
+  Position position = 0;
+  std::uint32_t name = 0;
   for (Reader in(batch.events); !in.empty();) {
-    place.position += in.varint();
+    position += in.varint();
     if (!read.read_next(in)) return;
     if (read.has_new_shape) kinship_.note_shape(read.shape);
     if (read.has_new_publisher) {
       kinship_.note_publisher(read.publisher);
-      place.name = bytes_.size();
-      place.name_size = read.publisher.size();
+      name = bytes_.size();
       bytes_.append(read.publisher);
     }
-    if (place.position <= batch.from) continue;
+    if (position <= batch.from) continue;
+    // Field by field, where it will stay: a copy of what has only just been stored stalls the processor.
+    Place& place = places_.emplace_back();
+    place.position = position;
     place.number = read.number;
+    place.name = name;
+    place.name_size = read.publisher.size();
     place.event = bytes_.size();
     place.event_size = read.shape.size() + read.values.size();
-    place.kin = kinship_.last();
+    place.kin.publisher = kinship_.last().publisher;
+    place.kin.shape = kinship_.last().shape;
     place.kin.shape_bytes = read.shape.size();
     bytes_.commit_to(store_bytes(store_bytes(bytes_.room(place.event_size), read.shape), read.values));
-    places_.push_back(place);
   }
 }
 

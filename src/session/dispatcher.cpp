@@ -9,6 +9,8 @@ using State = Session::State;
 namespace {
 /// A client handles nothing of a frame until all of it has come.
 constexpr std::size_t kLongFrameBytes = 32 << 10;
+/// Events are made whole about this many bytes at a time, which stay in the nearest cache.
+constexpr std::size_t kSliceBytes = 12 << 10;
 }  // namespace
 
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
@@ -61,7 +63,8 @@ void Dispatcher::sort_by_session(const BatchMatcher::Tags& matches) {
     Session& session = *entry.session;
     const bool is_first = std::exchange(session.last_event, event_) != event_;
     if (is_first) sessions_.push_back(&session);
-    matches_[match] = {entry.id, is_first ? kNone : session.first_match, entry.phase};
+    matches_[match] = {entry.id, is_first ? kNone : session.first_match, entry.phase,
+                       is_first && entry.phase == Phase::steady};
     session.first_match = match;
   }
 }
@@ -87,10 +90,10 @@ Buffer& Dispatcher::output(Line& line) {
   return *line.output;
 }
 
-[[gnu::always_inline]] inline void Dispatcher::write_recipient(Buffer& out, const Session& session) {
-  char* to = out.room((3 + ids_.size()) * kMaxVarintBytes);
-  to = store_varint(store_varint(to, session.channel), ids_.size());
-  for (const wire::SubscriptionId id : ids_) to = store_varint(to, zigzag(id));
+[[gnu::always_inline]] inline void Dispatcher::write_recipient(Buffer& out, const Session& session, Chosen ids) {
+  char* to = out.room((3 + ids.size()) * kMaxVarintBytes);
+  to = store_varint(store_varint(to, session.channel), ids.size());
+  for (const wire::SubscriptionId id : ids) to = store_varint(to, zigzag(id));
   *to = 0;
   out.commit_to(to + 1);
   ++context_.counters.deliveries;
@@ -103,7 +106,7 @@ void Dispatcher::begin_frame(Line& line) {
   line.abridger = {};
 }
 
-[[gnu::always_inline]] inline void Dispatcher::send(Session& session, const flow::Event& event) {
+[[gnu::always_inline]] inline void Dispatcher::send(Session& session, const flow::Event& event, Chosen ids) {
   Line& line = *session.line;
   if (std::exchange(line.last_event, event_) == event_) {
     line.output->shrink_to(line.output->size() - 1);  // The list of sessions has not ended after all.
@@ -113,40 +116,57 @@ void Dispatcher::begin_frame(Line& line) {
     char* to = line.output->room(wire::Abridger::most_bytes(event.publication));
     line.output->commit_to(line.abridger.write(to, event.publication, event.kin));
   }
-  write_recipient(*line.output, session);
+  write_recipient(*line.output, session, ids);
 }
 
 template <class Deliver>
-void Dispatcher::dispatch(const flow::EventList& events, Deliver&& deliver) {
+void Dispatcher::dispatch(Deliver&& deliver) {
   const auto foresee = [&](const BatchMatcher::Tags& matches) {
     for (const Version version : matches) weir::prefetch(&versions_[version]);
+    for (const Version version : matches) weir::prefetch(versions_[version].session);
   };
-  matcher_.run(index_, events.each(), foresee, [&](const flow::Event& event, const BatchMatcher::Tags& matches) {
+  matcher_.run(index_, events_.each(), foresee, [&](const flow::Event& event, const BatchMatcher::Tags& matches) {
     ++event_;
     if (matches.empty()) return;
     ++events_matched_;
     sort_by_session(matches);
     for (Session* session : sessions_) deliver(event, *session);
   });
+  events_.clear();
+}
+
+void Dispatcher::end_frames() {
   for (Line* line : open_frames_) wire::end_frame(*line->output, std::exchange(line->frame_start, Line::kNoFrame));
   open_frames_.clear();
 }
 
 [[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, const flow::Event& event) {
   if (session.state != State::live) return;
+  const Match& first = matches_[session.first_match];
+  if (first.is_sole_and_steady && !session.is_holding) [[likely]]
+    return send(session, event, {&first.id, 1});
   if (!collect(session, Phase::leaving, ids_) && !session.is_holding) {
     // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
     collect(session, Phase::entering, ids_before_);
     session.is_holding = ids_ != ids_before_;
   }
-  if (!ids_.empty()) session.is_holding ? hold(session, event) : send(session, event);
+  if (!ids_.empty()) session.is_holding ? hold(session, event) : send(session, event, collected());
 }
 
-void Dispatcher::gather_live(const flow::Batch& batch) { gathered_.add(batch); }
+void Dispatcher::gather_live(const flow::Batch& batch) {
+  if (batch.events.empty()) return;
+  gathered_.append_fixed(batch.from);
+  encode(gathered_, batch.events);
+}
 
 void Dispatcher::deliver_live() {
   const std::uint64_t events = event_, matched = events_matched_;
-  dispatch(gathered_, [&](const flow::Event& event, Session& session) { deliver_live(session, event); });
+  for (Reader in(gathered_.view()); !in.empty();) {
+    while (!in.empty() && events_.bytes() < kSliceBytes)
+      events_.add({.from = in.fixed<Position>(), .events = in.sized_bytes()});
+    dispatch([&](const flow::Event& event, Session& session) { deliver_live(session, event); });
+  }
+  end_frames();
   gathered_.clear();
   context_.counters.events_pulled += event_ - events;
   context_.counters.events_wanted += events_matched_ - matched;
@@ -154,13 +174,13 @@ void Dispatcher::deliver_live() {
 
 void Dispatcher::deliver_replayed(const flow::Batch& batch, const Positions& cursor) {
   const std::uint64_t events = event_;
-  replayed_.clear();
-  replayed_.add(batch);
-  dispatch(replayed_, [&](const flow::Event& event, Session& session) {
+  events_.add(batch);
+  dispatch([&](const flow::Event& event, Session& session) {
     if (session.replayed != &cursor || event.position <= (*session.sent)[batch.stream]) return;
     collect(session, Phase::leaving, ids_);
-    send(session, event);
+    send(session, event, collected());
   });
+  end_frames();
   context_.counters.events_replayed += event_ - events;
 }
 
@@ -173,7 +193,7 @@ void Dispatcher::hold(Session& session, const flow::Event& event) {
   }
   const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
   wire::Abridger::write_alone(out, event.publication);
-  write_recipient(out, session);
+  write_recipient(out, session, collected());
   wire::end_frame(out, start);
   held_bytes_ += out.size() - start;
   ++context_.counters.deliveries_held;

@@ -35,9 +35,9 @@ class Dispatcher {
   /// The session's subscriptions in force that accept the event. For explanations.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
-  /// A batch holds only a few events, so a turn's are gathered and then matched together.
+  /// A batch holds only a few events, so a beat's are gathered and then matched together.
   void gather_live(const flow::Batch& batch);
-  std::size_t gathered_bytes() const { return gathered_.bytes(); }
+  std::size_t gathered_bytes() const { return gathered_.size(); }
   void deliver_live();
   /// To the sessions whose `replayed` is `cursor`.
   void deliver_replayed(const flow::Batch& batch, const Positions& cursor);
@@ -58,12 +58,15 @@ class Dispatcher {
 
   using Ids = boost::container::small_vector<wire::SubscriptionId, 8>;
 
+  using Chosen = std::span<const wire::SubscriptionId>;
+
   struct Match {
     wire::SubscriptionId id;
     std::uint32_t next;
     Phase phase;
+    bool is_sole_and_steady;
   };
-  struct Entry {
+  struct alignas(32) Entry {
     Session* session;
     wire::SubscriptionId id;
     Index::Handle handle;
@@ -71,17 +74,20 @@ class Dispatcher {
     Phase phase;
   };
 
-  /// Calls deliver(event, session) for each session with a match, whose list of matches is then ready.
+  /// Empties `events_`. Calls deliver(event, session) for each session with a match, whose list of matches is then
+  /// ready.
   template <class Deliver>
-  void dispatch(const flow::EventList& events, Deliver&& deliver);
+  void dispatch(Deliver&& deliver);
   void sort_by_session(const BatchMatcher::Tags& matches);
   /// Collects the session's matching subscriptions, but for those in the given phase. Returns true if all are steady.
   bool collect(const Session& session, Phase excluded, Ids& ids) const;
+  Chosen collected() const { return {ids_.data(), ids_.size()}; }
   void deliver_live(Session& session, const flow::Event& event);
-  void send(Session& session, const flow::Event& event);
+  void send(Session& session, const flow::Event& event, Chosen ids);
   void begin_frame(Line& line);
+  void end_frames();
   void hold(Session& session, const flow::Event& event);
-  void write_recipient(Buffer& out, const Session& session);
+  void write_recipient(Buffer& out, const Session& session, Chosen ids);
   Buffer& output(Line& line);
 
   Context& context_;
@@ -93,7 +99,8 @@ class Dispatcher {
 
   std::uint64_t event_ = 0, events_matched_ = 0;
   BatchMatcher matcher_;
-  flow::EventList gathered_, replayed_;
+  Buffer gathered_;  ///< For each batch, where it starts and its events.
+  flow::EventList events_;
   std::vector<Match> matches_;
   std::vector<Session*> sessions_;
   Ids ids_, ids_before_;

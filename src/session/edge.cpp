@@ -260,7 +260,7 @@ void Edge::consume(const flow::Batch& batch) {
   if (cut_ && (*cut_)[batch.stream] != batch.to) cut_ = nullptr;
   catch_up_.record(batch);
   dispatcher_.gather_live(batch);
-  if (dispatcher_.gathered_bytes() <= 4 * context_.settings.chunk_bytes) return;
+  if (dispatcher_.gathered_bytes() <= 2 * context_.settings.chunk_bytes) return;
   deliver();
   next_beat_ = context_.now;  // It must see what has been written.
 }

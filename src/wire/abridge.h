@@ -50,7 +50,7 @@ class Abridger {
   static std::size_t most_bytes(const Publication& next) { return next.size() + 3 * kMaxVarintBytes; }
 
   /// `to` has room for most_bytes(). Returns the end.
-  char* write(char* to, const Publication& next, const Kin& kin) {
+  [[gnu::always_inline]] char* write(char* to, const Publication& next, const Kin& kin) {
     const bool names = std::exchange(publisher_, kin.publisher) != kin.publisher;
     const bool shapes = std::exchange(shape_, kin.shape) != kin.shape;
     const Bytes values(next.event.data() + kin.shape_bytes, next.event.size() - kin.shape_bytes);
