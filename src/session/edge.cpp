@@ -284,7 +284,9 @@ bool Edge::is_gathering_cohort() const {
 /// has delivered nothing lately does not wait.
 void Edge::work() {
   intake_.pull();
-  if (context_.chores || context_.due(next_beat_)) beat();
+  if (context_.chores || context_.due(next_beat_)) return beat();
+  // Clients confirm just after a beat. Logged at once, their windows are usually saved by the next.
+  for (auto& [id, group] : groups_) group.flush();
 }
 
 void Edge::beat() {
