@@ -17,10 +17,9 @@ class BatchMatcher {
   template <class Next, class Foresee, class Visit>
   void run(Index& index, Next&& next, Foresee&& foresee, Visit&& visit) {
     for (std::size_t count = kGroup; count == kGroup;) {
-      for (count = 0; count < kGroup && next(events_[count]); ++count) {
-        bodies_[count] = events_[count].publication.event;
-      }
+      for (count = 0; count < kGroup && next(events_[count]);) ++count;
       if (count == 0) return;
+      for (std::size_t at = 0; at < count; ++at) bodies_[at] = events_[at].publication.event;
       index.match(std::span(bodies_).first(count), matches_);
       foresee(matches_.all());
       for (std::size_t at = 0; at < count; ++at) visit(events_[at], matches_[at]);
