@@ -2,10 +2,11 @@
 
 import json
 import signal
+import subprocess
 import time
 import unittest
 
-from harness import PATIENCE, stop, wait_until, weir
+from harness import PATIENCE, WEIR, stop, wait_until, weir
 from secure_harness import SecureTest, acting_as
 
 
@@ -54,6 +55,13 @@ class Rights(FirmTest):
     def test_an_administrator_who_gives_up_the_right_is_told_that_it_worked(self):
         with acting_as(self.firm("add", "deputy", "--rights", "administer")):
             self.assertIn("in force at every broker", self.firm("set", "deputy", "--rights", "subscribe"))
+
+    def test_a_command_fails_plainly_if_its_output_cannot_be_written(self):
+        for command in (["firm", "add", "acme"], ["status", "--json"]):  # Less than a buffer, and more.
+            with open("/dev/full", "w") as full:
+                result = subprocess.run([WEIR, *command, "-s", self.server], stdout=full, stderr=subprocess.PIPE, text=True)
+            self.assertEqual(result.returncode, 1, result.stderr)
+            self.assertIn("cannot write", result.stderr)
 
     def test_the_first_operator_credential_can_be_replaced_but_not_lost(self):
         self.assert_refused(weir("firm", "revoke", "operator", "--server", self.server), "must keep a credential")

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <map>
 #include <sstream>
+#include <system_error>
 
 namespace weir::cli {
 namespace {
@@ -16,6 +17,17 @@ struct Registered {
 std::map<std::string, Registered>& registry() {
   static std::map<std::string, Registered> commands;
   return commands;
+}
+
+/// Output that cannot be written is a failure like any other: it may be the only copy of a credential.
+int run_to_the_end(const std::function<int()>& action) {
+  try {
+    const int status = action();
+    return std::fflush(stdout) == 0 && !std::ferror(stdout) ? status
+                                                            : fail({Code::io_error, "cannot write the output"});
+  } catch (const std::system_error& error) {  // How fmt::print() says so.
+    return fail({Code::io_error, error.what()});
+  }
 }
 
 }  // namespace
@@ -103,7 +115,7 @@ int run_program(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageStatus;
   }
-  return program.chosen ? program.chosen() : kUsageStatus;
+  return program.chosen ? run_to_the_end(program.chosen) : kUsageStatus;
 }
 
 }  // namespace weir::cli
