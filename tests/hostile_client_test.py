@@ -58,6 +58,8 @@ class FullDisk(RawClient):
 
 
 class Limits(RawClient):
+    """There is no security, so clients have eight times `pending_bytes`."""
+
     def stall_changes(self):
         """Channel 1 has made one change, and no other is answered until it confirms."""
         self.open(1, SUBSCRIBER, b"hoarder")
@@ -75,7 +77,7 @@ class Limits(RawClient):
             return int(json.load(reply).get("count", 0))
 
     def test_changes_beyond_the_pending_bytes_are_refused_in_turn_and_others_go_on(self):
-        self.up_and_greet("pending_bytes=1MiB")
+        self.up_and_greet("pending_bytes=128KiB")
         self.stall_changes()
         for number in range(2, 6):
             self.wire.sendall(frame(CHANGE, 1, number, 1, 1, 0, b"m > 0" + b" " * 500_000))
@@ -90,13 +92,13 @@ class Limits(RawClient):
         self.assertEqual(self.next(ANSWERED)[1], varint(1) + varint(6))
 
     def test_a_session_that_goes_on_asking_is_ended(self):
-        self.up_and_greet("pending_bytes=64KiB")
+        self.up_and_greet("pending_bytes=8KiB")
         self.stall_changes()
         self.wire.sendall(b"".join(frame(CHANGE, 1, number, 1, 1, 0, b"m > 0") for number in range(2, 4000)))
         self.assertIn(b"too many bytes", self.next(ENDED)[1])
 
     def test_refusals_that_are_never_collected_end_the_publisher(self):
-        self.up_and_greet("pending_bytes=64KiB")
+        self.up_and_greet("pending_bytes=8KiB")
         self.open(1, PUBLISHER, b"forgetful")
         self.wire.sendall(frame(PUBLISH, 1, 1, 0, 0, (BAD_EVENT + EMPTY_EVENT) * 1000))
         while self.next(ANSWERED)[1] != varint(1) + varint(2000):
@@ -106,7 +108,7 @@ class Limits(RawClient):
         self.publish("a1", [{"n": 1}])
 
     def test_advertisements_count_as_pending_bytes_while_their_publishers_are_open(self):
-        self.up_and_greet("pending_bytes=64KiB")
+        self.up_and_greet("pending_bytes=8KiB")
         large = b"m > 0" + b" " * 40_000
         for channel, answer in ((1, OPENED), (2, ENDED)):
             self.wire.sendall(opening(channel, PUBLISHER, b"p%d" % channel, large))

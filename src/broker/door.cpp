@@ -56,7 +56,10 @@ void Door::on_frame(ConnectionId connection, Bytes frame) {
 
 void Door::on_closed(ConnectionId connection) {
   const auto found = visitors_.find(connection);
-  if (found != visitors_.end() && found->second.account) --found->second.account->here.connections;
+  if (found != visitors_.end() && found->second.account) {
+    --found->second.account->here.connections;
+    context_.accounts.have_news = true;
+  }
   visitors_.erase(connection);
   edge_.disconnect(connection);
   for (auto& [log, stream] : logs_.streams()) stream.inlet.disconnect(connection);
@@ -181,7 +184,7 @@ LogId Door::choose_log(Visitor& visitor, wire::Role role) {
 void Door::resolve(Visitor& visitor, Request request) {
   Account* const account = visitor.account;
   std::uint64_t& pending_bytes = context_.accounts.pending_bytes_of(account);
-  if (pending_bytes > context_.settings.pending_bytes) return redirect(request.seat, kNoLog);
+  if (pending_bytes > context_.most_pending_bytes()) return redirect(request.seat, kNoLog);
   visitor.resolving.insert(request.seat.channel);
   const wire::Role role = request.open.role;
   const LogId choice = choose_log(visitor, role);

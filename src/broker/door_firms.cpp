@@ -25,6 +25,7 @@ void Door::let_in(ConnectionId connection, Visitor& visitor, Account& account, s
     return turn_away(connection, why);
   }
   ++account.here.connections;
+  context_.accounts.have_news = true;
   visitor.account = &account;
   visitor.credential_hash = hash_of(credential);
   welcome(connection, visitor);

@@ -40,7 +40,7 @@ Error Door::check_room_for_tie(Account* account, wire::Role role, LogId log) {
 }
 
 void Door::recount_if_changed() {
-  std::uint64_t mark = 0;
+  std::uint64_t mark = context_.accounts.size();
   for (const auto& [log, group] : edge_.groups()) mark = mark * 31 + raw(log) + group.replica().chain().head();
   for (const auto& [log, stream] : logs_.streams()) mark = mark * 31 + raw(log) + stream.inlet.ledger().size();
   if (std::exchange(logs_when_counted_, mark) == mark) return;

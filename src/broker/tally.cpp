@@ -45,7 +45,7 @@ void Tally::receive(Link from, const Statement& statement) {
 
 void Tally::work() {
   if (context_.accounts.empty()) return;
-  if (context_.chores) report_own_usage();
+  if (context_.chores && context_.accounts.have_news) report_own_usage();
   for (std::uint32_t tier = kLeaf + 1; tier-- > 0;) {
     Node& node = nodes_[tier];
     if (context_.chores) {
@@ -58,6 +58,8 @@ void Tally::work() {
 }
 
 void Tally::report_own_usage() {
+  const bool is_in_doubt = context_.now < context_.accounts.in_doubt_until;
+  context_.accounts.have_news = is_in_doubt;
   has_quotas_ = false;
   std::vector<Reading> readings;
   for (auto& [name, account] : context_.accounts) {
@@ -66,7 +68,7 @@ void Tally::report_own_usage() {
     // For a firm that the cluster had spoken of before this broker knew it.
     if (const auto heard = elsewhere_.extract(name)) account.elsewhere = heard.mapped();
     Usage& reported = reported_[name];
-    const Usage usage = context_.now < context_.accounts.in_doubt_until ? reported : worth_telling(account);
+    const Usage usage = is_in_doubt ? reported : worth_telling(account);
     const Duration spent = std::exchange(account.changes_unreported, {});
     if (std::exchange(reported, usage) != usage || spent > 0s)
       readings.push_back({name, usage, static_cast<std::uint64_t>(spent / 1ns)});

@@ -74,6 +74,9 @@ struct Context {
     if (listener) listener(what, detail);
   }
 
+  /// Without security all clients count as one firm, so it is a large one.
+  std::uint64_t most_pending_bytes() const { return settings.pending_bytes * (operator_hash.empty() ? 8 : 1); }
+
   std::string name_of(BrokerId broker) const { return roster.has(broker) ? roster[broker].name : ""; }
 };
 

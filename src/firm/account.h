@@ -52,6 +52,7 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   /// A log has just come to this broker, and what it holds may still be counted where it was. Until then the two
   /// counts are kept apart, since it is better to allow too much than to refuse wrongly.
   Instant in_doubt_until;
+  bool have_news = false;  ///< Some quota or usage has changed since the other brokers were last told.
   std::uint64_t pending_bytes = 0;
 };
 

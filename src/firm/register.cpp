@@ -40,6 +40,7 @@ void Register::adopt(const std::string& name, const Directory::Value& value) {
   if (!entitlement) firm.hashes.clear();
 
   Account& account = accounts_[name];
+  accounts_.have_news = true;
   account.name = name;
   account.revision = value.revision;
   if (entitlement) account.entitlement = std::move(*entitlement);

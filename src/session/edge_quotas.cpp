@@ -50,7 +50,7 @@ bool Edge::is_temporary(const Registry::Session& record) const {
 /// it.
 bool Edge::queue_change(Session& session, Change request) {
   static const Error kTooMuch{Code::quota_exceeded, "too many bytes of changes are unanswered"};
-  const std::uint64_t most = context_.settings.pending_bytes;
+  const std::uint64_t most = context_.most_pending_bytes();
   std::uint64_t& pending = context_.accounts.pending_bytes_of(session.account);
   // A refusal takes memory too, until its turn comes.
   if (pending > 2 * most && !session.changes.empty()) return end(session, kTooMuch), false;
@@ -68,6 +68,7 @@ bool Edge::queue_change(Session& session, Change request) {
 /// Sessions that are away count too, since they cost memory and could all come back.
 void Edge::count_usage() {
   usage_counted_at_ = context_.now;
+  context_.accounts.have_news = true;
   for (auto& [name, account] : context_.accounts)
     account.here.sessions = account.here.subscriptions = account.here.filter_bytes = 0;
   for (const auto& [id, group] : groups_)
@@ -85,6 +86,7 @@ Error Edge::check_room(const Account& account, const Resource& resource, std::ui
 
 Error Edge::charge(const Session& session, const Change& change) {
   Account& account = *session.account;
+  context_.accounts.have_news = true;
   if (change.op == wire::Op::unsubscribe) {  // Letting go is always allowed.
     if (account.here.subscriptions) --account.here.subscriptions;
     return {};

@@ -31,7 +31,7 @@ void Inlet::open(Seat seat, const wire::Open& open, Account* account) {
   channel.answered = open.answered;
   if (!open.advertisement.empty()) {
     std::uint64_t& pending_bytes = context_.accounts.pending_bytes_of(account);
-    if (pending_bytes + open.advertisement.size() > context_.settings.pending_bytes)
+    if (pending_bytes + open.advertisement.size() > context_.most_pending_bytes())
       return end(seat, {Code::quota_exceeded, "too many bytes of advertisements and unanswered changes are held"});
     channel.loan = Loan(pending_bytes, open.advertisement.size());
     auto filter = Filter::parse(open.advertisement);
@@ -102,7 +102,7 @@ Error Inlet::admit(const Channel& channel, Bytes event, bool is_full) const {
 /// A refusal is kept until its publisher says that it has heard it, which a hostile one never does.
 bool Inlet::keeps_too_many_refusals(const Channel& channel) const {
   const Ledger::Share share = ledger_.share_of(ledger_.find(channel.name)->firm);
-  return share.refusals * kBytesOfARefusal > context_.settings.pending_bytes;
+  return share.refusals * kBytesOfARefusal > context_.most_pending_bytes();
 }
 
 bool Inlet::publish(Seat seat, const wire::Publish& publish) {
