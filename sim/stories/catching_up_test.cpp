@@ -171,6 +171,26 @@ TEST_F(CatchingUp, AReplayOutlivesItsRelayAndThenItsPrimary) {
   until_it_has(again, owed);
 }
 
+TEST_F(CatchingUp, AChangeDoesNotWaitForANewPrimaryToBeSentTheSummaries) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = desk_at("b5", "red", 10 * kManyFilters);
+  kill_for_good(primary());
+  acknowledged(desk.subscribe(-1, topic_is("blue")));
+
+  const std::uint64_t withheld = count("events_withheld");
+  until_it_has(desk, publish_bulk(feed, "blue", 1));
+  publish_bulk(feed, "green", 1);
+  pass(20ms);
+  const std::uint64_t crossed = count("bytes_between_sites");
+  pass(2s);
+  EXPECT_GT(count("bytes_between_sites") - crossed, 20'000) << "most of the summary should have been yet to go";
+
+  publish_bulk(feed, "green", 100);
+  EXPECT_GE(count("events_withheld") - withheld, 100) << "and then it should be used";
+  EXPECT_LT(count("bytes_between_sites") - crossed, 200'000);
+}
+
 TEST_F(CatchingUp, ALaneRunsBehindRatherThanSkipMostOfItsEdges) {
   flood({"b1", "b2", "b4", "b5"});
   EXPECT_GT(count("lane_paused"), 0);

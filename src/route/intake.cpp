@@ -66,6 +66,7 @@ void Intake::push(std::uint64_t pulled, std::uint64_t wanted) {
   narrow();
   time_fences();
   if (uplinks_.tend()) request_fence();
+  describe();
 
   if (requested_ > sent_ && context.due(next_fence_)) {
     send_changes();
@@ -80,6 +81,15 @@ void Intake::push(std::uint64_t pulled, std::uint64_t wanted) {
   send_changes();  // Narrowing has no fence of its own.
   uplinks_.for_each([&](Uplink& uplink) { uplink.send_floors(floors_); });
   floors_.clear();
+}
+
+void Intake::describe() {
+  Context& context = board_.context;
+  if (!uplinks_.are_describing() || !context.due(next_slice_)) return;
+  send_changes();
+  uplinks_.describe_slices();
+  next_slice_ = context.now + context.settings.heartbeat / 32;
+  if (uplinks_.are_describing()) context.wake_at(next_slice_);
 }
 
 void Intake::time_fences() {

@@ -45,6 +45,7 @@ class Intake {
   bool is_edge() const { return !relay_tier_; }
   std::uint32_t parent_tier() const;
   void narrow();
+  void describe();
   void send_changes();
   void time_fences();
 
@@ -57,7 +58,7 @@ class Intake {
   Uplinks uplinks_{board_, *summary_, taps_};
   std::uint32_t roster_size_ = 0;
   flow::FenceNumber requested_ = 0, sent_ = 0;
-  Instant next_fence_;
+  Instant next_fence_, next_slice_;
   std::deque<std::pair<flow::FenceNumber, Instant>> timed_;  ///< An edge's fences that are on their way.
   Narrowing narrowing_;
   std::vector<flow::Floor> floors_;

@@ -24,8 +24,7 @@ class Parent {
   bool receive(Link from, const Message& message) {
     Child* child = audience().find(from, message.flow);
     if (!child) return false;
-    const bool must_wait = !child->deferred.empty() || (std::is_same_v<Message, flow::Entries> && entry_budget_ <= 0);
-    if (must_wait && !std::is_same_v<Message, flow::Detach>)
+    if (must_wait(*child, message))
       wire::write(child->deferred, message);
     else
       handle(*child, message);
@@ -37,10 +36,23 @@ class Parent {
   /// to wait, with its fences behind them, while events and the other children's fences go on.
   void handle_deferred();
 
+  /// Whether a fence may be handled ahead of the child's deferred entries, because they will not be relied on until
+  /// they are all in.
+  virtual bool lets_fence_overtake(Child&) { return false; }
+
   Context& context_;
   Peers& peers_;
 
  private:
+  template <class Message>
+  bool must_wait(Child& child, const Message&) {
+    return !child.deferred.empty();
+  }
+  bool must_wait(Child& child, const flow::Entries&) { return !child.deferred.empty() || entry_budget_ <= 0; }
+  bool must_wait(Child& child, const flow::Fence&) { return !child.deferred.empty() && !lets_fence_overtake(child); }
+  bool must_wait(Child&, const flow::Detach&) { return false; }
+  bool must_wait(Child&, const flow::Pause&) { return false; }
+
   template <class Message>
   void handle(Child& child, const Message& message) {
     on(child, message);

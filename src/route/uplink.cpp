@@ -11,15 +11,10 @@ void Uplink::on(const flow::Batch& batch) {
   if (carries(batch.stream) && taps_[batch.stream]) taps_[batch.stream]->on(batch, covered_by(batch));
 }
 
-void Uplink::send_summary(std::vector<Term> regions) {
-  regions_ = std::move(regions);
-  Buffer encoded;
-  summary_.for_each_entry([&](Summary::EntryId entry, const Term& term) {
-    encoded.clear();
-    flow::write_put(encoded, entry, term);
-    change(entry, &term, encoded.view());
-  });
-  flush();
+void Uplink::send_entry(Summary::EntryId entry, const Term& term) {
+  encoded_.clear();
+  flow::write_put(encoded_, entry, term);
+  change(entry, &term, encoded_.view());
 }
 
 void Uplink::forget_summary() {
@@ -65,6 +60,7 @@ bool StreamUplink::tend() {
   if (link()) board_.context.notice("primary_changed", board_.context.name_of(primary.peer));
   attach(primary, 0, stream_, taps_[stream_]->cursor(), 0);
   forget_summary();
+  describing_.reset();
   is_paused_ = false;
   return true;
 }
@@ -77,15 +73,26 @@ void StreamUplink::on(const flow::Advertisement& advertisement) {
   std::vector<Term> regions;
   for (Reader in(advertisement.terms); !in.empty();)
     if (!decode_term(in, regions.emplace_back())) return board_.peers.cut(link(), "its advertisement is malformed");
-  send_summary(std::move(regions));
-  send(flow::Steered{id(), advertisement.version});
+  describe_within(std::move(regions));
+  describing_ = Describing{advertisement.version};
+}
+
+void StreamUplink::describe_slice() {
+  if (!describing_) return;
+  const Summary::EntryId first = describing_->next;
+  describing_->next += board_.context.settings.chunk_bytes / 128 + 1;
+  const bool has_more = summary_.inspect(first, describing_->next, std::bind_front(&StreamUplink::send_entry, this));
+  flush();
+  if (!has_more) send(flow::Steered{id(), std::exchange(describing_, std::nullopt)->advertisement});
 }
 
 RelayUplink::RelayUplink(Switchboard& board, const Summary& summary, const Taps& taps, Link relay, std::uint32_t tier,
                          bool gently)
     : Uplink(board, summary, taps), is_gentle_(gently) {
   attach(relay, tier, 0, 0, 0);
-  send_summary({Term{}});
+  describe_within({Term{}});
+  summary_.for_each_entry(std::bind_front(&RelayUplink::send_entry, this));
+  flush();
   is_gentle_ = false;
   newly_unsent_bytes_ = 0;
 }

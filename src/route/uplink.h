@@ -26,8 +26,9 @@ class Uplink : public ChildEnd {
  protected:
   /// The latest fence that the choice of this batch's events is sure to have allowed for. A primary has no rival.
   virtual flow::FenceNumber covered_by(const flow::Batch&) { return std::numeric_limits<flow::FenceNumber>::max(); }
-  /// Sends the entries that overlap any of `regions`, now and as they change.
-  void send_summary(std::vector<Term> regions);
+  /// From now on, the entries that overlap any of `regions` are sent as they change.
+  void describe_within(std::vector<Term> regions) { regions_ = std::move(regions); }
+  void send_entry(Summary::EntryId entry, const Term& term);
   void forget_summary();
   virtual void send_entries(Bytes changes) { send(flow::Entries{id(), changes}); }
 
@@ -37,7 +38,7 @@ class Uplink : public ChildEnd {
  private:
   std::vector<Term> regions_;
   std::vector<bool> sent_;
-  Buffer changes_;
+  Buffer changes_, encoded_;
 };
 
 /// From one stream's primary, whoever that is. Only entries that overlap the stream's advertisement go up.
@@ -51,12 +52,22 @@ class StreamUplink final : public Uplink {
   /// Returns true if it has just attached, and so needs a fence.
   bool tend();
   void pause(bool is_paused);
+  /// The primary sends everything until it has the whole summary, so that can go a slice at a time.
+  bool is_describing() const { return describing_.has_value(); }
+  /// Only when the summary has no changes waiting to be taken.
+  void describe_slice();
 
   using Uplink::on;
   void on(const flow::Advertisement& advertisement) override;
 
  private:
+  struct Describing {
+    std::uint64_t advertisement;
+    Summary::EntryId next = 0;
+  };
+
   const flow::Stream stream_;
+  std::optional<Describing> describing_;
   bool is_paused_ = false;
 };
 

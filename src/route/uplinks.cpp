@@ -37,6 +37,12 @@ void Uplinks::pause(bool is_paused) {
   for (const auto& uplink : streams_) uplink->pause(is_paused);
 }
 
+bool Uplinks::are_describing() const { return std::ranges::any_of(streams_, &StreamUplink::is_describing); }
+
+void Uplinks::describe_slices() {
+  for (const auto& uplink : streams_) uplink->describe_slice();
+}
+
 const ChildEnd* Uplinks::relay_of(flow::Stream stream) const {
   const RelayUplink* relay = serving(stream % board_.context.roster.shape.lanes);
   return relay && relay->is_attached() ? relay : nullptr;

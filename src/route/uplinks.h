@@ -21,6 +21,9 @@ class Uplinks : public Parents {
   bool are_attached() const;
   /// Only primaries heed this, since only they have a log for events to wait in.
   void pause(bool is_paused);
+  /// As for each StreamUplink.
+  bool are_describing() const;
+  void describe_slices();
 
   std::uint32_t tier() const override { return tier_; }
   const ChildEnd* relay_of(flow::Stream stream) const override;

@@ -21,7 +21,7 @@ class Outlet : public Parent {
   void on(Child& child, const flow::Steered& steered) override;
   void on(Child& child, const flow::More&) override { ++static_cast<Reading&>(child).credit; }
   void on(Child& child, const flow::Pause& pause) override { static_cast<Reading&>(child).is_paused = pause.is_paused; }
-  /// False while the child is sent everything, because its entries were chosen under an older advertisement.
+  /// False while the child is sent everything, because its entries are not all in for the latest advertisement.
   bool is_filtered(const Child& child) const;
   void work();
 
@@ -35,10 +35,13 @@ class Outlet : public Parent {
     std::size_t scanned_bytes = 0;
     /// The version of the advertisement that it has been sent, and that its entries are complete for.
     std::optional<std::uint64_t> told, steered;
+    /// Its entries are complete for its fences only once it has got this far with its deferred frames.
+    std::uint64_t awaits_bytes = 0;
     std::deque<std::pair<flow::FenceNumber, Position>> markers;
     flow::FenceNumber marker = 0;
   };
 
+  bool lets_fence_overtake(Child& child) override;
   void place_markers(Reading& child);
   bool can_take(const Reading& child) const;
   Position limit_of(const Reading& child) const;

@@ -47,6 +47,7 @@ class Summary {
   /// calls of take_changes; the next one can then drop an id that was not reported here, which the receiver ignores.
   virtual void for_each_entry(const Put& put) const = 0;
   /// Shows the entries with ids in [first, end) to somebody who is not a receiver. Returns whether there may be more.
+  /// Straight after take_changes they are as a receiver should have them, so one can be given them in slices.
   virtual bool inspect(EntryId first, EntryId end, const Put& put) const = 0;
 
   /// Does one short slice of narrowing, and returns when to call again: kNever once nothing is left to narrow. Any
