@@ -80,3 +80,9 @@ subscriptions. The test of refusals through a failover caught it.
 - `bench/tls_cost` at 5% of the load on 6 brokers, three rounds, on a machine busy with other work
   ([output](../bench/results/tls_cost_small.txt)): the brokers used 2.90 cores without security and 3.08 with it, and the
   clients 6.2 and 7.4 s of CPU. The p99 of delivery ran from 6 to 193 ms without and from 4 to 13 ms with, which is noise.
+- What the limits cost, without security: 2 million filters loaded onto 6 brokers (`weir bench --scale 1 --events 1000 --changes 100
+  --seconds 1`), in three alternating rounds on a badly overloaded machine. Before them it took 12.4, 13.1 and 14.0 s, and 32.7, 29.6
+  and 32.2 s of the brokers' CPU. With them it took 18.9, 13.3 and 14.6 s, and 34.6, 31.8 and 32.4 s. Two brokers load as many
+  with no refusal.
+- Six idle secure brokers, on that machine, made 1,212 writes in 10 s with no firms and 1,244 with 400 that had quotas, over the same 30
+  ends of links, and used 0.16 and 0.19 s of CPU. That is one run of each. The sums have not been tried on more than six brokers.
