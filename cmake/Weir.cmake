@@ -22,6 +22,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers $<$<BOOL:${WEI
 if(WEIR_SANITIZE)
   add_compile_options(-fsanitize=${WEIR_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1)
   add_link_options(-fsanitize=${WEIR_SANITIZE})
+  add_compile_definitions(WEIR_SANITIZED)
 endif()
 
 # Libraries are compiled in, so that the binary needs nothing but a plain Debian 12.

@@ -10,6 +10,7 @@
 #include "gateway/gateway.h"
 #include "os/files.h"
 #include "os/process.h"
+#include "os/undertaker.h"
 #include "server/endpoints.h"
 #include "server/file_disk.h"
 
@@ -146,6 +147,7 @@ std::optional<Error> serve(const Config& config) {
   auto claims = claim_patiently(config);
   if (!claims) return claims.error();
   const TcpNetwork::Options network = network_options(config.tuning, claims->peer, *tls);
+  const os::Undertaker undertaker(*claims->folder);  // No successor may load the folder while a write is under way.
   Shell shell(config, std::move(*claims), network);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
                                  network.most_connections, config.place.address.text()));
