@@ -21,7 +21,7 @@ namespace {
 
 struct Options {
   std::string shape = "tidewater", kernels = match::usable_kernels().front().name;
-  std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, batch = 1, lag = 0, evict_every = 0, pulled = 0;
+  std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, batch = 1, lag = 0, turn = 0, copies = 1, pulled = 0;
   double matches = 20, changes_per_event = 0.3;
   std::uint64_t seed = 1;
   bool yardstick = false;
@@ -158,41 +158,75 @@ void evict() {
   for (std::size_t at = 0; at < other.size(); at += 64) ++other[at];
 }
 
-Totals run_index(const Options& options, const Script& script, Stopwatch& watch) {
-  Totals totals;
-  std::vector<Index::Handle> handles(options.filters);
-  Matches tags;
-  const double heap = heap_bytes();
-  Index index(*std::ranges::find(match::usable_kernels(), options.kernels, &match::Kernels::name));
-  for (std::uint32_t place = 0; place < options.filters; ++place)
-    watch.time(totals.load, [&] { handles[place] = index.add(script.standing[place], place); });
+/// An index, and what its owner must remember.
+class Holder {
+ public:
+  Holder(const Options& options, const Script& script, Stopwatch& watch, Totals& totals)
+      : index(*std::ranges::find(match::usable_kernels(), options.kernels, &match::Kernels::name)),
+        options_(options),
+        watch_(watch),
+        totals_(totals),
+        handles_(options.filters) {
+    for (std::uint32_t place = 0; place < options.filters; ++place)
+      watch.time(totals.load, [&] { handles_[place] = index.add(script.standing[place], place); });
+  }
 
-  std::deque<Index::Handle> outgoing;
-  const auto apply = [&](const Script::Change& change) {
-    Index::Handle& handle = handles[change.place];
-    if (!change.fresh && options.lag == 0) return index.replace(handle, change.filter);
-    outgoing.push_back(handle);
+  void apply(std::span<const Script::Change> changes) {
+    // A broker has just looked the handles up and parsed the filters, so neither is the index's cache miss.
+    std::vector<Index::Handle> soon;
+    for (const Script::Change& change : changes) soon.push_back(handles_[change.place]), change.filter.terms();
+    prefetch(soon);
+    for (const Script::Change& change : changes) watch_.time(totals_.change, [&] { apply(change); });
+
+    for (soon.clear(); outgoing_.size() > options_.lag; outgoing_.pop_front()) soon.push_back(outgoing_.front());
+    prefetch(soon);
+    for (const Index::Handle handle : soon) watch_.time(totals_.change, [&] { index.remove(handle); });
+  }
+
+  Index index;
+
+ private:
+  void prefetch(std::span<const Index::Handle> handles) {
+    if (handles.size() > 1) watch_.time(totals_.change, [&] { index.prefetch(handles); });
+  }
+
+  void apply(const Script::Change& change) {
+    Index::Handle& handle = handles_[change.place];
+    if (!change.fresh && options_.lag == 0) return index.replace(handle, change.filter);
+    outgoing_.push_back(handle);
     handle =
         change.fresh ? index.add(change.filter, change.place) : index.add_beside(handle, change.filter, change.place);
-    if (outgoing.size() > options.lag) index.remove(outgoing.front()), outgoing.pop_front();
-  };
+  }
+
+  const Options& options_;
+  Stopwatch& watch_;
+  Totals& totals_;
+  std::vector<Index::Handle> handles_;
+  std::deque<Index::Handle> outgoing_;
+};
+
+Totals run_index(const Options& options, const Script& script, Stopwatch& watch) {
+  Totals totals;
+  Matches tags;
+  const double heap = heap_bytes();
+  std::deque<Holder> holders;
+  while (holders.size() < options.copies) holders.emplace_back(options, script, watch, totals);
 
   auto change = script.changes.begin();
   for (std::size_t first = 0; first < options.events; first += options.batch) {
     const auto events = std::span(script.events).subspan(first, std::min(options.batch, options.events - first));
-    if (options.evict_every && first % options.evict_every == 0) evict();
+    if (options.turn && first % options.turn == 0) evict();
+    Holder& holder = holders[options.turn ? first / options.turn % holders.size() : 0];
     // A broker has just read them from a socket.
     for (const Bytes event : events) WEIR_CHECK(validate_event(event).code == Code::ok);
-    watch.time(totals.match, [&] { index.match(events, tags); });
+    watch.time(totals.match, [&] { holder.index.match(events, tags); });
     for (std::size_t i = 0; i < events.size(); ++i) totals.count(tags[i], first + i);
-    for (; change != script.changes.end() && change->after_event < first + events.size(); ++change) {
-      // A broker has just looked the handle up and parsed the filter, so neither is the index's cache miss.
-      WEIR_CHECK(handles[change->place] <= options.filters + options.lag + 1);
-      change->filter.terms();
-      watch.time(totals.change, [&] { apply(*change); });
-    }
+    const auto due = change;
+    while (change != script.changes.end() && change->after_event < first + events.size()) ++change;
+    if (change != due) holder.apply({due, change});
   }
-  totals.bytes = heap_bytes() - heap;
+  totals.bytes = (heap_bytes() - heap) / options.copies - options.filters * sizeof(Index::Handle);
+  totals.load.ns /= options.copies, totals.load.least_ns /= options.copies;
   return totals;
 }
 
@@ -225,14 +259,14 @@ void run(const Options& options) {
     watch.next_run();
     const Totals index = run_index(options, script, watch);
     fmt::print(
-        R"({{"shape": "{}", "filters": {}, "seed": {}, "kernels": "{}", "batch": {}, "lag": {}, "evict_every": {}, "run": {}, )"
+        R"({{"shape": "{}", "filters": {}, "seed": {}, "kernels": "{}", "batch": {}, "lag": {}, "turn": {}, "run": {}, )"
         R"("matches": {:.1f}, "event_ns": {:.0f}, "change_ns": {:.0f}, "load_ns": {:.0f}, "slowest_us": {:.0f}, )"
         R"("slowest_repeatable_us": {:.0f}, "index_bytes": {:.0f}, "filter_bytes": {:.0f}, "parse_ns": {:.0f}, )"
         R"("validate_ns": {:.0f})",
-        options.shape, options.filters, options.seed, options.kernels, options.batch, options.lag, options.evict_every,
-        run, index.matches / events, index.match.ns / events, index.change.ns / changes,
-        index.load.ns / options.filters, watch.slowest_ns / 1e3, watch.slowest_repeatable_ns() / 1e3,
-        index.bytes / options.filters, script.filter_bytes, script.parse_ns, script.validate_ns);
+        options.shape, options.filters, options.seed, options.kernels, options.batch, options.lag, options.turn, run,
+        index.matches / events, index.match.ns / events, index.change.ns / changes, index.load.ns / options.filters,
+        watch.slowest_ns / 1e3, watch.slowest_repeatable_ns() / 1e3, index.bytes / options.filters, script.filter_bytes,
+        script.parse_ns, script.validate_ns);
     fmt::print(R"(, "least_event_ns": {:.0f}, "least_change_ns": {:.0f}, "least_load_ns": {:.0f})",
                index.match.least_ns / events, index.change.least_ns / changes, index.load.least_ns / options.filters);
     if (options.yardstick) {
@@ -267,10 +301,12 @@ int main(int argc, char** argv) {
   app.add_option("--batch", options.batch, "Events matched in one call")
       ->check(CLI::Range(std::size_t{1}, Matches::kMostEvents));
   app.add_option("--lag", options.lag, "As at an edge, keep a modified filter's old version for this many changes");
-  app.add_option("--evict-every", options.evict_every, "Empty the core's caches after this many events");
+  app.add_option("--turn", options.turn, "Empty the core's caches after this many events");
+  app.add_option("--copies", options.copies, "Indexes that take turns, as brokers that share an L3 cache do")
+      ->check(CLI::PositiveNumber);
   app.add_option("--pulled", options.pulled, "As at an edge, see only events that this many times the filters want");
   app.add_flag("--yardstick", options.yardstick, "Also run hash-then-scan, which knows only the Tidewater shape")
-      ->excludes("--lag");
+      ->excludes("--lag", "--copies");
   CLI11_PARSE(app, argc, argv);
   matching::run(options);
 }

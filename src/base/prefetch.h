@@ -22,4 +22,7 @@ inline constexpr auto prefetch = [](const void* address, std::size_t bytes = 1) 
 /// The same for one line.
 inline void prefetch_line(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
 
+/// Only as far as the L2 cache, which can wait for three times as many lines at once.
+inline void prefetch_line_far(const void* address) { asm volatile("prefetcht1 (%0)" : : "r"(address)); }
+
 }  // namespace weir

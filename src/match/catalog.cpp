@@ -36,6 +36,16 @@ void assign_anchor(Layout& layout, std::span<const Use> uses) {
   if (anchor != uses.end()) layout.anchor = layout.axes[anchor - uses.begin()];
 }
 
+bool serves(const Layout& layout, std::span<const Use> uses) {
+  if (uses.size() != layout.axes.size()) return false;
+  for (std::size_t i = 0; i < uses.size(); ++i) {
+    const Axis& axis = *layout.axes[i];
+    if (uses[i].role != layout.roles[i] || uses[i].origin != axis.origin || *uses[i].dimension != axis.dimension)
+      return false;
+  }
+  return true;
+}
+
 constexpr Positions all_at(float position) {
   Positions positions;
   positions.rounded.fill(position), positions.exact.fill(position);
@@ -58,6 +68,11 @@ double Variety::estimate() const {
 }
 
 Layout& Catalog::layout(std::span<const Use> uses) {
+  if (!latest_ || !serves(*latest_, uses)) latest_ = &find_or_add_layout(uses);
+  return *latest_;
+}
+
+Layout& Catalog::find_or_add_layout(std::span<const Use> uses) {
   signature_.clear();
   for (const auto [dimension, role, origin] : uses) {
     signature_.append_fixed(origin);
@@ -93,14 +108,19 @@ void Catalog::forget(Layout& layout) {
     layout.axes[i]->placing_layouts -= layout.roles[i] != Role::key;
     release(*layout.axes[i]);
   }
+  latest_ = nullptr;
   by_signature_.erase(layout.signature);
   layouts_[free_ids_.emplace_back(layout.id)].reset();
 }
 
-std::span<const std::unique_ptr<Axis>> Catalog::axes_of(Bytes attribute) const {
-  const auto found = axes_.find(attribute);
-  if (found == axes_.end()) return {};
-  return found->second;
+Attribute* Catalog::attribute(Bytes name) const {
+  const auto found = attributes_.find(name);
+  return found == attributes_.end() ? nullptr : found->second.get();
+}
+
+std::span<const std::unique_ptr<Axis>> Catalog::axes_of(Bytes name) const {
+  if (const Attribute* found = attribute(name)) return found->axes;
+  return {};
 }
 
 Axis* Catalog::find(const Dimension& dimension, double origin) const {
@@ -128,8 +148,9 @@ double Catalog::origin_for(const Dimension& dimension, Interval band) const {
 Axis& Catalog::acquire(const Use& use) {
   Axis* axis = find(*use.dimension, use.origin);
   if (!axis) {
-    auto& siblings = axes_[use.dimension->attribute];
-    axis = siblings.emplace_back(std::make_unique<Axis>(*use.dimension, use.origin, pool_, ++version_)).get();
+    auto& attribute = attributes_[use.dimension->attribute];
+    if (!attribute) attribute = std::make_unique<Attribute>(), attribute->serial = ++version_;
+    axis = attribute->axes.emplace_back(std::make_unique<Axis>(*use.dimension, use.origin, pool_)).get();
   }
   ++axis->layouts;
   return *axis;
@@ -137,10 +158,9 @@ Axis& Catalog::acquire(const Use& use) {
 
 void Catalog::release(Axis& axis) {
   if (--axis.layouts > 0) return;
-  const auto siblings = axes_.find(axis.dimension.attribute);
-  std::erase_if(siblings->second, [gone = &axis](const auto& sibling) { return sibling.get() == gone; });
-  if (siblings->second.empty()) axes_.erase(siblings);
-  ++version_;
+  const auto attribute = attributes_.find(axis.dimension.attribute);
+  std::erase_if(attribute->second->axes, [gone = &axis](const auto& sibling) { return sibling.get() == gone; });
+  if (attribute->second->axes.empty()) attributes_.erase(attribute), ++version_;
 }
 
 }  // namespace weir::match

@@ -29,13 +29,14 @@ struct alignas(64) Positions {
   std::array<float, Matches::kMostEvents> rounded;
   std::array<double, Matches::kMostEvents> exact;
 
+  void set(std::size_t event, double position) { rounded[event] = static_cast<float>(exact[event] = position); }
+
   static const Positions kNowhere, kZero;
 };
 
 /// A dimension that some filter in the index uses.
 struct Axis {
-  Axis(Dimension dimension, double origin, Pool& pool, std::uint64_t serial)
-      : origin(origin), keyed(pool), serial(serial), dimension(std::move(dimension)) {
+  Axis(Dimension dimension, double origin, Pool& pool) : origin(origin), keyed(pool), dimension(std::move(dimension)) {
     positions = absent();
   }
   ~Axis() { unkeyed.destroy(); }
@@ -44,16 +45,28 @@ struct Axis {
     return dimension.facet == Facet::presence ? &Positions::kZero : &Positions::kNowhere;
   }
 
-  const Positions* positions;  ///< Of the events being matched: either absent() or `lent`.
-  Positions* lent = nullptr;
-  double origin;  ///< What numbers are measured from. See Catalog::origin_for().
+  const Positions* positions;  ///< Of the events being matched, or else absent().
+  double origin;               ///< What numbers are measured from. See Catalog::origin_for().
   std::size_t layouts = 0;
   std::size_t placing_layouts = 0;  ///< Those that use it for anything but keys.
   Bucket unkeyed;                   ///< Rows that have no set to anchor them, but need some value on this axis.
   KeyTable keyed;                   ///< Rows anchored at one key of this axis.
-  std::uint64_t serial;
   Dimension dimension;
   Variety variety;
+};
+
+/// Says that a run of the events being matched have an attribute, and where.
+struct Sighting {
+  std::uint8_t first, end;
+  Type type;
+  std::uint16_t index;
+};
+
+/// A name that some filter in the index uses.
+struct Attribute {
+  Scratch<Sighting> sightings;
+  std::vector<std::unique_ptr<Axis>> axes;
+  std::uint64_t serial;
 };
 
 /// How one constraint of a term is held.
@@ -100,7 +113,7 @@ class Catalog {
   /// For a layout that has no trees left.
   void forget(Layout& layout);
 
-  std::span<const std::unique_ptr<Axis>> axes_of(Bytes attribute) const;
+  Attribute* attribute(Bytes name) const;
   Axis* find(const Dimension& dimension, double origin = 0) const;
 
   /// Floats cannot tell apart narrow bands far from zero, such as spans of time. Those get an axis of their own that
@@ -110,7 +123,7 @@ class Catalog {
   /// Rows that need no attribute to be present.
   Bucket& everywhere() { return everywhere_; }
 
-  /// Changes whenever an axis comes or goes.
+  /// Changes whenever an attribute comes or goes.
   std::uint64_t version() const { return version_; }
 
  private:
@@ -121,15 +134,18 @@ class Catalog {
   template <class T>
   using ByName = boost::unordered_flat_map<std::string, T, Hash, std::equal_to<>>;
 
+  std::span<const std::unique_ptr<Axis>> axes_of(Bytes name) const;
+  Layout& find_or_add_layout(std::span<const Use> uses);
   Layout& add_layout(std::span<const Use> uses);
   Axis& acquire(const Use& use);
   void release(Axis& axis);
 
   Pool& pool_;
-  ByName<std::vector<std::unique_ptr<Axis>>> axes_;
+  ByName<std::unique_ptr<Attribute>> attributes_;
   ByName<Layout*> by_signature_;
   std::vector<std::unique_ptr<Layout>> layouts_;
   std::vector<LayoutId> free_ids_;
+  Layout* latest_ = nullptr;
   Bucket everywhere_;
   Buffer signature_;
   std::uint64_t version_ = 1;

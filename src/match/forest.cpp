@@ -116,18 +116,22 @@ void Forest::add_lane(Tree& tree, Geometry& geometry, Node& node, const Lane& la
 }
 
 void Forest::split(Tree& tree, Geometry& geometry, Node& node, const Lane& added) {
+  if (node.parent) prefetch_node(pool_, node.parent, node.columns);
   Overflow lanes;
-  for (std::size_t i = 0; i < kFanout; ++i) {
-    read_lane(node, i, lanes[i]);
-    node.height ? prefetch(&at(lanes[i].entry.link)) : records_.prefetch(lanes[i].entry.handle());
-  }
+  for (std::size_t i = 0; i < kFanout; ++i) read_lane(node, i, lanes[i]);
   lanes.back() = added;
+  Node& sibling = make_node(tree, node.columns, kFanout, node.height);
 
   const unsigned leaving = choose_split(lanes, odds_with(tree, geometry, added.row.rounded));
-  Node& sibling = make_node(tree, node.columns, kFanout, node.height);
+  const auto for_each_leaving = [&](auto act) {
+    for (unsigned rest = leaving; rest; rest &= rest - 1) act(lanes[std::countr_zero(rest)].entry);
+  };
+  for_each_leaving(
+      [&](Entry entry) { node.height ? prefetch_line(&at(entry.link)) : records_.prefetch(entry.handle()); });
   clear_lanes(node);
   for (std::size_t i = 0; i < lanes.size(); ++i) append_lane(leaving >> i & 1 ? sibling : node, lanes[i]);
-  for (unsigned rest = leaving; rest; rest &= rest - 1) adopt(node.id, sibling.id, lanes[std::countr_zero(rest)].entry);
+  if (node.height == 0) for_each_leaving([&](Entry entry) { records_[entry.handle()].prefetch_leaves(); });
+  for_each_leaving([&](Entry entry) { adopt(node.id, sibling.id, entry); });
 
   if (node.parent) {
     write_lane(at(node.parent), lane_of_child(at(node.parent), node.id), lane_for(node));
@@ -197,6 +201,7 @@ void Forest::dissolve(Tree& tree, Geometry& geometry, Node& leaf) {
     free_node(needless);
   }
 
+  for (std::size_t i = 0; i < leaf.count; ++i) records_[orphans[i].entry.handle()].prefetch_leaves();
   for (const Lane& orphan : std::span(orphans).first(leaf.count)) {
     Descent descent{&tree};
     descend({&descent, 1}, geometry, orphan.row.rounded);
@@ -210,6 +215,8 @@ void Forest::dissolve(Tree& tree, Geometry& geometry, Node& leaf) {
 void Forest::resize_root(Tree& tree, std::size_t capacity) {
   Node& old = at(tree.root);
   set_root(tree, make_node(tree, old.columns, capacity, 0));
+  for (std::size_t i = 0; i < old.count; ++i) records_.prefetch(entry_at(old, i).handle());
+  for (std::size_t i = 0; i < old.count; ++i) records_[entry_at(old, i).handle()].prefetch_leaves();
   Lane lane;
   for (std::size_t i = 0; i < old.count; ++i) {
     read_lane(old, i, lane);

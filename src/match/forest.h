@@ -19,8 +19,11 @@ class Forest {
 
   /// Another handle, whose rows are likely to be much like the new ones.
   struct Likeness {
-    std::uint32_t handle;
-    bool outgoing;  ///< Its rows are about to be erased, so they may be overwritten instead.
+    static constexpr std::uint32_t kNobody = UINT32_MAX;
+    explicit operator bool() const { return handle != kNobody; }
+
+    std::uint32_t handle = kNobody;
+    bool outgoing = false;  ///< Its rows are about to be erased, so they may be overwritten instead.
   };
 
   struct Descent {

@@ -40,14 +40,16 @@ Index::Index(Index&&) noexcept = default;
 Index& Index::operator=(Index&&) noexcept = default;
 Index::~Index() = default;
 
-Index::Handle Index::add(const Filter& filter, std::uint32_t tag) { return parts_->add(filter, tag, std::nullopt); }
-Index::Handle Index::add(const Term& term, std::uint32_t tag) { return parts_->add(term, tag, std::nullopt); }
+Index::Handle Index::add(const Filter& filter, std::uint32_t tag) { return parts_->add(filter, tag, {}); }
+Index::Handle Index::add(const Term& term, std::uint32_t tag) { return parts_->add(term, tag, {}); }
 Index::Handle Index::add_beside(Handle like, const Filter& filter, std::uint32_t tag) {
   return parts_->add(filter, tag, Forest::Likeness{like, false});
 }
 
 void Index::replace(Handle handle, const Filter& filter) { parts_->replace(handle, filter); }
 void Index::replace(Handle handle, const Term& term) { parts_->replace(handle, term); }
+
+void Index::prefetch(std::span<const Handle> handles) { parts_->placer.prefetch(handles); }
 
 void Index::remove(Handle handle) {
   WEIR_CHECK(parts_->records.is_live(handle));

@@ -42,6 +42,10 @@ class Index {
 
   void remove(Handle handle);
 
+  /// Loads what it will take to add beside, replace or remove these handles. A change is mostly a chain of cache
+  /// misses, and this lets the chains of a dozen or two overlap. Numbers that are not handles are ignored.
+  void prefetch(std::span<const Handle> handles);
+
   /// Appends the tag of each handle that accepts the event, once for each such handle. Safe on any bytes.
   void match(Bytes event, std::vector<std::uint32_t>& tags);
 

@@ -67,7 +67,10 @@ class Twins {
   }
 
   void remove(std::size_t place) {
-    for (Index& index : indexes_) index.remove(held_[place].handle);
+    for (Index& index : indexes_) {
+      index.prefetch(std::array{held_[place].handle, next_tag_ % 500, UINT32_MAX});
+      index.remove(held_[place].handle);
+    }
     held_[place] = held_.back();
     held_.pop_back();
   }

@@ -9,7 +9,7 @@ namespace weir::match {
 namespace {
 
 /// How many visits before its turn a node starts to load.
-constexpr std::size_t kAhead = 12;
+constexpr std::size_t kAhead = 32;
 
 /// Keeps the nodes of a queue loading some way ahead of the one being read.
 class Prefetcher {
@@ -21,7 +21,7 @@ class Prefetcher {
       const Probe& probe = probes_[queue[next_].probe];
       // By columns and not by lines, so that small nodes and large take the same branches.
       const float* column = columns_of(pool_, queue[next_].node);
-      for (std::size_t c = 0; c <= probe.columns; ++c, column += probe.capacity) prefetch_line(column);
+      for (std::size_t c = 0; c <= probe.columns; ++c, column += probe.capacity) prefetch_line_far(column);
     }
   }
 

@@ -40,7 +40,7 @@ class KeyTable {
       while (!ends_at(slots[at])) at = (at + 1) & mask;
       return slots[at];
     }
-    bool ends_at(const Bucket& slot) const { return slot.empty() | (slot.key() == key); }
+    bool ends_at(const Bucket& slot) const { return slot.empty() + (slot.key() == key); }
   };
 
   /// Starts to load the key's first line.

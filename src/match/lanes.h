@@ -24,6 +24,8 @@ inline void read_lane(Node& node, std::size_t at, Lane& lane) {
   lane.entry.note = node.notes()[at];
 }
 
+inline Entry entry_at(Node& leaf, std::size_t at) { return {leaf.links()[at], leaf.notes()[at]}; }
+
 inline void write_entry(Node& leaf, std::size_t at, Entry entry) {
   leaf.links()[at] = entry.link, leaf.notes()[at] = entry.note;
 }

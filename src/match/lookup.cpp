@@ -12,7 +12,7 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches) {
   std::ranges::copy(events, events_.begin());
   readout_.read(std::span(events_).first(count_));
   probe_unkeyed(catalog_.everywhere());
-  for (Axis* axis : readout_.unkeyed_axes()) probe_unkeyed(axis->unkeyed);
+  for (Axis* axis : readout_.axes()) probe_unkeyed(axis->unkeyed);
   probe_keyed();
   kernels_.search(pool_, search_);
   break_ties();

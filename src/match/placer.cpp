@@ -19,10 +19,32 @@ void Placer::prefetch_leaves(Record& record, std::size_t first, std::size_t colu
     if (leaves[i]) prefetch_node(pool_, leaves[i], columns);
 }
 
+void Placer::prefetch_around(Node& leaf) {
+  if (const Layout& layout = catalog_[leaf.layout]; layout.keyed) layout.anchor->keyed.start(leaf.key);
+  prefetch_line(leaf.residuals(leaf.count - 1));
+  if (leaf.parent) prefetch_node(pool_, leaf.parent, leaf.columns);
+}
+
+// Each pass waits for what the one before asked for.
+void Placer::prefetch(std::span<const std::uint32_t> handles) {
+  constexpr std::size_t kMostRows = 64;
+  for (const std::uint32_t handle : handles) records_.prefetch(handle);
+  for (const std::uint32_t handle : handles)
+    if (records_.is_live(handle)) records_[handle].prefetch_leaves();
+  leaves_.clear();
+  for (const std::uint32_t handle : handles) {
+    if (!records_.is_live(handle)) continue;
+    const std::span<const NodeId> leaves = records_[handle].leaves();
+    leaves_.insert(leaves_.end(), leaves.begin(), leaves.begin() + std::min(kMostRows, leaves.size()));
+  }
+  for (const NodeId leaf : leaves_) prefetch_node(pool_, leaf, kUsualColumns);
+  for (const NodeId leaf : leaves_) prefetch_around(node_at(pool_, leaf));
+}
+
 void Placer::place(std::uint32_t handle, const Filter& filter, Like like) {
-  if (like) records_.prefetch(like->handle);
+  if (like) records_.prefetch(like.handle);
   filter.terms(terms_);
-  if (like) meet(handle, *like);
+  if (like) meet(handle, like);
   const bool doubtful = !filter.terms_are_exact() || terms_.size() > 1;
   bool exact = filter.terms_are_exact();
   for (const Term& term : terms_) exact &= place_rows(handle, term, doubtful, like);
@@ -31,20 +53,20 @@ void Placer::place(std::uint32_t handle, const Filter& filter, Like like) {
 }
 
 void Placer::place(std::uint32_t handle, const Term& term, Like like) {
-  if (like) meet(handle, *like);
+  if (like) meet(handle, like);
   const bool exact = place_rows(handle, term, false, like);
   records_[handle].checked = !exact;
   if (!exact) records_[handle].check = Filter::of(term);
 }
 
-void Placer::meet(std::uint32_t handle, Forest::Likeness like) {
+void Placer::meet(std::uint32_t handle, Like like) {
   WEIR_CHECK(like.handle != handle && records_.is_live(like.handle));
   if (like.outgoing) records_[handle].tag = records_[like.handle].tag;
 }
 
 bool Placer::place_rows(std::uint32_t handle, const Term& term, bool doubtful, Like like) {
   Record& record = records_[handle];
-  if (like) prefetch_leaves(records_[like->handle], record.leaves().size(), kUsualColumns);
+  if (like) prefetch_leaves(records_[like.handle], record.leaves().size(), kUsualColumns);
   plan_.make(term, catalog_);
   const std::span<const Key> keys = plan_.keys;
   const std::size_t rows = keys.size() * plan_.rows.size();
@@ -63,11 +85,11 @@ void Placer::place_row(Layout& layout, std::span<const Key> keys, Lane& lane, Li
   const std::size_t placed = records_[lane.entry.handle()].leaves().size();
   if (layout.keyed)
     for (const Key key : keys) layout.anchor->keyed.start(key);
-  if (like) prefetch_leaves(records_[like->handle], placed + Forest::kTogether, layout.geometry.columns);
+  if (like) prefetch_leaves(records_[like.handle], placed + Forest::kTogether, layout.geometry.columns);
 
   NodeId* counterparts = nullptr;
-  if (like && placed + keys.size() <= records_[like->handle].leaves().size())
-    counterparts = &records_[like->handle].leaves()[placed];
+  if (like && placed + keys.size() <= records_[like.handle].leaves().size())
+    counterparts = &records_[like.handle].leaves()[placed];
   std::array<Forest::Descent, Forest::kTogether> descents;
   // A new tree can move others, whose addresses must then be taken again.
   for (bool planted = true; std::exchange(planted, false);)
@@ -77,7 +99,7 @@ void Placer::place_row(Layout& layout, std::span<const Key> keys, Lane& lane, Li
       const Node* beside = counterparts && counterparts[i] ? &node_at(pool_, counterparts[i]) : nullptr;
       descents[i] = {&tree, beside && beside->layout == layout.id && beside->key == keys[i] ? beside->id : 0};
     }
-  forest_.insert(std::span(descents).first(keys.size()), layout.geometry, lane, like.value_or(Forest::Likeness{}));
+  forest_.insert(std::span(descents).first(keys.size()), layout.geometry, lane, like);
   for (std::size_t i = 0; i < keys.size(); ++i)
     if (descents[i].overwrote) counterparts[i] = 0;
 }
@@ -93,13 +115,8 @@ void Placer::displace(std::uint32_t handle) {
   while (const std::size_t size = record.leaves().size()) {
     const std::size_t first = size - std::min(Forest::kTogether, size);
     prefetch_leaves(record, first, kUsualColumns);
-    for (const NodeId id : record.leaves().subspan(first)) {
-      if (!id) continue;
-      Node& leaf = node_at(pool_, id);
-      if (const Layout& layout = catalog_[leaf.layout]; layout.keyed) layout.anchor->keyed.start(leaf.key);
-      prefetch_line(leaf.residuals(leaf.count - 1));
-      if (leaf.parent && size > 1) prefetch_node(pool_, leaf.parent, leaf.columns);
-    }
+    for (const NodeId id : record.leaves().subspan(first))
+      if (id) prefetch_around(node_at(pool_, id));
     while (record.leaves().size() > first)
       if (const NodeId id = record.pop()) erase_row(handle, node_at(pool_, id));
   }
@@ -121,7 +138,7 @@ void Placer::transfer(std::uint32_t from, std::uint32_t to) {
   for (const NodeId id : records_[to].leaves()) {
     Node& leaf = node_at(pool_, id);
     const std::size_t lane = lane_of_handle(leaf, from);
-    const Entry entry{leaf.links()[lane], leaf.notes()[lane]};
+    const Entry entry = entry_at(leaf, lane);
     write_entry(leaf, lane, entry.is_doubtful() ? Entry::doubtful(to, entry.place()) : Entry::sure(entry.link, to));
   }
 }

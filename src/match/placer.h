@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,8 +17,9 @@ class Placer {
   Placer(Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
       : pool_(pool), catalog_(catalog), records_(records), forest_(pool, records, kernels) {}
 
-  using Like = std::optional<Forest::Likeness>;
+  using Like = Forest::Likeness;
 
+  void prefetch(std::span<const std::uint32_t> handles);
   void place(std::uint32_t handle, const Filter& filter, Like like);
   void place(std::uint32_t handle, const Term& term, Like like);
   void displace(std::uint32_t handle);
@@ -28,12 +28,13 @@ class Placer {
 
  private:
   /// Checks the like handle, and takes its tag if it is outgoing. This waits for its record, so it is left until late.
-  void meet(std::uint32_t handle, Forest::Likeness like);
+  void meet(std::uint32_t handle, Like like);
   /// Returns whether the rows are exact.
   bool place_rows(std::uint32_t handle, const Term& term, bool doubtful, Like like);
   void place_row(Layout& layout, std::span<const Key> keys, Lane& lane, Like like);
   Bucket& bucket_for(const Layout& layout, Key key);
   void erase_row(std::uint32_t handle, Node& leaf);
+  void prefetch_around(Node& leaf);
   void prefetch_leaves(Record& record, std::size_t first, std::size_t columns);
 
   Pool& pool_;
@@ -43,6 +44,7 @@ class Placer {
 
   // Working memory, kept to spare allocations.
   std::vector<Term> terms_;
+  std::vector<NodeId> leaves_;
   Plan plan_;
 };
 

@@ -3,96 +3,119 @@
 #include <algorithm>
 
 namespace weir::match {
+namespace {
+
+/// As ==, but without a call, since shapes are short.
+bool is_same_shape(Bytes a, Bytes b) {
+  constexpr std::size_t kStep = sizeof(std::uint64_t);
+  if (a.size() != b.size() || a.size() < kStep) return a == b;
+  const auto difference_at = [&](std::size_t at) { return load<std::uint64_t>(&a[at]) ^ load<std::uint64_t>(&b[at]); };
+  std::uint64_t difference = difference_at(a.size() - kStep);
+  for (std::size_t at = 0; at + kStep < a.size(); at += kStep) difference |= difference_at(at);
+  return difference == 0;
+}
+
+bool can_have_value(Type type, Facet facet) {
+  if (facet == Facet::presence) return true;
+  if (facet == Facet::number) return type == Type::integer || type == Type::real;
+  return type == (facet == Facet::boolean ? Type::boolean : Type::string);
+}
+
+}  // namespace
 
 void Readout::read(std::span<const EventView> events) {
-  count_ = events.size();
-  for (Run run{events.data(), 0, 0}; run.end < events.size(); run.first = run.end) {
-    const Bytes shape = events[run.first].shape();
-    for (++run.end; run.end < events.size() && is_same_shape(events[run.end].shape(), shape);) ++run.end;
-    for (const Reading& reading : shapes_.readings(events[run.first])) read(run, reading);
+  events_ = events;
+  sight_attributes();
+  std::ranges::sort(attributes_, {}, &Attribute::serial);
+  for (Attribute* attribute : attributes_) {
+    for (const auto& axis : attribute->axes) read(*axis, {attribute->sightings.begin(), attribute->sightings.size()});
+    attribute->sightings.clear();
   }
-  if (unkeyed_.size() > 1) std::ranges::sort(unkeyed_, {}, &Axis::serial);
+  attributes_.clear();
 }
 
 void Readout::clear() {
-  for (Axis* axis : touched_) axis->positions = axis->absent();
-  touched_.clear(), unkeyed_.clear(), seeks_.clear();
+  for (Axis* axis : axes_) axis->positions = axis->absent();
+  axes_.clear(), seeks_.clear();
 }
 
-void Readout::touch(Axis& axis) {
-  if (positions_.size() == touched_.size()) positions_.push_back(std::make_unique<Positions>());
-  Positions& positions = *positions_[touched_.size()];
-  for (std::size_t first = 0; first < count_; first += 16)
-    std::copy_n(axis.positions->rounded.begin(), 16, &positions.rounded[first]);
-  if (axis.dimension.facet == Facet::presence) std::fill_n(positions.exact.begin(), count_, 0);
-  axis.positions = &positions, axis.lent = &positions;
-  touched_.push_back(&axis);
-  if (!axis.unkeyed.empty()) unkeyed_.push_back(&axis);
+// Names are read once for each run of events that have the same shape.
+void Readout::sight_attributes() {
+  for (std::size_t first = 0, end = 0; first < events_.size(); first = end) {
+    const Bytes shape = events_[first].shape();
+    for (++end; end < events_.size() && is_same_shape(events_[end].shape(), shape);) ++end;
+    for (auto at = events_[first].begin(); at != events_[first].end(); ++at) {
+      Attribute* attribute = names_.find(at.name());
+      if (!attribute) continue;
+      if (attribute->sightings.empty()) attributes_.push_back(attribute);
+      attribute->sightings.push({std::uint8_t(first), std::uint8_t(end), at.type(), std::uint16_t(at.index())});
+    }
+  }
 }
 
-// The commonest kinds of reading get loops of their own.
-void Readout::read(Run run, const Reading& reading) {
-  using Found = std::optional<Key>;
-  Axis& axis = *reading.axis;
-  const std::size_t index = reading.index;
-  const Facet facet = reading.facet;
-  const auto scattered = [facet](Key key) { return position_of(facet, key); };
-  const auto measured = [origin = axis.origin](Key key) { return number_of(key) - origin; };
-  if (facet == Facet::number && reading.type == Type::real) {
-    const auto real = [=](const EventView& event) { return Found(number_key(number_of(event.cell(index)))); };
-    read(run, axis, real, measured);
-  } else if (facet == Facet::number) {
-    const auto integer = [=](const EventView& event) { return Found(number_key(std::int64_t(event.cell(index)))); };
-    read(run, axis, integer, measured);
+Positions& Readout::lend_positions(Axis& axis) {
+  if (positions_.size() == axes_.size()) positions_.push_back(std::make_unique<Positions>());
+  Positions& positions = *positions_[axes_.size()];
+  positions.rounded = axis.absent()->rounded;
+  if (axis.dimension.facet == Facet::presence) std::fill_n(positions.exact.begin(), events_.size(), 0);
+  axis.positions = &positions;
+  axes_.push_back(&axis);
+  return positions;
+}
+
+template <class KeyOf>
+[[gnu::always_inline]] inline void Readout::read(Axis& axis, std::span<const Sighting> sightings, Facet facet,
+                                                 KeyOf key_of) {
+  Positions* positions = axis.placing_layouts > 0 ? &lend_positions(axis) : nullptr;
+  const bool keyed = !axis.keyed.empty();
+  for (const Sighting sighting : sightings) {
+    if (!can_have_value(sighting.type, facet)) continue;
+    Seek* seek = seeks_.room(Matches::kMostEvents);
+    for (std::uint8_t event = sighting.first; event < sighting.end; ++event) {
+      Key key;
+      if (!key_of(events_[event], sighting, key)) continue;
+      if (keyed) *seek++ = {axis.keyed.start(key), event};
+      if (positions) positions->set(event, position_of(facet, key) - axis.origin);
+    }
+    seeks_.commit_to(seek);
+  }
+}
+
+// The commonest facets get loops of their own.
+void Readout::read(Axis& axis, std::span<const Sighting> sightings) {
+  const Facet facet = axis.dimension.facet;
+  if (facet == Facet::number) {
+    read(axis, sightings, Facet::number, [](const EventView& event, Sighting at, Key& key) {
+      const std::uint64_t cell = event.cell(at.index);
+      return key = number_key(at.type == Type::real ? number_of(cell) : static_cast<std::int64_t>(cell)), true;
+    });
   } else if (facet == Facet::text) {
-    const auto text = [=](const EventView& event) {
-      const std::uint64_t cell = event.cell(index);
-      return Found(cell >> event_format::kTopByte < event_format::kLongString ? cell : text_key(event.text(index)));
-    };
-    read(run, axis, text, scattered);
-  } else if (facet == Facet::infix) {
-    read_infixes(run, reading);
-  } else {
-    const auto any = [&](const EventView& event) {
-      return key_of(event.value(index, reading.type), facet, axis.dimension.length);
-    };
-    read(run, axis, any, scattered);
+    read(axis, sightings, Facet::text, [](const EventView& event, Sighting at, Key& key) {
+      key = event.cell(at.index);
+      if (key >> event_format::kTopByte >= event_format::kLongString) key = text_key(event.text(at.index));
+      return true;
+    });
+  } else if (facet != Facet::infix) {
+    read(axis, sightings, facet, [&axis](const EventView& event, Sighting at, Key& key) {
+      const auto found = key_of(event.value(at.index, at.type), axis.dimension.facet, axis.dimension.length);
+      return key = found.value_or(0), found.has_value();
+    });
+  } else if (!axis.keyed.empty()) {
+    for (const Sighting at : sightings)
+      for (std::size_t event = at.first; at.type == Type::string && event < at.end; ++event)
+        read_infixes(axis, events_[event].text(at.index), event);
   }
-}
-
-template <class KeyOf, class PositionOf>
-void Readout::read(Run run, Axis& axis, KeyOf key_of, PositionOf position_of) {
-  if (axis.placing_layouts > 0) {
-    if (axis.positions == axis.absent()) touch(axis);
-    Positions& positions = *axis.lent;
-    for (std::size_t event = run.first; event < run.end; ++event)
-      if (const std::optional<Key> key = key_of(run.events[event]))
-        positions.rounded[event] = static_cast<float>(positions.exact[event] = position_of(*key));
-  }
-  if (axis.keyed.empty()) return;
-  Seek* seek = seeks_.room(run.end - run.first);
-  for (std::size_t event = run.first; event < run.end; ++event)
-    if (const std::optional<Key> key = key_of(run.events[event]))
-      *seek++ = {axis.keyed.start(*key), static_cast<std::uint8_t>(event)};
-  seeks_.commit_to(seek);
 }
 
 // A run that recurs in the text is sought once, or a long and dull string would find the same rows without end.
-void Readout::read_infixes(Run run, const Reading& reading) {
-  const KeyTable& table = reading.axis->keyed;
-  if (table.empty()) return;
-  for (std::size_t event = run.first; event < run.end; ++event) {
-    const Bytes text = run.events[event].text(reading.index);
-    infixes_.clear();
-    for (std::size_t at = 0, length = reading.axis->dimension.length; at + length <= text.size(); ++at)
-      table.start(infixes_.emplace_back(text_key(text.substr(at, length))));
-    std::erase_if(infixes_, [&](Key key) { return table.find(key).empty(); });
-    std::ranges::sort(infixes_);
-    infixes_.erase(std::unique(infixes_.begin(), infixes_.end()), infixes_.end());
-    Seek* seek = seeks_.room(infixes_.size());
-    for (const Key key : infixes_) *seek++ = {table.start(key), static_cast<std::uint8_t>(event)};
-    seeks_.commit_to(seek);
-  }
+void Readout::read_infixes(const Axis& axis, Bytes text, std::size_t event) {
+  infixes_.clear();
+  for (std::size_t at = 0, length = axis.dimension.length; at + length <= text.size(); ++at)
+    axis.keyed.start(infixes_.emplace_back(text_key(text.substr(at, length))));
+  std::erase_if(infixes_, [&](Key key) { return axis.keyed.find(key).empty(); });
+  std::ranges::sort(infixes_);
+  infixes_.erase(std::unique(infixes_.begin(), infixes_.end()), infixes_.end());
+  for (const Key key : infixes_) seeks_.push({axis.keyed.start(key), static_cast<std::uint8_t>(event)});
 }
 
 }  // namespace weir::match

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "match/catalog.h"
+#include "match/names.h"
 #include "match/scratch.h"
-#include "match/shapes.h"
 
 namespace weir::match {
 
@@ -15,38 +15,34 @@ struct Seek {
   std::uint8_t event;
 };
 
-/// Reads a group of events, an attribute at a time. Gives each axis the events' positions on it, and starts to load the
-/// hash slots of their keys.
+/// Reads a group of events, an axis at a time. Gives each axis the events' positions on it, and starts to load the hash
+/// slots of their keys. The order in which one event's seeks and axes are listed does not depend on the other events.
 class Readout {
  public:
-  explicit Readout(const Catalog& catalog) : shapes_(catalog) {}
+  explicit Readout(const Catalog& catalog) : names_(catalog) {}
 
   void read(std::span<const EventView> events);
   /// Must come before the catalog next changes.
   void clear();
 
   std::span<const Seek> seeks() const { return {seeks_.begin(), seeks_.size()}; }
-  /// Those on which some event may have a value, in an order that the events do not affect.
-  std::span<Axis* const> unkeyed_axes() const { return unkeyed_; }
+  /// Those on which some event may have a position.
+  std::span<Axis* const> axes() const { return axes_; }
 
  private:
-  /// Events that have the same shape.
-  struct Run {
-    const EventView* events;
-    std::size_t first, end;
-  };
+  void sight_attributes();
+  void read(Axis& axis, std::span<const Sighting> sightings);
+  template <class KeyOf>
+  void read(Axis& axis, std::span<const Sighting> sightings, Facet facet, KeyOf key_of);
+  void read_infixes(const Axis& axis, Bytes text, std::size_t event);
+  Positions& lend_positions(Axis& axis);
 
-  void read(Run run, const Reading& reading);
-  template <class KeyOf, class PositionOf>
-  void read(Run run, Axis& axis, KeyOf key_of, PositionOf position_of);
-  void read_infixes(Run run, const Reading& reading);
-  void touch(Axis& axis);
-
-  Shapes shapes_;
+  Names names_;
+  std::span<const EventView> events_;
   Scratch<Seek> seeks_;
-  std::vector<Axis*> touched_, unkeyed_;
-  std::vector<std::unique_ptr<Positions>> positions_;  ///< Lent to the axes in `touched_`.
-  std::size_t count_ = 0;
+  std::vector<Attribute*> attributes_;
+  std::vector<Axis*> axes_;
+  std::vector<std::unique_ptr<Positions>> positions_;  ///< Lent to `axes_`.
   std::vector<Key> infixes_;
 };
 

@@ -18,25 +18,23 @@ class alignas(32) Record {
  public:
   Record() = default;
   Record(const Record&) = delete;
-  ~Record() {
-    if (spilled_) delete[] many_;
-  }
+  ~Record() { drop_leaves(); }
 
   /// Where each row is, or zero if it was overwritten.
-  std::span<NodeId> leaves() { return {spilled_ ? many_ + 1 : few_, size_}; }
+  std::span<NodeId> leaves() { return has_many() ? std::span(many_ + kHead, many_[0]) : std::span(few_, count_); }
+  void prefetch_leaves() const { prefetch_line(has_many() ? many_ : few_); }
 
   void reserve(std::size_t rows) {
-    if (rows <= (spilled_ ? many_[0] : std::size(few_))) return;
-    WEIR_CHECK(rows < 1 << kSizeBits);
-    auto* larger = new NodeId[1 + rows];
-    larger[0] = rows;
-    std::ranges::copy(leaves(), larger + 1);
-    if (spilled_) delete[] many_;
-    many_ = larger, spilled_ = true;
+    if (rows <= (has_many() ? many_[1] : std::size(few_))) return;
+    auto* larger = new NodeId[kHead + rows];
+    larger[0] = leaves().size(), larger[1] = rows;
+    std::ranges::copy(leaves(), larger + kHead);
+    drop_leaves();
+    many_ = larger, count_ = kMany;
   }
   /// Room must have been reserved.
-  void push(NodeId leaf) { ++size_, leaves().back() = leaf; }
-  NodeId pop() { return leaves().data()[--size_]; }
+  void push(NodeId leaf) { (has_many() ? many_[kHead + many_[0]++] : few_[count_++]) = leaf; }
+  NodeId pop() { return has_many() ? many_[kHead + --many_[0]] : few_[--count_]; }
 
   void moved(Entry entry, NodeId from, NodeId to) {
     const std::span<NodeId> all = leaves();
@@ -46,26 +44,29 @@ class alignas(32) Record {
 
   /// Takes all that `other` has, in place of no leaves at all.
   void take(Record& other) {
-    if (spilled_) delete[] many_;
+    drop_leaves();
     check = std::move(other.check), tag = other.tag, checked = other.checked;
-    size_ = other.size_, spilled_ = other.spilled_;
-    spilled_ ? void(many_ = other.many_) : void(std::ranges::copy(other.few_, few_));
-    other.size_ = 0, other.spilled_ = false;
+    other.has_many() ? void(many_ = other.many_) : void(std::ranges::copy(other.few_, few_));
+    count_ = std::exchange(other.count_, 0);
   }
 
   Filter check;           ///< Has the last word, if `checked`.
   std::uint32_t tag = 0;  ///< In a free record, the next free handle.
-  bool live : 1 = false, checked : 1 = false;
-  bool settled : 1 = false;  ///< Already judged for the event being matched.
+  bool live = false, checked = false;
+  bool settled = false;  ///< Already judged for the event being matched.
 
  private:
-  static constexpr int kSizeBits = 28;
+  static constexpr std::uint8_t kMany = 255, kHead = 2;
 
-  bool spilled_ : 1 = false;
-  std::uint32_t size_ : kSizeBits = 0;
+  bool has_many() const { return count_ == kMany; }
+  void drop_leaves() {
+    if (has_many()) delete[] many_;
+  }
+
+  std::uint8_t count_ = 0;
   union {
     NodeId few_[2] = {};
-    NodeId* many_;  ///< Begins with its capacity.
+    NodeId* many_;  ///< Begins with its size and its capacity.
   };
 };
 
@@ -84,7 +85,7 @@ class Records {
   bool is_live(std::uint32_t handle) { return handle < issued_ && (*this)[handle].live; }
   Record& operator[](std::uint32_t handle) { return chunks_[handle / kChunk][handle % kChunk]; }
   void prefetch(std::uint32_t handle) {
-    if (handle < issued_) weir::prefetch(&(*this)[handle]);
+    if (handle < issued_) prefetch_line(&(*this)[handle]);
   }
 
   std::uint32_t acquire(std::uint32_t tag) {

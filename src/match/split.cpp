@@ -54,7 +54,8 @@ unsigned choose_split(const Overflow& rows, const Odds& odds) {
   }
   unsigned part = 0;
   for (std::size_t i = best_size; i < kRows; ++i) part |= 1u << best_order[i];
-  return part;
+  // Moving a row costs a cache miss.
+  return 2 * best_size > kRows ? part : part ^ ((1u << kRows) - 1);
 }
 
 }  // namespace weir::match

@@ -35,7 +35,8 @@ void Audience::remove(Child& child) {
 }
 
 void Audience::apply(Child& child, const flow::Entries& entries) {
-  const bool well_formed = flow::read_entries(entries.changes, scratch_, [&](Summary::EntryId id, const Term* term) {
+  const auto foresee = [&](std::span<const Summary::EntryId> ids) { prefetch_entries(child, ids); };
+  const auto change = [&](Summary::EntryId id, const Term* term) {
     if (id >= child.entries_.size()) child.entries_.resize(id + 1);
     Child::Entry& entry = child.entries_[id];
     const bool exists = entry.handle != Child::kNone;
@@ -49,8 +50,16 @@ void Audience::apply(Child& child, const flow::Entries& entries) {
       entry = {index_.add(*term, child.slot), summary_ ? summary_->add(*term) : 0};
       ++child.entry_count;
     }
-  });
-  if (!well_formed) peers_.cut(child.link, "its summary is malformed");
+  };
+  if (!flow::read_entries(entries.changes, scratch_, foresee, change))
+    peers_.cut(child.link, "its summary is malformed");
+}
+
+void Audience::prefetch_entries(const Child& child, std::span<const Summary::EntryId> ids) {
+  boost::container::small_vector<Index::Handle, 16> handles;
+  for (const Summary::EntryId id : ids)
+    if (id < child.entries_.size()) handles.push_back(child.entries_[id].handle);
+  index_.prefetch({handles.data(), handles.size()});
 }
 
 void Audience::drop(Child::Entry& entry) {

@@ -91,6 +91,7 @@ class Audience {
     Child* filtered = nullptr;
     std::uint64_t last_event = 0;
   };
+  void prefetch_entries(const Child& child, std::span<const Summary::EntryId> ids);
   void drop(Child::Entry& entry);
   void forward(const flow::Event& event, const BatchMatcher::Tags& slots);
 

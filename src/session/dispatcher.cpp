@@ -33,6 +33,12 @@ void Dispatcher::index(Version version, const Filter& filter, Phase phase, Versi
   versions_[version].phase = phase;
 }
 
+void Dispatcher::prefetch_index(std::span<const Version> versions) {
+  boost::container::small_vector<Index::Handle, 64> handles;
+  for (const Version version : versions) handles.push_back(versions_[version].handle);
+  index_.prefetch({handles.data(), handles.size()});
+}
+
 void Dispatcher::retire(Version version) {
   if (std::exchange(versions_[version].phase, Phase::retired) != Phase::retired) retired_.push_back(version);
 }
@@ -217,8 +223,10 @@ void Dispatcher::forget(Line& line) {
 void Dispatcher::end_turn() {
   for (Line* line : written_) line->output = nullptr;
   written_.clear();
-  for (int budget = 1024; !retired_.empty(); retired_.pop_back()) {
-    if (--budget < 0) return context_.wake_at(context_.now);
+  constexpr std::size_t kMostInATurn = 1024, kTogether = 16;
+  for (std::size_t done = 0; !retired_.empty(); retired_.pop_back(), ++done) {
+    if (done == kMostInATurn) return context_.wake_at(context_.now);
+    if (done % kTogether == 0) prefetch_index(std::span(retired_).last(std::min(kTogether, retired_.size())));
     const Version version = retired_.back();
     withdraw(version);
     if (versions_[version].handle != kNone) index_.remove(versions_[version].handle);

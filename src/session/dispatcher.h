@@ -25,6 +25,8 @@ class Dispatcher {
   /// `like` is a version in the index that this one probably resembles, if there is any.
   void index(Version version, const Filter& filter, Phase phase, Version like = kNoVersion);
   void prefetch(Version version) const { weir::prefetch(&versions_[version], sizeof(Entry)); }
+  /// For versions that are about to be `like` others. Best called once prefetch() has had time to work.
+  void prefetch_index(std::span<const Version> versions);
   Phase phase(Version version) const { return versions_[version].phase; }
   void set_phase(Version version, Phase phase) { versions_[version].phase = phase; }
   /// It matches nothing from now on, and is cleared away by work().

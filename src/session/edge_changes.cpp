@@ -114,9 +114,15 @@ void Edge::open_windows(int& budget) {
     to_wake_.emplace_back(std::move(fenced_.front().second))->prefetch();
   const auto soon = to_wake_.begin() + std::min(to_wake_.size(), kMostArrivals);
   std::for_each(to_wake_.begin(), soon, [](const SessionRef& session) { session->prefetch_changes(); });
+  boost::container::small_vector<Version, kMostArrivals> replaced;
   std::for_each(to_wake_.begin(), soon, [&](const SessionRef& session) {
-    if (session->admitted > 0) prefetch_versions(session->changes.front());
+    if (session->admitted == 0) return;
+    const Change& change = session->changes.front();
+    prefetch_versions(change);
+    if (!session->window && change.fence <= passed && change.brings != kNoVersion && change.replaces != kNoVersion)
+      replaced.push_back(change.replaces);
   });
+  dispatcher_.prefetch_index({replaced.data(), replaced.size()});
   for (; !to_wake_.empty() && budget > 0; to_wake_.pop_front()) {
     Session& session = *to_wake_.front();
     if (!session.is_active() || session.state == State::opening || session.window) continue;
