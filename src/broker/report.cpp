@@ -89,6 +89,7 @@ json::object gauges_of(Roles& roles) {
           {"relays", roles.relays.size()},
           {"client_connections", roles.door.connections()},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
+          {"recording_bytes", roles.edge.recorded_bytes()},
           {"peer_links", roles.host.peers.count()},
           {"journal_segments", roles.host.journal.segment_count()},
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};

@@ -18,7 +18,6 @@ struct Child {
 
   flow::EventWriter events;  ///< Chosen for the batch being made.
   Buffer deferred;           ///< Its frames that are waiting to be handled.
-  std::uint64_t deferred_bytes_handled = 0;
   std::uint64_t forwarded = 0, offered = 0;
   std::size_t entry_count = 0;
 
@@ -29,6 +28,12 @@ struct Child {
   };
   std::deque<Waiting> waiting;
   void wait(flow::FenceNumber fence, std::uint64_t condition);
+
+  /// A place in its deferred frames: the end, as it is now.
+  std::uint64_t mark() const { return deferred_bytes_handled + deferred.size(); }
+  bool has_reached(std::uint64_t mark) const { return deferred_bytes_handled >= mark; }
+  std::uint64_t deferred_bytes_handled = 0;
+  std::uint64_t overtaken = 0;  ///< Until this mark is reached, its entries are not complete for its fences.
 
   virtual ~Child() = default;
 

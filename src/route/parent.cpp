@@ -2,6 +2,14 @@
 
 namespace weir {
 
+/// A new primary is sent every site's whole summary, and all changes and failovers would wait while it indexed them.
+/// But it sends everything meanwhile, which is all that a fence asks.
+bool Parent::must_wait(Child& child, const flow::Fence&) {
+  if (!is_flooded(child)) return !child.deferred.empty();
+  child.overtaken = child.mark();
+  return false;
+}
+
 void Parent::handle_deferred() {
   using namespace flow;
   const Settings& settings = context_.settings;

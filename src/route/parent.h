@@ -36,9 +36,8 @@ class Parent {
   /// to wait, with its fences behind them, while events and the other children's fences go on.
   void handle_deferred();
 
-  /// Whether a fence may be handled ahead of the child's deferred entries, because they will not be relied on until
-  /// they are all in.
-  virtual bool lets_fence_overtake(Child&) { return false; }
+  /// Whether the child is being sent everything. It must stay so until it has_reached() its `overtaken` mark.
+  virtual bool is_flooded(const Child&) const { return false; }
 
   Context& context_;
   Peers& peers_;
@@ -49,7 +48,7 @@ class Parent {
     return !child.deferred.empty();
   }
   bool must_wait(Child& child, const flow::Entries&) { return !child.deferred.empty() || entry_budget_ <= 0; }
-  bool must_wait(Child& child, const flow::Fence&) { return !child.deferred.empty() && !lets_fence_overtake(child); }
+  bool must_wait(Child& child, const flow::Fence&);
   bool must_wait(Child&, const flow::Detach&) { return false; }
   bool must_wait(Child&, const flow::Pause&) { return false; }
 

@@ -12,7 +12,7 @@ void Reruns::on(Link from, const flow::Rerun& request) {
   const Child* child = audience_.find(from, request.under);
   if (!child || request.stream >= board_.context.roster.shape.streams || request.until <= request.from)
     return board_.peers.send(from, flow::Dismiss{request.flow});
-  viewers_.push_back({from, request, child->slot, child->deferred_bytes_handled + child->deferred.size()});
+  viewers_.push_back({from, request, child->slot, child->mark()});
 }
 
 std::list<Reruns::Viewer>::iterator Reruns::find(Link from, flow::Id flow) {
@@ -36,7 +36,7 @@ bool Reruns::follow_child(Viewer& viewer) {
     board_.peers.send(viewer.link, flow::Dismiss{viewer.request.flow});
     return false;
   }
-  if (!viewer.first_round && child->deferred_bytes_handled >= viewer.awaits_bytes) viewer.first_round = round_;
+  if (!viewer.first_round && child->has_reached(viewer.mark)) viewer.first_round = round_;
   return true;
 }
 

@@ -27,7 +27,7 @@ class Reruns {
     flow::Rerun request;
     std::uint32_t slot;
     /// The child's summary is whole once it has got this far with its deferred frames.
-    std::uint64_t awaits_bytes;
+    std::uint64_t mark;
     /// The first round in which it was whole, or zero. Events that were picked earlier may not be all that it is owed.
     std::uint64_t first_round = 0;
     Position sent = request.from, cursor = request.from;

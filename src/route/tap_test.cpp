@@ -3,33 +3,18 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "route/test_broker.h"
+
 namespace weir {
 namespace {
 
 using testing::ElementsAre;
 using Range = std::pair<Position, Position>;
 
-struct Nowhere : Network, Directory {
-  ConnectionId dial(std::string_view) override { return {}; }
-  Buffer& output(ConnectionId) override { return discarded; }
-  std::size_t backlog(ConnectionId) const override { return 0; }
-  std::size_t partial_bytes(ConnectionId) const override { return 0; }
-  void pause_input(ConnectionId, bool) override {}
-  void close(ConnectionId) override {}
-  void get(std::string, Done) override {}
-  void swap(std::string, Revision, std::string, Done) override {}
-  void watch(std::string, std::function<void(const std::string&, const Value&)>) override {}
-  Buffer discarded;
-};
-
-/// Its relay is this very broker, so that what is asked of it can be read back.
-class TapTest : public testing::Test, Consumer, Parents {
+class TapTest : public testing::Test, protected TestBroker, Consumer, Parents {
  protected:
   struct Standing : ChildEnd {
-    explicit Standing(Switchboard& board) : ChildEnd(board) {
-      board.context.roster.members.resize(1);
-      attach(board.peers.reach(board.context.self = BrokerId{0}), 1, 0, 0, 0);
-    }
+    Standing(Switchboard& board, Link link) : ChildEnd(board) { attach(link, 1, 0, 0, 0); }
     void on(const flow::Batch&) override {}
   };
   std::uint32_t tier() const override { return 1; }
@@ -38,13 +23,8 @@ class TapTest : public testing::Test, Consumer, Parents {
   std::vector<Range> repairs_asked_for_within(Duration time) {
     context.now += time;
     tap.work(), tap.work();
-    Buffer sent;
-    peers.take_loopback(sent);
     std::vector<Range> ranges;
-    Bytes frames = sent.view();
-    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
-      wire::dispatch<flow::Rerun>(frame,
-                                  [&](const flow::Rerun& asked) { ranges.emplace_back(asked.from, asked.until); });
+    read_sent<flow::Rerun>([&](const flow::Rerun& asked) { ranges.emplace_back(asked.from, asked.until); });
     return ranges;
   }
 
@@ -54,13 +34,8 @@ class TapTest : public testing::Test, Consumer, Parents {
   }
   void consume(const flow::Batch& batch) override { consumed.emplace_back(batch.from, batch.to); }
 
-  Nowhere nowhere;
-  Context context;
-  Peers peers{context, nowhere};
-  Placements placements{context, nowhere};
-  Switchboard board{context, peers, placements};
   const std::unique_ptr<Summary> summary = make_summary("flood");
-  Standing standing{board};
+  Standing standing{board, self};
   Tap tap{board, 0, *summary, *this, *this};
   std::vector<Range> consumed;
 };

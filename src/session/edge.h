@@ -50,6 +50,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   const Intake& intake() const { return intake_; }
   Dispatcher& dispatcher() { return dispatcher_; }
   std::size_t filters() const { return dispatcher_.size(); }
+  std::size_t recorded_bytes() const { return catch_up_.recorded_bytes(); }
   std::size_t backlog_bytes() const { return backlog_bytes_; }
   /// How long ago, roughly, the edge was where that cursor is.
   Duration lag_of(const Cut& cursor) const;

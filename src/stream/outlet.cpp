@@ -63,15 +63,7 @@ bool Outlet::is_filtered(const Child& child) const {
   const auto& reading = static_cast<const Reading&>(child);
   // When in doubt, forward: entries that the old advertisement kept away may match what is being published now.
   if (reading.until) return reading.steered.has_value();
-  return reading.steered == ledger_.advertised_terms() && reading.deferred_bytes_handled >= reading.awaits_bytes;
-}
-
-/// A new primary is sent every site's whole summary, and all changes and failovers would wait while it indexed them.
-/// But it sends everything meanwhile, which is all that a fence asks.
-bool Outlet::lets_fence_overtake(Child& child) {
-  if (is_filtered(child)) return false;
-  static_cast<Reading&>(child).awaits_bytes = child.deferred_bytes_handled + child.deferred.size();
-  return true;
+  return reading.steered == ledger_.advertised_terms() && child.has_reached(child.overtaken);
 }
 
 /// Reads one chunk of the log for children that are all at the same place, so that each event is matched once.

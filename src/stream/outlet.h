@@ -35,13 +35,11 @@ class Outlet : public Parent {
     std::size_t scanned_bytes = 0;
     /// The version of the advertisement that it has been sent, and that its entries are complete for.
     std::optional<std::uint64_t> told, steered;
-    /// Its entries are complete for its fences only once it has got this far with its deferred frames.
-    std::uint64_t awaits_bytes = 0;
     std::deque<std::pair<flow::FenceNumber, Position>> markers;
     flow::FenceNumber marker = 0;
   };
 
-  bool lets_fence_overtake(Child& child) override;
+  bool is_flooded(const Child& child) const override { return !is_filtered(child); }
   void place_markers(Reading& child);
   bool can_take(const Reading& child) const;
   Position limit_of(const Reading& child) const;
