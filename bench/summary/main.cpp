@@ -13,12 +13,15 @@ namespace weir::summary_bench {
 MakeSummary maker(const std::string& policy) {
   if (make_summary(policy)) return [=] { return make_summary(policy); };
   summary::Tuning tuning;
-  const std::map<std::string, double*> knobs{{"boxes", &tuning.boxes_per_root}, {"width", &tuning.slack.of_width},
+  std::map<std::string, double*> knobs{{"boxes", &tuning.boxes_per_root}, {"width", &tuning.slack.of_width},
                                              {"bound", &tuning.slack.of_bound}, {"relayed", &tuning.relayed_slack},
                                              {"tolerance", &tuning.tolerance},  {"gain", &tuning.regroup_gain}};
+  double period = std::chrono::duration<double>(tuning.sweep_period).count();
+  knobs["period"] = &period;
   std::istringstream settings(policy.substr(policy.find(',') + 1));
   for (std::string name, value; std::getline(settings, name, '=') && std::getline(settings, value, ',');)
     *knobs.at(name) = std::stod(value);
+  tuning.sweep_period = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(period));
   return [=] { return std::make_unique<summary::MergedSummary>(tuning); };
 }
 
@@ -32,7 +35,7 @@ int main(int argc, char** argv) {
   std::uint32_t subscriptions = 675'000;
   std::vector<std::string> policies{"merged"};
   CLI::App app("Measures what covering summaries pull and what they cost");
-  app.add_option("workload", source, "A trace's folder, or ranges, sparse, logic, bands or unique")->required();
+  app.add_option("workload", source, "A trace's folder, or tidewater, telemetry, ranges, sparse, logic, bands or unique")->required();
   app.add_option("policies", policies, "flood, exact, merged, or such as merged,boxes=4,width=0.5");
   app.add_option("--edges", edges, "Edges in the site")->check(CLI::Range(1, 64));
   app.add_option("--subscriptions", subscriptions, "In the site, unless a trace says");
@@ -42,6 +45,7 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   std::optional<Workload> workload = invent(source, subscriptions, std::chrono::seconds(24));
+  if (!workload) workload = generate(source, std::chrono::seconds(24), 50);
   const std::string name = workload ? source : "trace";
   if (!workload) workload = read_trace(source, 50);
   if (alone) {

@@ -33,6 +33,9 @@ Workload read_trace(const std::string& folder, int stride);
 /// Filters of another shape, each changed every 13 s on average: ranges, sparse, logic, bands or unique.
 std::optional<Workload> invent(const std::string& shape, std::uint32_t subscriptions, Duration length);
 
+/// The same from a shape that `weir bench` knows.
+std::optional<Workload> generate(const std::string& shape, Duration length, int stride);
+
 Filter parsed(std::string_view selector);
 
 }  // namespace weir::summary_bench
