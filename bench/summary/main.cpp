@@ -15,7 +15,7 @@ MakeSummary maker(const std::string& policy) {
   summary::Tuning tuning;
   std::map<std::string, double*> knobs{{"boxes", &tuning.boxes_per_root}, {"width", &tuning.slack.of_width},
                                              {"bound", &tuning.slack.of_bound}, {"relayed", &tuning.relayed_slack},
-                                             {"tolerance", &tuning.tolerance},  {"gain", &tuning.regroup_gain}};
+                                             {"tolerance", &tuning.tolerance},  {"threshold", &tuning.slack.of_threshold}, {"least", &tuning.least_slack}, {"most", &tuning.most_slack}, {"tile", &tuning.tile_widths}, {"gain", &tuning.regroup_gain}};
   double period = std::chrono::duration<double>(tuning.sweep_period).count();
   knobs["period"] = &period;
   std::istringstream settings(policy.substr(policy.find(',') + 1));

@@ -55,6 +55,8 @@ void Intake::narrow() {
   Context& context = board_.context;
   const bool was_resting = summary_->is_resting();
   if (was_resting && !narrowing_.is_worthwhile(context.now, summary_->members())) return;
+  if (!was_resting && !context.due(last_slice_ + narrowing_.pause(summary_->members()))) return;
+  last_slice_ = context.now;
   context.wake_at(summary_->work(context.now));
   if (was_resting && !summary_->is_resting()) narrowing_.on_begun(context.now, summary_->members());
 }

@@ -61,6 +61,7 @@ class Intake {
   Instant next_fence_, next_slice_;
   std::deque<std::pair<flow::FenceNumber, Instant>> timed_;  ///< An edge's fences that are on their way.
   Narrowing narrowing_;
+  Instant last_slice_;
   std::vector<flow::Floor> floors_;
   Buffer encoded_;
 };

@@ -32,6 +32,15 @@ TEST_F(NarrowingTest, StartsAtOnceWhenWasteGrows) {
   EXPECT_TRUE(narrowing.is_worthwhile(start, kMembers));
 }
 
+TEST_F(NarrowingTest, HurriesOnlyIfWasteGrewSuddenly) {
+  for (int step = 1; step <= 20; ++step) pull_with_waste(0.4 + 0.005 * step);
+  ASSERT_TRUE(narrowing.is_worthwhile(start, kMembers));
+  narrowing.on_begun(start, kMembers);
+  EXPECT_GT(narrowing.pause(kMembers), 0s);
+  pull_with_waste(0.7);
+  EXPECT_EQ(narrowing.pause(kMembers), 0s);
+}
+
 TEST_F(NarrowingTest, StartsAtOnceWhenManyMembersHaveGone) {
   EXPECT_TRUE(narrowing.is_worthwhile(start, kMembers / 2));
 }

@@ -99,7 +99,7 @@ void Axes::add_side(Box& box, const Demand& demand) {
     for (const double bound : {side.range.low, side.range.high}) {
       if (axis.bounds == kBoundsSampled || !std::isnormal(bound)) continue;
       axis.exponents += std::ilogb(bound);
-      axis.scale = std::ldexp(1.0, static_cast<int>(axis.exponents / ++axis.bounds));
+      axis.scale = std::exp2(0.5 + static_cast<double>(axis.exponents) / ++axis.bounds);
     }
   }
   if (box.has_side(Box::kMaxSides - 1)) {  // Full, so the side that excludes least gives way.
@@ -131,6 +131,17 @@ void Axes::render(CellKey key, const Box& box, Term& term) const {
 double Axes::extent(const Box& box) const {
   double product = 1;
   for (int i = 0; box.has_side(i); ++i) product *= kSideShare * extent(box.axes[i], box.sides[i]);
+  return product;
+}
+
+double Axes::leniency(const Box& box) const {
+  constexpr double kTypicalExtent = 0.25;
+  double product = 1;
+  for (int i = 0; box.has_side(i); ++i) {
+    if (has_choices(box.axes[i])) continue;
+    const Interval range = box.sides[i].range;
+    if (std::isinf(range.low) != std::isinf(range.high)) product *= extent(box.axes[i], box.sides[i]) / kTypicalExtent;
+  }
   return product;
 }
 

@@ -10,7 +10,7 @@
 
 namespace weir::summary {
 
-/// One value of one axis, under which boxes are filed.
+/// One value of one axis, under which boxes are filed. With no axis it is a tile (see tile_of()).
 struct CellKey {
   AxisId axis = kNoAxis;
   Key key = 0;
@@ -64,6 +64,8 @@ class Axes {
 
   /// A guess at how much traffic a box admits, good only for comparing boxes.
   double extent(const Box& box) const;
+  /// The same for its one-sided ranges alone, as a multiple of what typical ones would admit.
+  double leniency(const Box& box) const;
   /// About how many values members name on an axis. At least 1.
   double values(AxisId axis) const { return at(axis).values; }
   const Dimension& dimension(AxisId axis) const { return at(axis).dimension; }

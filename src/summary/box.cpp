@@ -1,6 +1,7 @@
 #include "summary/box.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace weir::summary {
@@ -11,6 +12,12 @@ Interval range_of(const Constraint& constraint) {
   for (const Key key : constraint.keys)
     range = {std::min(range.low, number_of(key)), std::max(range.high, number_of(key))};
   return range;
+}
+
+int Box::bands() const {
+  int count = 0;
+  for (int i = 0; has_side(i); ++i) count += !has_choices(axes[i]) && std::isfinite(sides[i].range.high - sides[i].range.low);
+  return count;
 }
 
 void Box::insert(AxisId axis, Side side) {
@@ -46,13 +53,29 @@ Box padded(Box box, Slack slack) {
     Interval& range = box.sides[i].range;
     const double width = range.high - range.low;
     const auto margin = [&](double bound) {
-      const double by_bound = std::abs(bound) * slack.of_bound;
-      return std::isfinite(width) ? std::min(by_bound, width * slack.of_width) : by_bound;
+      if (!std::isfinite(width)) return std::abs(bound) * slack.of_threshold;
+      return std::min(std::abs(bound) * slack.of_bound, width * slack.of_width);
     };
     if (std::isfinite(range.low)) range.low -= margin(range.low);
     if (std::isfinite(range.high)) range.high += margin(range.high);
   }
   return box;
+}
+
+std::optional<Key> tile_of(const Box& box, double widths) {
+  constexpr double kNarrow = 1.0 / 8;
+  std::optional<Key> tile;
+  for (int i = 0; box.has_side(i); ++i) {
+    if (has_choices(box.axes[i])) continue;
+    const auto [low, high] = box.sides[i].range;
+    const double least = (high - low) * widths;
+    if (!std::isnormal(least) || high - low > kNarrow * std::max(-low, high)) continue;
+    const int exponent = (std::ilogb(least) | 1) + 1;  // Sizes go in steps of four.
+    const Key place = std::bit_cast<Key>(std::floor(std::ldexp(low, -exponent)));
+    for (const Key part : {Key{box.axes[i]}, static_cast<Key>(exponent), place})
+      tile = std::rotl((tile.value_or(1) ^ part) * 0x9e3779b97f4a7c15, 29);
+  }
+  return tile;
 }
 
 Box clipped(Box box, const Box& limit) {

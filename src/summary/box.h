@@ -19,12 +19,13 @@ union Side {
 };
 
 /// How far a bound is moved outward: the smaller of two shares. A narrow band is so held in check by its width, and a
-/// wide or one-sided range by the size of its bound.
+/// wide one by the size of its bound. A one-sided range has a share of its own, of its bound.
 struct Slack {
   double of_width = 0;
   double of_bound = 0;
+  double of_threshold = 0;
 
-  Slack operator*(double times) const { return {of_width * times, of_bound * times}; }
+  Slack operator*(double times) const { return {of_width * times, of_bound * times, of_threshold * times}; }
 };
 
 /// A term cut down to a few sides of fixed size, so that comparing and merging touch no other memory.
@@ -42,6 +43,9 @@ struct Box {
       if (axes[i] == axis) return i;
     return -1;
   }
+
+  /// How many of its sides are ranges with two ends.
+  int bands() const;
 
   /// The box must have room, and no side on this axis.
   void insert(AxisId axis, Side side);
@@ -66,6 +70,10 @@ Interval range_of(const Constraint& constraint);
 Box hull(const Box& a, const Box& b);
 
 Box padded(Box box, Slack slack);
+
+/// Names the neighbourhood of a box by those of its ranges that are narrow for their size, if it has any. Boxes of about
+/// the same widths that lie within about `widths` of each other tend to get the same name.
+std::optional<Key> tile_of(const Box& box, double widths);
 
 /// The part of `box` inside `limit`. It must have a side wherever `limit` has one.
 Box clipped(Box box, const Box& limit);

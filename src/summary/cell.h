@@ -18,6 +18,9 @@ struct Claim {
   bool behind_sweep = false;  ///< The sweep under way is at its member, or past it.
 };
 
+/// How much room to move a box is given. A broad one admits events under every key, so it never gets extra.
+Slack slack_for(const Box& box, bool is_broad, const Axes& axes, const Tuning& tuning);
+
 /// The entries filed under one key value, or under none, and what a sweep has found out about them.
 ///
 /// Between sweeps entries only grow. A sweep shows the cell each of its members again, and then settles it.

@@ -69,8 +69,15 @@ void MergedSummary::read_news() {
 /// Reading the news changes nothing that a caller could tell, and no summary is itself a constant.
 const MergedSummary& MergedSummary::current() const { return const_cast<MergedSummary&>(*this).read_news(), *this; }
 
-Claim MergedSummary::claim_of(const Sketch& sketch, const Held& held) const {
-  return {sketch.box, padded(sketch.box, tuning_.slack * (held.relayed ? tuning_.relayed_slack : 1))};
+Claim MergedSummary::claim_of(const Sketch& sketch, const Held& held, bool is_broad) const {
+  const Slack slack = slack_for(sketch.box, is_broad, axes_, tuning_);
+  return {sketch.box, padded(sketch.box, slack * (held.relayed ? tuning_.relayed_slack : 1))};
+}
+
+/// A term with no key may still be far too small to share a few boxes with all the others.
+std::optional<CellKey> MergedSummary::tile_for(const Sketch& sketch) const {
+  const auto tile = sketch.key_axis == kNoAxis ? tile_of(sketch.box, tuning_.tile_widths) : std::nullopt;
+  return tile ? std::optional(CellKey{kNoAxis, *tile}) : std::nullopt;
 }
 
 /// Covers the terms that have no key, and leaves errands for the rest.
@@ -82,14 +89,17 @@ void MergedSummary::lodge_claims(Member member, bool is_new) {
   for (Bytes terms = held.terms.bytes(); !terms.empty();) {
     PackedTerms::read_term(terms, term_);
     const Sketch sketch = axes_.sketch(term_);
-    Claim claim = claim_of(sketch, held);
-    held.keyless |= sketch.key_axis == kNoAxis;
+    const std::optional<CellKey> tile = tile_for(sketch);
+    const bool is_broad = sketch.key_axis == kNoAxis && !tile;
+    Claim claim = claim_of(sketch, held, is_broad);
+    held.keyless |= is_broad;
     effort_ += kTermEffort + kBoxEffort * broad.entries().size();
     if (broad_outline_.covers(claim.exact) && broad.find_cover(claim)) continue;
-    if (sketch.key_axis == kNoAxis) broad.widen(claim, context(kBroad)).release(ledger_), outline_broad();
+    if (is_broad) broad.widen(claim, context(kBroad)).release(ledger_), outline_broad();
     claim.hidden = !is_new && cells_[kRetired].find_cover(claim);
     claim.behind_sweep = behind_sweep;
     sketch.keys.for_each([&](Key key) { errands_.push_back({{sketch.key_axis, key}, std::uint32_t(claims_.size())}); });
+    if (tile) errands_.push_back({*tile, std::uint32_t(claims_.size())});
     claims_.push_back(claim);
   }
 }
@@ -123,7 +133,7 @@ void MergedSummary::cover_under_key(Errand& errand) {
   // At the bound on entries, a new key value is left to the broad ones.
   const bool is_keyed = errand.cell != kBroad;
   Claim claim = claims_[errand.claim];
-  if (is_keyed) claim.exact.erase(errand.key.axis), claim.padded.erase(errand.key.axis);
+  if (is_keyed && errand.key.axis != kNoAxis) claim.exact.erase(errand.key.axis), claim.padded.erase(errand.key.axis);
 
   Cell& cell = cells_[errand.cell];
   Cell::Entry* entry = cell.find_cover(claim);
@@ -142,7 +152,8 @@ std::size_t MergedSummary::spare_entries() const {
 
 Cell::Context MergedSummary::context(CellIndex cell) {
   if (cell == kBroad) return {axes_, tuning_, ledger_, cell, tuning_.max_boxes, tuning_.max_boxes, true};
-  const double share = tuning_.boxes_per_axis / axes_.values(cells_[cell].key().axis);
+  const AxisId axis = cells_[cell].key().axis;
+  const double share = axis == kNoAxis ? tuning_.max_boxes : tuning_.boxes_per_axis / axes_.values(axis);
   const double earned = std::ceil(tuning_.boxes_per_root * std::sqrt(cells_[cell].population() + 1));
   const auto max_boxes = std::clamp<std::size_t>(std::max(share, earned), 1, tuning_.max_boxes);
   return {axes_, tuning_, ledger_, cell, max_boxes, spare_entries(), (cell + sweeps_) % tuning_.regroup_period == 0};
@@ -212,8 +223,8 @@ void MergedSummary::witness_if_keyless(Member member) {
     PackedTerms::read_term(terms, term_);
     const Sketch sketch = axes_.sketch(term_);
     effort_ += kTermEffort + 2 * kBoxEffort * broad.entries().size();
-    if (sketch.key_axis != kNoAxis) continue;
-    const Claim claim = claim_of(sketch, members_[member]);
+    if (sketch.key_axis != kNoAxis || tile_for(sketch)) continue;
+    const Claim claim = claim_of(sketch, members_[member], true);
     if (Cell::Entry* entry = broad.find_cover(claim)) broad.witness(claim, *entry, context(kBroad));
   }
 }

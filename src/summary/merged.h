@@ -7,7 +7,8 @@
 
 namespace weir::summary {
 
-/// The default policy: a few boxes for each key value, and a few with no key, the *broad* ones.
+/// The default policy: a few boxes for each key value, and a few with no key, the *broad* ones. A narrow box with no
+/// key is filed under its *tile*, as if that were one.
 ///
 /// A new member costs nothing upstream if a broad entry covers it, or an entry under each of its key values does.
 /// Otherwise an entry is stretched or opened, with slack. Removing a member changes no entry, and no entry knows its
@@ -54,7 +55,7 @@ class MergedSummary final : public Summary {
   struct alignas(64) Held {
     PackedTerms terms;
     bool relayed = false;
-    bool keyless = false;  ///< Some term of it was, when it was last looked at.
+    bool keyless = false;  ///< Some term of it was broad, when it was last looked at.
   };
 
   /// A change of one member, waiting to be made.
@@ -78,7 +79,8 @@ class MergedSummary final : public Summary {
   void run_errands(bool is_new);
   void outline_broad();
   void cover_under_key(Errand& errand);
-  Claim claim_of(const Sketch& sketch, const Held& held) const;
+  Claim claim_of(const Sketch& sketch, const Held& held, bool is_broad) const;
+  std::optional<CellKey> tile_for(const Sketch& sketch) const;
   Cell::Context context(CellIndex cell);
   std::size_t spare_entries() const;
   Ledger::Render renderer() const;

@@ -55,6 +55,26 @@ TEST(MergedSummary, OpensTheGapsThatABroadFilterHadFilled) {
   for (const double size : {50, 150, 250, 350}) EXPECT_FALSE(link.admits(reading("lab", size))) << size;
 }
 
+TEST(MergedSummary, KeepsThousandsOfSmallBoxesWithNoKeyApart) {
+  Link link;
+  Instant now;
+  const auto place = [](int i) { return Event().set("x", 1000.5 + i % 50 * 20).set("y", 1000.5 + i / 50 * 20); };
+  for (int i = 0; i < 2500; i += 2)
+    link.add(fmt::format("x BETWEEN {0} AND {0}.9 AND y BETWEEN {1} AND {1}.9", 1000 + i % 50 * 20, 1000 + i / 50 * 20));
+  link.settle(now);
+  for (int i = 0; i < 2500; ++i) ASSERT_EQ(link.admits(place(i)), i % 2 == 0) << i;
+}
+
+TEST(MergedSummary, GivesABandLessSlackTheMoreItsThresholdLetsThrough) {
+  Link link;
+  for (int i = 0; i < 100; ++i) link.add(fmt::format("room = 'r{}' AND count > 1000", i));
+  link.add("room = 'lenient' AND size BETWEEN 1000 AND 1002 AND count > 10");
+  link.add("room = 'strict' AND size BETWEEN 1000 AND 1002 AND count > 9000");
+  link.send();
+  EXPECT_FALSE(link.admits(reading("lenient", 1005).set("count", 1e4)));
+  EXPECT_TRUE(link.admits(reading("strict", 1020).set("count", 1e4)));
+}
+
 TEST(MergedSummary, KeysOnTheAttributeWithMostValuesWhateverItIsCalled) {
   for (const char* weak : {"a", "z"}) {
     Link link;
