@@ -102,6 +102,15 @@ TEST_F(Move, DoesNotGiveUpABackupForARecruitThatDiedWhileEtcdWasAway) {
   expect_debt_paid();
 }
 
+TEST_F(Move, IsHeardOfByARelayThatCannotReachEtcd) {
+  owe(5);
+  cluster->cut({&relay().host()}, {&cluster->etcd().host()});
+  kill_for_good(primary());
+  owed.push_back(acknowledged(feed->publish({"red"})).serial);
+  expect_debt_paid();
+  release_all();
+}
+
 TEST_F(Move, WaitsForEtcdWhenTheBackupHasRestarted) {
   owe(5);
   Publisher& elsewhere = publisher("elsewhere", "b1");

@@ -33,6 +33,19 @@ void Logs::take_up_ours() {
   }
 }
 
+/// For when the directory does not answer. Whoever hears old news replies with newer.
+void Logs::ask_holders(LogId log) {
+  constexpr std::size_t kAsked = 3;
+  if (raw(log) >= host_.context.roster.log_count()) return;
+  std::size_t asked = 0;
+  for (const BrokerId holder : host_.context.layout.holders(log)) {
+    if (holder == host_.context.self) continue;
+    if (const Link link = host_.peers.reach(holder))
+      host_.peers.send(link, replication::News{log, host_.placements.of(log)});
+    if (!host_.peers.is_down(holder) && ++asked == kAsked) return;
+  }
+}
+
 void Logs::on_leading(LogId log, bool leading) {
   Replica& replica = *replicas_.at(log);
   if (leading) host_.context.accounts.in_doubt_until = host_.context.now + 2 * host_.context.settings.silence;
@@ -49,6 +62,7 @@ void Logs::work() {
   for (const auto& [log, replica] : replicas_) replica->work();
   for (auto& [log, stream] : streams_) stream.outlet.work();
   if (!host_.context.chores) return;
+  for (const LogId log : host_.placements.take_unanswered()) ask_holders(log);
   std::erase_if(replicas_, [](const auto& held) {
     if (!held.second->is_finished()) return false;
     held.second->chain().discard();  // A damaged disk can leave entries that lead to no head.

@@ -29,6 +29,7 @@ class Logs {
 
  private:
   void take_up_ours();
+  void ask_holders(LogId log);
   void on_leading(LogId log, bool leading);
 
   Host& host_;

@@ -46,7 +46,7 @@ void Placements::refresh(LogId log) {
     known.reading = false;
     known.spacing = std::clamp(known.spacing * 5 / 4, kLeastSpacing, kMostSpacing);
     known.next_read = context_.now + known.spacing;
-    if (!answer.reached) return;
+    if (!answer.reached) return void(unanswered_.insert(log));
     known.read_at = began;
     learn(log, answer.value);
   });

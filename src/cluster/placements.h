@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <utility>
 
 #include "base/position.h"
 #include "cluster/context.h"
@@ -35,6 +37,8 @@ class Placements {
 
   /// Reads the placement again soon. Call it as often as you like: reads are spaced out while nothing changes.
   void refresh(LogId log);
+  /// The logs whose refresh has failed since the last call. Their holders may know more than we do.
+  std::set<LogId> take_unanswered() { return std::exchange(unanswered_, {}); }
   /// Reads it now, and says whether the directory answered.
   void read(LogId log, std::function<void(bool reached)> done);
   /// When the latest successful read began.
@@ -57,6 +61,7 @@ class Placements {
   Context& context_;
   Directory& directory_;
   std::map<LogId, Known> known_;
+  std::set<LogId> unanswered_;
 };
 
 }  // namespace weir

@@ -86,6 +86,7 @@ struct Part {
   Placement placement;
 };
 
+/// "This is the placement, as far as I know." One who knows a later one replies.
 struct News {
   static constexpr auto kType = PeerType::news;
   LogId log;

@@ -195,6 +195,10 @@ void Replica::on(Link from, const Part& part) {
   if (following_ && following_->is(from, part.ticket)) following_->on(part);
 }
 
+void Replica::on(Link from, const News& news) {
+  if (news.placement.revision < placement_.revision) peers_.send(from, News{id(), placement_});
+}
+
 Replica::Standing Replica::standing() const {
   const BrokerId self = context_.self;
   Standing standing{"spare", "keeping a copy", kNoBroker, chain().is_complete() && trusted_, false};

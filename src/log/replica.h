@@ -115,7 +115,7 @@ class Replica {
   void on(Link from, const replication::Part& part);
   void on(Link from, const replication::Offer& offer);
   void on(Link from, const replication::Release& release);
-  void on(Link, const replication::News&) {}
+  void on(Link from, const replication::News& news);
   void on(Link from, const replication::Fetch& fetch) { backfill_.on(from, fetch); }
   void on(Link from, const replication::Fetched& fetched) { backfill_.on(from, fetched); }
   /// What only a source sends.
