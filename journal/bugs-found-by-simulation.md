@@ -48,6 +48,7 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | 35791 | With only etcd down, a log acknowledged nothing | Its recruit dropped out under an undecided proposal | [Invite it again](replication.md#a-proposal-that-stays-undecided) |
 | 1010737 | A log that had been reported whole waited for an operator after one more crash | When etcd came back, the primary swapped its backup for a recruit that had silently died meanwhile | The recruit must answer once more first, and until the swap the log is not called settled |
 | 2016186 | With etcd down, changes were never answered | A relay needed a replay from a stream whose primary it had not heard of, and only etcd could tell it | When etcd does not answer, ask the log's likely holders |
+| 2053642 | With etcd down, a session never opened | Just after a hand-over the new backup lost its link, and proposed a takeover because etcd had answered a moment before it went | Only a read begun since the recruit was enlisted counts |
 | A story | `weir recover` said that all was well, and did nothing | A broker that had never held the log forgot the order when it learned the placement | Read the placement first |
 
 ## Where the simulator was wrong

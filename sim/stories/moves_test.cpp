@@ -111,6 +111,25 @@ TEST_F(Move, IsHeardOfByARelayThatCannotReachEtcd) {
   release_all();
 }
 
+TEST_F(Move, IsNotUndoneOnTheStrengthOfAnOldWordFromEtcd) {
+  owe(5);
+  const auto revision = [&] { return cluster->etcd().keys().at("streams/0").revision; };
+  const auto before = revision();
+  drain(primary());
+  until([&] { return revision() != before; });
+
+  // The old primary has read of its hand-over, but not heard from its successor, when etcd and their link both go.
+  backup().process().pause();
+  pass(20ms);
+  cluster->etcd().set_down(true);
+  reset_link(primary(), backup());
+  pass(100ms);
+  backup().process().resume();
+  owed.push_back(acknowledged(feed->publish({"red"})).serial);
+  cluster->etcd().set_down(false);
+  expect_debt_paid();
+}
+
 TEST_F(Move, WaitsForEtcdWhenTheBackupHasRestarted) {
   owe(5);
   Publisher& elsewhere = publisher("elsewhere", "b1");

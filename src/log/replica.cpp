@@ -89,8 +89,10 @@ void Replica::adopt(const Placement& next) {
 }
 
 void Replica::enlist(BrokerId candidate) {
-  if (const Link link = peers_.reach(candidate))
-    recruit_ = std::make_unique<Follower>(copy_, link, placement_, forced_era_.has_value());
+  const Link link = peers_.reach(candidate);
+  if (!link) return;
+  recruit_ = std::make_unique<Follower>(copy_, link, placement_, forced_era_.has_value());
+  enlisted_at_ = context_.now;
 }
 
 void Replica::enlist_stand_in() {
@@ -122,7 +124,8 @@ void Replica::dismiss_recruit() {
 
 /// A proposal cannot be taken back, and restricts us until it is decided. So none is made to a silent directory.
 bool Replica::directory_is_answering() {
-  if (placements_.read_at(id()) >= std::max(since_, context_.now - 4 * context_.settings.silence)) return true;
+  if (placements_.read_at(id()) >= std::max({since_, enlisted_at_, context_.now - 4 * context_.settings.silence}))
+    return true;
   placements_.refresh(id());
   return false;
 }

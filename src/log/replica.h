@@ -144,7 +144,7 @@ class Replica {
   std::uint64_t proposed_process_ = 0;  ///< The incarnation of the partner that the proposal names.
   bool recruit_counts_ = false;         ///< Commits wait for the recruit too, since it is about to be proposed.
   bool handing_over_ = false, backup_was_complete_ = false;
-  Instant next_invite_, partnered_at_, resume_at_;
+  Instant next_invite_, enlisted_at_, partnered_at_, resume_at_;
   Position epoch_start_ = 0, committed_ = 0;
   std::uint64_t round_ = 0, confirmed_ = 0, recruit_round_ = 0;
   std::deque<Unsaved> unsaved_;
