@@ -4,6 +4,7 @@ namespace weir::bench {
 namespace {
 
 constexpr int kChangesInASlice = 48, kMostChangesInOneTurn = 2'000;
+constexpr std::size_t kChangesAhead = 2;
 
 }  // namespace
 
@@ -27,6 +28,8 @@ void ChangeScript::send(Micros until, Micros now) {
       prepare(until + 1);
       continue;
     }
+    if (written_.size() > kChangesAhead) prefetch(written_[kChangesAhead].watcher);
+    prefetch(selectors_.data() + 256, 128);
     auto& [watcher, change, selector_bytes] = written_.front();
     watcher->send(std::move(change), selectors_.view().substr(0, selector_bytes), now);
     selectors_.consume(selector_bytes);

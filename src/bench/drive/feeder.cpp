@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kMostEventsInOneTurn = 2'000;  // Catching up must not stop the thread from reading.
 constexpr int kEventsInASlice = 256;
-constexpr std::size_t kMostScriptBytes = 4 << 20;
+constexpr std::size_t kMostScriptBytes = 4 << 20, kBytesAhead = 512;
 
 Value to_value(const Datum& datum) {
   switch (datum.kind) {
@@ -58,6 +58,7 @@ bool Feeder::prepare(Micros until) {
 void Feeder::send_due(Micros now) {
   for (int count = 0; count < kMostEventsInOneTurn && due() <= now; ++count) {
     if (script_.empty()) write_next();
+    prefetch(script_.data() + kBytesAhead, 128);
     const auto [due, bytes] = load<Written>(script_.data());
     const Queued queued = publisher_.try_publish(script_.view().substr(sizeof(Written), bytes), due);
     if (queued == Queued::full) return;

@@ -10,14 +10,16 @@ Intake::Intake(const Stage& stage, Tally& tally) : stage_(stage), tally_(tally),
 }
 
 bool Intake::open(const Party& party, const Delivery& delivery) {
-  if (!delivery.publisher.starts_with(prefix_)) return ++tally_.foreign_deliveries, false;
+  if (!same_bytes(delivery.publisher.substr(0, prefix_.size()), prefix_)) return ++tally_.foreign_deliveries, false;
   const Bytes bytes = delivery.event.bytes(), payload = delivery.event.payload();
   const Stamp stamp = payload.size() < sizeof(Stamp) ? Stamp{} : load<Stamp>(payload.data());
   if (payload.size() < sizeof stamp || stamp.publisher >= publisher_sites_.size())
     return tally_.findings.note(Wrong::altered, "event {}:{}", delivery.publisher, delivery.number), false;
   if (untimed_count_ == untimed_.size()) read_clock();
   untimed_[untimed_count_++] = {stamp.due(), 0, static_cast<std::uint16_t>(stamp.publisher), party.site, party.slow};
-  party.transcript.event({bytes.data(), payload.data() + sizeof stamp}, bytes.size());
+  const Bytes shape = delivery.event.shape();
+  party.transcript.event(shape, {shape.data() + shape.size(), payload.data() + sizeof stamp},
+                         payload.size() - sizeof stamp);
   open_ = {&party, delivery.number, bytes, payload.data(), stamp};
   return true;
 }

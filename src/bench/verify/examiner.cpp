@@ -64,16 +64,17 @@ void Examiner::examine_block(Findings& findings) {
     const Transcript::Word* const operands = next + 1;
     next = operands + line.operands;
     prefetch(next + kWordsAhead);
-    if (kind == Kind::event) {
-      const Bytes start(reinterpret_cast<const char*>(operands),
-                        std::min<std::size_t>(line.operands * sizeof *operands, line.subject));
+    const Bytes bytes(reinterpret_cast<const char*>(operands), line.subject);
+    if (kind >= Kind::delivered) {
+      *last = {kind, event, &sessions_[line.subject].check, operands, line.operands};
+      if (kind == Kind::delivered) last->check->prefetch_table(last->operands());
+      ++last;
+    } else if (kind == Kind::event) {
       Event& decoded = events_[++event];
-      decoded.sound = decoder_.decode(start, line.subject, row(event), decoded.stamp);
-      continue;
+      decoded.sound = decoder_.decode(bytes, rest_, row(event), decoded.stamp);
+    } else {
+      kind == Kind::shape ? decoder_.set_shape(bytes) : void(rest_ = line.subject);
     }
-    *last = {kind, event, &sessions_[line.subject].check, operands, line.operands};
-    if (kind == Kind::delivered) last->check->prefetch_table(last->operands());
-    ++last;
   }
   next == end ? (++sheet_, word_ = 0) : word_ = next - sheet.words.get();
 

@@ -53,7 +53,7 @@ class Examiner {
 
   std::size_t next_ = 0;  ///< The transcript to open next.
   std::deque<Transcript::Sheet> sheets_;
-  std::size_t sheet_ = 0, word_ = 0;
+  std::size_t sheet_ = 0, word_ = 0, rest_ = 0;
   std::vector<Transcript::Sent> sent_;
 
   // Those of one block. The first is the last of the block before, whose deliveries may run on.

@@ -28,6 +28,7 @@ void Transcript::hand_over(std::deque<Sheet>& sheets, std::vector<Sent>& sent) {
   std::ranges::move(sheets_, std::back_inserter(sheets));
   std::ranges::move(sent_, std::back_inserter(sent));
   sheets_.clear(), sent_.clear();
+  shape_.clear(), rest_ = kUnsaid;
 }
 
 void Transcript::turn_over(std::size_t least_words) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "bench/verify/same_bytes.h"
 #include "bench/verify/session_check.h"
 
 namespace weir::bench {
@@ -15,13 +16,15 @@ class Transcript {
   /// One word. Its operands follow it.
   struct Line {
     enum class Kind : std::uint8_t {
-      event,      ///< The subject is its size, and the operands are its bytes as far as the end of the stamp.
+      shape,      ///< Of the events that follow. The operands hold it, and the subject is its size.
+      rest,       ///< The subject is how many bytes of payload come after the stamp in the events that follow.
+      event,      ///< The operands hold its values, up to the end of the stamp, and the subject is their size.
       delivered,  ///< The last event, to the session that is the subject. The operands are the subscriptions named.
       accepted,   ///< The subject's oldest unanswered change. The operand is the time, as for the next.
       refused,
     };
     std::uint32_t subject;
-    std::uint32_t operands : 30, kind : 2;
+    std::uint32_t operands : 29, kind : 3;
   };
 
   struct Sheet {
@@ -49,11 +52,11 @@ class Transcript {
 
   explicit Transcript(Ream& ream) : ream_(ream) {}
 
-  void event(Bytes start, std::size_t size) {
-    const std::size_t words = (start.size() + sizeof(Word) - 1) / sizeof(Word);
-    Word* const to = write(Line::Kind::event, size, words);
-    store_bytes(reinterpret_cast<char*>(to), start);
-    prefetch(to + kWordsAhead), prefetch(to + kWordsAhead + 8);
+  /// `values` is what follows the shape, up to the end of the stamp. Of the rest of the payload only the size is kept.
+  void event(Bytes shape, Bytes values, std::size_t rest) {
+    if (!same_bytes(shape, shape_)) write(Line::Kind::shape, shape_ = shape);
+    if (rest != rest_) write(Line::Kind::rest, rest_ = rest, 0);
+    write(Line::Kind::event, values);
   }
   void delivered(std::uint32_t session, std::span<const std::int64_t> subscriptions) {
     Word* const to = write(Line::Kind::delivered, session, subscriptions.size());
@@ -68,7 +71,7 @@ class Transcript {
   void hand_over(std::deque<Sheet>& sheets, std::vector<Sent>& sent);
 
  private:
-  static constexpr std::size_t kWordsAhead = 48;
+  static constexpr std::size_t kWordsAhead = 48, kUnsaid = ~std::size_t{0};
 
   Word* write(Line::Kind kind, std::size_t subject, std::size_t operands) {
     if (static_cast<std::size_t>(end_ - next_) <= operands) turn_over(1 + operands);
@@ -77,10 +80,17 @@ class Transcript {
                                      static_cast<std::uint32_t>(kind)});
     return line + 1;
   }
+  void write(Line::Kind kind, Bytes bytes) {
+    Word* const to = write(kind, bytes.size(), (bytes.size() + sizeof(Word) - 1) / sizeof(Word));
+    store_bytes(reinterpret_cast<char*>(to), bytes);
+    prefetch(to + kWordsAhead);
+  }
   void turn_over(std::size_t least_words);
   void close_sheet();
 
   Word *next_ = nullptr, *end_ = nullptr;
+  std::string shape_;
+  std::size_t rest_ = kUnsaid;
   std::vector<Sent> sent_;
   Ream& ream_;
   std::vector<Sheet> sheets_;

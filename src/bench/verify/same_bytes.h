@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/buffer.h"
+
+namespace weir::bench {
+
+/// For a few dozen bytes that are nearly always equal, where a call to memcmp() would cost more than the comparing.
+inline bool same_bytes(Bytes left, Bytes right) {
+  const std::size_t size = left.size();
+  if (size != right.size()) return false;
+  const auto difference_in = [&]<class Word>(Word) {
+    const auto at = [&](std::size_t offset) {
+      return load<Word>(left.data() + offset) ^ load<Word>(right.data() + offset);
+    };
+    Word difference = at(size - sizeof(Word));
+    for (std::size_t offset = 0; offset + sizeof(Word) < size; offset += sizeof(Word)) difference |= at(offset);
+    return difference;
+  };
+  return size >= 8 ? !difference_in(std::uint64_t{}) : size >= 4 ? !difference_in(std::uint32_t{}) : left == right;
+}
+
+}  // namespace weir::bench
