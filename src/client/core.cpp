@@ -242,6 +242,13 @@ Core::Core(ClientOptions options, Network& network) : parts_(std::make_unique<Pa
 
 Core::~Core() = default;
 
+void Core::warm_up(int step) const {
+  if (step == 0) return prefetch(parts_.get(), sizeof(Parts));
+  for (const auto& link : parts_->links.all())
+    step == 1 ? prefetch(link.get(), sizeof(Link)) : link->sessions.prefetch(0);
+  if (step == 2) parts_->inbox.warm_up();
+}
+
 void Core::begin_turn(Instant now) { parts_->now = now; }
 
 Instant Core::end_turn() {

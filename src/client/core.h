@@ -21,6 +21,9 @@ class Core {
   Core(ClientOptions options, Network& network);
   ~Core();
 
+  /// Starts to fetch what a turn will need. Steps 0 to 2 each build on the last, and are best some time apart.
+  void warm_up(int step) const;
+
   void begin_turn(Instant now);
   /// Returns when the next turn is due even if nothing happens.
   Instant end_turn();

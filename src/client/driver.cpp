@@ -42,6 +42,7 @@ Driver::~Driver() {
 Instant Driver::turn(Instant now, int readable_fd) {
   // Before the core judges a broker silent, look: in a swamped process epoll may not have got round to its socket.
   const bool overdue = now >= due_;
+  core_.warm_up(2);
   core_.begin_turn(now);
   for (std::size_t index = 0; index < connections_.size(); ++index) {  // The core may dial meanwhile.
     Connection& connection = *connections_[index];
@@ -54,14 +55,23 @@ Instant Driver::turn(Instant now, int readable_fd) {
   }
   due_ = core_.end_turn();
   for (const auto& connection : connections_) flush(*connection);
-  std::erase_if(connections_, [](const auto& connection) { return connection->closed; });
+  connections_.erase(
+      std::remove_if(connections_.begin(), connections_.end(), [](const auto& one) { return one->closed; }),
+      connections_.end());
   discarded_.release();
   return due_;
+}
+
+void Driver::warm_up(int step) const {
+  core_.warm_up(step);
+  for (const auto& connection : connections_)
+    step == 0 ? prefetch(connection.get(), sizeof *connection) : prefetch(connection->output.view().data());
 }
 
 void Driver::read(Connection& connection) {
   const Socket::Received received = connection.socket.receive(reactor_.input());
   if (received.closed) return fail(connection);
+  if (received.more) reactor_.report_again(connection.socket.fd());
   has_trusted_ |= !received.bytes.empty();
   const Bytes rest = pass_frames(connection, complete_partial(connection, received.bytes));
   connection.partial.append(rest);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "client/core.h"
 #include "client/reactor.h"
 #include "client/socket.h"
@@ -33,6 +35,7 @@ class Driver final : public Reactor::Actor, private Network {
   Driver(Reactor& reactor, ClientOptions options);
 
   Instant turn(Instant now, int readable_fd) override;
+  void warm_up(int step) const override;
   void read(Connection& connection);
   Bytes complete_partial(Connection& connection, Bytes fresh);
   Bytes pass_frames(Connection& connection, Bytes input);
@@ -50,12 +53,12 @@ class Driver final : public Reactor::Actor, private Network {
   void close(ConnectionId id) override;
 
   Reactor& reactor_;
-  std::vector<std::unique_ptr<Connection>> connections_;
+  boost::container::small_vector<std::unique_ptr<Connection>, 2> connections_;
   std::uint64_t last_id_ = 0;
   Instant due_ = kNever;
   Buffer discarded_;
-  const Result<tls::Context> tls_;
   bool has_trusted_ = false;  ///< Some broker has proved itself.
+  const Result<tls::Context> tls_;
   Core core_;
 };
 

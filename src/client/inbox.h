@@ -26,6 +26,9 @@ class Inbox {
 
   /// Takes the body of a `deliveries` frame. Returns false if it is malformed.
   bool deliver(Link& link, Bytes body);
+  void warm_up() const {
+    if (columns_ > 0) prefetch(&listeners_.front(), sizeof(Listener));
+  }
 
  private:
   struct Batch;

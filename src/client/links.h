@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <vector>
@@ -69,7 +70,9 @@ class Links {
   Links(Network& network, AddressBook& book, std::string credential)
       : network_(network), book_(book), credential_(std::move(credential)) {}
 
-  const std::vector<std::unique_ptr<Link>>& all() const { return links_; }
+  using List = boost::container::small_vector<std::unique_ptr<Link>, 2>;
+
+  const List& all() const { return links_; }
   Link* find(ConnectionId connection) const {
     for (const auto& link : links_) {
       if (link->connection == connection) return link.get();
@@ -104,7 +107,7 @@ class Links {
   Network& network_;
   AddressBook& book_;
   std::string credential_;
-  std::vector<std::unique_ptr<Link>> links_;
+  List links_;
   bool paused_ = false;
 };
 

@@ -9,11 +9,14 @@
 #include <system_error>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace weir::client {
 namespace {
 
 /// Few enough that alarms and the caller's own work are not kept waiting.
 constexpr int kEventsPerPoll = 256;
+constexpr std::size_t kActorBytes = 256;
 constexpr Duration kLongestSleep = 1h;
 
 Instant now() { return std::chrono::steady_clock::now(); }
@@ -104,11 +107,14 @@ void Reactor::poll(Duration timeout) {
   if (threaded_) held.lock();
   asleep_ = false;
 
-  for (const epoll_event& event : std::span(events, std::max(count, 0))) {
+  const std::span ready(events, std::max(count, 0));
+  for (const epoll_event& event : ready) prefetch(watcher_of(event.data.fd), kActorBytes);
+  for (const epoll_event& event : ready) {
     // The socket may have been closed since, and its number even used again: reading it then finds nothing.
-    const std::size_t fd = event.data.fd;
-    Actor* actor = fd < watchers_.size() ? watchers_[fd] : nullptr;
-    if (actor) event.events == EPOLLOUT ? wake(*actor) : wake_to_read(*actor, event.data.fd);
+    Actor* actor = watcher_of(event.data.fd);
+    if (!actor) continue;
+    if (event.events & ~(EPOLLIN | EPOLLOUT)) report_again(event.data.fd);  // Its end may lie behind other bytes.
+    event.events == EPOLLOUT ? wake(*actor) : wake_to_read(*actor, event.data.fd);
   }
   wake_alarmed();
   run_awake();
@@ -134,7 +140,13 @@ void Reactor::wake_alarmed() {
 void Reactor::run_awake() {
   ActorList batch;  // Those that wake meanwhile wait, so that sockets are not starved.
   batch.swap(awake_);
-  while (!batch.empty()) run(batch.front());
+  while (!batch.empty()) {
+    if (const auto second = std::next(batch.begin()); second != batch.end()) {
+      second->warm_up(1);
+      if (const auto third = std::next(second); third != batch.end()) third->warm_up(0);
+    }
+    run(batch.front());
+  }
   finish_turns();
 }
 
@@ -165,10 +177,18 @@ void Reactor::retire(std::unique_ptr<Actor> actor) {
 void Reactor::watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after) {
   if (before == after) return;
   if (watchers_.size() <= static_cast<std::size_t>(fd)) watchers_.resize(fd + 1);
-  watchers_[fd] = after ? &actor : nullptr;
-  epoll_event event{after, {.fd = fd}};
+  // Otherwise the kernel would look at every socket a second time, only to find it empty.
+  const std::uint32_t events = after == EPOLLIN ? EPOLLIN | EPOLLRDHUP | EPOLLET : after;
+  watchers_[fd] = {after ? &actor : nullptr, events};
+  epoll_event event{events, {.fd = fd}};
   // If this fails, for want of memory, the broker seems silent and the connection is made afresh.
   ::epoll_ctl(epoll_, !before ? EPOLL_CTL_ADD : after ? EPOLL_CTL_MOD : EPOLL_CTL_DEL, fd, &event);
+}
+
+void Reactor::report_again(int fd) {
+  if (!watcher_of(fd) || !(watchers_[fd].events & EPOLLET)) return;
+  epoll_event event{watchers_[fd].events, {.fd = fd}};
+  ::epoll_ctl(epoll_, EPOLL_CTL_MOD, fd, &event);
 }
 
 }  // namespace weir::client

@@ -27,6 +27,10 @@ class Reactor {
     /// Runs one turn, first reading `readable_fd` unless that is negative. Returns when the next is due.
     virtual Instant turn(Instant now, int readable_fd) = 0;
 
+    /// Called with step 0 and then 1 shortly before a turn, to start fetching what it will need. With thousands of
+    /// actors a turn is mostly a chain of cache misses, and this way they pass during others' system calls.
+    virtual void warm_up(int /*step*/) const {}
+
     bool operator<(const Actor& other) const { return alarm_ < other.alarm_; }
 
    private:
@@ -68,12 +72,20 @@ class Reactor {
 
   /// Changes the epoll events that a socket is watched for. With none it is not watched.
   void watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after);
+  /// A socket that is watched only for reading is reported once for each arrival. This is for one not read to its end.
+  void report_again(int fd);
   /// Where all actors read to, after clearing it, so that an idle connection holds no buffer.
   Buffer& input() { return input_; }
 
  private:
   using ActorList = boost::intrusive::list<Actor, Uncounted>;
 
+  struct Watcher {
+    Actor* actor = nullptr;
+    std::uint32_t events = 0;
+  };
+
+  Actor* watcher_of(std::size_t fd) const { return fd < watchers_.size() ? watchers_[fd].actor : nullptr; }
   void wake_to_read(Actor& actor, int fd);
   void run_awake();
   void run(Actor& actor);
@@ -83,7 +95,7 @@ class Reactor {
 
   int epoll_, bell_ = -1;
   Buffer input_;
-  std::vector<Actor*> watchers_;  ///< By file descriptor.
+  std::vector<Watcher> watchers_;  ///< By file descriptor.
   ActorList awake_;
   boost::intrusive::multiset<Actor, Uncounted> alarms_;
   std::vector<std::unique_ptr<Actor>> retired_;

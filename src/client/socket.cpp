@@ -63,8 +63,8 @@ Socket::Received Socket::receive(Buffer& scratch) {
   scratch.clear();
   const ssize_t count = tls_ ? tls_->receive(fd_, scratch, kMost) : ::recv(fd_, scratch.room(kMost), kMost, 0);
   if (count > 0 && !tls_) scratch.commit(count);
-  if (count > 0) return {scratch.view()};
-  return {.closed = count == 0 || !try_later()};
+  if (count > 0) return {.bytes = scratch.view(), .more = static_cast<std::size_t>(count) == kMost};
+  return {.closed = count == 0 || !try_later(), .more = errno == EINTR};
 }
 
 void Socket::send(Buffer& output) {

@@ -22,6 +22,7 @@ class Socket {
   struct Received {
     Bytes bytes;
     bool closed = false;
+    bool more = false;  ///< The socket may not be empty yet.
   };
   /// The bytes replace whatever `scratch` held.
   Received receive(Buffer& scratch);
