@@ -104,7 +104,8 @@ void ShardRun::choose_audited() {
 
 std::size_t ShardRun::thread_count() const {
   if (options_.threads > 0) return options_.threads;
-  const double event_rate = options_.recipe.trace.empty() ? options_.recipe.event_rate() : 0;
+  const double event_rate =
+      options_.recipe.trace.empty() ? options_.recipe.event_rate() : stage_.workload.events_per_second;
   const double wanted =
       std::max(stage_.workload.subscribers.size() / kSessionsPerThread, event_rate / kEventsPerThread) *
       (options_.connection_each ? 1.5 : 1) / team_.count();

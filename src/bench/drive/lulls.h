@@ -12,7 +12,7 @@ class Lulls {
  public:
   /// `traffic` counts whatever was sent and received since the last call. Returns the time that may be spent now.
   Micros allowance(Micros now, std::uint64_t traffic) {
-    const Micros elapsed = std::clamp<Micros>(now - std::exchange(last_, now), 1, kUsualOver);
+    const Micros elapsed = std::clamp<Micros>(now - std::exchange(last_, now), 1, age_ ? kUsualOver : 1);
     const double rate = static_cast<double>(traffic) / static_cast<double>(elapsed);
     age_ = std::min(age_ + elapsed, kUsualOver);
     recent_ += (rate - recent_) * static_cast<double>(elapsed) / static_cast<double>(std::max(elapsed, kRecentOver));

@@ -65,10 +65,8 @@ void Worker::run(std::atomic<int>& finished) {
 
 void Worker::enter(Phase phase) {
   playing_ = phase == Phase::running;
-  if (phase == Phase::running) {
+  if (playing_)
     for (Watcher& watcher : watchers_) changes_.add(watcher);
-    lulls_ = {};
-  }
   if (phase != Phase::closing) return;
   note_unanswered();
   for (Client* client : slow_clients_) client->pause_reading(false);
@@ -97,6 +95,7 @@ bool Worker::load(Micros now) {
 }
 
 bool Worker::play(Micros now) {
+  if (now >= 0 && !std::exchange(started_, true)) lulls_ = {};  // The wait for the start was not what is usual.
   for (Feeder& feeder : feeders_) feeder.send_due(now);
   changes_.send(std::min(now, stage_.end - 1), now);
   if (stage_.live_audit && now >= next_markers_) {

@@ -50,7 +50,7 @@ class Worker {
   Lulls lulls_;
   std::size_t loaded_ = 0, marked_ = 0;  ///< How far through the watchers each phase has got.
   Micros next_markers_ = 0, next_round_ = 0, written_until_ = 0;
-  bool playing_ = false, paused_ = false;
+  bool playing_ = false, started_ = false, paused_ = false;
 };
 
 }  // namespace weir::bench

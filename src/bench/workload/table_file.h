@@ -6,6 +6,7 @@
 #include <memory>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "weir/error.h"
 
 namespace weir::bench {
@@ -52,6 +53,7 @@ class TableFile {
 
   Fields header() const { return line_at(0); }
   Fields line_at(std::size_t offset) const { return Fields(text_.substr(offset)); }
+  void prefetch_line(std::size_t offset) const { prefetch(text_.data() + offset, 64); }
   /// Where the first line after `offset` starts, or size().
   std::size_t next_line(std::size_t offset) const { return std::min(text_.find('\n', offset), size() - 1) + 1; }
   std::size_t size() const { return text_.size(); }

@@ -14,6 +14,7 @@ namespace weir::bench {
 namespace {
 
 constexpr std::size_t kMostAdvertisedValues = 5'000;
+constexpr std::size_t kLinesAhead = 3;  // One client's lines lie far apart.
 
 using Offsets = std::vector<std::size_t>;
 
@@ -66,6 +67,7 @@ class Cursor {
     if (rest_.empty()) return due_ = kEndOfTime, Fields("");
     Fields fields = script_->file.line_at(rest_.front());
     rest_ = rest_.subspan(1);
+    if (rest_.size() > kLinesAhead) script_->file.prefetch_line(rest_[kLinesAhead]);
     due_ = fields.number<Micros>();
     fields.text();
     return fields;
@@ -240,6 +242,8 @@ Result<Workload> read_trace(const std::filesystem::path& folder) {
       return std::make_unique<TracedChanges>(Cursor(script, s));
     };
   workload.length = 1 + std::max((*published)->last_due, (*changed)->last_due);
+  for (const Offsets& lines : (*published)->lines)
+    workload.events_per_second += static_cast<double>(lines.size()) * kSecond / std::max(workload.length, kSecond);
   return workload;
 }
 

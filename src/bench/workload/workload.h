@@ -64,7 +64,8 @@ struct Workload {
   ColumnNames columns;
   std::vector<PublisherPlan> publishers;
   std::vector<SubscriberPlan> subscribers;
-  Micros length = kEndOfTime;  ///< Whatever is due from here on is left out.
+  double events_per_second = 0;  ///< Roughly, if the recipe cannot tell.
+  Micros length = kEndOfTime;    ///< Whatever is due from here on is left out.
   Micros pause_from = kEndOfTime, pause_until = kEndOfTime;
 };
 
