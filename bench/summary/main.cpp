@@ -14,8 +14,10 @@ MakeSummary maker(const std::string& policy) {
   if (make_summary(policy)) return [=] { return make_summary(policy); };
   summary::Tuning tuning;
   std::map<std::string, double*> knobs{{"boxes", &tuning.boxes_per_root}, {"width", &tuning.slack.of_width},
-                                             {"bound", &tuning.slack.of_bound}, {"relayed", &tuning.relayed_slack},
-                                             {"tolerance", &tuning.tolerance},  {"threshold", &tuning.slack.of_threshold}, {"least", &tuning.least_slack}, {"most", &tuning.most_slack}, {"tile", &tuning.tile_widths}, {"gain", &tuning.regroup_gain}};
+                                       {"bound", &tuning.slack.of_bound}, {"relayed", &tuning.relayed_slack},
+                                       {"tolerance", &tuning.tolerance},  {"threshold", &tuning.slack.of_threshold},
+                                       {"least", &tuning.least_slack},    {"most", &tuning.most_slack},
+                                       {"tile", &tuning.tile_widths},     {"gain", &tuning.regroup_gain}};
   double period = std::chrono::duration<double>(tuning.sweep_period).count();
   knobs["period"] = &period;
   std::istringstream settings(policy.substr(policy.find(',') + 1));
@@ -35,7 +37,9 @@ int main(int argc, char** argv) {
   std::uint32_t subscriptions = 675'000;
   std::vector<std::string> policies{"merged"};
   CLI::App app("Measures what covering summaries pull and what they cost");
-  app.add_option("workload", source, "A trace's folder, or tidewater, telemetry, ranges, sparse, logic, bands or unique")->required();
+  app.add_option("workload", source,
+                 "A trace's folder, or tidewater, telemetry, ranges, sparse, logic, bands or unique")
+      ->required();
   app.add_option("policies", policies, "flood, exact, merged, or such as merged,boxes=4,width=0.5");
   app.add_option("--edges", edges, "Edges in the site")->check(CLI::Range(1, 64));
   app.add_option("--subscriptions", subscriptions, "In the site, unless a trace says");

@@ -31,10 +31,12 @@ Filter::Filter(Bytes encoded_terms, Bytes program) {
 }
 
 Result<Filter> Filter::parse(Bytes selector) {
-  Buffer code;
-  if (selector.size() <= kMaxSelectorBytes && encode_if_plain(selector, code)) return Filter(code.view(), {});
-  if (Error error = parse_selector(selector, code); error.code != Code::ok) return error;
-  return compile(code.view());
+  thread_local Buffer term;  // Never large, since a plain selector is not.
+  term.clear();
+  if (selector.size() <= kMaxSelectorBytes && encode_if_plain(selector, term)) return Filter(term.view(), {});
+  Buffer program;
+  if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;
+  return compile(program.view());
 }
 
 Filter Filter::compile(Bytes program) {

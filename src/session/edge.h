@@ -64,7 +64,6 @@ class Edge : private Consumer, private CatchUp::Listener {
     std::uint64_t number, answered;
     Change change;
     Session* session = nullptr;
-    Version replaces = kNoVersion;  ///< Probably.
   };
 
   // edge.cpp

@@ -32,7 +32,7 @@ void Edge::take_arrivals() {
     if (!arrival.session) continue;
     const auto& versions = arrival.session->versions;
     if (const auto found = versions.find(arrival.change.id); found != versions.end())
-      dispatcher_.prefetch(arrival.replaces = found->second);
+      dispatcher_.prefetch(found->second);
   }
   for (Arrival& arrival : arrivals_)
     if (arrival.session && arrival.session->is_active()) take(*arrival.session, arrival);

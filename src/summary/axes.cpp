@@ -98,8 +98,8 @@ void Axes::add_side(Box& box, const Demand& demand) {
     side.range = range_of(demand);
     for (const double bound : {side.range.low, side.range.high}) {
       if (axis.bounds == kBoundsSampled || !std::isnormal(bound)) continue;
-      axis.exponents += std::ilogb(bound);
-      axis.scale = std::exp2(0.5 + static_cast<double>(axis.exponents) / ++axis.bounds);
+      axis.exponents += std::log2(std::abs(bound));
+      axis.scale = std::exp2(axis.exponents / ++axis.bounds);
     }
   }
   if (box.has_side(Box::kMaxSides - 1)) {  // Full, so the side that excludes least gives way.

@@ -84,7 +84,8 @@ class Axes {
     bool is_key = true;
     std::vector<Key> listed;  ///< The first values met, which Side::choices refers to.
     double scale = 1;         ///< The typical size of a bound.
-    std::int64_t exponents = 0, bounds = 0;
+    double exponents = 0;
+    std::int64_t bounds = 0;
     DistinctCounter counter;
   };
 

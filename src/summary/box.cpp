@@ -16,7 +16,8 @@ Interval range_of(const Constraint& constraint) {
 
 int Box::bands() const {
   int count = 0;
-  for (int i = 0; has_side(i); ++i) count += !has_choices(axes[i]) && std::isfinite(sides[i].range.high - sides[i].range.low);
+  for (int i = 0; has_side(i); ++i)
+    count += !has_choices(axes[i]) && std::isfinite(sides[i].range.high - sides[i].range.low);
   return count;
 }
 

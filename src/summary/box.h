@@ -71,8 +71,8 @@ Box hull(const Box& a, const Box& b);
 
 Box padded(Box box, Slack slack);
 
-/// Names the neighbourhood of a box by those of its ranges that are narrow for their size, if it has any. Boxes of about
-/// the same widths that lie within about `widths` of each other tend to get the same name.
+/// Names the neighbourhood of a box by those of its ranges that are narrow for their size, if it has any. Boxes of
+/// about the same widths that lie within about `widths` of each other tend to get the same name.
 std::optional<Key> tile_of(const Box& box, double widths);
 
 /// The part of `box` inside `limit`. It must have a side wherever `limit` has one.

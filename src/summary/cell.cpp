@@ -27,16 +27,6 @@ Pairing best_partner(const Axes& axes, const std::vector<Box>& boxes, std::size_
 
 }  // namespace
 
-Slack slack_for(const Box& box, bool is_broad, const Axes& axes, const Tuning& tuning) {
-  // The fourth power, because real tails thin out much faster than Axes supposes.
-  const double leniency = axes.leniency(box), square = leniency * leniency;
-  Slack slack = tuning.slack * std::clamp(1 / (square * square), tuning.least_slack, is_broad ? 1 : tuning.most_slack);
-  slack.of_threshold = std::min(slack.of_threshold, 4 * tuning.slack.of_threshold);  // It is what makes the rest cheap.
-  // Slack on each of several ranges multiplies.
-  if (const int bands = box.bands(); bands > 1) slack.of_width /= bands * bands * bands;
-  return slack;
-}
-
 Cell::Entry& Cell::open(const Box& box, const Context& context) {
   // Cells are many and small, so doubling would waste much.
   if (entries_.size() == entries_.capacity()) entries_.reserve(entries_.size() + 1 + entries_.size() / 4);
@@ -106,7 +96,8 @@ void Cell::settle(const Context& context, Cell* retired) {
   population_ = std::exchange(witnessed_, 0), arrivals_ = 0;
 
   const auto tolerated = [&](const Box& need) {
-    return slack_for(need, retired, context.axes, context.tuning) * context.tuning.tolerance;
+    return slack_for(need, {retired != nullptr, context.relayed}, context.axes, context.tuning) *
+           context.tuning.tolerance;
   };
   std::size_t kept = 0;
   for (Entry& entry : entries_) {

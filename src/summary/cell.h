@@ -6,7 +6,7 @@
 #include "base/prefetch.h"
 #include "summary/axes.h"
 #include "summary/ledger.h"
-#include "summary/tuning.h"
+#include "summary/slack.h"
 
 namespace weir::summary {
 
@@ -17,9 +17,6 @@ struct Claim {
   bool hidden = false;        ///< A retired entry covers it until the sweep ends, so its own entry can wait until then.
   bool behind_sweep = false;  ///< The sweep under way is at its member, or past it.
 };
-
-/// How much room to move a box is given. A broad one admits events under every key, so it never gets extra.
-Slack slack_for(const Box& box, bool is_broad, const Axes& axes, const Tuning& tuning);
 
 /// The entries filed under one key value, or under none, and what a sweep has found out about them.
 ///
@@ -35,6 +32,7 @@ class Cell {
     std::size_t max_boxes;
     std::size_t spare_entries;  ///< How many more the summary's bound allows.
     bool regrouping;            ///< Whether this sweep looks for a better grouping of the members, which is costly.
+    bool relayed;               ///< The members are entries of other summaries.
   };
 
   struct Entry {

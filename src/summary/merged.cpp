@@ -31,11 +31,12 @@ Summary::Member MergedSummary::add(const Filter& filter) {
 }
 
 Summary::Member MergedSummary::add(const Term& term) {
-  return queue({.member = members_.reserve(), .relayed = true, .terms = {term, axes_, packing_}});
+  is_relaying_ = true;
+  return queue({.member = members_.reserve(), .terms = {term, axes_, packing_}});
 }
 
 void MergedSummary::replace(Member member, const Term& term) {
-  queue({.member = member, .relayed = true, .terms = {term, axes_, packing_}});
+  queue({.member = member, .terms = {term, axes_, packing_}});
 }
 
 void MergedSummary::remove(Member member) {
@@ -57,7 +58,7 @@ void MergedSummary::read_news() {
       members_.erase(news.member);
       continue;
     }
-    members_[news.member] = {std::move(news.terms), news.relayed};
+    members_[news.member] = {std::move(news.terms)};
     lodge_claims(news.member, true);
     if (errands_.size() >= kBatch) run_errands(true);
   }
@@ -69,9 +70,8 @@ void MergedSummary::read_news() {
 /// Reading the news changes nothing that a caller could tell, and no summary is itself a constant.
 const MergedSummary& MergedSummary::current() const { return const_cast<MergedSummary&>(*this).read_news(), *this; }
 
-Claim MergedSummary::claim_of(const Sketch& sketch, const Held& held, bool is_broad) const {
-  const Slack slack = slack_for(sketch.box, is_broad, axes_, tuning_);
-  return {sketch.box, padded(sketch.box, slack * (held.relayed ? tuning_.relayed_slack : 1))};
+Claim MergedSummary::claim_of(const Sketch& sketch, bool is_broad) const {
+  return {sketch.box, padded(sketch.box, slack_for(sketch.box, {is_broad, is_relaying_}, axes_, tuning_))};
 }
 
 /// A term with no key may still be far too small to share a few boxes with all the others.
@@ -91,7 +91,7 @@ void MergedSummary::lodge_claims(Member member, bool is_new) {
     const Sketch sketch = axes_.sketch(term_);
     const std::optional<CellKey> tile = tile_for(sketch);
     const bool is_broad = sketch.key_axis == kNoAxis && !tile;
-    Claim claim = claim_of(sketch, held, is_broad);
+    Claim claim = claim_of(sketch, is_broad);
     held.keyless |= is_broad;
     effort_ += kTermEffort + kBoxEffort * broad.entries().size();
     if (broad_outline_.covers(claim.exact) && broad.find_cover(claim)) continue;
@@ -151,12 +151,14 @@ std::size_t MergedSummary::spare_entries() const {
 }
 
 Cell::Context MergedSummary::context(CellIndex cell) {
-  if (cell == kBroad) return {axes_, tuning_, ledger_, cell, tuning_.max_boxes, tuning_.max_boxes, true};
+  if (cell == kBroad) return {axes_, tuning_, ledger_, cell, tuning_.max_boxes, tuning_.max_boxes, true, is_relaying_};
   const AxisId axis = cells_[cell].key().axis;
   const double share = axis == kNoAxis ? tuning_.max_boxes : tuning_.boxes_per_axis / axes_.values(axis);
   const double earned = std::ceil(tuning_.boxes_per_root * std::sqrt(cells_[cell].population() + 1));
   const auto max_boxes = std::clamp<std::size_t>(std::max(share, earned), 1, tuning_.max_boxes);
-  return {axes_, tuning_, ledger_, cell, max_boxes, spare_entries(), (cell + sweeps_) % tuning_.regroup_period == 0};
+  return {
+      axes_,       tuning_, ledger_, cell, max_boxes, spare_entries(), (cell + sweeps_) % tuning_.regroup_period == 0,
+      is_relaying_};
 }
 
 Ledger::Render MergedSummary::renderer() const {
@@ -224,7 +226,7 @@ void MergedSummary::witness_if_keyless(Member member) {
     const Sketch sketch = axes_.sketch(term_);
     effort_ += kTermEffort + 2 * kBoxEffort * broad.entries().size();
     if (sketch.key_axis != kNoAxis || tile_for(sketch)) continue;
-    const Claim claim = claim_of(sketch, members_[member], true);
+    const Claim claim = claim_of(sketch, true);
     if (Cell::Entry* entry = broad.find_cover(claim)) broad.witness(claim, *entry, context(kBroad));
   }
 }

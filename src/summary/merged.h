@@ -54,14 +54,13 @@ class MergedSummary final : public Summary {
 
   struct alignas(64) Held {
     PackedTerms terms;
-    bool relayed = false;
     bool keyless = false;  ///< Some term of it was broad, when it was last looked at.
   };
 
   /// A change of one member, waiting to be made.
   struct News {
     Member member;
-    bool is_removal = false, relayed = false;
+    bool is_removal = false;
     PackedTerms terms;
   };
 
@@ -79,7 +78,7 @@ class MergedSummary final : public Summary {
   void run_errands(bool is_new);
   void outline_broad();
   void cover_under_key(Errand& errand);
-  Claim claim_of(const Sketch& sketch, const Held& held, bool is_broad) const;
+  Claim claim_of(const Sketch& sketch, bool is_broad) const;
   std::optional<CellKey> tile_for(const Sketch& sketch) const;
   Cell::Context context(CellIndex cell);
   std::size_t spare_entries() const;
@@ -101,6 +100,8 @@ class MergedSummary final : public Summary {
   boost::unordered_flat_map<CellKey, CellIndex> keyed_;
 
   Box broad_outline_;  ///< Covers every broad entry, if there is any. Most members are outside it.
+
+  bool is_relaying_ = false;  ///< Its members are the entries of other summaries.
 
   Step step_ = Step::idle;
   std::uint32_t cursor_ = 0;  ///< The next member, or in the last step the next cell.

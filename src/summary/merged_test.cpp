@@ -60,7 +60,8 @@ TEST(MergedSummary, KeepsThousandsOfSmallBoxesWithNoKeyApart) {
   Instant now;
   const auto place = [](int i) { return Event().set("x", 1000.5 + i % 50 * 20).set("y", 1000.5 + i / 50 * 20); };
   for (int i = 0; i < 2500; i += 2)
-    link.add(fmt::format("x BETWEEN {0} AND {0}.9 AND y BETWEEN {1} AND {1}.9", 1000 + i % 50 * 20, 1000 + i / 50 * 20));
+    link.add(
+        fmt::format("x BETWEEN {0} AND {0}.9 AND y BETWEEN {1} AND {1}.9", 1000 + i % 50 * 20, 1000 + i / 50 * 20));
   link.settle(now);
   for (int i = 0; i < 2500; ++i) ASSERT_EQ(link.admits(place(i)), i % 2 == 0) << i;
 }

@@ -20,13 +20,13 @@ struct Tuning {
   std::size_t max_keyed_entries = 1 << 18;
   std::size_t max_keys = 100'000;
 
-  Slack slack = {.of_width = 3, .of_bound = 1.0 / 64, .of_threshold = 1.0 / 64};
+  Slack slack = {.of_width = 2, .of_bound = 1.0 / 64, .of_threshold = 1.0 / 64};
   /// Slack costs traffic in proportion to what a box's thresholds let through. So one with lenient thresholds gets as
   /// little as this share of it, and one with strict thresholds as much as that.
   double least_slack = 0.05, most_slack = 16;
   /// Narrow boxes with no key are filed by tiles of at least this many of their widths. Zero is no tiles.
   double tile_widths = 16;
-  /// A child's entry gets this share of it again.
+  /// The least share that a relay gives. It pulls most of the space around a band for some other child anyway.
   double relayed_slack = 1;
   /// An entry is narrowed once a bound is this many slacks further out than it would be if opened now.
   double tolerance = 3;
