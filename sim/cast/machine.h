@@ -15,7 +15,8 @@ class BrokerProcess final : public Process {
   void ask(std::string json, std::function<void(std::string)> reply);
 
  private:
-  void begin_turn(Instant now) override { broker_->begin_turn(now); }
+  /// Every broker is short of time for a fifth of each second, which must make no difference to what is delivered.
+  void begin_turn(Instant now) override { broker_->begin_turn(now, now.time_since_epoch() % 1s < 200ms); }
   Instant end_turn() override { return broker_->end_turn(); }
   void on_accepted(ConnectionId connection, std::string_view address) override;
   void on_frame(ConnectionId connection, Bytes frame) override { broker_->on_frame(connection, frame); }

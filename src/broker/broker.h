@@ -40,7 +40,8 @@ class Broker {
   Broker(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now);
   ~Broker();
 
-  void begin_turn(Instant now);
+  /// `is_strained` says that the broker has been short of processor time lately.
+  void begin_turn(Instant now, bool is_strained);
   /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
   Instant end_turn();
 

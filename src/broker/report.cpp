@@ -69,6 +69,7 @@ json::object counters_of(const Context& context) {
                    {"deliveries_held", counters.deliveries_held},
                    {"changes", counters.changes},
                    {"fences", counters.fences},
+                   {"events_first_us", counters.events_first_us},
                    {"edge_summary_updates", counters.edge_summary_updates},
                    {"relay_summary_updates", counters.relay_summary_updates},
                    {"bytes_between_sites", counters.bytes_between_sites}};

@@ -6,6 +6,7 @@
 #include "base/durations.h"
 #include "cluster/layout.h"
 #include "cluster/notices.h"
+#include "cluster/priority.h"
 #include "cluster/settings.h"
 #include "firm/account.h"
 
@@ -27,6 +28,7 @@ struct Counters {
   std::uint64_t deliveries_held = 0;
   std::uint64_t changes = 0;
   std::uint64_t fences = 0;
+  std::uint64_t events_first_us = 0;  ///< For how long changes and housekeeping were put off.
   std::uint64_t edge_summary_updates = 0;
   std::uint64_t relay_summary_updates = 0;  ///< Summed over this broker's relays, so once for each lane.
   std::uint64_t bytes_between_sites = 0;    ///< Received from brokers in other sites.
@@ -55,6 +57,8 @@ struct Context {
   Instant next_turn = kNever;
   bool chores = false;  ///< True once in each heartbeat: the time for work that is never urgent.
 
+  Priority priority;
+
   std::mt19937_64 random;
   Counters counters;
   Timings timings;
@@ -67,6 +71,12 @@ struct Context {
   bool due(Instant when) {
     if (when > now) wake_at(when);
     return when <= now;
+  }
+
+  /// Whether work that can wait should. If so, there will soon be another turn.
+  bool puts_off() {
+    if (priority.events_first()) wake_at(now + settings.edge_tick);
+    return priority.events_first();
   }
 
   void notice(std::string_view what, std::string_view detail = {}) {

@@ -25,6 +25,7 @@ struct Settings {
   Duration relay_tick = 2ms;      ///< Least time between a relay's fences.
   Duration relay_pace = 3ms;      ///< Least time between a relay's rounds of its children, if it has many.
   Duration flush_tick = 2ms;      ///< Least time between flushes of the disk.
+  Duration events_first = 150ms;  ///< How long changes and housekeeping may wait while a broker is short of time.
   Duration checkpoint = 250ms;    ///< Least time between a connection's routine checkpoints.
   Duration floor_tick = 1s;       ///< How often session groups tell the streams what may be trimmed.
   Duration session_limit = 5min;  ///< A session absent or behind for longer is ended.

@@ -77,6 +77,8 @@ const std::map<std::string_view, Setter>& setters() {
       {"edge_tick", time(&Tuning::edge_tick)},
       {"relay_tick", time(&Tuning::relay_tick)},
       {"relay_pace", time(&Tuning::relay_pace, 0ms)},
+      {"events_first", time(&Tuning::events_first, 0ms)},
+      {"strain_percent", count(&Tuning::strain_percent, 1, 1000)},
       {"flush_tick", time(&Tuning::flush_tick)},
       {"checkpoint", time(&Tuning::checkpoint, 1ms)},
       {"floor_tick", time(&Tuning::floor_tick, 1ms)},

@@ -53,13 +53,15 @@ void Copy::work() {
     complete_at_ = host_.journal.written();
   }
   chain_->evict(context.roster.is_stream(id_) ? context.settings.cache_bytes : 0);
+  // A draft's first part must be written in the turn that begins it, before any entry joins it.
+  if (context.priority.events_first()) return;
   if (context.chores && !draft_ && chain_->wants_snapshot(context.settings.segment_bytes)) draft_ = Draft{};
   if (draft_) compact();
 }
 
 void Copy::compact() {
   Context& context = host_.context;
-  if (!context.due(draft_->next_part)) return;
+  if ( !context.due(draft_->next_part)) return;
   context.wake_at(draft_->next_part = context.now + 4ms);
   if (!machine_->write_snapshot_part(draft_->bytes, draft_->cursor)) return;
   chain_->write_snapshot(chain_->head(), draft_->bytes.view());

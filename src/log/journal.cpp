@@ -118,7 +118,7 @@ void Journal::work() {
   disk_.flush(requested_ = written_);
   bytes_requested_ = bytes_written_;
   flush_began_ = context_.now;
-  next_flush_ = context_.now + context_.settings.flush_tick;
+  next_flush_ = context_.now + context_.priority.stretched(context_.settings.flush_tick);
 }
 
 }  // namespace weir

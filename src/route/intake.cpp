@@ -53,6 +53,7 @@ void Intake::pull() {
 
 void Intake::narrow() {
   Context& context = board_.context;
+  if (context.puts_off()) return;
   const bool was_resting = summary_->is_resting();
   if (was_resting && !narrowing_.is_worthwhile(context.now, summary_->members())) return;
   if (!was_resting && !context.due(last_slice_ + narrowing_.pause(summary_->members()))) return;
@@ -75,7 +76,8 @@ void Intake::push(std::uint64_t pulled, std::uint64_t wanted) {
     note_roster_size(context.roster.members.size());
     uplinks_.for_each([&](Uplink& uplink) { uplink.fence(requested_, roster_size_); });
     sent_ = requested_;
-    next_fence_ = context.now + (is_edge() ? context.settings.edge_tick : context.settings.relay_tick);
+    next_fence_ = context.now +
+                  (is_edge() ? context.settings.edge_tick : context.priority.stretched(context.settings.relay_tick));
     context.counters.fences += is_edge();
     if (is_edge() && timed_.size() < kMostTimedFences) timed_.emplace_back(sent_, context.now);
   }

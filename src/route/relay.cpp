@@ -143,7 +143,8 @@ void Relay::beat() {
     if (is_answered || context_.chores) send_news(child);
     written += std::exchange(child.was_sent_events, false);
   });
-  next_beat_ = context_.now + context_.settings.relay_pace * std::min(written, kManyChildren) / kManyChildren;
+  next_beat_ = context_.now + context_.priority.stretched(context_.settings.relay_pace) *
+                                  std::min(written, kManyChildren) / kManyChildren;
 }
 
 void Relay::work() {

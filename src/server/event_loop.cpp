@@ -17,7 +17,8 @@ constexpr Duration kStall = 200ms;
 
 }  // namespace
 
-EventLoop::EventLoop(TcpNetwork::Options network, Duration pace) : network_(poller_, inbox_, network), pacer_(pace) {
+EventLoop::EventLoop(TcpNetwork::Options network, Duration pace, double strain_limit)
+    : network_(poller_, inbox_, network), pacer_(pace), strain_(strain_limit) {
   WEIR_CHECK(poller_.add(inbox_.bell(), EPOLLIN, kInboxTag));
 }
 
@@ -33,7 +34,11 @@ void EventLoop::run(Protocol& protocol) {
 Instant EventLoop::turn(Protocol& protocol, Instant due) {
   due = std::min(due, network_.due());
   // Work that is already waiting, such as the next slice of a long job, gains nothing from a pause.
-  if (due > Instant::clock::now()) std::this_thread::sleep_until(pacer_.next_turn());
+  Duration late{};
+  if (due > last_turn_ended_ && pacer_.next_turn() > last_turn_ended_) {
+    std::this_thread::sleep_until(pacer_.next_turn());
+    late = Instant::clock::now() - pacer_.next_turn();
+  }
 
   bool has_mail = false;
   for (const epoll_event& event : poller_.wait(due)) {
@@ -47,9 +52,10 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   const Instant next = protocol.end_turn();
   const Instant worked = Instant::clock::now();
   network_.send_output(worked);
-  pacer_.on_turn(start);
-
-  const Duration taken = Instant::clock::now() - start;
+  const Instant end = Instant::clock::now();
+  const Duration taken = end - start;
+  strain_.on_turn(end - std::exchange(last_turn_ended_, end), taken, late);
+  pacer_.on_turn(start, is_strained());
   turns_.record(taken);
   if (taken > kStall) {
     os::log("long_turn", fmt::format("{} ms: {} on input, {} on work, the rest on output", taken / 1ms,

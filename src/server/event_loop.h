@@ -4,6 +4,7 @@
 
 #include "base/durations.h"
 #include "server/pacer.h"
+#include "server/strain.h"
 #include "server/tcp_network.h"
 
 namespace weir::server {
@@ -18,10 +19,11 @@ class Protocol : public Receiver {
 /// The one thread that owns a broker's state: wait, take in all that has happened, write once to each connection.
 class EventLoop {
  public:
-  EventLoop(TcpNetwork::Options network, Duration pace);
+  EventLoop(TcpNetwork::Options network, Duration pace, double strain_limit = 1);
 
   TcpNetwork& network() { return network_; }
   const TcpNetwork& network() const { return network_; }
+  bool is_strained() const { return strain_.is_high(); }
   const Durations& turns() const { return turns_; }
 
   /// From any thread. The task runs within a turn.
@@ -40,6 +42,8 @@ class EventLoop {
   Inbox inbox_;
   TcpNetwork network_;
   Pacer pacer_;
+  Strain strain_;
+  Instant last_turn_ended_ = Instant::clock::now();
   Durations turns_;
   std::atomic<bool> stopping_ = false;
 };

@@ -12,7 +12,9 @@ class Pacer {
  public:
   explicit Pacer(Duration pace) : pace_(pace) {}
 
-  void on_turn(Instant start) { next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) + pace_; }
+  void on_turn(Instant start, bool is_strained = false) {
+    next_ = std::clamp(next_, start - (is_strained ? 0 : kTurnsInHand) * pace_, start) + (is_strained ? 2 : 1) * pace_;
+  }
   Instant next_turn() const { return next_; }
 
  private:

@@ -87,7 +87,7 @@ gateway::Options gateway_options(const Config& config, const Tls& tls) {
 class Shell final : public Protocol {
  public:
   Shell(const Config& config, Claims claims, const TcpNetwork::Options& network)
-      : loop_(network, 1us * config.tuning.turn_pace_us),
+      : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes}),
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                     std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
@@ -107,7 +107,7 @@ class Shell final : public Protocol {
   EventLoop& loop() { return loop_; }
 
   void begin_turn(Instant now) override {
-    broker_.begin_turn(now);
+    broker_.begin_turn(now, loop_.is_strained());
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
   }
   Instant end_turn() override { return broker_.end_turn(); }

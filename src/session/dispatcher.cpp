@@ -223,6 +223,7 @@ void Dispatcher::forget(Line& line) {
 void Dispatcher::end_turn() {
   for (Line* line : written_) line->output = nullptr;
   written_.clear();
+  if (context_.puts_off()) return;
   constexpr std::size_t kMostInATurn = 1024, kTogether = 16;
   for (std::size_t done = 0; !retired_.empty(); retired_.pop_back(), ++done) {
     if (done == kMostInATurn) return context_.wake_at(context_.now);

@@ -285,6 +285,7 @@ bool Edge::is_gathering_cohort() const {
 void Edge::work() {
   intake_.pull();
   if (context_.chores || context_.due(next_beat_)) return beat();
+  if (int budget = kFiltersPerTurn; !to_admit_.empty()) admit_changes(budget);
   // Clients confirm just after a beat. Logged at once, their windows are usually saved by the next.
   for (auto& [id, group] : groups_) group.flush();
 }
@@ -300,18 +301,19 @@ void Edge::beat() {
   budget = kFiltersPerTurn;
   join(budget);
   // A change can go nowhere before the next fence, and a few together cost far less than each alone.
-  if (!arrivals_.empty() && (arrivals_.size() >= kArrivalsWorthTaking || intake_.may_fence())) take_arrivals();
+  if (!arrivals_.empty() && !context_.puts_off() && (arrivals_.size() >= kArrivalsWorthTaking || intake_.may_fence()))
+    take_arrivals();
   budget = std::max(budget, kFiltersPerTurn / 2);
   admit_changes(budget);
-  const bool has_more = !to_install_.empty() || !to_admit_.empty() || !to_wake_.empty();
+  const bool has_more = !to_install_.empty() || !to_wake_.empty();
   if (has_more) context_.wake_at(context_.now);
   const bool rests = !has_more && !catch_up_.is_replaying() && !dispatcher_.written().empty();
-  next_beat_ = context_.now + (rests ? context_.settings.edge_tick : 0s);
+  next_beat_ = context_.now + (rests ? context_.priority.stretched(context_.settings.edge_tick) : 0s);
 
   for (Line* line : dispatcher_.written()) check_backlog(*line);
   if (catch_up_.has_waiting() && !is_gathering_cohort()) catch_up_.start(cut());
   if (context_.chores) do_chores();
-  checkpoint_lines();
+  if (!context_.puts_off()) checkpoint_lines();
   send_checkpoints();
   for (auto& [id, group] : groups_) group.flush();
   intake_.push(context_.counters.events_pulled, context_.counters.events_wanted);

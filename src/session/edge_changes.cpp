@@ -56,6 +56,7 @@ void Edge::wake(Session& session) {
 }
 
 void Edge::admit_changes(int& budget) {
+  if (context_.puts_off()) return;
   while (!to_admit_.empty() && budget > 0) {
     const SessionRef session = std::move(to_admit_.front());
     to_admit_.pop_front();
@@ -73,6 +74,7 @@ void Edge::admit_changes(int& budget) {
     if (session->admitted < session->changes.size() && !std::exchange(session->is_queued_to_admit, true))
       to_admit_.push_back(session);
   }
+  if (!to_admit_.empty()) context_.wake_at(context_.now);
 }
 
 void Edge::admit(Session& session, Change& change) {
