@@ -49,15 +49,19 @@ class CatchingUp : public Story {
     until_it_has(slow, owed);
   }
 
+  void cut_between_sites() {
+    std::vector<Host*> sites[2];
+    for (Host& host : cluster->fabric().hosts()) sites[host.site].push_back(&host);
+    cluster->cut(sites[0], sites[1]);
+  }
+
   /// Events pile up behind a cut between the sites, and then come faster than the links to those edges can carry.
   void flood(const std::vector<const char*>& slow_edges) {
     plan.settings.link_backlog_bytes = 512 << 10;
     begin();
     Publisher& feed = publisher();
     const std::vector<Subscriber*> all = desks("red");
-    std::vector<Host*> sites[2];
-    for (Host& host : cluster->fabric().hosts()) sites[host.site].push_back(&host);
-    cluster->cut(sites[0], sites[1]);
+    cut_between_sites();
     const Serials owed = publish_bulk(feed, "red", 3000);
     for (const char* name : slow_edges) broker(name).host().lag = 40ms;
     release_all();
@@ -189,6 +193,22 @@ TEST_F(CatchingUp, AChangeDoesNotWaitForANewPrimaryToBeSentTheSummaries) {
   publish_bulk(feed, "green", 100);
   EXPECT_GE(count("events_withheld") - withheld, 100) << "and then it should be used";
   EXPECT_LT(count("bytes_between_sites") - crossed, 200'000);
+}
+
+TEST_F(CatchingUp, FencesThatPileUpBehindOneStreamMakeNoGapsInAnother) {
+  plan.shape.lanes = 1;
+  begin();
+  Publisher& feed = publisher("feed", "b2");
+  Subscriber& desk = desk_at("b5", "red");
+  cut_between_sites();
+  Serials owed;
+  for (int id = 1; id < 2000; ++id, pass(1ms)) {
+    owed.push_back(feed.publish({"red"}).serial);
+    desk.subscribe(id, topic_is("blue"));
+  }
+  until_it_has(desk, owed);
+  EXPECT_EQ(count("gap_repaired"), 0);
+  release_all();
 }
 
 TEST_F(CatchingUp, ALaneRunsBehindRatherThanSkipMostOfItsEdges) {

@@ -45,7 +45,7 @@ struct Settings {
   std::uint64_t edge_backlog_bytes = 512 << 20;   ///< The same, for all of a broker's clients together.
   std::uint64_t hold_bytes = 4 << 20;             ///< Of one session's deliveries, kept while a change is logged.
   std::uint64_t recording_bytes = 128 << 20;      ///< Of an edge's latest events, kept while a session is behind.
-  std::uint64_t replay_cache_bytes = 64 << 20;    ///< Of the logs, kept by a relay while its children replay them.
+  std::uint64_t replay_cache_bytes = 128 << 20;   ///< Of the logs, kept by a relay while its children replay them.
   std::uint64_t disk_reserve_bytes = 256 << 20;   ///< With less free, publishes are refused.
 
   std::uint64_t pending_bytes = 256 << 20;    ///< Of one firm's unanswered requests. Beyond it they are refused.

@@ -36,9 +36,10 @@ Reel::Stretch* Reel::fetch(Position cursor, Position until) {
 }
 
 void Reel::trim(std::size_t most_bytes) {
-  // Children that lost the same range ask for it within moments of each other.
-  const Instant stale = board_.context.now - board_.context.settings.settle;
-  fetches_.remove_if([&](const Fetch& fetch) { return fetch.used_at < stale; });
+  const Context& context = board_.context;
+  fetches_.remove_if([&](const Fetch& fetch) { return context.now - fetch.used_at > context.settings.settle; });
+  // After an outage, children come asking for the same range over many seconds.
+  const Instant stale = context.now - 10 * context.settings.settle;
   std::vector<const Stretch*> by_use;
   for (const auto& [from, stretch] : stretches_) by_use.push_back(&stretch);
   std::ranges::stable_sort(by_use, std::greater<>{}, &Stretch::used_at);

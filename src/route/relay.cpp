@@ -104,7 +104,8 @@ void Relay::hand_out(Gathered& gathered) {
     const bool was_started = progress.from != 0;
     for (const Child::Waiting& waiting : child.waiting) {
       if (waiting.condition > batch.marker) break;
-      progress.marker = waiting.fence;
+      // The fence that it was last told of may have given up its place in a full queue.
+      progress.marker = std::max(progress.marker, waiting.fence);
       if (progress.from == 0) progress.from = batch.to;
     }
     progress.has_news = progress.from != 0;
