@@ -50,6 +50,7 @@ Queued publish_on(const std::shared_ptr<Driver>& driver, Channel& channel, bool 
 
 Queued change_on(const std::shared_ptr<Driver>& driver, Channel& channel, bool waiting, ChangeOp op, SubscriptionId id,
                  std::string_view filter, Tag tag) {
+  prefetch(&channel, sizeof(SessionChannel));  // One session among thousands is seldom in the cache.
   Call call(driver);
   if (waiting) call.wait_for_room(channel);
   call.wake();

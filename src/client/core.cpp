@@ -47,7 +47,9 @@ struct Core::Parts {
   /// Null if the number means nothing to us any more, which is normal after a Close.
   Channel* channel_at(const Link& link, wire::Channel number) const {
     const auto found = link.channels.find(number);
-    return found == link.channels.end() ? nullptr : found->second;
+    if (found == link.channels.end()) return nullptr;
+    prefetch(found->second, sizeof(SessionChannel));  // An answer needs most of it, one line after another.
+    return found->second;
   }
 
   /// Channels that used the link look for another, unless the `verdict` is something other than `unavailable`.

@@ -1,14 +1,18 @@
 #include "client/outbox.h"
 
+#include "base/prefetch.h"
+
 namespace weir::client {
 
 /// An empty outbox keeps no more memory than this after a burst.
 constexpr std::size_t kKeptBytes = 256 << 10;
+constexpr std::size_t kBytesAhead = 256;
 
 void Outbox::push(Request request, Bytes body, bool sized) {
   const std::size_t before = bodies_.size();
   if (sized) bodies_.append_varint(body.size());
   bodies_.append(body);
+  if (bodies_.size() > kBytesAhead) prefetch(bodies_.data() + bodies_.size() + kBytesAhead, 128);
   request.bytes = static_cast<std::uint32_t>(bodies_.size() - before);
   requests_.push_back(request);
 }

@@ -6,6 +6,7 @@ std::uint32_t Repeats::add_row(const Key& key, Bytes publisher) {
   const auto row = static_cast<std::uint32_t>(names_.size());
   if (2 * (names_.size() + 1) > slots_.size()) {
     slots_.assign(std::max<std::size_t>(2 * slots_.size(), 4), {});
+    mask_ = slots_.size() - 1;
     for (std::uint32_t known = 0; known < row; ++known) place(Key::of(names_[known]), known);
   }
   place(key, row);
@@ -16,8 +17,8 @@ std::uint32_t Repeats::add_row(const Key& key, Bytes publisher) {
 
 void Repeats::place(const Key& key, std::uint32_t row) {
   std::size_t at = key.hash();
-  while (slots_[at & (slots_.size() - 1)].size != 0) ++at;
-  slots_[at & (slots_.size() - 1)] = {key.head, key.tail, key.size, row};
+  while (slots_[at & mask_].size != 0) ++at;
+  slots_[at & mask_] = {key.head, key.tail, key.size, row};
 }
 
 void Repeats::lay_out(std::size_t width) {

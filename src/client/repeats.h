@@ -19,17 +19,14 @@ class Repeats {
     std::uint32_t size;
 
     static Key of(Bytes name);
-    std::size_t hash() const {
-      return ((head * 0x9e3779b97f4a7c15 >> 32 ^ head ^ std::rotl(tail, 29)) * 0xbf58476d1ce4e5b9) >> 40;
-    }
+    std::size_t hash() const { return (head * 0xbf58476d1ce4e5b9 + std::rotl(tail, 24)) * 0x9e3779b97f4a7c15 >> 40; }
   };
 
-  void prefetch_row(const Key& key) const { prefetch(slots_.data() + (key.hash() & (slots_.size() - 1))); }
+  void prefetch_row(const Key& key) const { prefetch(slots_.data() + (key.hash() & mask_)); }
   /// Adds a row if need be.
   std::uint32_t row_of(const Key& key, Bytes publisher) {
-    if (slots_.empty()) return add_row(key, publisher);
     for (std::size_t at = key.hash();; ++at) {
-      const Slot& slot = slots_[at & (slots_.size() - 1)];
+      const Slot& slot = slots_[at & mask_];
       if (slot.head == key.head && slot.tail == key.tail && slot.size == key.size &&
           (key.size <= kLongestExact || names_[slot.row] == publisher))
         return slot.row;
@@ -59,9 +56,9 @@ class Repeats {
   void place(const Key& key, std::uint32_t row);
   void lay_out(std::size_t width);
 
-  std::vector<Slot> slots_;
+  std::vector<Slot> slots_ = std::vector<Slot>(1);
   std::vector<std::uint64_t> cells_;
-  std::size_t width_ = 0;
+  std::size_t mask_ = 0, width_ = 0;
   std::vector<std::string> names_;  ///< By row.
 };
 

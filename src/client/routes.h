@@ -23,7 +23,7 @@ class Routes {
 
   void add(const Route& route) {
     all_.emplace(route.channel, route);
-    if (all_.size() > front_.size()) front_.assign(std::bit_ceil(all_.size()), {});
+    if (all_.size() > front_.size()) front_.assign(std::bit_ceil(all_.size()), {}), mask_ = front_.size() - 1;
     front_[place(route.channel)] = route;
   }
   void erase(wire::Channel channel) {
@@ -39,9 +39,10 @@ class Routes {
   }
 
  private:
-  std::size_t place(wire::Channel channel) const { return channel & (front_.size() - 1); }
+  std::size_t place(wire::Channel channel) const { return channel & mask_; }
 
   std::vector<Route> front_ = std::vector<Route>(1);
+  std::size_t mask_ = 0;
   boost::unordered_flat_map<wire::Channel, Route> all_;
 };
 
