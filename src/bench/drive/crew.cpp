@@ -1,10 +1,36 @@
 #include "bench/drive/crew.h"
 
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include "bench/drive/worker.h"
 
 namespace weir::bench {
 
+namespace {
+
 constexpr std::size_t kThreadsForOnePublishing = 5;
+
+/// Since Linux 6.12 a thread that asks for short slices runs sooner when it wakes, for the same share of the machine.
+/// Older kernels ignore the request.
+void ask_for_short_slices() {
+  constexpr std::uint64_t kSliceNanoseconds = 400'000;
+  struct {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime, deadline, period;
+  } attributes{.size = sizeof attributes,
+               .policy = SCHED_OTHER,
+               .nice = ::getpriority(PRIO_PROCESS, 0),
+               .runtime = kSliceNanoseconds};
+  if (::sched_getscheduler(0) == SCHED_OTHER) ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace
 
 Crew::Crew(Stage& stage, const Placement& placement, std::size_t threads) : stage_(stage) {
   // Reading takes as long as there is to read, so publishers, who must be punctual, have threads of their own.
@@ -19,6 +45,7 @@ Crew::Crew(Stage& stage, const Placement& placement, std::size_t threads) : stag
     shares[first_reading + deal(s, threads - first_reading)].subscribers.push_back(placement.subscribers[s]);
   for (Placement& share : shares)
     threads_.emplace_back([&stage, share = std::move(share), &finished = phases_finished_.emplace_back(0)] {
+      ask_for_short_slices();
       Worker(stage, share).run(finished);
     });
 }

@@ -91,11 +91,13 @@ void Feeder::on_answer(const PublishAnswer& answer) {
     return;
   }
   ++tally_.events_acked;
-  tally_.publish_ack.record(stage_.clock.now() - static_cast<Micros>(answer.tag));
+  untimed_.push_back(static_cast<Micros>(answer.tag));
   if (saved_ + 1 == answered_) ++saved_;
 }
 
 void Feeder::note_answers(Micros now) {
+  for (const Micros due : untimed_) tally_.publish_ack.record(now - due);
+  untimed_.clear();
   if (std::exchange(noted_, saved_) != saved_) stage_.ack_logs[index_].record({saved_, now});
 }
 

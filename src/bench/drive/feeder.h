@@ -19,7 +19,7 @@ class Feeder {
   /// Makes a few more events ahead of time, if any are due before `until`, and says whether it did.
   bool prepare(Micros until);
   void send_due(Micros now);
-  /// Writes down the answers since the last call, as of `now`.
+  /// Times and writes down the answers since the last call, as of `now`.
   void note_answers(Micros now);
   void close() { publisher_.close(Timeout::zero()); }
 
@@ -45,6 +45,7 @@ class Feeder {
   std::string payload_;
   Event event_;
   Buffer script_;
+  std::vector<Micros> untimed_;  ///< When each event that has just been acknowledged was due.
   std::uint32_t written_ = 0, sent_ = 0, answered_ = 0;
   std::uint32_t saved_ = 0;  ///< All up to here were accepted.
   std::uint32_t noted_ = 0;
