@@ -1,5 +1,10 @@
 # How segment files are written
 
+**Now.** The event loop hands the kernel one direct, synchronous write (Linux AIO) and collects it in a later turn. The first
+part below chose the files' layout; [the second](#taking-the-thread-out-of-a-flush) chose the way of writing.
+
+## Layout
+
 **Problem.** Every acknowledgement waits for a flush on two brokers, and in tests 80 brokers share one disk. A flush
 that also has to change the file system's own records (a file's length, its extents) costs extra writes to the device.
 
@@ -18,18 +23,84 @@ of the two rounds. Raw: `bench/results/disk_flush.txt`.
 
 **Choice.** A removed segment's file is renamed and overwritten by a later segment. Records are checksummed with their
 segment's number, so old contents read as the end of the segment. Until there is a file to reuse, a new one is allocated
-ahead in steps that double from 64 KiB to 4 MiB, so an idle broker stays small. At most six spare files are kept, each
+ahead: whole if the broker is busy, and otherwise in steps of 256 KiB to 1 MiB, so that an idle one stays small. At most six spare files are kept, each
 for a minute.
 
 - *Wrong guess:* that writing zeros ahead would give a new file the speed of an old one. It does at the median, and has
   the worst tail of all. The processes here all reach their next step together, which is hard on it, but brokers that
   share a feed would do much the same.
 - `O_DIRECT` into old files is the fastest, by about half a millisecond with 80 processes and by nothing with 9. It was
-  not taken because catching up reads recent segments from the event loop, and these must then be in the page cache. It
-  is the next thing to try if flushes show in a profile; it would need those reads moved off the loop.
+  not taken at first, because catching up read recent segments through the page cache.
 
 **A full disk.** The journal's removals wait behind its appends, since an append may be the snapshot that makes a
 removal safe. A broker that cannot append can therefore free nothing. So each holds 4 MiB in a nameless file, gives that
 and its spare files up on the first `ENOSPC`, and otherwise retries in order until there is room. Publishes are refused
 long before, at `disk_reserve_bytes`. Any other failed write or flush ends the process, because the kernel may have
-dropped the pages and a second `fdatasync` would report success.
+dropped the pages and a second attempt would report success.
+
+## Taking the thread out of a flush
+
+**Problem.** Once deliveries had to wait for one disk, a profile of 80 brokers at full load showed 3.4 of 32 cores in flushing.
+Most of that was waking: the thread slept for its order, for the data, for the inode and for the device's cache, and then woke the loop.
+On a virtual machine, waking another processor is dear.
+
+All figures here come from a shared machine with a load average of 45 to 100, and from single runs unless a range is given. The disk has
+one queue, and ext4 without a journal, which writes the inode at each flush just for its time stamp. Raw: `bench/results/disk_submit.txt`.
+
+**Ways compared** (`bench/disk_flush`, second half): 80 loops that turn every millisecond and flush 7,000 bytes every fourth turn. CPU
+includes the kernel's workers, less the cost of a loop that writes nothing.
+
+| Way | CPU a flush, µs: new file | Old file | p50 / p99 ms: new file | Old file |
+|---|---|---|---|---|
+| Thread, page cache, `fdatasync` (as it was) | 258 | 250 | 2.56 / 6.8 | 1.62 / 8.0 |
+| Thread, `O_DIRECT` | 238 | 223 | 0.97 / 4.5 | 0.61 / 4.8 |
+| The same, padded to 512 bytes | | 221 | | 0.70 / 5.1 |
+| The same, but syncing another inode, to skip ours | | 178 | | 0.37 / 3.7 |
+| io_uring, loop woken by each flush | 90 | 74 | 0.52 / 4.4 | 0.29 / 5.2 |
+| AIO, loop woken by each flush | 83 | 68 | 0.48 / 3.7 | 0.32 / 6.9 |
+| io_uring, collected at the next turn | 85-111 | | | |
+| **AIO, collected at the next turn** | **30-53** | 27 | | |
+
+io_uring costs twice what AIO does, presumably because it hands to a thread any write that must change the time stamp. Syncing
+another inode rests on nothing that is promised. Old files are hardly better than new ones any more, so none are prepared ahead:
+that would double the bytes written.
+
+**In the whole system**, 80 brokers on fresh folders, in the first 8 s of full load. A flush is timed by the loop, so it includes the
+wait for a turn.
+
+| | Flushes a second | Cores (thread, submitting, workers, interrupts) | µs each | Over 2 ms | Over 4 ms | Over 8 ms | Delivery p50 |
+|---|---|---|---|---|---|---|---|
+| Before (b3c6ef5) | about 20,000 | 3.4 | 170 | 83% | 27% | 4.5% | 14.6 ms |
+| AIO (ffa9586) | about 25,000 | 1.6 | 65 | 42% | 6.8% | 1.1% | 10.5 ms |
+| Fewer extents, rarer tending (df683c9; traced, which adds 0.1 core) | 25,000 | 1.6 | 63 | 40% | 8.0% | 1.2% | 10.2 ms |
+
+The aim was a third of the processor time. Each flush costs a little more than a third, and quicker flushes come oftener, so the
+total only halved. What is left is nearly all the kernel's, in three requests to the device for each flush; `flush_tick` sets how many
+flushes there are. With 9 brokers the two ways differ little: p99 of the write 4.8 ms, against 6.4 on the thread.
+
+**The tail.** Traced in the kernel, a write takes 0.5-0.9 ms at the median and 3.3-4.8 at p99, the same in every half second, though
+the device answers each request in 0.1 ms. All writes are finished by kernel workers that are bound to the processor that takes the disk's
+interrupts. At 80 brokers they fill half of it, so one such disk will top out at 40-50,000 flushes a second. A program that computes there without
+pause holds them up until the next tick, 4 ms. In a run of 9 brokers, 246 waits of over 2.5 ms were behind compilers and
+simulations, and one was behind a broker. Beside such neighbours a lone writer takes 4.0 ms by AIO and 0.4 ms on a thread, which is
+free to move; hence `flush_on_thread`. The tail on a quiet machine has not been measured.
+
+**No padding.** A flush rewrites the last, partly filled block with the same bytes and more, just as the page cache did. Padding would have to be to
+4 KiB, since ext4 makes a smaller direct write wait, and would cost a quiet broker 4 KiB for each small record. So the format is unchanged.
+`power_cut_test.cpp` checks ext4 and xfs on loop devices.
+
+**When AIO is not asynchronous**, as with `data=journal`, the loop notices that it slept and uses the thread for a hundred times as long.
+The thread also takes the first write of each segment, allocations, removals, writes of over 1 MiB, and a full disk: 0.3% of flushes.
+
+**Reading.** The device takes its bytes from a ring of pages, which keeps the last 32 MiB for replays. For anything older a replay calls
+`Disk::fetch`, and comes back in a later turn if a thread has not yet brought that part into the page cache; the thread stays 4 MiB ahead.
+By `build/bench/disk/disk_loop_waits`, the first reader of 192 MB gets 700-1,000 MB/s and later ones 2,300-2,900, and no call took over
+0.14 ms. The first reader used to find it all cached, so on a slow disk a replay from further back than 32 MiB is slower than it was.
+
+### What AIO did to failover
+
+*Wrong guess:* that it had nothing to do with it. Linux takes a killed process's memory down before it closes its sockets, and an AIO
+context makes that take 55-105 ms instead of 1. The longest delay after a SIGKILL rose from 390 and 398 ms to 495 and 473, against a limit of
+500. io_uring has no such wait, but costs more on every flush. So an idle process shares the broker's memory and outlives it, and the wait
+falls to that one (`src/os/undertaker.h`): 347 and 286 ms, beside 258 and 286 without AIO. It holds the folder's lock meanwhile, so that no
+successor reads a segment while a write is still under way.

@@ -12,6 +12,7 @@ namespace weir::server {
 namespace {
 
 constexpr std::uint64_t kRecordBytes = 8000, kRecordsPerSegment = 2000, kSegments = 12;
+constexpr std::uint64_t kTimedFlushes = 3000, kRecordsPerLaterFlush = 100;
 
 Instant now() { return Instant::clock::now(); }
 
@@ -27,10 +28,12 @@ void write(FileDisk& disk, int bell) {
     bytes.append(std::string(kRecordBytes, 'x'));
     const Instant began = now();
     disk.append(1 + record / kRecordsPerSegment, std::move(bytes));
+    const bool is_timed = record < kTimedFlushes;
+    if (!is_timed && (record + 1) % kRecordsPerLaterFlush != 0) continue;
     disk.flush(record);
-    calls.record(now() - began);
+    if (is_timed) calls.record(now() - began);
     for (eventfd_t rings; !disk.take_flushed();) eventfd_read(bell, &rings);
-    flushes.record(now() - began);
+    if (is_timed) flushes.record(now() - began);
   }
   print("start a flush", calls);
   print("whole flush", flushes);

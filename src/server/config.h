@@ -35,6 +35,7 @@ struct Tuning : Settings {
   std::uint32_t turn_pace_us = 1000;    ///< Least time between the turns of a busy event loop.
   std::uint32_t strain_percent = 85;    ///< A loop that wants a processor for more of the time is short of it.
   std::uint32_t client_pace_us = 4000;  ///< Least time between writes to clients, when there are many to write to.
+  bool flush_on_thread = false;         ///< Every flush goes through the disk's thread.
 };
 
 struct Security {

@@ -17,8 +17,9 @@ FileDisk::FileDisk(os::Descriptor folder, Options options)
       reader_(writer_.folder()),
       recent_(options.recent_bytes),
       free_bytes_(writer_.tend(Instant::clock::now())),
-      kernel_(bell_),
-      worker_("weir-disk", [this] { tend(); }) {}
+      worker_("weir-disk", [this] { tend(); }) {
+  if (!options.always_on_thread) kernel_.emplace(bell_);
+}
 
 FileDisk::~FileDisk() {
   stopping_ = true;
@@ -66,7 +67,7 @@ void FileDisk::begin_round() {
   round_.writes = recent_.take_writes();
   round_.is_busy = std::max(bytes_since_tending_, bytes_before_tending_) >= kBusyBytes;
   const bool is_usual = round_.writes.size() == 1 && ready_.takes(round_.writes[0]);
-  if (is_usual && kernel_.start(ready_.file, round_.writes[0]))
+  if (is_usual && kernel_ && kernel_->start(ready_.file, round_.writes[0]))
     with_ = With::kernel;
   else
     give_round_to_thread();
@@ -90,7 +91,7 @@ void FileDisk::give_round_to_thread() {
 
 bool FileDisk::has_round_ended() {
   if (with_ != With::kernel) return with_ == With::thread && thread_is_done_.exchange(false);
-  const std::optional<std::int64_t> outcome = kernel_.outcome();
+  const std::optional<std::int64_t> outcome = kernel_->outcome();
   if (!outcome) return false;
   if (SegmentWriter::was_whole(round_.writes[0], *outcome)) return true;
   give_round_to_thread();

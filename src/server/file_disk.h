@@ -15,6 +15,7 @@ class FileDisk final : public Disk {
   struct Options {
     int bell;  ///< An eventfd, rung when take_flushed() should be called.
     std::uint64_t segment_bytes;
+    bool always_on_thread = false;
     std::size_t recent_bytes = 32 << 20;  ///< So much of what was last written is read from memory.
   };
 
@@ -66,7 +67,7 @@ class FileDisk final : public Disk {
   std::atomic<bool> thread_is_done_ = false, stopping_ = false;
   bool gave_up_ = false;
   std::atomic<std::uint64_t> free_bytes_;
-  KernelWriter kernel_;
+  std::optional<KernelWriter> kernel_;
   Worker worker_;
 };
 

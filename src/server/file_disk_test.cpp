@@ -19,7 +19,7 @@ class FileDiskTest : public testing::Test {
  protected:
   void open() {
     disk.reset();
-    disk.emplace(std::move(*os::lock_folder(folder.path())), FileDisk::Options{*bell, 1 << 20, recent_bytes});
+    disk.emplace(std::move(*os::lock_folder(folder.path())), FileDisk::Options{*bell, 1 << 20, false, recent_bytes});
   }
 
   void append(std::uint64_t segment, Bytes bytes) {

@@ -21,12 +21,14 @@ namespace {
 
 struct FileSystem {
   const char *name, *make, *repair, *options;
+  bool on_thread = false;
 };
 
 constexpr FileSystem kFileSystems[] = {
     {"Ext4", "mkfs.ext4 -q -b 4096", "true", "loop"},
     {"Ext4WithoutJournal", "mkfs.ext4 -q -b 4096 -O ^has_journal", "e2fsck -fy", "loop"},
     {"Ext4WithoutDirectWrites", "mkfs.ext4 -q -b 4096", "true", "loop,data=journal"},
+    {"Ext4OnTheThread", "mkfs.ext4 -q -b 4096", "true", "loop", true},
     {"Xfs", "mkfs.xfs -q", "true", "loop,nouuid"},
 };
 
@@ -37,7 +39,8 @@ class PowerCutTest : public testing::TestWithParam<FileSystem> {
     if (!is_alone || !run("mkdir live after && truncate -s 320M device && {} device && mount -o {} device live",
                           GetParam().make, GetParam().options))
       GTEST_SKIP() << "needs root, loop devices and " << GetParam().make;
-    disk.emplace(std::move(*os::lock_folder(folder / "live/data")), FileDisk::Options{*bell, 512 << 10});
+    disk.emplace(std::move(*os::lock_folder(folder / "live/data")),
+                 FileDisk::Options{*bell, 512 << 10, GetParam().on_thread});
   }
 
   void TearDown() override {

@@ -88,7 +88,7 @@ class Shell final : public Protocol {
  public:
   Shell(const Config& config, Claims claims, const TcpNetwork::Options& network)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
-        disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes}),
+        disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                     std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
         broker_(broker_options(config, loop_, stomp_figures_), loop_.network(), disk_, directory_,
