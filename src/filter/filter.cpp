@@ -81,6 +81,11 @@ void Filter::terms(std::vector<Term>& terms) const {
 
 Bytes Filter::encoded_terms() const { return parts_of(code_.get()).terms; }
 
+void Filter::prefetch_program() const {
+  const Bytes program = parts_of(code_.get()).program;
+  weir::prefetch(program.data(), std::min(program.size(), 2 * kUsualBytes));
+}
+
 bool Filter::terms_are_exact() const { return parts_of(code_.get()).program.empty(); }
 
 }  // namespace weir

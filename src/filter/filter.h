@@ -43,7 +43,9 @@ class Filter {
   /// Whether the terms also accept nothing else.
   bool terms_are_exact() const;
 
-  /// Starts to load what accepts() will need.
+  /// Starts to load the rest of what accepts() will need, some time after prefetch().
+  void prefetch_program() const;
+  /// Starts to load the terms.
   void prefetch() const {
     if (code_) weir::prefetch(code_.get(), kUsualBytes);
   }

@@ -38,22 +38,34 @@ Literal read_table(const char* table, Facet type, std::size_t index) {
   return {type, load<double>(slot), small};
 }
 
-bool passes(const Step& step, EventView event) {
-  if (step.op == Op::all || step.op == Op::any) {
-    const bool decisive = step.op == Op::any;
-    for (Bytes rest = step.operand; !rest.empty();)
-      if (passes(Step::take(rest), event) == decisive) return decisive;
-    return !decisive;
+bool holds(const Step& step, const Literal& value) {
+  if (step.op == Op::member) return Members(step).contains(value);
+  return step.op == Op::range ? Range::read(step).contains(value) : like(value.text, step.operand);
+}
+
+bool passes_test(const Step& step, const EventView& event) {
+  for (auto at = event.begin(); at != event.end(); ++at) {
+    const Bytes name = at.name();
+    // Most names differ in their length or their last byte, which spares a call.
+    if (name.size() != step.attribute.size() || (!name.empty() && name.back() != step.attribute.back())) continue;
+    if (name != step.attribute) continue;
+    if (step.op == Op::present) return !step.negated;
+    const Literal value =
+        at.type() == Type::string ? Literal{.text = event.text(at.index())} : Literal::of((*at).value);
+    return value.type == step.type && holds(step, value) != step.negated;
   }
-  const std::optional<Value> found = event.find(step.attribute);
-  if (step.op == Op::present) return found.has_value() != step.negated;
-  if (!found) return false;
-  const Literal value = Literal::of(*found);
-  if (value.type != step.type) return false;
-  const bool holds = step.op == Op::member  ? Members(step).contains(value)
-                     : step.op == Op::range ? Range::read(step).contains(value)
-                                            : like(value.text, step.operand);
-  return holds != step.negated;
+  return step.op == Op::present && step.negated;
+}
+
+/// Whether all the steps pass or, if `any`, one of them. Flattened, as handing a Step or a Literal over in memory
+/// stalls.
+[[gnu::flatten]] bool pass(Bytes steps, bool any, const EventView& event) {
+  while (!steps.empty()) {
+    const Step step = Step::take(steps);
+    const bool is_test = step.op != Op::all && step.op != Op::any;
+    if ((is_test ? passes_test(step, event) : pass(step.operand, step.op == Op::any, event)) == any) return any;
+  }
+  return !any;
 }
 
 }  // namespace
@@ -131,6 +143,6 @@ bool Range::contains(const Literal& value) const {
          (high_end == End::none || (high_end == End::open ? value < high : value <= high));
 }
 
-bool run_program(Bytes program, EventView event) { return passes(Step::take(program), event); }
+bool run_program(Bytes program, EventView event) { return pass(program, false, event); }
 
 }  // namespace weir
