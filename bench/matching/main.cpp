@@ -6,7 +6,7 @@
 #endif
 
 #include <CLI/CLI.hpp>
-#include <chrono>
+#include <ctime>
 #include <deque>
 
 #include "base/check.h"
@@ -24,7 +24,7 @@ struct Options {
   std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, batch = 1, lag = 0, turn = 0, copies = 1, pulled = 0;
   double matches = 20, changes_per_event = 0.3;
   std::uint64_t seed = 1;
-  bool yardstick = false;
+  bool yardstick = false, cpu_clock = false;
 };
 
 /// Made beforehand, so that every run does just the same and nothing but the index is timed.
@@ -44,18 +44,21 @@ struct Script {
   double parse_ns = 0, validate_ns = 0, filter_bytes = 0;
 };
 
-double now_ns() {
-  return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::duration<double, std::nano>(1);
+double now_ns(clockid_t clock = CLOCK_MONOTONIC) {
+  timespec time;
+  clock_gettime(clock, &time);
+  return time.tv_sec * 1e9 + time.tv_nsec;
 }
 
 double heap_bytes() {
-  std::uint64_t taken = 0, returned = 0;
+  std::size_t bytes = 0;
 #ifdef WEIR_JEMALLOC
-  std::size_t size = sizeof taken;
-  mallctl("thread.allocated", &taken, &size, nullptr, 0);
-  mallctl("thread.deallocated", &returned, &size, nullptr, 0);
+  std::uint64_t epoch = 1;
+  std::size_t size = sizeof bytes;
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
+  mallctl("stats.allocated", &bytes, &size, nullptr, 0);
 #endif
-  return taken - returned;
+  return bytes;
 }
 
 void write_standing(Script& script, Workload& workload, std::size_t count) {
@@ -113,7 +116,7 @@ Script write_script(const Options& options) {
 }
 
 struct Time {
-  double ns = 0;
+  double ns = 0, slowest_ns = 0;
   double least_ns = 0;  ///< Counting each operation at the least that it has taken in any run so far.
 };
 
@@ -121,22 +124,23 @@ struct Time {
 /// one in every run, so the least time that each has taken is kept too.
 class Stopwatch {
  public:
-  void next_run() { operation_ = 0, slowest_ns = 0; }
+  explicit Stopwatch(clockid_t clock = CLOCK_MONOTONIC) : clock_(clock) {}
+
+  void next_run() { operation_ = 0; }
   void time(Time& total, auto operation) {
-    const double start = now_ns();
+    const double start = now_ns(clock_);
     operation();
-    const double took = now_ns() - start;
+    const double took = now_ns(clock_) - start;
     total.ns += took;
-    slowest_ns = std::max(slowest_ns, took);
+    total.slowest_ns = std::max(total.slowest_ns, took);
     if (operation_ == least_ns_.size()) least_ns_.push_back(took);
     float& least = least_ns_[operation_++];
     total.least_ns += least = std::min<float>(least, took);
   }
   double slowest_repeatable_ns() const { return std::ranges::max(least_ns_); }
 
-  double slowest_ns = 0;
-
  private:
+  clockid_t clock_;
   std::vector<float> least_ns_;
   std::size_t operation_ = 0;
 };
@@ -254,7 +258,7 @@ Totals run_yardstick(const Script& script) {
 void run(const Options& options) {
   const Script script = write_script(options);
   const double events = options.events, changes = std::max<std::size_t>(1, script.change_count);
-  Stopwatch watch;
+  Stopwatch watch(options.cpu_clock ? CLOCK_THREAD_CPUTIME_ID : CLOCK_MONOTONIC);
   for (std::size_t run = 1; run <= options.runs; ++run) {
     watch.next_run();
     const Totals index = run_index(options, script, watch);
@@ -265,10 +269,11 @@ void run(const Options& options) {
         R"("validate_ns": {:.0f})",
         options.shape, options.filters, options.seed, options.kernels, options.batch, options.lag, options.turn, run,
         index.matches / events, index.match.ns / events, index.change.ns / changes, index.load.ns / options.filters,
-        watch.slowest_ns / 1e3, watch.slowest_repeatable_ns() / 1e3, index.bytes / options.filters, script.filter_bytes,
-        script.parse_ns, script.validate_ns);
+        std::max(index.match.slowest_ns, index.change.slowest_ns) / 1e3, watch.slowest_repeatable_ns() / 1e3,
+        index.bytes / options.filters, script.filter_bytes, script.parse_ns, script.validate_ns);
     fmt::print(R"(, "least_event_ns": {:.0f}, "least_change_ns": {:.0f}, "least_load_ns": {:.0f})",
                index.match.least_ns / events, index.change.least_ns / changes, index.load.least_ns / options.filters);
+    fmt::print(R"(, "slowest_load_us": {:.0f})", index.load.slowest_ns / 1e3);
     if (options.yardstick) {
       const Totals scan = run_yardstick(script);
       WEIR_CHECK(scan.matches == index.matches && scan.checksum == index.checksum);
@@ -289,7 +294,7 @@ int main(int argc, char** argv) {
   for (const match::Kernels& usable : match::usable_kernels()) kernels.push_back(usable.name);
   matching::Options options;
   CLI::App app("Times the index on one core");
-  app.option_defaults()->always_capture_default();
+  app.option_defaults()->always_capture_default()->take_last();
   app.add_option("--shape", options.shape)->check(CLI::IsMember(matching::workload_names()));
   app.add_option("--kernels", options.kernels)->check(CLI::IsMember(kernels));
   app.add_option("--filters", options.filters)->check(CLI::Range(1000, 100'000'000));
@@ -305,6 +310,7 @@ int main(int argc, char** argv) {
   app.add_option("--copies", options.copies, "Indexes that take turns, as brokers that share an L3 cache do")
       ->check(CLI::PositiveNumber);
   app.add_option("--pulled", options.pulled, "As at an edge, see only events that this many times the filters want");
+  app.add_flag("--cpu-clock", options.cpu_clock, "Leave out time lost to other processes. This clock is slow to read");
   app.add_flag("--yardstick", options.yardstick, "Also run hash-then-scan, which knows only the Tidewater shape")
       ->excludes("--lag", "--copies");
   CLI11_PARSE(app, argc, argv);

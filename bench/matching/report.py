@@ -8,22 +8,25 @@ from statistics import median
 cases = defaultdict(list)
 for run in map(json.loads, open(sys.argv[1])):
     if run["case"] != "machine":
-        cases[run["case"], run["shape"], run["batch"], run["lag"], run["filters"]].append(run)
+        cases[run["case"], run["shape"], run["batch"], run["lag"], run["filters"], run["kernels"]].append(run)
 
 
 def middle(runs, field):
     return median(run[field] for run in runs)
 
 
-print("case    shape         batch  lag  filters  matches  ns/event (range)     ns/change  slowest µs (repeatable)")
-for (case, shape, batch, lag, filters), runs in cases.items():
-    times = [run["event_ns"] for run in runs]
-    note = ""
+# "Least" counts each operation at its quickest in any run, which leaves out most of what other processes did.
+print("case    shape             kernels  batch  lag  filters  matches  ns/event (least)  ns/change (least)  slowest µs")
+for (case, shape, batch, lag, filters, kernels), runs in cases.items():
+    event, least, note = middle(runs, "event_ns"), runs[-1]["least_event_ns"], ""
     if "scan_event_ns" in runs[0]:
-        note = f"{middle(runs, 'scan_event_ns') / median(times):.1f}x as fast as hash-then-scan"
+        note = f"{middle(runs, 'scan_event_ns') / event:.1f}x as fast as hash-then-scan"
+    elif case == "pauses":
+        note = f"{max(run['slowest_load_us'] for run in runs)} while loading"
     elif case == "growth" and filters > 20000:
-        note = f"grew {median(times) / middle(cases[case, shape, batch, lag, 20000], 'event_ns'):.1f}x"
-    spread = f"({min(times)}-{max(times)})"
-    slowest = f"{max(run['slowest_us'] for run in runs)} ({runs[-1]['slowest_repeatable_us']})"
-    print(f"{case:8}{shape:14}{batch:5}{lag:5}{filters:9}{runs[0]['matches']:9}{median(times):10} {spread:14}"
-          f"{middle(runs, 'change_ns'):6}  {slowest:14}{note}")
+        small = cases[case, shape, batch, lag, 20000, kernels]
+        note = f"grew {event / middle(small, 'event_ns'):.1f}x ({least / small[-1]['least_event_ns']:.1f}x)"
+    events = f"{event} ({least})"
+    changes = f"{middle(runs, 'change_ns')} ({runs[-1]['least_change_ns']})"
+    print(f"{case:8}{shape:18}{kernels:9}{batch:5}{lag:5}{filters:9}{runs[0]['matches']:9}{events:>18}{changes:>19}"
+          f"{max(run['slowest_us'] for run in runs):12}  {note}")

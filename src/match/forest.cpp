@@ -72,6 +72,15 @@ Odds Forest::odds_with(const Tree& tree, Geometry& geometry, const Row& row) {
   return odds;
 }
 
+// Equally good children take turns. If one took every row, it would split for ever while the others dwindled.
+std::size_t Forest::choose_child(const Tree& tree, Geometry& geometry, Node& node, const Row& row) {
+  unsigned best = kernels_.best_children(node, row, odds_with(tree, geometry, row));
+  if (best & (best - 1))
+    for (unsigned skipped = (++ties_ * 0x9e3779b9 >> 16) * count_lanes(best) >> 16; skipped > 0; --skipped)
+      best &= best - 1;
+  return best ? std::countr_zero(best) : 0;
+}
+
 // Starts from a suggested leaf or its parent if the row fits inside, and otherwise from the root. Stretches the bounds
 // on the way down, so that nothing has to be fixed on the way back.
 void Forest::descend(std::span<Descent> descents, Geometry& geometry, const Row& row) {
@@ -88,7 +97,7 @@ void Forest::descend(std::span<Descent> descents, Geometry& geometry, const Row&
     for (auto& [tree, beside, node, overwrote] : descents) {
       if (is_leaf(node)) continue;
       Node& inner = at(node);
-      const std::size_t lane = kernels_.choose_child(inner, row, odds_with(*tree, geometry, row));
+      const std::size_t lane = choose_child(*tree, geometry, inner, row);
       prefetch_node(pool_, node = inner.links()[lane], columns);
       for (std::size_t c = 0; c < columns; ++c) inner.column(c)[lane] = std::min(inner.column(c)[lane], row[c]);
       moved = true;

@@ -47,6 +47,7 @@ class Forest {
 
   bool is_worth_trying(const Descent& descent, Geometry& geometry, const Row& row, std::uint32_t like);
   Odds odds_with(const Tree& tree, Geometry& geometry, const Row& row);
+  std::size_t choose_child(const Tree& tree, Geometry& geometry, Node& node, const Row& row);
   void descend(std::span<Descent> descents, Geometry& geometry, const Row& row);
   void overwrite(Tree& tree, Node& leaf, std::uint32_t handle, const Lane& lane);
   void add_lane(Tree& tree, Geometry& geometry, Node& node, const Lane& lane);
@@ -61,7 +62,7 @@ class Forest {
   Pool& pool_;
   Records& records_;
   const Kernels& kernels_;
-  std::uint32_t suggestions_ = 0;
+  std::uint32_t suggestions_ = 0, ties_ = 0;
 };
 
 }  // namespace weir::match

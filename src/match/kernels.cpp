@@ -82,7 +82,7 @@ void collect(std::span<const Hit* const> hits, std::uint32_t* links) {
 // An event that enters a child pays for the new row, and one that enters only because the child was stretched pays for
 // all the rows that were there before. Overstating those keeps siblings from creeping over each other.
 template <class Isa>
-std::size_t choose_child(Node& node, const Row& row, const Odds& odds) {
+unsigned best_children(Node& node, const Row& row, const Odds& odds) {
   using Vector = typename Isa::Vector;
   constexpr double kRowsBefore = 10'000;
   constexpr std::size_t kWidth = sizeof(Vector) / sizeof(double);
@@ -107,7 +107,7 @@ std::size_t choose_child(Node& node, const Row& row, const Odds& odds) {
   unsigned best = 0;
   for (std::size_t lane = 0; lane < kFanout; lane += 2)
     best |= _mm_movemask_pd(_mm_cmpeq_pd(_mm_loadu_pd(&costs[lane]), _mm_set1_pd(least))) << lane;
-  return std::countr_zero(best & ((1u << node.count) - 1)) % kFanout;
+  return best & ((1u << node.count) - 1);
 }
 
 // `flatten` compiles the whole of a template for the caller's instruction set.
@@ -116,15 +116,15 @@ std::size_t choose_child(Node& node, const Row& row, const Odds& odds) {
   [[gnu::target(features), gnu::flatten]] void collect_##Isa(std::span<const Hit* const> hits, std::uint32_t* links) { \
     collect<Isa>(hits, links);                                                                                         \
   }                                                                                                                    \
-  [[gnu::target(features), gnu::flatten]] std::size_t choose_##Isa(Node& node, const Row& row, const Odds& odds) {     \
-    return choose_child<Isa>(node, row, odds);                                                                         \
+  [[gnu::target(features), gnu::flatten]] unsigned choose_##Isa(Node& node, const Row& row, const Odds& odds) {        \
+    return best_children<Isa>(node, row, odds);                                                                        \
   }
 WEIR_KERNELS(Avx2, "avx2,bmi,bmi2,popcnt")
 WEIR_KERNELS(Avx512, "avx512f,bmi,bmi2,popcnt")
 
 constexpr Kernels kKernels[] = {{"avx512", search_Avx512, collect_Avx512, choose_Avx512},
                                 {"avx2", search_Avx2, collect_Avx2, choose_Avx2},
-                                {"sse2", search<Sse2>, collect<Sse2>, choose_child<Sse2>}};
+                                {"sse2", search<Sse2>, collect<Sse2>, best_children<Sse2>}};
 
 }  // namespace
 

@@ -24,13 +24,6 @@ struct Visit {
   std::uint32_t probe;
 };
 
-/// Not std::popcount, which is a call unless the whole program may assume the instruction.
-inline unsigned count_lanes(unsigned lanes) {
-  lanes -= lanes >> 1 & 0x5555;
-  lanes = (lanes & 0x3333) + (lanes >> 2 & 0x3333);
-  return ((lanes + (lanes >> 4)) & 0x0f0f) * 0x0101 >> 8 & 0xff;
-}
-
 /// A leaf in which some rows accept an event, as far as floats can tell.
 struct Hit {
   const std::uint32_t* links;
@@ -53,8 +46,8 @@ struct Kernels {
   void (*search)(const Pool& pool, Search& search);
   /// Writes out the links of each hit's lanes, and up to kFanout words of rubbish after them.
   void (*collect)(std::span<const Hit* const> hits, std::uint32_t* links);
-  /// The child of an inner node in which a new row would cost events least.
-  std::size_t (*choose_child)(Node& node, const Row& row, const Odds& odds);
+  /// The lanes of an inner node in whose children a new row would cost events least. None, if the costs overflow.
+  unsigned (*best_children)(Node& node, const Row& row, const Odds& odds);
 };
 
 /// Those that this processor can run, fastest first.

@@ -7,6 +7,29 @@
 
 namespace weir::match {
 
+namespace {
+
+constexpr std::size_t kChecksApart = 4;
+
+/// Those of a leaf's `lanes` that turn out not to accept the event when bounds and values are doubles again.
+unsigned lanes_failing(const float* bounds, const Probe& probe, unsigned lanes) {
+  const std::size_t columns = probe.columns, capacity = probe.capacity;
+  std::array<double, kMaxColumns> values;
+  for (std::size_t c = 0; c < columns; ++c)
+    values[c] = (*probe.layout->positions[c])->exact[probe.event] * probe.layout->signs[c];
+  unsigned failing = 0;
+  for (; lanes; lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    const Residual* residuals = residuals_of(bounds, columns, capacity, lane);
+    bool fails = false;
+    for (std::size_t c = 0; c < columns; ++c) fails |= restored(bounds[c * capacity + lane], residuals[c]) > values[c];
+    failing |= fails << lane;
+  }
+  return failing;
+}
+
+}  // namespace
+
 void Lookup::match(std::span<const Bytes> events, Matches& matches) {
   count_ = events.size();
   std::ranges::copy(events, events_.begin());
@@ -51,19 +74,22 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches) {
 
 // Every event comes to these gates, so they take four at a time.
 void Lookup::probe_unkeyed(Bucket& bucket) {
-  static_assert(Matches::kMostEvents <= 64);
   for (const Tree& tree : bucket.trees()) {
     const Layout& layout = catalog_[tree.layout];
-    std::uint64_t open = 0;
-    for (std::size_t first = 0; first < count_; first += 4) {
-      __m128 passed = _mm_castsi128_ps(_mm_set1_epi8(-1));
-      for (std::size_t c = 0; c < kGateColumns; ++c) {
-        const __m128 values = _mm_load_ps(&(*layout.positions[c])->rounded[first]) * layout.signs[c];
-        passed = _mm_and_ps(passed, _mm_cmple_ps(_mm_set1_ps(tree.gate[c]), values));
+    for (std::size_t base = 0; base < count_; base += 32) {
+      const std::size_t count = std::min<std::size_t>(32, count_ - base);
+      std::uint64_t open = 0;
+      for (std::size_t first = 0; first < count; first += 4) {
+        __m128 passed = _mm_castsi128_ps(_mm_set1_epi8(-1));
+#pragma GCC unroll 4
+        for (std::size_t c = 0; c < kGateColumns; ++c) {
+          const __m128 values = _mm_load_ps(&(*layout.positions[c])->rounded[base + first]) * layout.signs[c];
+          passed = _mm_and_ps(passed, _mm_cmple_ps(_mm_set1_ps(tree.gate[c]), values));
+        }
+        open |= std::uint64_t(_mm_movemask_ps(passed)) << first;
       }
-      open |= std::uint64_t(_mm_movemask_ps(passed)) << first;
+      for (open &= (1ull << count) - 1; open; open &= open - 1) probe(tree, base + std::countr_zero(open));
     }
-    for (; open && std::size_t(std::countr_zero(open)) < count_; open &= open - 1) probe(tree, std::countr_zero(open));
   }
 }
 
@@ -83,25 +109,14 @@ void Lookup::break_ties() {
   Hit **first = hits_.room(search_.hits.size()), **end = first;
   for (Hit& hit : search_.hits) *end = &hit, end += hit.tied != 0;
 
-  const auto for_each_tie = [&](auto act) {
-    for (Hit* hit : std::span(first, end)) {
-      const Probe& probe = search_.probes[hit->visit.probe];
-      const float* columns = columns_of(pool_, hit->visit.node);
-      for (unsigned rest = hit->tied; rest; rest &= rest - 1) {
-        const int lane = std::countr_zero(rest);
-        act(*hit, probe, lane, columns + lane, residuals_of(columns, probe.columns, probe.capacity, lane));
-      }
-    }
-  };
-  for_each_tie([](Hit&, const Probe&, int, const float*, const Residual* residuals) { prefetch_line(residuals); });
-  for_each_tie([](Hit& hit, const Probe& probe, int lane, const float* bounds, const Residual* residuals) {
-    bool failed = false;
-    for (std::size_t c = 0; c < probe.columns; ++c) {
-      const double value = (*probe.layout->positions[c])->exact[probe.event] * probe.layout->signs[c];
-      failed |= restored(bounds[c * probe.capacity], residuals[c]) > value;
-    }
-    hit.lanes &= ~(failed << lane);
-  });
+  for (const Hit* hit : std::span(first, end)) {
+    const Probe& probe = search_.probes[hit->visit.probe];
+    const float* bounds = columns_of(pool_, hit->visit.node);
+    for (const int lane : {std::countr_zero(hit->tied), 15 - std::countl_zero(hit->tied)})
+      prefetch_line(residuals_of(bounds, probe.columns, probe.capacity, lane));
+  }
+  for (Hit* hit : std::span(first, end))
+    hit->lanes &= ~lanes_failing(columns_of(pool_, hit->visit.node), search_.probes[hit->visit.probe], hit->tied);
 }
 
 // Sorts the hits by event, by counting.
@@ -121,21 +136,32 @@ void Lookup::collect(Matches& matches) {
   matches.tags_.commit_to(tags + matches.starts_[count_]);
 }
 
+// A check waits for its record, then for the start of its filter, and then for the program. Each is begun some checks
+// after the one before. Places before the first wrap round, and so fall outside the span.
+void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step) {
+  if (step < handles.size()) records_.prefetch(handles[step]);
+  if ((step -= kChecksApart) < handles.size()) records_[handles[step]].check.prefetch();
+  if ((step -= kChecksApart) < handles.size()) records_[handles[step]].check.prefetch_program();
+}
+
 // Among the tags are the handles of doubtful entries. Each gives way to its tag, or to nothing.
 void Lookup::settle_doubts(Matches& matches) {
   Scratch<std::uint32_t>& tags = matches.tags_;
   if (std::accumulate(tags.begin(), tags.end(), 0u, std::bit_or()) < Entry::kDoubtful) return;
   std::uint32_t *first = doubtful_.room(tags.size()), *end = first;
   for (const std::uint32_t link : tags) *end = link - Entry::kDoubtful, end += link >= Entry::kDoubtful;
-  for (const std::uint32_t handle : std::span(first, end)) prefetch_line(&records_[handle]);
-  for (const std::uint32_t handle : std::span(first, end)) records_[handle].check.prefetch();
+  const std::span<const std::uint32_t> handles(first, end);
+  for (std::size_t step = 0; step < 3 * kChecksApart; ++step) prefetch_checks(handles, step);
 
   std::size_t from = 0, to = 0;
   for (std::size_t event = 0; event < count_; ++event) {
     for (end = first; from < matches.starts_[event + 1]; ++from) {
       if (tags[from] < Entry::kDoubtful) {
         tags[to++] = tags[from];
-      } else if (Record& record = records_[*end++]; !record.settled) {
+        continue;
+      }
+      prefetch_checks(handles, end - handles.data() + 3 * kChecksApart);
+      if (Record& record = records_[*end++]; !record.settled) {
         record.settled = true;
         if (!record.checked || record.check.accepts(events_[event])) tags[to++] = record.tag;
       }

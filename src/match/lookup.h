@@ -26,6 +26,7 @@ class Lookup {
   void probe(const Tree& tree, std::size_t event);
   void break_ties();
   void collect(Matches& matches);
+  void prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step);
   void settle_doubts(Matches& matches);
 
   const Pool& pool_;

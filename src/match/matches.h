@@ -15,7 +15,7 @@ class Lookup;
 /// The tags that each of a group of events matched.
 class Matches {
  public:
-  static constexpr std::size_t kMostEvents = 64;
+  static constexpr std::size_t kMostEvents = 128;
   using Tags = std::span<const std::uint32_t>;
 
   Tags operator[](std::size_t event) const {

@@ -14,6 +14,13 @@ inline constexpr std::size_t kFanout = 16, kGateColumns = 4;
 /// Fails every comparison, so that a search need not know how many lanes are in use.
 inline constexpr float kUnusedLane = std::numeric_limits<float>::quiet_NaN();
 
+/// Not std::popcount, which is a call unless the whole program may assume the instruction.
+inline unsigned count_lanes(unsigned lanes) {
+  lanes -= lanes >> 1 & 0x5555;
+  lanes = (lanes & 0x3333) + (lanes >> 2 & 0x3333);
+  return ((lanes + (lanes >> 4)) & 0x0f0f) * 0x0101 >> 8 & 0xff;
+}
+
 using LayoutId = std::uint32_t;
 
 /// The line at which a node's columns begin, and below that a bit that is set for a leaf. Zero is no node.

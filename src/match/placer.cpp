@@ -28,6 +28,7 @@ void Placer::prefetch_around(Node& leaf) {
 // Each pass waits for what the one before asked for.
 void Placer::prefetch(std::span<const std::uint32_t> handles) {
   constexpr std::size_t kMostRows = 64;
+  records_.prefetch_next_free();
   for (const std::uint32_t handle : handles) records_.prefetch(handle);
   for (const std::uint32_t handle : handles)
     if (records_.is_live(handle)) records_[handle].prefetch_leaves();
@@ -71,7 +72,7 @@ bool Placer::place_rows(std::uint32_t handle, const Term& term, bool doubtful, L
   const std::span<const Key> keys = plan_.keys;
   const std::size_t rows = keys.size() * plan_.rows.size();
   doubtful |= !plan_.exact || plan_.may_repeat || rows > kMostRowsSearched || record.tag >= Entry::kDoubtful;
-  record.reserve(record.leaves().size() + rows);
+  record.reserve(record.leaves().size() + rows, pool_);
   for (const ExactRow& row : plan_.rows) {
     Lane lane{row, doubtful ? Entry::doubtful(handle, 0) : Entry::sure(record.tag, handle)};
     for (std::size_t i = 0; i < keys.size(); i += Forest::kTogether)
@@ -134,6 +135,7 @@ void Placer::erase_row(std::uint32_t handle, Node& leaf) {
 }
 
 void Placer::transfer(std::uint32_t from, std::uint32_t to) {
+  records_[to].drop_leaves(pool_);
   records_[to].take(records_[from]);
   for (const NodeId id : records_[to].leaves()) {
     Node& leaf = node_at(pool_, id);

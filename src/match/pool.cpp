@@ -8,11 +8,12 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/warm_memory.h"
 
 namespace weir::match {
 
 Pool::~Pool() {
-  for (char* chunk : chunks_) ::operator delete (chunk, std::align_val_t{kLineBytes});
+  for (char* chunk : chunks_) ::operator delete(chunk, kWarmBlockAlignment);
 }
 
 Pool::Line Pool::allocate(std::size_t lines) {
@@ -38,11 +39,14 @@ void Pool::free(Line first, std::size_t lines) {
 
 // The first few are small, as most indexes are.
 void Pool::add_chunk(std::size_t at_least) {
+  static_assert(kChunkLines * kLineBytes == kWarmBlockBytes && std::align_val_t{kLineBytes} == kWarmBlockAlignment);
   WEIR_CHECK(chunks_.size() < (1u << 31) / kChunkLines);
   left_ = chunk_lines_ = std::clamp(2 * chunk_lines_, std::bit_ceil(at_least), kChunkLines);
   next_ = chunks_.size() * kChunkLines;
-  chunks_.push_back(static_cast<char*>(::operator new (left_* kLineBytes, std::align_val_t{kLineBytes})));
-  ASAN_POISON_MEMORY_REGION(chunks_.back(), left_ * kLineBytes);
+  const std::size_t bytes = left_ * kLineBytes;
+  chunks_.push_back(
+      static_cast<char*>(bytes == kWarmBlockBytes ? take_warm_block() : ::operator new(bytes, kWarmBlockAlignment)));
+  ASAN_POISON_MEMORY_REGION(chunks_.back(), bytes);
 }
 
 }  // namespace weir::match

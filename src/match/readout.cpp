@@ -56,7 +56,8 @@ void Readout::sight_attributes() {
 Positions& Readout::lend_positions(Axis& axis) {
   if (positions_.size() == axes_.size()) positions_.push_back(std::make_unique<Positions>());
   Positions& positions = *positions_[axes_.size()];
-  positions.rounded = axis.absent()->rounded;
+  for (std::size_t first = 0; first < events_.size(); first += 4)
+    std::memcpy(&positions.rounded[first], axis.absent()->rounded.data(), 4 * sizeof(float));
   if (axis.dimension.facet == Facet::presence) std::fill_n(positions.exact.begin(), events_.size(), 0);
   axis.positions = &positions;
   axes_.push_back(&axis);

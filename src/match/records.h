@@ -18,23 +18,28 @@ class alignas(32) Record {
  public:
   Record() = default;
   Record(const Record&) = delete;
-  ~Record() { drop_leaves(); }
 
   /// Where each row is, or zero if it was overwritten.
-  std::span<NodeId> leaves() { return has_many() ? std::span(many_ + kHead, many_[0]) : std::span(few_, count_); }
+  std::span<NodeId> leaves() { return has_many() ? std::span(many_ + kHead, many_[kSize]) : std::span(few_, count_); }
   void prefetch_leaves() const { prefetch_line(has_many() ? many_ : few_); }
 
-  void reserve(std::size_t rows) {
-    if (rows <= (has_many() ? many_[1] : std::size(few_))) return;
-    auto* larger = new NodeId[kHead + rows];
-    larger[0] = leaves().size(), larger[1] = rows;
+  void reserve(std::size_t rows, Pool& pool) {
+    if (rows <= (has_many() ? many_[kCapacity] : std::size(few_))) return;
+    const std::size_t lines = Pool::lines_for((kHead + rows) * sizeof(NodeId));
+    const Pool::Line line = lines * Pool::kLineBytes <= Pool::kMaxBlockBytes ? pool.allocate(lines) : 0;
+    NodeId* larger = line ? reinterpret_cast<NodeId*>(pool[line]) : new NodeId[lines * kWordsInALine];
+    larger[kSize] = leaves().size(), larger[kCapacity] = lines * kWordsInALine - kHead, larger[kLine] = line;
     std::ranges::copy(leaves(), larger + kHead);
-    drop_leaves();
+    drop_leaves(pool);
     many_ = larger, count_ = kMany;
   }
+  void drop_leaves(Pool& pool) {
+    if (has_many()) many_[kLine] ? pool.free(many_[kLine], (kHead + many_[kCapacity]) / kWordsInALine) : delete[] many_;
+    count_ = 0;
+  }
   /// Room must have been reserved.
-  void push(NodeId leaf) { (has_many() ? many_[kHead + many_[0]++] : few_[count_++]) = leaf; }
-  NodeId pop() { return has_many() ? many_[kHead + --many_[0]] : few_[--count_]; }
+  void push(NodeId leaf) { (has_many() ? many_[kHead + many_[kSize]++] : few_[count_++]) = leaf; }
+  NodeId pop() { return has_many() ? many_[kHead + --many_[kSize]] : few_[--count_]; }
 
   void moved(Entry entry, NodeId from, NodeId to) {
     const std::span<NodeId> all = leaves();
@@ -42,9 +47,8 @@ class alignas(32) Record {
     (is_placed ? all[entry.place()] : *std::ranges::find(all, from)) = to;
   }
 
-  /// Takes all that `other` has, in place of no leaves at all.
+  /// Takes all that `other` has, once this record has dropped its own leaves.
   void take(Record& other) {
-    drop_leaves();
     check = std::move(other.check), tag = other.tag, checked = other.checked;
     other.has_many() ? void(many_ = other.many_) : void(std::ranges::copy(other.few_, few_));
     count_ = std::exchange(other.count_, 0);
@@ -56,17 +60,16 @@ class alignas(32) Record {
   bool settled = false;  ///< Already judged for the event being matched.
 
  private:
-  static constexpr std::uint8_t kMany = 255, kHead = 2;
+  static constexpr std::uint8_t kMany = 255, kWordsInALine = Pool::kLineBytes / sizeof(NodeId);
+  /// The words that `many_` begins with. Its line is zero if it is too large for the pool.
+  enum : std::size_t { kSize, kCapacity, kLine, kHead };
 
   bool has_many() const { return count_ == kMany; }
-  void drop_leaves() {
-    if (has_many()) delete[] many_;
-  }
 
   std::uint8_t count_ = 0;
   union {
     NodeId few_[2] = {};
-    NodeId* many_;  ///< Begins with its size and its capacity.
+    NodeId* many_;
   };
 };
 
@@ -78,6 +81,7 @@ class Records {
   explicit Records(Pool& pool) : pool_(pool) {}
   Records(const Records&) = delete;
   ~Records() {
+    for (std::uint32_t handle = 0; handle < issued_; ++handle) (*this)[handle].drop_leaves(pool_);
     for (Record* chunk : chunks_) std::destroy_n(chunk, kChunk);
   }
 
@@ -88,17 +92,21 @@ class Records {
     if (handle < issued_) prefetch_line(&(*this)[handle]);
   }
 
+  void prefetch_next_free() { prefetch(first_free_); }
+
   std::uint32_t acquire(std::uint32_t tag) {
     const bool reused = live_++ < issued_;
     const std::uint32_t handle = reused ? first_free_ : issue();
     Record& record = (*this)[handle];
     first_free_ = std::exchange(record.tag, tag);
     record.live = true;
+    prefetch(first_free_);
     return handle;
   }
 
   void release(std::uint32_t handle) {
     Record& record = (*this)[handle];
+    record.drop_leaves(pool_);
     std::construct_at((std::destroy_at(&record), &record));
     record.tag = std::exchange(first_free_, handle);
     --live_;

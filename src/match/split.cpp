@@ -8,6 +8,9 @@ namespace {
 
 constexpr std::size_t kRows = std::tuple_size_v<Overflow>, kSmallestPart = 6;
 
+/// The most even first, so that those win ties.
+constexpr std::size_t kSizes[] = {8, 9, 7, 10, kSmallestPart, kRows - kSmallestPart};
+
 using Order = std::array<std::uint8_t, kRows>;
 using Costs = std::array<double, kRows>;
 
@@ -17,10 +20,13 @@ Order order_by(const Overflow& rows, std::size_t column) {
   for (std::size_t i = 0; i < kRows; ++i) bounds[i] = rows[i].row.rounded[column];
   Order order;
   for (std::size_t i = 0; i < kRows; ++i) {
-    std::size_t rank = 0;
-    for (std::size_t j = 0; j < i; ++j) rank += bounds[j] <= bounds[i];
-    for (std::size_t j = i + 1; j < kRows; ++j) rank += bounds[j] < bounds[i];
-    order[rank] = i;
+    unsigned below = 0, equal = 0;
+    for (std::size_t first = 0; first < kFanout; first += 4) {
+      const __m128 others = _mm_loadu_ps(&bounds[first]), own = _mm_set1_ps(bounds[i]);
+      below |= _mm_movemask_ps(_mm_cmplt_ps(others, own)) << first;
+      equal |= _mm_movemask_ps(_mm_cmpeq_ps(others, own)) << first;
+    }
+    order[count_lanes(below | (equal & ((1u << i) - 1))) + (bounds.back() < bounds[i])] = i;
   }
   return order;
 }
@@ -48,7 +54,7 @@ unsigned choose_split(const Overflow& rows, const Odds& odds) {
   for (std::size_t column = 0; column < odds.geometry.bounded(); ++column) {
     const Order order = order_by(rows, column);
     const Costs front = part_costs(rows, order.begin(), odds), back = part_costs(rows, order.rbegin(), odds);
-    for (std::size_t size = kSmallestPart; size <= kRows - kSmallestPart; ++size)
+    for (const std::size_t size : kSizes)
       if (const double cost = front[size] + back[kRows - size]; cost < best_cost)
         best_cost = cost, best_order = order, best_size = size;
   }
