@@ -14,8 +14,10 @@ const Registry::Session* Registry::find(std::string_view name) const {
 }
 
 void Registry::apply(const Claimed& note) {
-  auto [found, is_new] =
-      sessions_.try_emplace(note.session, Session{note.session, std::string(note.name), 0, note.tie, note.entitlement});
+  auto [found, is_new] = sessions_.try_emplace(
+      note.session,
+      Session{
+          .number = note.session, .name = std::string(note.name), .tie = note.tie, .entitlement = note.entitlement});
   Session& session = found->second;
   if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
   // A new process numbers its changes from one again.
@@ -48,7 +50,7 @@ void Registry::prefetch_sessions(Bytes notes) {
     if (last && note.starts_with(static_cast<char>(Note::put))) changed.push_back(std::exchange(last, nullptr));
     wire::dispatch<Reached>(note, [&](const Reached& reached) {
       if (const auto found = by_number_.find(reached.session); found != by_number_.end())
-        prefetch(last = found->second, sizeof(Session));
+        prefetch(last = found->second, sizeof(Cut) + sizeof(Outcomes) + sizeof(Selectors));
     });
   }
   for (const Session* session : changed) session->selectors.prefetch();

@@ -20,15 +20,17 @@ class Registry : public Machine {
   using Number = std::uint32_t;
 
   struct Session {
+    // What a change touches comes first.
+    Cut cursor;  ///< Null until its first change: before that it is owed nothing.
+    Outcomes outcomes;
+    Selectors selectors;
+
     Number number = 0;
     std::string name;
     std::uint64_t instance = 0;
     std::uint64_t tie = 0;          ///< The revision of the directory's tie from the name to this group.
     std::uint64_t entitlement = 0;  ///< The version of its firm's entitlement under which it was made.
     Code ended = Code::ok;          ///< If not ok, this is a tombstone, kept so that the gap can never pass unnoticed.
-    Cut cursor;                     ///< Null until its first change: before that it is owed nothing.
-    Outcomes outcomes;
-    Selectors selectors;
   };
 
   enum class Note : std::uint8_t { claimed = 1, at, reached, put, removed, refused, took, ended, erased };

@@ -5,8 +5,9 @@
 namespace weir {
 namespace {
 
-/// A block has room for this part more than it holds. Each change then pays for moving about four records.
-constexpr std::size_t kSpareShare = 4;
+/// A block is made with room for a third more than it holds, and kept while it has room for an eighth. A change so pays
+/// for moving a few records, and a session whose filters only change stays where it is.
+constexpr std::size_t kSpareShare = 3, kLeastSpareShare = 8;
 
 struct Record {
   wire::SubscriptionId id;
@@ -47,7 +48,7 @@ Selectors::Iterator& Selectors::Iterator::operator++() {
 void Selectors::append(wire::SubscriptionId id, std::optional<Bytes> selector) {
   const Bytes text = selector.value_or(Bytes{});
   const std::size_t most = 2 * kMaxVarintBytes + text.size();
-  if (block_.capacity - block_.used < most) block_ = rewritten(most);
+  if (block_.capacity - block_.used < most) rewrite(most);
   char* to = store_varint(store_varint(block_.bytes.get() + block_.used, zigzag(id)), selector ? text.size() + 1 : 0);
   block_.used = std::copy(text.begin(), text.end(), to) - block_.bytes.get();
 }
@@ -59,22 +60,20 @@ std::optional<Bytes> Selectors::find(wire::SubscriptionId id) const {
 }
 
 const Selectors::Block& Selectors::tidy() const {
-  if (block_.sorted < block_.used) block_ = rewritten(0);
+  if (block_.sorted < block_.used) rewrite(0);
   return block_;
 }
 
-Selectors::Block Selectors::rewritten(std::size_t room) const {
+void Selectors::rewrite(std::size_t room) const {
   weir::prefetch(block_.bytes.get(), std::min<std::size_t>(block_.used, 16 << 10));
   const std::vector<Record> news = latest_of(block_.records().substr(block_.sorted));
-  Block block;
-  std::vector<Bytes> runs;
-  runs.reserve(2 * news.size() + 1);
+  Buffer kept;
+  kept.room(block_.used);
+  block_.count = block_.text_bytes = 0;
   const auto keep = [&](const Record& record) {
     if (!record.selector) return;
-    ++block.count, block.used += record.whole.size(), block.text_bytes += record.selector->size();
-    if (runs.empty() || runs.back().data() + runs.back().size() != record.whole.data())
-      return runs.push_back(record.whole);
-    runs.back() = Bytes(runs.back().data(), runs.back().size() + record.whole.size());
+    kept.append(record.whole);
+    ++block_.count, block_.text_bytes += record.selector->size();
   };
   auto next = news.begin();
   for (Reader in(block_.records().substr(0, block_.sorted)); !in.empty();) {
@@ -84,12 +83,13 @@ Selectors::Block Selectors::rewritten(std::size_t room) const {
   }
   std::for_each(next, news.end(), keep);
 
-  block.sorted = block.used;
-  block.capacity = block.used + block.used / kSpareShare + room;
-  block.bytes = std::make_unique_for_overwrite<char[]>(block.capacity);
-  char* to = block.bytes.get();
-  for (const Bytes run : runs) to = std::copy(run.begin(), run.end(), to);
-  return block;
+  const std::size_t size = block_.used = block_.sorted = kept.size();
+  const std::size_t least = room ? size + size / kLeastSpareShare + room : size;
+  if (block_.capacity < least || block_.capacity > 2 * least) {
+    block_.capacity = size + size / kSpareShare + room;
+    block_.bytes = std::make_unique_for_overwrite<char[]>(block_.capacity);
+  }
+  std::ranges::copy(kept.view(), block_.bytes.get());
 }
 
 }  // namespace weir

@@ -55,7 +55,8 @@ class Selectors {
 
   void append(wire::SubscriptionId id, std::optional<Bytes> selector);
   const Block& tidy() const;
-  Block rewritten(std::size_t room) const;
+  /// Leaves only the records that count, and at least that much room.
+  void rewrite(std::size_t room) const;
 
   mutable Block block_;
 };
