@@ -41,7 +41,8 @@ void Inlet::open(Seat seat, const wire::Open& open, Account* account) {
   append();  // So that the ledger is up to date.
 
   const Ledger::Publisher* known = ledger_.find(open.name);
-  if (open.resuming && (!known || known->instance != open.instance)) {
+  // If it has had more answers than we gave, it was fenced out, and a late copy of its first Open took the name back.
+  if (open.resuming && (!known || known->instance != open.instance || open.answered > known->outcomes.taken)) {
     const Error why = known ? Error{Code::fenced, "another process is publishing under this name"}
                             : Error{Code::data_lost, "the stream that held this publisher was lost"};
     // A deposed primary would come to the same conclusion wrongly, so we first prove that we are not one.
