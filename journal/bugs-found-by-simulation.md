@@ -49,6 +49,8 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | 1010737 | A log that had been reported whole waited for an operator after one more crash | When etcd came back, the primary swapped its backup for a recruit that had silently died meanwhile | The recruit must answer once more first, and until the swap the log is not called settled |
 | 2016186 | With etcd down, changes were never answered | A relay needed a replay from a stream whose primary it had not heard of, and only etcd could tell it | When etcd does not answer, ask the log's likely holders |
 | 2053642 | With etcd down, a session never opened | Just after a hand-over the new backup lost its link, and proposed a takeover because etcd had answered a moment before it went | Only a read begun since the recruit was enlisted counts |
+| 4090036, 4096830 | A new log was never founded | The fix above, at first, wanted a new read for every try, and founders took one recruit from each other faster than that | Only the first try counts |
+| 4088465 | A fenced publisher was told `protocol_error` | A late copy of its first Open had taken the name back, with its count at zero | More answers than were given means `fenced` |
 | A story | `weir recover` said that all was well, and did nothing | A broker that had never held the log forgot the order when it learned the placement | Read the placement first |
 
 ## Where the simulator was wrong
@@ -76,6 +78,11 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | `20403fd` | 1 to 100,000 | 11. One was seed 57201. Four were repeats after a clean close (three were traced, all to the power cut above). Six were a log or a catch-up that was stuck: seeds 15541 and 18153, and four that looked the same |
 | `3154e5a` | 1 to 100,000 | 1: seed 84793, the simulator's own fault |
 | `9e95a12` and later | | See [the final check](final-check.md) |
+| Just before `ad0ee93` | 2,000,001 to 2,100,000 | 4: seeds 2016186 and 2053642 above, and two clients that knew no living broker |
+| `7e81e8b` | 4,000,001 to 4,100,000 | 4: seeds 4088465, 4090036 and 4096830 above, and one such client |
+
+Those clients (seeds 2056306, 2084599, 4074215) knew only two founders, and both were down. Brokers that join are named to a
+client only when it connects. That is [a limit](../docs/promises.md#the-limits), and the simulator does not excuse it.
 
 The second took 78 minutes of CPU on a busy machine, 47 ms a seed. It simulated 290 hours, 2.1 million takeovers and 34 million
 events, and insisted on 31 million deliveries. Its tally of rare paths is in `bench/results/simulation-100000-seeds.txt`. In

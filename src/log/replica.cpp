@@ -92,7 +92,8 @@ void Replica::enlist(BrokerId candidate) {
   const Link link = peers_.reach(candidate);
   if (!link) return;
   recruit_ = std::make_unique<Follower>(copy_, link, placement_, forced_era_.has_value());
-  enlisted_at_ = context_.now;
+  // Only the first try, or two brokers that keep taking one recruit from each other would never have read in time.
+  if (enlisted_at_ < since_) enlisted_at_ = context_.now;
 }
 
 void Replica::enlist_stand_in() {
