@@ -67,6 +67,27 @@ class EventLoopTest : public testing::Test, public Protocol {
   std::map<ConnectionId, std::vector<std::string>> frames;
 };
 
+TEST_F(EventLoopTest, TheCourierKeepsOrderWhenSocketsFillAndClose) {
+  start({.client_pace = 0us, .courier_writes = 1});
+  std::vector<std::pair<ConnectionId, ConnectionId>> pairs;
+  for (int n = 0; n < 4; ++n) pairs.push_back(connect());
+  std::mt19937 random(1);
+  std::vector<std::string> sent;
+  for (int round = 0; round < 300; ++round) {
+    sent.emplace_back(1 + random() % 200'000, 'a' + round % 26);
+    for (const auto& [reader, writer] : pairs) network().output(writer).append(framed(sent.back()));
+    network().pause_input(pairs[0].first, round % 100 < 80);
+    if (round == 150) network().close(pairs[3].second);
+    if (round == 200) network().close(pairs[2].first);
+    turn();
+  }
+  for (const int kept : {0, 1}) {
+    ASSERT_TRUE(run_until([&] { return frames[pairs[kept].first].size() == sent.size(); }));
+    EXPECT_TRUE(frames[pairs[kept].first] == sent);
+  }
+  EXPECT_TRUE(run_until([&] { return closed.contains(pairs[3].first) && closed.contains(pairs[2].second); }));
+}
+
 TEST_F(EventLoopTest, FramesOfAnySizeArriveWholeAndInOrderThroughPauses) {
   start();
   const ConnectionId out = network().dial(address.text());

@@ -14,7 +14,9 @@ constexpr std::size_t kShortRemainderBytes = 32 << 10;
 constexpr std::size_t kMostHelloBytes = 4 << 10;
 constexpr int kAcceptsPerTurn = 128;
 /// Writing to this many clients in a turn, or more, earns the whole of `client_pace` as a rest.
-constexpr std::size_t kManyClients = 80;
+constexpr std::size_t kManyClients = 240;
+constexpr Duration kCourierPoll = 200us;
+constexpr std::size_t kMostParcelBytes = 1 << 20;
 
 std::size_t slot_of(ConnectionId id) { return raw(id) & ((1 << kSlotBits) - 1); }
 
@@ -158,7 +160,7 @@ void TcpNetwork::note(const epoll_event& event) {
 Instant TcpNetwork::due() const {
   if (!to_read_[0].empty() || !to_read_[1].empty()) return Instant();
   Instant due = newcomers_.empty() ? kNever : newcomers_.front().deadline;
-  if (!to_write_[raw(Port::client)].empty()) due = std::min(due, next_client_writes_);
+  if (courier_has_parcels_ || !to_write_[raw(Port::client)].empty()) due = std::min(due, next_client_writes_);
   for (const Listener& listener : listeners_) due = std::min(due, listener.due);
   return due;
 }
@@ -277,19 +279,56 @@ void TcpNetwork::queue_to_write(Connection& connection) {
 
 void TcpNetwork::send_output(Instant now) {
   write_queued(Port::peer);
-  // A write costs as much as hundreds of deliveries, so the more clients there are to write to, the less often.
-  if (now >= next_client_writes_)
-    next_client_writes_ =
-        now + options_.client_pace * std::min(write_queued(Port::client), kManyClients) / kManyClients;
   discarded_.release();
+  if (courier_.is_out()) return void(next_client_writes_ = std::max(next_client_writes_, now + kCourierPoll));
+  collect_from_courier();
+  if (now < next_client_writes_) return;
+
+  auto& queue = to_write_[raw(Port::client)];
+  // A write costs as much as hundreds of deliveries, so the more clients there are to write to, the less often.
+  next_client_writes_ = now + options_.client_pace * std::min(queue.size(), kManyClients) / kManyClients;
+  if (queue.size() >= options_.courier_writes)
+    std::erase_if(queue, [this](Connection* next) { return hand_to_courier(*next); });
+  if ((courier_has_parcels_ = !courier_.parcels().empty())) courier_.set_out();
+  write_queued(Port::client);
 }
 
-std::size_t TcpNetwork::write_queued(Port port) {
+bool TcpNetwork::hand_to_courier(Connection& connection) {
+  // One that is far behind is left to this thread, so that its backlog is never copied.
+  if (connection.tls || connection.closed || connection.broken || !connection.writable || connection.output.empty() ||
+      connection.output.size() > kMostParcelBytes)
+    return false;
+  // Cleared now and not afterwards, or the kernel's word that there is room again could be overwritten.
+  connection.queued_to_write = connection.writable = false;
+  connection.with_courier = connection.output.size();
+  courier_.parcels().push_back({connection.id, *connection.socket, std::exchange(connection.output, {})});
+  return true;
+}
+
+void TcpNetwork::collect_from_courier() {
+  for (Courier::Parcel& parcel : courier_.parcels()) {
+    Connection& connection = *slots_[slot_of(parcel.connection)];
+    counters_.writes += parcel.sent > 0;
+    counters_.bytes_written += parcel.sent;
+    connection.with_courier = 0;
+    connection.writable |= parcel.bytes.empty();
+    if (parcel.is_broken) connection.broken = connection.readable = true;
+    if (!parcel.bytes.empty()) {
+      parcel.bytes.append(connection.output.view());
+      parcel.bytes.swap(connection.output);
+      queue_to_write(connection);
+    }
+    pool_.give(std::move(parcel.bytes));
+    if (!connection.closed) queue_to_read(connection);
+  }
+  courier_.parcels().clear();
+  courier_has_parcels_ = false;
+}
+
+void TcpNetwork::write_queued(Port port) {
   auto& queue = to_write_[raw(port)];
-  const std::size_t count = queue.size();
   for (Connection* connection : queue) write(*connection);
   queue.clear();
-  return count;
 }
 
 void TcpNetwork::write(Connection& connection) {

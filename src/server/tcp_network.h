@@ -7,6 +7,7 @@
 #include "ports/network.h"
 #include "server/buffer_pool.h"
 #include "server/connection.h"
+#include "server/courier.h"
 #include "server/inbox.h"
 #include "server/poller.h"
 #include "server/security.h"
@@ -32,7 +33,8 @@ class TcpNetwork final : public Network {
     Duration first_frame_patience = 10s;
     /// Once a turn has spent this long on clients' input, the rest of them go first in the next.
     Duration client_read_budget = 2ms;
-    Duration client_pace = 4ms;  ///< Least time between writes to clients, when there are many to write to.
+    Duration client_pace = 12ms;  ///< Least time between writes to clients, when there are many to write to.
+    std::size_t courier_writes = 12;
     std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
     Tls tls;
   };
@@ -96,8 +98,11 @@ class TcpNetwork final : public Network {
   bool report_frames(Connection& connection, Buffer& bytes, Receiver& receiver);
   void drop(Connection& connection, Receiver& receiver);
   void on_tls_failure(Connection& connection);
-  std::size_t write_queued(Port port);
+  void write_queued(Port port);
   void write(Connection& connection);
+  /// Returns false if it had better be written here.
+  bool hand_to_courier(Connection& connection);
+  void collect_from_courier();
 
   Poller& poller_;
   Inbox& inbox_;
@@ -118,6 +123,8 @@ class TcpNetwork final : public Network {
   Instant next_client_writes_;
   Counters counters_;
   Instant next_tls_complaint_;
+  Courier courier_;  ///< Last, so that it is back before any socket closes.
+  bool courier_has_parcels_ = false;
 };
 
 }  // namespace weir::server

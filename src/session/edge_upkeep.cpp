@@ -5,7 +5,7 @@
 namespace weir {
 namespace {
 /// With many connections each is checkpointed less often, which only makes a replay after a failover longer.
-constexpr Duration kLeastBetweenRoutineCheckpoints = 1ms;
+constexpr Duration kLeastBetweenRoutineCheckpoints = 3ms;
 }  // namespace
 
 std::size_t Edge::backlog_limit() const {
