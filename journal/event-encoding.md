@@ -14,5 +14,21 @@ the publisher, the log, every link and the subscriber, and because a string of u
 it lies in the cell. That needs one encoding for each string, which validation enforces. Validating a Tidewater event
 takes 25 to 35 ns on a quiet core (`validate_ns` in `bench/results/index.jsonl`).
 
-The price is a fifth more bytes than the first option. If bytes between sites come to matter, a batch could send each
-shape once, with no change to this format.
+The price is a fifth more bytes than the first option.
+
+## Leaving out what repeats
+
+With its ID and position a Tidewater event took 128 bytes on a link, and at 80 brokers 1.7 GB/s went to edges and clients.
+Now a batch, or a frame to a client, leaves out the shape and the publisher's name where they are those of the event before
+(`src/wire/abridge.h`). No state outlives the frame, so nothing has to survive a failover, and logs and readers still see
+whole events. A feed that never repeats a shape gains nothing and loses nothing.
+
+| At full load on 80 brokers, single runs on a busy machine | Before | After |
+|---|--:|--:|
+| Between sites, MB/s | 66 | 38 |
+| Relays to edges | 805 | 475 |
+| Edges to clients | 899 | 541 |
+| Brokers' cores in `sendto` and `recvfrom` | 6.3 | 4.6 |
+
+Abridging and making whole again take about 0.6 of a core in all. A first version built each record on the stack and copied
+it, and two fifths of its time went on that one copy, stalled behind the stores that had just been made.
