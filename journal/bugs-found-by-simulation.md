@@ -81,8 +81,8 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | Just before `ad0ee93` | 2,000,001 to 2,100,000 | 4: seeds 2016186 and 2053642 above, and two clients that knew no living broker |
 | `7e81e8b` | 4,000,001 to 4,100,000 | 4: seeds 4088465, 4090036 and 4096830 above, and one such client |
 
-Those clients (seeds 2056306, 2084599, 4074215) knew only two founders, and both were down. Brokers that join are named to a
-client only when it connects. That is [a limit](../docs/promises.md#the-limits), and the simulator does not excuse it.
+Those clients (seeds 2056306, 2084599, 4074215) knew only two founders, and both were down. Brokers that joined were named to a
+client only when it connected. A broker now says Welcome again whenever its neighbours change.
 
 The second took 78 minutes of CPU on a busy machine, 47 ms a seed. It simulated 290 hours, 2.1 million takeovers and 34 million
 events, and insisted on 31 million deliveries. Its tally of rare paths is in `bench/results/simulation-100000-seeds.txt`. In

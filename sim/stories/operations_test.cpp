@@ -266,6 +266,21 @@ TEST_P(AnyRole, IsDrainedAndRetiredWhileTrafficRuns) {
   pass(1s);
 }
 
+TEST_F(Operation, AClientOutlivesAllTheBrokersThatThereWereWhenItConnected) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_whole();
+  Publisher& feed = publisher("feed", "a1");
+  Subscriber& desk = subscriber("desk", "a1");
+  acknowledged(desk.subscribe(1, everything()));
+
+  for (int newcomers = 0; newcomers < 3; ++newcomers) cluster->join(0);
+  pass(5s);
+  for (const char* founder : {"a2", "a1"}) kill_for_good(broker(founder)), pass(5s);
+  until_received(desk, acknowledged(feed.publish({"red"})));
+}
+
 TEST_F(Operation, ABrokerJoinsWhileTrafficRunsAndServesSessions) {
   begin();
   Publisher& feed = publisher();

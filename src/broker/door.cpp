@@ -91,6 +91,14 @@ void Door::welcome(ConnectionId connection, Visitor& visitor) {
   wire::write(network_.output(connection), welcome);
 }
 
+/// A connection may outlast every broker that was named to it.
+void Door::name_new_neighbours() {
+  std::vector<BrokerId> neighbours = context_.layout.neighbours(context_.self);
+  if (std::exchange(neighbours_, neighbours) == neighbours) return;
+  for (auto& [connection, visitor] : visitors_)
+    if (visitor.has_greeted) welcome(connection, visitor);
+}
+
 void Door::on(ConnectionId connection, Visitor&, const wire::Publish& publish) {
   for (auto& [log, stream] : logs_.streams())
     if (stream.inlet.publish({connection, publish.channel}, publish)) return;
@@ -263,6 +271,7 @@ void Door::redirect(Seat seat, LogId log) {
 void Door::work() {
   if (!context_.chores) return;
   if (firms_) recount_if_changed(), cut_hoarders();
+  if (std::exchange(neighbours_revision_, context_.roster_revision) != context_.roster_revision) name_new_neighbours();
   // Either way a client hears something at least once in two rounds of chores.
   for (auto& [connection, visitor] : visitors_) {
     if (std::exchange(visitor.skips_heartbeat, false)) continue;

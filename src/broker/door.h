@@ -59,6 +59,7 @@ class Door {
   void on(ConnectionId connection, Visitor& visitor, const wire::Ask& ask);
 
   void welcome(ConnectionId connection, Visitor& visitor);
+  void name_new_neighbours();
   /// `open` has the name that the cluster uses.
   void place(Seat seat, Visitor& visitor, const wire::Open& open);
   bool is_log_for(wire::Role role, LogId log) const;
@@ -99,6 +100,8 @@ class Door {
   const Ask ask_;
   std::optional<Register> firms_;
   boost::unordered_flat_map<ConnectionId, Visitor> visitors_;
+  std::vector<BrokerId> neighbours_ = context_.layout.neighbours(context_.self);
+  std::uint64_t neighbours_revision_ = 0;
   std::uint32_t new_publishers_ = 0, new_visitors_ = 0;
   std::uint64_t logs_when_counted_ = 0;  ///< A hash of how far they had got.
 };

@@ -96,9 +96,9 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
 }
 
 bool Core::Parts::handle(Link& link, const wire::Welcome& welcome) {
-  if (link.welcomed) return false;
+  const bool is_first = !link.welcomed;
   links.on_welcome(link, welcome, now);
-  finder.on_welcome(link);
+  if (is_first) finder.on_welcome(link);
   return true;
 }
 
