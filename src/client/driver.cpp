@@ -128,7 +128,7 @@ void Driver::flush(Connection& connection) {
   trim(connection.output);
   const std::uint32_t in = connection.paused ? 0u : EPOLLIN,
                       out = connection.socket.has_to_send(connection.output) ? EPOLLOUT : 0u;
-  watch(connection, connection.closed ? 0 : in | out);
+  watch(connection, connection.closed ? 0 : in && !out ? Reactor::kArrivals : in | out);
 }
 
 void Driver::watch(Connection& connection, std::uint32_t events) {

@@ -177,10 +177,8 @@ void Reactor::retire(std::unique_ptr<Actor> actor) {
 void Reactor::watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after) {
   if (before == after) return;
   if (watchers_.size() <= static_cast<std::size_t>(fd)) watchers_.resize(fd + 1);
-  // Otherwise the kernel would look at every socket a second time, only to find it empty.
-  const std::uint32_t events = after == EPOLLIN ? EPOLLIN | EPOLLRDHUP | EPOLLET : after;
-  watchers_[fd] = {after ? &actor : nullptr, events};
-  epoll_event event{events, {.fd = fd}};
+  watchers_[fd] = {after ? &actor : nullptr, after};
+  epoll_event event{after, {.fd = fd}};
   // If this fails, for want of memory, the broker seems silent and the connection is made afresh.
   ::epoll_ctl(epoll_, !before ? EPOLL_CTL_ADD : after ? EPOLL_CTL_MOD : EPOLL_CTL_DEL, fd, &event);
 }

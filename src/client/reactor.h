@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <condition_variable>
@@ -70,9 +72,11 @@ class Reactor {
   /// Destroys the actor, once no turn is in progress.
   void retire(std::unique_ptr<Actor> actor);
 
+  /// Like EPOLLIN, but reported once for each arrival, which spares the kernel a second look at an emptied socket.
+  static constexpr std::uint32_t kArrivals = EPOLLIN | EPOLLRDHUP | EPOLLET;
   /// Changes the epoll events that a socket is watched for. With none it is not watched.
   void watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after);
-  /// A socket that is watched only for reading is reported once for each arrival. This is for one not read to its end.
+  /// For a socket watched for kArrivals that has not been read to its end.
   void report_again(int fd);
   /// Where all actors read to, after clearing it, so that an idle connection holds no buffer.
   Buffer& input() { return input_; }

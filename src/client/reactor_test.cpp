@@ -13,7 +13,7 @@ class Nibbling : public testing::Test, Reactor::Actor {
  protected:
   Nibbling() {
     ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends_);
-    reactor_.watch(ends_[0], *this, 0, EPOLLIN);
+    reactor_.watch(ends_[0], *this, 0, Reactor::kArrivals);
   }
   ~Nibbling() override { ::close(ends_[0]), ::close(ends_[1]); }
 
@@ -30,7 +30,7 @@ class Nibbling : public testing::Test, Reactor::Actor {
     const ssize_t count = ::recv(fd, bytes, sizeof bytes, 0);
     if (count > 0) heard_.append(bytes, count);
     if (count == sizeof bytes) reactor_.report_again(fd);
-    if (count == 0) heard_ += '.', reactor_.watch(fd, *this, EPOLLIN, 0);
+    if (count == 0) heard_ += '.', reactor_.watch(fd, *this, Reactor::kArrivals, 0);
     return kNever;
   }
 
