@@ -190,6 +190,7 @@ void Finder::schedule(Channel& channel, Instant due) {
   const Instant old = std::exchange(channel.search.due, due);
   if (old != kNever) timers_.erase({old, channel.serial()});
   if (due != kNever) timers_.emplace(std::pair(due, channel.serial()), &channel);
+  due_ = timers_.empty() ? kNever : timers_.begin()->first.first;
 }
 
 }  // namespace weir::client

@@ -33,7 +33,7 @@ class Finder {
 
   /// Acts on the searches that are due.
   void run();
-  Instant due() const { return timers_.empty() ? kNever : timers_.begin()->first.first; }
+  Instant due() const { return due_; }
 
  private:
   void ask_around(Channel& channel);
@@ -52,7 +52,8 @@ class Finder {
   AddressBook& book_;
   SplitMix& random_;
   const Instant& now_;
-  Instant round_;  ///< When the latest pause ends.
+  Instant due_ = kNever;  ///< The first of the timers, which every turn asks for.
+  Instant round_;         ///< When the latest pause ends.
   std::map<std::pair<Instant, std::uint64_t>, Channel*> timers_;
 };
 
