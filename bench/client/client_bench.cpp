@@ -34,44 +34,60 @@ std::unique_ptr<Stage> stage_with_sessions(wire::Channel sessions, std::uint64_t
   return stage;
 }
 
-/// Each client in turn reads a few frames, as under epoll, so a large population is out of cache as it would be.
+/// A `deliveries` frame whose events can be given new numbers, all of one width.
+struct Frame {
+  static constexpr std::uint64_t kFirstNumber = std::uint64_t{1} << 49;
+
+  Buffer bytes;
+  std::vector<std::size_t> numbers_at;
+};
+
+Frame random_frame(std::mt19937& random, std::size_t sessions, std::size_t fan_out, std::size_t events) {
+  Frame frame;
+  Buffer& out = frame.bytes;
+  out.append_fixed(wire::ClientType::deliveries);
+  const Event event = sample_event();
+  wire::Abridger abridger;
+  for (wire::Kin kin{1, 1, std::uint32_t(event.view().shape().size())}; kin.publisher <= events; ++kin.publisher) {
+    const std::string name = fmt::format("feed-{:02}", random() % kPublishers);
+    const wire::Publication next{name, Frame::kFirstNumber, event.bytes()};
+    const std::size_t start = out.size();
+    out.commit_to(abridger.write(out.room(abridger.most_bytes(next)), next, kin));
+    frame.numbers_at.push_back(out.view().find(name, start) + name.size());
+    for (std::size_t first = random(), count = 0; count < fan_out; ++count) {
+      Recipient recipient{wire::Channel((first + count * 7) % sessions + 1), {1}};
+      if (random() % 4 == 0) recipient.subscriptions.push_back(random() % 2'000'000);
+      encode(out, recipient);
+    }
+    out.append_varint(0);
+  }
+  return frame;
+}
+
+/// Each client in turn reads a frame, as under epoll, so a large population is out of cache as it would be.
 void deliver(benchmark::State& state) {
   const std::size_t clients = state.range(0), sessions = state.range(1), fan_out = state.range(2);
-  const std::size_t frames_per_turn = state.range(3);
-  std::uint64_t sum = 0, number = 0, delivered = 0;
+  const std::size_t events = state.range(3);
+  std::uint64_t sum = 0, number = Frame::kFirstNumber, delivered = 0;
   std::vector<std::unique_ptr<Stage>> stages;
   while (stages.size() < clients) stages.push_back(stage_with_sessions(sessions, sum));
 
   std::mt19937 random(1);
-  std::vector<std::string> frames;
-  while (frames.size() < 1009) {
-    std::vector<Recipient> recipients;
-    for (std::size_t first = random(), count = 0; count < fan_out; ++count) {
-      recipients.push_back({wire::Channel((first + count * 7) % sessions + 1), {1}});
-      if (random() % 4 == 0) recipients.back().subscriptions.push_back(random() % 2'000'000);
-    }
-    Buffer frame;
-    write_deliveries(frame, {fmt::format("feed-{:02}", random() % kPublishers), 0, sample_event().bytes()}, recipients);
-    frames.emplace_back(frame.view().substr(wire::kLengthBytes));
-  }
-  const std::size_t number_at = frames[0].find("feed-") + 7;
+  std::vector<Frame> frames;
+  while (frames.size() < 101) frames.push_back(random_frame(random, sessions, fan_out, events));
 
   for (auto _ : state) {
     Stage& stage = *stages[random() % clients];
-    stage.turn([&] {
-      for (std::size_t count = 0; count < frames_per_turn; ++count) {
-        std::string& frame = frames[++number % frames.size()];
-        store(frame.data() + number_at, number);
-        stage.core.on_frame(ConnectionId{1}, frame);
-      }
-    });
-    delivered += frames_per_turn * fan_out;
+    Frame& frame = frames[random() % frames.size()];
+    for (const std::size_t at : frame.numbers_at) store_varint(frame.bytes.data() + at, ++number);
+    stage.turn([&] { stage.core.on_frame(ConnectionId{1}, frame.bytes.view()); });
+    delivered += events * fan_out;
   }
   WEIR_CHECK(sum == delivered);
   state.counters["per_delivery"] = {double(delivered), benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
 }
 BENCHMARK(deliver)
-    ->ArgNames({"clients", "sessions", "fan_out", "frames"})
+    ->ArgNames({"clients", "sessions", "fan_out", "events"})
     ->Args({25, 75, 8, 32})
     ->Args({25, 75, 2, 32})
     ->Args({400, 75, 8, 32})

@@ -11,7 +11,10 @@ namespace weir::bench {
 
 namespace {
 
-constexpr std::size_t kThreadsForOnePublishing = 5;
+/// Even a light load costs a write for each publisher in nearly every turn, so a small crew spares more than a fifth.
+std::size_t threads_for_publishing(std::size_t threads) {
+  return std::max(threads / 5, std::min<std::size_t>(threads / 2, 3));
+}
 
 /// Since Linux 6.12 a thread that asks for short slices runs sooner when it wakes, for the same share of the machine.
 /// Older kernels ignore the request.
@@ -36,7 +39,7 @@ Crew::Crew(Stage& stage, const Placement& placement, std::size_t threads) : stag
   // Reading takes as long as there is to read, so publishers, who must be punctual, have threads of their own.
   const bool apart = threads > 1 && !placement.publishers.empty() && !placement.subscribers.empty();
   const std::size_t publishing =
-      apart ? std::clamp<std::size_t>(threads / kThreadsForOnePublishing, 1, placement.publishers.size()) : threads;
+      apart ? std::min(threads_for_publishing(threads), placement.publishers.size()) : threads;
   const std::size_t first_reading = apart ? publishing : 0;
   std::vector<Placement> shares(threads);
   for (std::size_t p = 0; p < placement.publishers.size(); ++p)
