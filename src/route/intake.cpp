@@ -54,6 +54,7 @@ void Intake::pull() {
 void Intake::narrow() {
   Context& context = board_.context;
   if (context.puts_off()) return;
+  if (summary_->has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.now, summary_->members());
   const bool was_resting = summary_->is_resting();
   if (was_resting && !narrowing_.is_worthwhile(context.now, summary_->members())) return;
   if (!was_resting && !context.due(last_slice_ + narrowing_.pause(summary_->members()))) return;

@@ -26,6 +26,12 @@ class Narrowing {
     has_jumped_ |= recent_ > usual_ + kJump;
   }
 
+  /// A filter on one quiet key may hide thousands and still not show in the counts. Such news is urgent too, but only
+  /// so often.
+  void suspect_uncovering(Instant now, std::size_t members) {
+    has_jumped_ |= now - began_ >= members * kLeastRestPerMember;
+  }
+
   bool is_worthwhile(Instant now, std::size_t members) const {
     const Duration rest = std::min<Duration>(members * kRestPerMemberOfFew, kRest + members * kRestPerMember);
     return is_urgent(members) || usual_ > least_usual_ + kWear || now - began_ >= rest;
@@ -49,6 +55,7 @@ class Narrowing {
   static constexpr double kJump = 0.06, kWear = 0.05;
   /// A visit takes about a microsecond, so these hold routine narrowing to a small part of a percent of a core.
   static constexpr Duration kRest = 20s, kRestPerMember = 300us, kRestPerMemberOfFew = 2ms, kPause = 10ms;
+  static constexpr Duration kLeastRestPerMember = 50us;
   static constexpr std::size_t kFewMembers = 4096;
 
   bool is_urgent(std::size_t members) const { return has_jumped_ || members < members_ * 3 / 4; }

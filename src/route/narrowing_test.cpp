@@ -41,6 +41,13 @@ TEST_F(NarrowingTest, HurriesOnlyIfWasteGrewSuddenly) {
   EXPECT_EQ(narrowing.pause(kMembers), 0s);
 }
 
+TEST_F(NarrowingTest, ActsOnASuspicionUnlessItHasOnlyJustLooked) {
+  narrowing.suspect_uncovering(start + 1s, kMembers);
+  EXPECT_FALSE(narrowing.is_worthwhile(start + 1s, kMembers));
+  narrowing.suspect_uncovering(start + 10s, kMembers);
+  EXPECT_TRUE(narrowing.is_worthwhile(start + 10s, kMembers));
+}
+
 TEST_F(NarrowingTest, StartsAtOnceWhenManyMembersHaveGone) {
   EXPECT_TRUE(narrowing.is_worthwhile(start, kMembers / 2));
 }

@@ -134,6 +134,12 @@ double Axes::extent(const Box& box) const {
   return product;
 }
 
+bool Axes::is_wide(const Box& box) const {
+  for (int i = 0; box.has_side(i); ++i)
+    if (extent(box.axes[i], box.sides[i]) < 0.49) return false;
+  return true;
+}
+
 double Axes::leniency(const Box& box) const {
   constexpr double kTypicalExtent = 0.25;
   double product = 1;

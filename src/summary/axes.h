@@ -66,6 +66,8 @@ class Axes {
   double extent(const Box& box) const;
   /// The same for its one-sided ranges alone, as a multiple of what typical ones would admit.
   double leniency(const Box& box) const;
+  /// Whether each side admits about half of its axis or more, as all positive numbers do.
+  bool is_wide(const Box& box) const;
   /// About how many values members name on an axis. At least 1.
   double values(AxisId axis) const { return at(axis).values; }
   const Dimension& dimension(AxisId axis) const { return at(axis).dimension; }

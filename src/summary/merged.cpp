@@ -13,7 +13,7 @@ constexpr std::uint64_t kSlotEffort = 5, kTermEffort = 150, kCellEffort = 150, k
 // A change is cheap here, but a parent may hear from dozens of children at once. This holds each to 16 a slice.
 constexpr std::uint64_t kChangeEffort = Tuning{}.slice_effort / 16;
 
-constexpr std::size_t kBatch = 16, kMostNews = 64;
+constexpr std::size_t kBatch = 16, kMostNews = 64, kFewWide = 16;
 
 /// The rest between slices: shorter in a large summary, so that a sweep takes a second or two at any size.
 Duration rest(std::size_t members) {
@@ -54,6 +54,8 @@ Summary::Member MergedSummary::queue(News news) {
 void MergedSummary::read_news() {
   for (const News& news : news_) prefetch(&members_[news.member]);
   for (News& news : news_) {
+    // Where many are wide, those that leave are unlikely to have hidden narrow ones.
+    if (members_[news.member].wide) has_lost_wide_ |= --wide_ * kFewWide < members_.size();
     if (news.is_removal) {
       members_.erase(news.member);
       continue;
@@ -84,7 +86,8 @@ std::optional<CellKey> MergedSummary::tile_for(const Sketch& sketch) const {
 void MergedSummary::lodge_claims(Member member, bool is_new) {
   Held& held = members_[member];
   Cell& broad = cells_[kBroad];
-  held.keyless = false;
+  wide_ -= held.wide;
+  held.keyless = held.wide = false;
   const bool behind_sweep = step_ == Step::covering_members ? member < cursor_ : step_ == Step::fitting_keyed;
   for (Bytes terms = held.terms.bytes(); !terms.empty();) {
     PackedTerms::read_term(terms, term_);
@@ -93,6 +96,7 @@ void MergedSummary::lodge_claims(Member member, bool is_new) {
     const bool is_broad = sketch.key_axis == kNoAxis && !tile;
     Claim claim = claim_of(sketch, is_broad);
     held.keyless |= is_broad;
+    if (!held.wide) wide_ += held.wide = axes_.is_wide(sketch.box);
     effort_ += kTermEffort + kBoxEffort * broad.entries().size();
     if (broad_outline_.covers(claim.exact) && broad.find_cover(claim)) continue;
     if (is_broad) broad.widen(claim, context(kBroad)).release(ledger_), outline_broad();
@@ -184,6 +188,7 @@ Instant MergedSummary::work(Instant now) {
   read_news();
   if (step_ == Step::idle) {
     ++sweeps_, --sweeps_owed_;
+    has_lost_wide_ = false;
     next_sweep_ = now + tuning_.sweep_period;
     begin(Step::fitting_broad);
   }

@@ -41,6 +41,7 @@ class MergedSummary final : public Summary {
   }
   Instant work(Instant now) override;
   bool is_resting() const override { return step_ == Step::idle; }
+  bool has_lost_a_wide_member() const override { return has_lost_wide_; }
 
   std::size_t entries() const override { return current().ledger_.entries(); }
   std::size_t members() const override { return members_.size() - leaving_; }
@@ -55,6 +56,7 @@ class MergedSummary final : public Summary {
   struct alignas(64) Held {
     PackedTerms terms;
     bool keyless = false;  ///< Some term of it was broad, when it was last looked at.
+    bool wide = false;     ///< Some term of it had a box that excludes next to nothing.
   };
 
   /// A change of one member, waiting to be made.
@@ -108,6 +110,9 @@ class MergedSummary final : public Summary {
   unsigned sweeps_ = 0, sweeps_owed_ = 0;
   Instant next_sweep_ = {}, next_slice_ = {};
   std::uint64_t effort_ = 0;  ///< A running estimate of the time spent, in nanoseconds, which sizes the slices.
+
+  std::size_t wide_ = 0;
+  bool has_lost_wide_ = false;
 
   std::vector<News> news_;
   std::size_t leaving_ = 0;  ///< Removals among the news.

@@ -76,6 +76,24 @@ TEST(MergedSummary, GivesABandLessSlackTheMoreItsThresholdLetsThrough) {
   EXPECT_TRUE(link.admits(reading("strict", 1020).set("count", 1e4)));
 }
 
+TEST(MergedSummary, TellsWhenARareWideMemberLeaves) {
+  for (const bool is_rare : {true, false}) {
+    Link link;
+    Instant now;
+    std::vector<Summary::Member> others;
+    for (int i = 0; i < 100; ++i)
+      others.push_back(link.add(fmt::format("room = 'r{}'{}", i, is_rare ? " AND size BETWEEN 100 AND 101" : "")));
+    const auto wide = link.add("room = 'r0' AND size > 0");
+    link.settle(now);
+    link.summary->remove(others[0]), link.send();
+    EXPECT_FALSE(link.summary->has_lost_a_wide_member());
+    link.summary->remove(wide), link.send();
+    EXPECT_EQ(link.summary->has_lost_a_wide_member(), is_rare);
+    link.settle(now);
+    EXPECT_FALSE(link.summary->has_lost_a_wide_member());
+  }
+}
+
 TEST(MergedSummary, KeysOnTheAttributeWithMostValuesWhateverItIsCalled) {
   for (const char* weak : {"a", "z"}) {
     Link link;

@@ -55,6 +55,8 @@ class Summary {
   virtual Instant work(Instant now) = 0;
   /// Whether work() is between two passes over all the members, so that the caller may put off the next.
   virtual bool is_resting() const { return false; }
+  /// Whether, since the last pass began, one of a few members has gone that took nearly all events of a key or more.
+  virtual bool has_lost_a_wide_member() const { return false; }
 
   virtual std::size_t entries() const = 0;
   virtual std::size_t members() const = 0;
