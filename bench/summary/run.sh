@@ -18,11 +18,13 @@ table() {
 }
 
 {
-  for policy in exact flood merged merged,width=0,bound=0 merged,width={0.5,1,4} \
-    merged,boxes={0,0.5}{,\,width=0.5\,bound=0.005,\,width=0\,bound=0} merged,boxes=4; do
+  for policy in exact flood merged merged,width=0,bound=0,threshold=0 merged,width={0.5,1,4} \
+    merged,least=1,most=1,width={0.5,1,2} merged,boxes=0{,\,width=0\,bound=0\,threshold=0} merged,period={8,100}; do
     echo "$trace $policy"
   done
   for policy in exact "flood merged merged,boxes=0"; do echo "$trace --edges 3 $policy"; done
+  echo "telemetry flood merged merged,tile=0"
+  echo "ranges --edges 3 --subscriptions 75000 merged,tile=0"
   for shape in ranges sparse logic unique; do
     echo "$shape --edges 3 --subscriptions 75000 flood merged merged,boxes=0 exact"
   done
