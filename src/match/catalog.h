@@ -91,6 +91,7 @@ struct Layout {
   std::array<const Positions* const*, kMaxColumns> positions;
   Row signs;
   Geometry geometry;
+  bool has_residuals = false;  ///< Whether any bound that it ever held was more than a float.
   LayoutId id = 0;
   Axis* anchor = nullptr;  ///< Null if an event with no attributes at all could match.
   bool keyed = false;
@@ -151,13 +152,16 @@ class Catalog {
   std::uint64_t version_ = 1;
 };
 
-/// Where a key lies when a set is held in columns. Numbers are themselves, and strings are scattered.
+/// Where a key lies when a set is held in columns. Numbers are themselves. Strings of up to three bytes get positions
+/// that a float holds exactly, and others are scattered, so that floats tell most of them apart.
 inline double position_of(Facet facet, Key key) {
-  constexpr std::uint64_t kHalf = std::uint64_t{1} << 51, kOdd = 0x9e3779b97f4a7c15;
+  constexpr std::uint64_t kRange = std::uint64_t{1} << 51, kOdd = 0x9e3779b97f4a7c15, kTiny = 1 << 24;
   if (facet == Facet::number || facet == Facet::order) return number_of(key);
   if (facet == Facet::boolean || facet == Facet::presence) return static_cast<std::int64_t>(key);
   const std::uint64_t length = key >> event_format::kTopByte;
-  return static_cast<std::int64_t>(length < 7 ? (key | length << 48) * kOdd % kHalf : kHalf + scramble(key) % kHalf);
+  const std::uint64_t tiny = length < 3 ? key % kTiny | length << 16 : key % kTiny - kTiny;
+  const std::uint64_t scattered = length < 7 ? (key | length << 48) * kOdd % kRange : kRange + scramble(key) % kRange;
+  return static_cast<std::int64_t>(length <= 3 ? tiny : kTiny + scattered);
 }
 
 /// Whether no other key has the same position. A double has no room for a string of seven bytes.

@@ -162,6 +162,29 @@ TEST(Index, AgreesWithALinearScanOnBoundsThatFloatsCannotTellApart) {
       [&] { return Event().set("x", near(any_place())).set("y", near(any_place())); });
 }
 
+TEST(Index, TellsTiesFromValuesThatOnlyRoundToTheBound) {
+  Index index;
+  index.add(*Filter::parse("x <= 5"), 1);
+  EXPECT_THAT(matches(index, Event().set("x", 5).bytes()), ElementsAre(1));
+  EXPECT_THAT(matches(index, Event().set("x", 5.0000000001).bytes()), IsEmpty());
+  index.add(*Filter::parse("x < 5"), 2);
+  EXPECT_THAT(matches(index, Event().set("x", 5).bytes()), ElementsAre(1));
+}
+
+TEST(Index, TellsShortStringsApartInASecondSet) {
+  using namespace std::string_literals;
+  const std::string texts[] = {"",  "\0"s,  "\0\0"s,   "\0\0\0"s,      "\0\0\0\0"s,
+                               "a", "a\0"s, "\0\0\1"s, "\xff\xff\xff", "abcdef"};
+  Index index;
+  // With so many keys, `a` is the anchor and `b` is held in columns.
+  for (std::uint32_t tag = 0; tag < std::size(texts); ++tag)
+    for (int a = 0; a < 100; ++a)
+      index.add(Term().set({{"a", Facet::number}, {number_key(a)}}).set({{"b", Facet::text}, {text_key(texts[tag])}}),
+                tag);
+  for (std::uint32_t tag = 0; tag < std::size(texts); ++tag)
+    EXPECT_THAT(matches(index, Event().set("a", 50).set("b", texts[tag]).bytes()), ElementsAre(tag));
+}
+
 TEST(Index, TakesAnyNumberAsATag) {
   Index index;
   const Index::Handle handle = index.add(*Filter::parse("x > 1"), UINT32_MAX);

@@ -11,6 +11,15 @@ namespace {
 
 constexpr std::size_t kChecksApart = 4;
 
+/// Whether rounding has changed nothing, as with flags, short codes and small integers. A tie is then a pass.
+bool is_unrounded(const Probe& probe) {
+  if (probe.layout->has_residuals) return false;
+  for (std::size_t c = 0; c < probe.columns; ++c)
+    if (const Positions& at = **probe.layout->positions[c]; at.exact[probe.event] != at.rounded[probe.event])
+      return false;
+  return true;
+}
+
 /// Those of a leaf's `lanes` that turn out not to accept the event when bounds and values are doubles again.
 unsigned lanes_failing(const float* bounds, const Probe& probe, unsigned lanes) {
   const std::size_t columns = probe.columns, capacity = probe.capacity;
@@ -108,6 +117,7 @@ void Lookup::probe_keyed() {
 void Lookup::break_ties() {
   Hit **first = hits_.room(search_.hits.size()), **end = first;
   for (Hit& hit : search_.hits) *end = &hit, end += hit.tied != 0;
+  end = std::remove_if(first, end, [&](const Hit* hit) { return is_unrounded(search_.probes[hit->visit.probe]); });
 
   for (const Hit* hit : std::span(first, end)) {
     const Probe& probe = search_.probes[hit->visit.probe];
