@@ -101,6 +101,12 @@ Instant Broker::end_turn() {
   return std::min(context.next_turn, parts.next_chores);
 }
 
+bool Broker::holds_a_stream() const {
+  if (!parts_->roles) return false;
+  const auto& replicas = parts_->roles->logs.replicas();
+  return !replicas.empty() && parts_->context.roster.is_stream(replicas.begin()->first);
+}
+
 void Broker::on_accepted(ConnectionId connection, Port port) {
   if (parts_->roles)
     port == Port::peer ? parts_->peers.on_accepted(connection) : parts_->roles->door.on_accepted(connection);

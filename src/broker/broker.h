@@ -44,6 +44,8 @@ class Broker {
   void begin_turn(Instant now, bool is_strained);
   /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
   Instant end_turn();
+  /// If not, events that arrive only wait for a beat, so it can do with fewer turns.
+  bool holds_a_stream() const;
 
   void on_accepted(ConnectionId connection, Port port);
   /// One frame without its length (wire/frame.h). The bytes need only last for the call.

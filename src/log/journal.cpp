@@ -113,12 +113,14 @@ void Journal::work() {
   for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front())
     disk_.remove(doomed_.front().first);
   // One flush at a time: whatever is written meanwhile shares the next.
-  if (requested_ == written_ || flushed_ < requested_ || !context_.due(next_flush_)) return;
+  if (requested_ == written_ || flushed_ < requested_) return;
+  const Duration tick = context_.settings.flush_tick;
+  if (!context_.due(flush_began_ + (is_awaited_ ? tick / 4 : context_.priority.stretched(tick)))) return;
+  is_awaited_ = false;
   hand_over();
   disk_.flush(requested_ = written_);
   bytes_requested_ = bytes_written_;
   flush_began_ = context_.now;
-  next_flush_ = context_.now + context_.priority.stretched(context_.settings.flush_tick);
 }
 
 }  // namespace weir

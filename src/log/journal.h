@@ -59,6 +59,8 @@ class Journal {
   }
   bool is_nearly_full() const { return spare_bytes() == 0; }
 
+  /// Subscribers are waiting for what has been written, so the next flush should come sooner.
+  void hurry() { is_awaited_ = true; }
   void on_flushed(Mark mark);
   void work();
 
@@ -74,7 +76,8 @@ class Journal {
   Buffer unsent_;
   Mark written_ = 0, requested_ = 0, flushed_ = 0;
   std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0;
-  Instant flush_began_, next_flush_;
+  Instant flush_began_;
+  bool is_awaited_ = false;
   std::map<std::uint64_t, std::uint64_t> live_records_;  ///< By segment.
   std::deque<std::pair<std::uint64_t, Mark>> doomed_;
 };

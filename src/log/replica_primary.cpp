@@ -33,6 +33,7 @@ void Replica::append(Bytes body, std::function<void()> saved) {
   WEIR_CHECK(can_append());
   const Position previous = chain().head(), position = position_at(placement_.epoch, count_of(previous) + 1);
   copy_.append(position, body);
+  if (context_.roster.is_stream(id())) copy_.host().journal.hurry();
   for (Follower* follower : {backup_.get(), recruit_.get()})
     if (follower) follower->send(previous, position, body);
   unsaved_.push_back({position, body.size() + sizeof(Unsaved), std::move(saved)});

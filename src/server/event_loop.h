@@ -14,6 +14,7 @@ class Protocol : public Receiver {
  public:
   virtual void begin_turn(Instant now) = 0;
   virtual Instant end_turn() = 0;
+  virtual bool holds_a_stream() const { return true; }
 };
 
 /// The one thread that owns a broker's state: wait, take in all that has happened, write once to each connection.

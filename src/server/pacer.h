@@ -12,10 +12,10 @@ class Pacer {
  public:
   explicit Pacer(Duration pace) : pace_(pace) {}
 
-  void on_turn(Instant start, bool is_strained = false) {
-    next_ = std::clamp(next_, start - (is_strained ? 0 : kTurnsInHand) * pace_, start) + (is_strained ? 2 : 1) * pace_;
-  }
+  void on_turn(Instant start) { next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) + pace_; }
   Instant next_turn() const { return next_; }
+  /// For a loop whose input can wait a little longer, though not what is `due`.
+  Instant next_leisurely_turn(Instant due) const { return std::clamp(due, next_, next_ + pace_); }
 
  private:
   static constexpr int kTurnsInHand = 6;

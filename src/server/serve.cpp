@@ -112,6 +112,7 @@ class Shell final : public Protocol {
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
   }
   Instant end_turn() override { return broker_.end_turn(); }
+  bool holds_a_stream() const override { return broker_.holds_a_stream(); }
   void on_accepted(ConnectionId connection, Port port) override { broker_.on_accepted(connection, port); }
   void on_frame(ConnectionId connection, Bytes frame) override { broker_.on_frame(connection, frame); }
   void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }
