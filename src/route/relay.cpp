@@ -59,12 +59,18 @@ bool Relay::is_congested(Subscriber& child) const {
 /// One slow child is skipped. But after an outage, or in an overload, events come faster than most can take them, and
 /// skipping them all would only have every event sent twice. Then the whole lane runs behind instead.
 void Relay::push_back() {
-  std::size_t children = 0, backed_up = 0;
+  std::size_t children = 0, backed_up = 0, nearly_skipped = 0;
   for_each_child([&](const Subscriber& child) {
+    const bool is_backed_up = child.lanes != 0 && peers_.backlog(child.link) > context_.settings.link_backlog_bytes / 4;
     children += child.lanes != 0;
-    backed_up += child.lanes != 0 && peers_.backlog(child.link) > context_.settings.link_backlog_bytes / 4;
+    backed_up += is_backed_up;
+    nearly_skipped += is_backed_up && !child.is_skipped;
   });
-  const bool was_paused = std::exchange(is_paused_, 2 * backed_up > children);
+  if (2 * backed_up > children) most_backed_up_at_ = context_.now;
+  // The last few get a moment more, or they would start each round a little further behind.
+  const bool waits_for_last =
+      is_paused_ && nearly_skipped > 0 && context_.now - most_backed_up_at_ < context_.settings.heartbeat / 2;
+  const bool was_paused = std::exchange(is_paused_, 2 * backed_up > children || waits_for_last);
   intake_.pause(is_paused_);
   if (is_paused_ && !was_paused) context_.notice("lane_paused");
   if (is_paused_) context_.wake_at(context_.now + context_.settings.heartbeat / 32);  // Draining wakes nobody.

@@ -61,7 +61,7 @@ class Relay : public Parent, private Consumer {
   Intake intake_;
   Audience audience_;
   std::vector<Gathered> gathered_ = std::vector<Gathered>(context_.roster.shape.streams);
-  Instant next_beat_;
+  Instant next_beat_, most_backed_up_at_;
   Reruns reruns_;
   bool is_paused_ = false;
 };
