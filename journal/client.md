@@ -95,3 +95,53 @@ returns after a long outage, a client may take a dozen seconds to find it.
 With all 27 brokers frozen for 3 s under 30,000 connections and a light load, clients dialled another every 100 ms, used
 9.5 cores, and were back to normal about 7 s after the thaw. With the wait doubling for each silent broker it was 6.6
 cores and about 4 s. Nothing was lost or repeated in either run.
+
+## Three passes over a frame
+
+With a hundred processes on the machine, a client's tables are out of every cache by its next turn. Once a frame held many
+events, `Inbox` could take 32 at a time and go through them three times: parse, look up, hand out, each pass prefetching for
+the next. That is the idea that failed above, where it had only one event's sessions to overlap. It also made the late writes
+to the table of repeats unnecessary: every cell is read again.
+
+`bench/client`, ns a delivery, three alternating runs on a very busy machine (`bench/results/client-passes.txt`):
+
+| Clients, sessions each, sessions an event | Before (df683c9) | After |
+|---|---|---|
+| 25, 75, 8 | 30-34 | 18 |
+| 400, 75, 8 | 47-71 | 26-28 |
+| 400, 75, 2 | 76-94 | 45-61 |
+| 400, 75, 1 | 136-204 | 78-113 |
+| 15,000, 1, 1 | 1,080-1,290 | 990-1,040 |
+
+Under the full load it gained less, from 0.84 of a core to between 0.5 and 0.7, and the profile there is flat: what is left
+is instructions, on cores shared with other threads. Publishing went from 56-58 ns to 62-65.
+
+## Requests that wait for company
+
+On a firm's connection a Confirm, which must not wait, is written every few milliseconds anyway. So on a busy link changes
+wait up to 1.5 ms for one (`pace.h`). At full load on 80 brokers, subscribers' packets fell from 126,000 a second to 91,000,
+about one for each that they receive (one run each). Events wait up to 0.2 ms in the same way. The load generator already
+writes less often than that, so that half is not measured.
+
+## A connection for each session
+
+30,000 connections on 80 brokers, one 8 s run each on a busy machine. The brokers also changed between the runs.
+
+| Events, changes a second | Worst second's p99, ms | Generator's cores: user, kernel | Brokers' cores in `send` |
+|---|---|---|---|
+| 50,000, 150,000, before | 148 | 2.9, 6.3 | 8.6 |
+| 50,000, 150,000, after | 70 | 2.6, 6.7 | 9.0 |
+| 50,000, 15,000, after | 46 | 2.3, 5.1 | 8.7 |
+
+The cause is the number of packets, and not chiefly the changes'. A session gets 37 deliveries a second, so nearly each is
+a packet of its own, at about 20 µs for both ends, and no pause that fits in 25 ms merges many. A tenth of the feed is
+therefore over half of the machine, and its bursts are more than all of it. A saturated broker writes less often, so time
+saved on a packet comes back as more packets and lower latency, not as fewer cores.
+
+Two things were kept. The reactor fetches a client's state during the two turns before its own. And clients' sockets are
+edge-triggered, which spares the kernel a second look at each: 3.6 µs to receive a packet instead of 3.9-4.1, in a throwaway
+test with 1,500 connections. At first that applied to all the reactor's sockets, which stalled the STOMP gateway.
+
+The bare acknowledgement of each packet costs the reader 1.5 cores. Turning `TCP_QUICKACK` off before each read removed
+only a third of them in that test, because the timer then sends most, and saved 0.1-0.4 µs without counting the timer.
+It was dropped.

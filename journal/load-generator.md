@@ -55,3 +55,36 @@ now the client library's table of repeats, at 16%.
 
 Eight threads were the first default, and could not keep up with bursts of five times the mean (lateness p99 106 ms, with
 every session audited; 5 ms with 16 threads and none). Threads that sleep cost little, so the default is now 17.
+
+## Getting out of the way of a burst
+
+At full load each of the 17 threads needed more than a core in a threefold burst, and the generator's lateness counted
+against the brokers. Only two things must be done on time: handing a request to the library, and reading the clock after a
+delivery. So now:
+
+- Events and filters are made up to 0.6 s ahead.
+- A delivery is timed and written to a transcript, one for each connection. The same checks as before read it some 0.2 s
+  later, with the answers to changes in their places. Beyond 64 MB unchecked in a thread, checking comes first.
+- Both are done between turns, and not while the thread's traffic is 1.3 times its usual (`lulls.h`). Threads at idle
+  priority were not tried: one that lost its core while holding the allocator's lock would stall a reader all through a burst.
+- Publishers have threads of their own, there are 29 in all, and they ask the kernel for short slices.
+
+Both generators against the same 80 brokers, seed 1, 8 s, one run each, with 9 to 10 cores of other work at idle priority.
+The parts were not measured one by one.
+
+| | Before (df683c9) | After |
+|---|---|---|
+| Generator's cores | 5.55 | 4.48 |
+| Of which user time | 3.9 | 2.95, of which about 1 waits for a lull |
+| Lateness p99, ms | 21.0 | 3.1 |
+| Publish acknowledgement p99, ms | 72 | 25 |
+| Delivery p99, and the worst second's, ms | 76, 117 | 29, 51 |
+
+The reference trace, a little earlier, took 5.0 cores with a lateness p99 of 6.1 ms.
+
+The aim was half the cores, and was missed: the work was moved more than it was cut. 1.4 cores are the kernel's, 0.65 the
+checks, and no other function but the library's delivery loop has more than about a tenth of one.
+
+**Wrong guess.** That an event which comes on many of a thread's connections should be kept and decoded once, and found again
+by its ID. The look-up was a cache miss, and user time rose to 4.2 cores. A transcript that is written and read straight
+through is cheaper, although it decodes every copy. That version was not kept.
