@@ -19,7 +19,7 @@ table() {
 
 {
   for policy in exact flood merged merged,width=0,bound=0,threshold=0 merged,width={0.5,1,4} \
-    merged,least=1,most=1,width={0.5,1,2} merged,boxes=0{,\,width=0\,bound=0\,threshold=0} merged,period={8,100}; do
+    merged,least=1,most=1,width={0.5,1,2.5} merged,boxes=0{,\,width=0\,bound=0\,threshold=0} merged,period={8,100}; do
     echo "$trace $policy"
   done
   for policy in exact "flood merged merged,boxes=0"; do echo "$trace --edges 3 $policy"; done

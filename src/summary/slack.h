@@ -19,8 +19,8 @@ inline Slack slack_for(const Box& box, Standing standing, const Axes& axes, cons
   const double least = standing.is_relayed ? tuning.relayed_slack : tuning.least_slack;
   const double times = std::min(std::max(1 / (square * square), least), standing.is_broad ? 1 : tuning.most_slack);
   Slack slack = tuning.slack * times;
-  // A strict threshold is what makes the rest cheap, so it moves little itself.
-  slack.of_threshold = tuning.slack.of_threshold * std::min(times, standing.is_relayed ? 0.25 : 4.0);
+  // A strict threshold is what makes the rest cheap, so it gets no extra itself.
+  slack.of_threshold = tuning.slack.of_threshold * std::min(times, standing.is_relayed ? 0.25 : 1.0);
   // Slack on each of several bands multiplies.
   if (const int bands = box.bands(); bands > 1) slack.of_width /= bands * bands * bands;
   return slack;

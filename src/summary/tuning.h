@@ -20,7 +20,7 @@ struct Tuning {
   std::size_t max_keyed_entries = 1 << 18;
   std::size_t max_keys = 100'000;
 
-  Slack slack = {.of_width = 2, .of_bound = 1.0 / 64, .of_threshold = 1.0 / 64};
+  Slack slack = {.of_width = 2.5, .of_bound = 1.0 / 64, .of_threshold = 1.0 / 64};
   /// Slack costs traffic in proportion to what a box's thresholds let through. So one with lenient thresholds gets as
   /// little as this share of it, and one with strict thresholds as much as that.
   double least_slack = 0.05, most_slack = 16;
