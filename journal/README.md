@@ -4,7 +4,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 
 | | |
 |---|---|
-| The protocol | [Replication](replication.md), [sessions and changes](sessions.md), [relays](relays.md), [the client](client.md) |
+| The protocol | [Replication](replication.md), [sessions and changes](sessions.md), [relays](relays.md), [catching up](catching-up.md), [the client](client.md) |
 | Matching and routing | [Event encoding](event-encoding.md), [the selector parser](selector-parser.md), [the index](index.md), [summaries](summary-policy.md) |
 | Trade-offs built both ways | [Relays or a mesh](relays-or-mesh.md), [the last hop](last-hop.md), [flushing](flush-policy.md), [failure detection](failure-detection.md) |
 | Speed | [The baseline](baseline.md), [processor time](cpu.md), [idle brokers](heartbeats.md), [the disk](disk.md), [etcd](etcd.md), [real machines](real-machines.md), [rivals](rivals.md), [the load generator](load-generator.md) |

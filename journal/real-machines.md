@@ -60,6 +60,8 @@ all four, and only because the load stopped. Two things stand out:
   change 4 did not help. The other suspect, unproven, is a lane with two parents after a staggered restart: every batch
   from the parent that lags in fences counts as a gap.
 
+Both were [taken up later](catching-up.md). That suspect was half right.
+
 Also open: a stream whose disk is full refuses publishes rather than moving, and we did not find why 17 of the 24
 load machines took from 47 to 142 s to recover from the two-way cut.
 

@@ -14,7 +14,7 @@ for one relay's loss and does nothing for a relay below a relay. Repair per stre
 
 A replay starts unfiltered, and sends a summary only after 16 batches. After a failover the gap is a few thousand events
 (a few hundred kilobytes), while an edge's summary is tens of thousands of entries that the primary would have to index
-for each of 27 children.
+for each of 27 children. Now that is so only without relays: they [give the replays themselves](catching-up.md).
 
 ## When a relay dies
 

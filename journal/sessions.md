@@ -38,7 +38,8 @@ crash, an event that only the old filter accepted has been skipped, and later on
 
 A replay that chases the live position needs a rule for when it is close enough. Instead a cohort fixes a cut, is replayed
 up to it, and has live events held meanwhile, in the buffer that windows already use. If that overflows, the session goes
-round again from the cut. Slow readers, returning clients and failovers all take this one path.
+round again from the cut. Slow readers, returning clients and failovers all took this one path. It did not hold up
+under load, and [gave way to a recording](catching-up.md).
 
 ## Known limit
 

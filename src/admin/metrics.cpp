@@ -29,6 +29,7 @@ constexpr Plain kPlain[] = {
     {"counters", "replay_events_scanned", "replay_events_scanned_total", "Events that a stream or relay here read again."},
     {"counters", "replay_events_sent", "replay_events_sent_total", "Events that a stream or relay here sent in replays."},
     {"counters", "replay_entries_sent", "replay_entries_sent_total", "Summary entries sent to narrow replays."},
+    {"counters", "replay_bytes_fetched", "replay_fetched_bytes_total", "Bytes of log that a relay here fetched for replays."},
     {"counters", "deliveries", "deliveries_total", "Events handed to a session."},
     {"counters", "deliveries_held", "deliveries_held_total", "Deliveries that waited for a change."},
     {"counters", "changes", "changes_total", "Subscribes, modifies and unsubscribes."},

@@ -65,6 +65,7 @@ json::object counters_of(const Context& context) {
                    {"replay_events_scanned", counters.replay_events_scanned},
                    {"replay_events_sent", counters.replay_events_sent},
                    {"replay_entries_sent", counters.replay_entries_sent},
+                   {"replay_bytes_fetched", counters.replay_bytes_fetched},
                    {"deliveries", counters.deliveries},
                    {"deliveries_held", counters.deliveries_held},
                    {"changes", counters.changes},

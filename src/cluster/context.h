@@ -24,6 +24,7 @@ struct Counters {
   std::uint64_t replay_events_scanned = 0;  ///< Read again by streams and relays here. A shared reading counts once.
   std::uint64_t replay_events_sent = 0;     ///< Of those, once for each child that was sent one.
   std::uint64_t replay_entries_sent = 0;    ///< Of summaries, sent from here to narrow a replay.
+  std::uint64_t replay_bytes_fetched = 0;   ///< From the logs, by relays here.
   std::uint64_t deliveries = 0;
   std::uint64_t deliveries_held = 0;
   std::uint64_t changes = 0;

@@ -41,7 +41,7 @@ struct Settings {
   std::uint64_t unsaved_bytes = 16 << 20;         ///< A log with more not yet on both disks pushes back.
   std::uint64_t chunk_bytes = 128 << 10;          ///< One piece of a replay, a backfill or a snapshot.
   std::uint64_t link_backlog_bytes = 8 << 20;     ///< A child further behind is skipped, and repairs the gap itself.
-  std::uint64_t client_backlog_bytes = 32 << 20;  ///< A connection further behind catches up from the logs.
+  std::uint64_t client_backlog_bytes = 32 << 20;  ///< A connection further behind is left to catch up.
   std::uint64_t edge_backlog_bytes = 512 << 20;   ///< The same, for all of a broker's clients together.
   std::uint64_t hold_bytes = 4 << 20;             ///< Of one session's deliveries, kept while a change is logged.
   std::uint64_t recording_bytes = 128 << 20;      ///< Of an edge's latest events, kept while a session is behind.

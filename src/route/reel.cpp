@@ -3,6 +3,9 @@
 #include <algorithm>
 
 namespace weir {
+namespace {
+constexpr std::uint64_t kLogEntriesWorthWaitingFor = 1024;
+}
 
 std::size_t Reel::Stretch::bytes() const {
   std::size_t bytes = sizeof *this + events.size();
@@ -19,20 +22,35 @@ Reel::Stretch* Reel::after(Position cursor, Position until) {
   return stretch;
 }
 
+/// Children's cursors differ a little, and a fetch for each would waste its whole window when it met the next.
+std::list<Reel::Fetch>::iterator Reel::fetch_for(Position cursor, Position until) {
+  const auto will_soon_pass = [&](const Fetch& fetch) {
+    return fetch.cursor <= cursor && cursor < fetch.replay->until() &&
+           count_of(cursor) <= count_of(fetch.cursor) + kLogEntriesWorthWaitingFor;
+  };
+  if (const auto found = std::ranges::find_if(fetches_, will_soon_pass); found != fetches_.end()) return found;
+  for (const Fetch& other : fetches_)
+    if (other.cursor > cursor) until = std::min(until, other.cursor);
+  return fetches_.insert(fetches_.end(), {std::make_unique<Replay>(board_, stream_, cursor, until), cursor, {}});
+}
+
 /// A fetch runs only a window ahead of whoever is reading it.
 Reel::Stretch* Reel::fetch(Position cursor, Position until) {
-  auto fetch = std::ranges::find(fetches_, cursor, &Fetch::cursor);
-  if (fetch == fetches_.end()) {
-    for (const Fetch& other : fetches_)
-      if (other.cursor > cursor) until = std::min(until, other.cursor);
-    fetch = fetches_.insert(fetch, {std::make_unique<Replay>(board_, stream_, cursor, until), cursor, {}});
-  }
+  const auto fetch = fetch_for(cursor, until);
   fetch->used_at = board_.context.now;
-  const auto batch = fetch->replay->take();
-  if (!batch) return nullptr;
-  fetch->cursor = batch->head.to;
-  if (fetch->replay->is_done()) fetches_.erase(fetch);
-  return &stretches_.insert_or_assign(cursor, Stretch(batch->get())).first->second;
+  while (const auto batch = fetch->replay->take()) {
+    board_.context.counters.replay_bytes_fetched += batch->events.size();
+    // So that each cursor lies in the last stretch to start at or before it.
+    for (auto inner = stretches_.upper_bound(fetch->cursor);
+         inner != stretches_.end() && inner->second.head.to <= batch->head.to;)
+      inner = stretches_.erase(inner);
+    Stretch& stretch = stretches_.insert_or_assign(fetch->cursor, Stretch(batch->get())).first->second;
+    stretch.used_at = board_.context.now;
+    if ((fetch->cursor = batch->head.to) <= cursor) continue;
+    if (fetch->replay->is_done()) fetches_.erase(fetch);
+    return &stretch;
+  }
+  return nullptr;
 }
 
 void Reel::trim(std::size_t most_bytes) {

@@ -36,6 +36,7 @@ class Reel {
     Instant used_at;
   };
 
+  std::list<Fetch>::iterator fetch_for(Position cursor, Position until);
   Stretch* fetch(Position cursor, Position until);
 
   Switchboard& board_;

@@ -174,10 +174,10 @@ void Edge::join(int& budget) {
     if (session.state != State::joining) continue;
     const bool is_owed = session.sent && !session.record().selectors.empty();
     session.joined = cut();
-    if (!first_joined_at_) first_joined_at_ = context_.now;
+    if (!crowd_) crowd_ = Crowd{context_.now};
     is_owed ? catch_up_.fall_behind(session, session.sent) : on_caught_up(session);
   }
-  if (to_install_.empty() && to_join_.empty()) first_joined_at_.reset();
+  if (crowd_) gather_crowd();
 }
 
 void Edge::on_caught_up(Session& session) {
@@ -275,9 +275,14 @@ void Edge::deliver() {
   }
 }
 
-/// Sessions that arrive together are better replayed together, since a few cost the streams as much as many.
-bool Edge::is_gathering_cohort() const {
-  return first_joined_at_ && context_.now - *first_joined_at_ < context_.settings.silence;
+/// Sessions that arrive together are better replayed together, since a few cost as much as many. After an outage they
+/// come through their fences over seconds, so those that were under way by the end of a moment are all waited for.
+void Edge::gather_crowd() {
+  const Duration age = context_.now - crowd_->since;
+  const auto& last_queue = to_install_.empty() ? to_join_ : to_install_;
+  if (age < context_.settings.silence) crowd_->last = last_queue.empty() ? nullptr : last_queue.back();
+  const bool is_complete = !crowd_->last || crowd_->last->state != State::joining;
+  if (is_complete || age > 4 * context_.settings.settle) crowd_.reset();
 }
 
 /// All that makes a packet is done together, so that each client, relay and backup gets one for each beat. An edge that
@@ -311,7 +316,7 @@ void Edge::beat() {
   next_beat_ = context_.now + (rests ? context_.priority.stretched(context_.settings.edge_tick) : 0s);
 
   for (Line* line : dispatcher_.written()) check_backlog(*line);
-  if (catch_up_.has_waiting() && !is_gathering_cohort()) catch_up_.start(cut());
+  if (catch_up_.has_waiting() && !crowd_) catch_up_.start(cut());
   if (context_.chores) do_chores();
   if (!context_.puts_off()) checkpoint_lines();
   send_checkpoints();

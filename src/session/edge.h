@@ -74,7 +74,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   void displace(Session& holder, const wire::Open& open);
   void finish_opening(Session& session);
   void join(int& budget);
-  bool is_gathering_cohort() const;
+  void gather_crowd();
   void end(Session& session, Error why);
   void end_for_good(Group& group, const Registry::Session& record, Code code);
   void stop_delivering(Session& session);
@@ -140,7 +140,12 @@ class Edge : private Consumer, private CatchUp::Listener {
   std::vector<ConnectionId> to_checkpoint_;
   std::uint64_t checkpoints_ = 0;
   Instant next_beat_, usage_counted_at_;
-  std::optional<Instant> first_joined_at_;  ///< Of a crowd of sessions, some of which are still joining.
+  /// Sessions that are joining together, from when the first is through.
+  struct Crowd {
+    Instant since;
+    SessionRef last;
+  };
+  std::optional<Crowd> crowd_;
   std::size_t backlog_bytes_ = 0;
   ConnectionId last_routine_{};
   Instant next_routine_;
