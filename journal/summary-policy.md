@@ -9,6 +9,10 @@ under one relay, in simulated time with a turn every millisecond, and counts the
 32-core virtual machine whose load average was about 40, so read them as orders of magnitude. No run missed a wanted
 event. Figures marked *(earlier)* come from versions that were then changed, and are not in the raw rows.
 
+Slack, the pace of narrowing and filters with no key were revised later: see [changes.md](changes.md). The tables here
+are from before that, at b3c6ef5, where their raw rows can be found. The present rows and the plot are from after it, but
+for those of exact covering, which did not change and were kept.
+
 ## The problem
 
 Covering forwards a filter only if none already sent covers it. On Tidewater almost none does, since each has its own
@@ -138,8 +142,9 @@ the benchmark gives it one slice a millisecond where it asks for three.
 
 ## Known limits
 
-- Filters with no key share 64 boxes. Thousands of small, scattered ones are summarised coarsely. An index over those
-  boxes would let the number rise.
+- Filters with no key and no narrow range share 64 boxes.
+- A filter that hid others goes unnoticed until the next routine sweep if it had little traffic and did not take a whole
+  key. That is half a minute at an edge of 25,000 filters, and longer in a larger summary.
 - Past 100,000 values a dimension stops being a key, which is what bounds a link at 262,272 entries. Numbers then merge
   into ranges. Strings are left out, so a link with more distinct string keys than that, and nothing else to go on, floods.
 - When each change moves to a key value that nobody else has, it costs two updates under any policy but flooding.
