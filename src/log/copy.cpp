@@ -61,7 +61,7 @@ void Copy::work() {
 
 void Copy::compact() {
   Context& context = host_.context;
-  if ( !context.due(draft_->next_part)) return;
+  if (!context.due(draft_->next_part)) return;
   context.wake_at(draft_->next_part = context.now + 4ms);
   if (!machine_->write_snapshot_part(draft_->bytes, draft_->cursor)) return;
   chain_->write_snapshot(chain_->head(), draft_->bytes.view());
