@@ -9,11 +9,14 @@ third as frequent as events and no pause of a millisecond.
   Its other constraints become a row of bounds. Terms with no set are anchored at an attribute that they need.
 - The rows of one key and layout are an R-tree with 16 lanes to a node, in columns, compared with SIMD. A sorted array
   would do for Tidewater, but not for three ranges, and a k-d tree needs rebuilding when bounds drift or arrive in order.
-- Bounds are doubles. Floats would halve the columns, but prices sit on bounds all the time, and timestamps do not fit.
+- A search compares floats, one cache line to a column, and follows 32-bit links: four lines a node on Tidewater. What
+  restores a bound's double lies apart, and is read only on a tie, so answers are still exact. Narrow bands far from
+  zero, such as spans of time, are measured from an origin near them, or floats could not tell them apart.
 - Nothing is ever rebuilt: hash tables split 16 KB at a time, and records and nodes come from a pool.
 - The hash slot holds the tree's least bounds, so an event that no row could accept costs one cache miss.
+- Up to 128 events go through each stage together, an attribute at a time, and so do the cache misses of a few changes.
 
-## What was tried
+## What was tried, with bounds as doubles
 
 **Choosing a child.** The cost of putting a row in a child is the chance of entering it, plus *w* times what stretching
 added to that chance. The guess was that a small *w* would keep narrow rows out of wide boxes. In fact siblings crept
@@ -65,41 +68,91 @@ Only the one in bold was kept. Stretching the leaf does nothing for the path tha
 The guess that searching is short of L1 fill buffers was wrong as well: prefetching to L2 made an event on three ranges
 13% slower, and prefetching every other line, for the hardware to pair, 40% slower.
 
+The figures of that time are in `bench/results/index-doubles-busy.jsonl`, and in `index-glibc.jsonl` from before jemalloc.
+
+## From doubles to floats
+
+With 80 brokers on one machine, matching took 1.95 cores. A broker's turn is 100 to 300 events, and by the next turn its
+index has left every cache. The benchmark had hidden that, as one small index stays in L3. It now runs the system's own
+load against 40 indexes in turn, and only the events that an edge would pull (`--copies`, `--turn`, `--pulled`).
+
+An edge with 25,000 filters reads a slot, 1.5 inner nodes and 1.3 leaves for each event, so better trees had little to
+offer. But a node of doubles was nine or ten lines. Prefetching places at random in 1 GB cost, in nanoseconds:
+
+| Lines at each place | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| Into L1 | 15 | 20 | 33 | 53 |
+| Into L2 only | 16 | 17 | 24 | 37 |
+
+So four lines into L2 cost under half of what a node did, and from there on it is the places that count. That is why
+16-bit bounds were not built: they need a scale in every node, to save about 5 ns of 24. Floats had been rejected at
+first because prices sit on bounds all the time. They do, in 0.36 rows an event, and it costs about 5% of matching.
+
+Prefetching into L2 had lost before, when a node was asked for as soon as it was found. It wins now that nodes are asked
+for a fixed 32 visits ahead.
+
+**Events of many shapes.** The telemetry load has hundreds, and finding a shape's plan was three misses in a row. A small
+table of names replaced the table of shapes. Running a filter's program spent most of its time on structs that were
+stored in pieces and loaded whole; that, and prefetching checks as they roll by, took OR/NOT/LIKE at 2M from 6.9 to 3.8 µs.
+
+**Changes** gained nothing from floats, which was a surprise: they wait for one miss after another, however small the
+node. `Index::prefetch` walks the chains of a batch together. A profile also showed that among equally good
+children the first took every row, so that trees of identical rows split and dissolved without end. They now take
+turns, which took a change on the weak set from 1.0 to 0.55 µs.
+
+**Pauses.** By the thread's own CPU clock, the slowest change took 4.5 to 6.2 ms with huge pages and under 0.3 without, so
+the first touch of a huge page was the cause. `base/warm_memory.h` has another thread touch the pool's memory first, for
+3 MB a process. If that thread is starved the pause returns, as it did in one run of three at a load average of 100. The
+broker's other tables, and the lists of keys that have several trees, do not use it.
+
+**No gain**, in nanoseconds an event at the edge of 25,000:
+
+| | Without | With |
+|---|---|---|
+| Start loading the root as soon as the gate opens | 140 | 141 |
+| Load a leaf's links only for a hit (`experiments/index-lazy-links.patch`) | 124 | 148 |
+| Prefetch a change's nodes into L2 only (for each change) | 1,623 | 1,652 |
+
 ## Results
 
-`bench/index`; raw figures in `bench/results/index.jsonl`, and in `index-glibc.jsonl` from before jemalloc. Medians of
-three, on a 32-core Xeon VM **with a load average near 50**. The benchmark had priority for the processor but shared the
-memory, so the large cases suffer most. Filters and events come from the benchmark's own generator of the Tidewater
-shape, and each time includes reading the clock.
+`bench/index`; raw figures in `bench/results/index.jsonl`. `index-doubles.jsonl` has the index of commit b3c6ef5 on the same
+cases and seed, a few minutes later. A 32-core Xeon VM **with a load average near 20**, and the benchmark at idle priority.
+Figures are medians of three runs. Those in brackets count each operation at its quickest in the three, which leaves out
+most of what other processes did. Each includes reading the clock. No AMD processor was at hand: AVX2 is this Xeon's.
 
-| 2M filters, 0.3 changes for each event | Target | Before | Now | |
+| As an edge, cold, in ns | An event, doubles | Now | Now, AVX2 | A change, doubles | Now |
+|---|---|---|---|---|---|
+| Tidewater, 25,000 filters | 245 (222) | 155 (141) | 177 (154) | 2,210 (1,938) | 1,558 (1,392) |
+| Tidewater, 222,000 | 377 (342) | 230 (212) | 279 (248) | 2,781 (2,274) | 1,836 (1,642) |
+| Telemetry, 25,000 | 1,514 (1,334) | 718 (630) | 774 (634) | 2,179 (1,809) | 1,537 (1,312) |
+| Telemetry, 222,000 | 2,242 (2,076) | 1,212 (995) | 1,087 (996) | 2,620 (2,159) | 2,008 (1,615) |
+
+In the whole system at 80 brokers, matching went from 1.95 cores to 1.23 and 1.28 in two runs, where the aim was half.
+By the second, other work had also cut the events that edges pull by a fifth. Half of
+what remains is the search, which waits for memory.
+
+| 2M filters, 0.3 changes for each event | Target | Doubles | Now | |
 |---|---|---|---|---|
-| Against hash-then-scan | 15x | 24.7x | 26.2x: 1.2 µs | met |
-| A change, by `replace` | 2 µs | 4.0 µs | 2.4 µs, and 2.0 in the growth case | **missed** |
-| A change, as `add_beside` and later `remove` | 2 µs | 6.5 µs | 3.1 µs | **missed** |
-| Slowest operation that recurs in every run | 1 ms | 0.27 ms | 0.22 ms | met |
-| Slowest operation in any run | 1 ms | 4 ms | 8 ms, and 11 in the growth cases | **missed** |
-| Bytes a filter in the index, and for the `Filter` if kept | | 212, 154 | 211, 142 | |
+| Against hash-then-scan, one event at a time | 15x | 28.5x: 0.88 µs | 24.5x: 0.90 µs | met |
+| An event, in groups of 16 and now 32 | | 0.53 µs | 0.34 µs | |
+| A change, by `replace` | 2 µs | 1.8 µs | 1.5 µs | met |
+| As `add_beside` and later `remove`, nine at a time as edges do | 2 µs | 2.7 µs | 1.7 µs | met |
+| The same, one at a time | 2 µs | 3.3 (2.3) µs | 3.2 (2.4) µs | **missed** |
+| Slowest operation, loading included, by the thread's CPU clock | 1 ms | | 0.37 ms | met |
+| Slowest by the wall clock, in any case | 1 ms | 25 ms | 9 ms | not shown on so busy a machine |
+| Bytes a filter | | 223 | 192 | |
 
-Most runs now have some operation of 5 ms or more, a different one each time. The likely cause is the first touch of a
-huge page, which alone took 0.4 to 1.3 ms of CPU. But runs without huge pages had pauses of 1 to 24 ms on this machine
-too, so that is not proven.
+| From 20,000 to 2M, 20 matches (target 4x), in ns | Doubles, in groups | Now, in groups | Growth | Now, one at a time | Growth |
+|---|---|---|---|---|---|
+| Tidewater | 388, 586 | 164, 327 | 2.0x | 444, 1,153 | 2.6x |
+| One key, narrow bands | 331, 698 | 151, 320 | 2.1x | 354, 1,096 | 3.1x |
+| Three ranges | 1,151, 5,946 | 315, 1,398 | **4.4x** (4.2x) | 795, 2,657 | 3.3x (3.9x) |
+| A weak set and a selective one | 283, 341 | 147, 187 | 1.3x | 388, 1,140 | 2.9x |
+| OR, NOT and LIKE | 4,484, 7,168 | 3,488, 4,103 | 1.2x | 7,164, 6,333 | (1.5x) |
 
-| Growth from 20,000 to 2M, 20 matches (target 4x) | One event at a time | Before | In batches of 16 | Before |
-|---|---|---|---|---|
-| Tidewater | 2.7x | 3.0x | 1.3x | 2.6x |
-| One key, narrow bands | **4.2x** | 4.1x | 2.6x | 3.1x |
-| Three ranges | 3.1x | 10.9x | **4.2x** | 11.9x |
-| A weak set and a selective one | **4.5x** | 5.2x | 2.0x | 1.6x |
-| OR, NOT and LIKE | 1.3x | 3.6x | 1.6x | 1.6x |
-
-Three ranges are at the target, not safely inside it: with several copies of the benchmark running at once, an event
-took from 3.5 to 7 µs at 2M, against 1.0 at 20,000.
-
-The misses are mostly memory. The weak set reads three nodes at either size, but 20,000 filters fit the core's cache and
-2M do not. Three ranges read 29 nodes at 2M, and a rough sum for evenly tiled nodes as full gives 27, so better splits
-have little to offer. Each is 15 cache lines. What is left, and not built, is to keep the high and low halves of each
-bound apart and read the low ones only on a tie, which would make it 9. A change waits in turn for its record, its
-leaves and often their parents, and costs 0.7 to 1.1 µs when they are cached.
+Three ranges in groups still miss, though both sizes are over twice as fast: 29 nodes an event come from memory at 2M,
+and from the core's own cache at 20,000. **The weak set, one at a time, is inside the target only because its small case got
+slower**, from 173 ns to between 234 and 331: a lone event now pays for stages made for groups. Against the old small
+case it would be 4.6x or more. Brokers match alone only to explain an event.
 
 A set costs 0.2 to 0.4 µs a member to add, so one of 10,000 members takes about 2 ms, which is over the limit.
