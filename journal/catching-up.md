@@ -1,0 +1,87 @@
+# Catching up under load
+
+**Decision.** Whoever is behind is served by the nearest broker that has the events: the edge from a recording of its own
+feed, then the relay under the summaries that it has already, and only then the primary
+([how](../docs/architecture.md#catching-up)).
+
+`bench/load/recovery` makes every figure here, and all its runs are in `bench/results/load/recovery*`. *Before* is
+`experiments/replay-from-primaries.patch`. Nothing was wrong in any run. Each figure is one run. All but those at full load
+come from 16 cores shared with other work, so trust their counts more than their times. Runs with a load average over 60
+were starved, and are kept only for completeness.
+
+## The problem, and its causes
+
+On [real machines](real-machines.md), subscribers fell ever further behind after a power loss. One machine shows the same:
+at full load on 80 brokers, 5 s without power made for a delay of 57 s, and 187,855 repaired gaps.
+
+1. **A relay's marker went backwards.** It keeps 256 of a child's fences, and then lets a new one replace the newest. A
+   stream that had already passed that one fell back to the one before, so the child distrusted every batch. Each was
+   repaired alone, a round trip apiece. Of the 187,855 gaps, 187,719 were distrusted batches. Some of those come from
+   two parents at a hand-over, but a cut of a site made 1,788 with no relay changing at all, and none once this was fixed.
+2. **Every cohort sent its summary to every primary**: 48M entries to index, with unfiltered batches meanwhile.
+3. **Live events were held for each session** while it replayed: 118M deliveries. Holds overflowed, or were released into a
+   connection that then overflowed, and either way the session went back to the logs: 489 cohorts on 80 edges.
+4. **Fences waited for a new primary to index every site's summary**, though it was sending everything meanwhile. This one
+   was read from a profile and the code, and not measured apart.
+
+## Power loss everywhere: 80 brokers, half the load, half the cores
+
+Every broker is down for 5 to 7 s, and the load goes on.
+
+| | Longest delay | Cohorts | Gaps | Entries sent | Events matched again at edges | Between sites |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 18.3 s | 182 | 242,258 | 23.0M | 79M | 7.1 GB |
+| Relays, recording, and the marker fixed (on a busier machine) | 37.7 s | 227 | 615 | 3.6M | 149M | 4.9 GB |
+| **And waiting for the whole crowd, and shared fetches** | 11.6 s, 12.1 s | 103, 99 | 141, 192 | 0.03M | 29M, 27M | 1.9 GB, 2.0 GB |
+
+The last session was level 4.4 and 4.7 s after the last broker started. **The middle row was no cure**, and at full load it
+took 54 s against 57. Sessions come through their fences over seconds, and we waited only 0.7 s for them. So each edge sent
+off several small cohorts, which went to the primaries, and filled the places that the large one needed. The last row has
+not been run at full load, nor on real machines.
+
+## SIGKILL of the busiest broker: 80 brokers, full load, a quiet machine of 32 cores
+
+| | Longest delay, ms | Last takeover | Last cohort sets out | Level | Events matched again at edges |
+|---|--:|--:|--:|--:|--:|
+| Before | 1,556 and 957 | 198, 153 | 548, 418 | | 998,000 and 843,000 |
+| After | 608 and 572 | 114, 119 | 423, 398 | 630, 563 | 133,000 and 116,000 |
+
+**The target of 500 ms is still missed.** The victim was a relay each time. About 120 ms goes on the takeover, 300 on
+clients returning and on indexing and fencing some 15,000 filters, and 200 on the replay. Both heirs finish together, which
+points at the relay that has just borrowed a second lane. Nine brokers at full load, whose heirs get seven times the
+filters, were not measured.
+
+## A site cut off, and brokers that are slow
+
+After a cut of 20 s at half the load, both designs were level within about 2 s, so one machine does not show what real links
+did. A relay now pauses its primaries when most of its children are backed up, which only the simulator has exercised
+(`CatchingUp.ALaneRunsBehind...`).
+
+With a fifth of the brokers given a tenth of the time for 15 s, overload feeds itself less: 7 and 3 cohorts against 38, and
+1.7 and 1.1 GB between sites against 4.6. The longest delay is no better: 17.3 and 11.1 s against 16.8. The likely reason is
+that nobody leaves a relay that is slow but alive.
+
+## Options not built
+
+| | Why not |
+|---|---|
+| A history of the live feed at each relay | It was pulled under the summaries of its time, and so may lack what a failed-over session is owed. It would also cost memory always |
+| Send edges the whole range, unfiltered | Each would match six times its usual share |
+| Convoys at the relay, as at a primary | They share work only while the parent is the bottleneck: in the simulator, four replays made four readings. Keeping each stretch's matches lets every child go at its own pace |
+| Fresher cursors | They are at most 250 ms old, so 100 ms would save about a quarter of a replay, for 2.5 times the logging |
+| Backups that keep filters indexed and fenced | That would save the 300 ms, for twice the indexing and routing at all times |
+
+## Wrong guesses
+
+- That the storm of gaps came from congested relays, or from two parents. We made one repair cover all known gaps, which
+  hid most of it, before a run with no change of relay gave the marker away.
+- That keeping a stretch for 3 s was enough. Cohorts come over tens of seconds, so it is 30.
+- That a cohort that chases the live position needs a rule for "close enough". Reading the edge's own recording, it simply
+  arrives.
+
+## Limits
+
+- Beyond `recording_bytes`, about 16 s of an edge's feed at full load, a cohort goes back to the logs, and then gains only if
+  it is replayed faster than events come.
+- A second-tier relay fetches from the primaries itself, and cannot pause its parent.
+- A simulated broker indexes in no time, so no story covers a crowd that joins slowly, or the primaries' convoys.
