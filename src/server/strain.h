@@ -12,8 +12,8 @@ class Strain {
 
   /// `cycle` is the time from the end of one turn to the end of the next, and `late` how long the loop overslept.
   void on_turn(Duration cycle, Duration worked, Duration late) {
-    // Queueing counts double: it is others' work that is waiting as well as ours.
-    const std::chrono::duration<double> wanting = worked + 2 * late;
+    // Queueing counts for more, since it is others' work that is waiting as well as ours.
+    const std::chrono::duration<double> wanting = worked + 4 * late;
     level_ = (level_ * kMemory + wanting) / (kMemory + cycle);
   }
   bool is_high() const { return level_ > limit_; }
