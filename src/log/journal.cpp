@@ -115,7 +115,7 @@ void Journal::work() {
   // One flush at a time: whatever is written meanwhile shares the next.
   if (requested_ == written_ || flushed_ < requested_) return;
   const Duration tick = context_.settings.flush_tick;
-  if (!context_.due(flush_began_ + (is_awaited_ ? tick / 4 : context_.priority.stretched(tick)))) return;
+  if (!context_.due(flush_began_ + context_.priority.stretched(is_awaited_ ? tick / 2 : tick))) return;
   is_awaited_ = false;
   hand_over();
   disk_.flush(requested_ = written_);

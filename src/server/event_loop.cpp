@@ -36,7 +36,8 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   // Work that is already waiting, such as the next slice of a long job, gains nothing from a pause.
   Duration late{};
   if (due > last_turn_ended_ && pacer_.next_turn() > last_turn_ended_) {
-    const Instant wake = protocol.holds_a_stream() ? pacer_.next_turn() : pacer_.next_leisurely_turn(due);
+    const Instant wake =
+        protocol.holds_a_stream() && !is_strained() ? pacer_.next_turn() : pacer_.next_leisurely_turn(due);
     std::this_thread::sleep_until(wake);
     late = Instant::clock::now() - wake;
   }

@@ -1,31 +1,12 @@
 #include "server/recent_pages.h"
 
-#include <sys/mman.h>
-
 namespace weir::server {
-namespace {
-/// A broker that has written this much will go on to use all its pages. An idle one never does.
-constexpr std::size_t kPagesOfABusyBroker = 4;
-}  // namespace
 
 void RecentPages::add_page(std::uint64_t segment, std::uint64_t offset) {
   std::unique_ptr<Memory> memory;
   for (; pages_.size() >= keep_pages_ && pages_.front().taken == pages_.front().filled; pages_.pop_front())
     memory = std::move(pages_.front().memory);
-  if (!memory && !unused_.empty()) memory = std::move(unused_.back()), unused_.pop_back();
   pages_.push_back({segment, offset, memory ? std::move(memory) : std::make_unique_for_overwrite<Memory>()});
-  if (pages_.size() == kPagesOfABusyBroker && !warmer_.joinable()) warm_up();
-}
-
-/// The first touch of a huge page can stop a thread for milliseconds, so it is not left to the event loop.
-void RecentPages::warm_up() {
-  std::vector<Memory*> cold;
-  while (pages_.size() + unused_.size() < keep_pages_)
-    cold.push_back(unused_.emplace_back(std::make_unique_for_overwrite<Memory>()).get());
-  warmer_ = std::jthread([cold = std::move(cold)] {
-    for (auto memory = cold.rbegin(); memory != cold.rend(); ++memory)
-      madvise(*memory, kPageBytes, MADV_POPULATE_WRITE);
-  });
 }
 
 void RecentPages::append(std::uint64_t segment, Bytes bytes) {

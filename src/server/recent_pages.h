@@ -5,7 +5,6 @@
 #include <deque>
 #include <optional>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "base/buffer.h"
@@ -54,13 +53,10 @@ class RecentPages {
   };
 
   void add_page(std::uint64_t segment, std::uint64_t offset);
-  void warm_up();
   std::deque<Page>::const_iterator find(std::uint64_t segment, std::uint64_t offset) const;
 
   const std::size_t keep_pages_;
   std::deque<Page> pages_;
-  std::vector<std::unique_ptr<Memory>> unused_;
-  std::jthread warmer_;
 };
 
 }  // namespace weir::server

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.h"
 
 namespace weir::server {
@@ -13,13 +15,13 @@ class Strain {
   /// `cycle` is the time from the end of one turn to the end of the next, and `late` how long the loop overslept.
   void on_turn(Duration cycle, Duration worked, Duration late) {
     // Queueing counts for more, since it is others' work that is waiting as well as ours.
-    const std::chrono::duration<double> wanting = worked + 4 * late;
+    const std::chrono::duration<double> wanting = worked + 4 * std::max(late - kAnyTimerIsLateBy, Duration{});
     level_ = (level_ * kMemory + wanting) / (kMemory + cycle);
   }
   bool is_high() const { return level_ > limit_; }
 
  private:
-  static constexpr Duration kMemory = 8ms;
+  static constexpr Duration kMemory = 8ms, kAnyTimerIsLateBy = 100us;
 
   double limit_, level_ = 0;
 };
