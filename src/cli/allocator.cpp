@@ -55,6 +55,12 @@ void keep_huge_pages_whole() {
   mallctl("arena.0.extent_hooks", nullptr, nullptr, &(hooks = &ours), size);
 }
 
+/// The first arena is made before the setting is read, and would give back at once any 8 MiB that came free together.
+void keep_large_blocks() {
+  std::size_t threshold = ~std::size_t{0};
+  mallctl("arena.0.oversize_threshold", nullptr, nullptr, &threshold, sizeof threshold);
+}
+
 bool is_resident(void* block) {
   std::array<unsigned char, kBlockBytes / kPageBytes> pages;
   return mincore(block, kBlockBytes, pages.data()) != 0 ||
@@ -86,6 +92,7 @@ void top_up() {
 
 void keep_heap_warm() {
   if (!mallocx) return;
+  keep_large_blocks();
   keep_huge_pages_whole();
   std::thread(work).detach();
 }
