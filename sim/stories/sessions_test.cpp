@@ -102,6 +102,19 @@ TEST_F(Session, AbsentBeyondTheLimitIsToldSoAndHoldsNoDisk) {
   EXPECT_THAT(again.received(), IsEmpty());
 }
 
+TEST_F(Session, ThatIsTemporaryIsToldThatItExpiredThoughNoRecordOfItIsLeft) {
+  plan.settings.session_limit = 20s;
+  begin();
+  Subscriber& desk = subscriber("~desk");
+  desk.life().may_end_with = Code::session_expired;
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().pause();
+  kill_for_good(edge());
+  pass(60s);
+  desk.app().resume();
+  EXPECT_EQ(ending_of(desk), Code::session_expired);
+}
+
 TEST_F(Session, LaggingBeyondTheLimitIsToldSo) {
   plan.settings.session_limit = 20s;
   plan.settings.client_backlog_bytes = 16 << 10;

@@ -28,6 +28,13 @@ Error Edge::reason_for(Code code) {
   }
 }
 
+/// For a process that comes back to a session of which no record is left.
+Error Edge::reason_for_absence(bool log_was_lost, bool was_temporary) {
+  if (log_was_lost) return reason_for(Code::data_lost);
+  if (!was_temporary) return reason_for(Code::session_deleted);
+  return {Code::session_expired, "the temporary session expired, or was deleted, while its process was out of touch"};
+}
+
 Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
     : context_(board.context),
       network_(network),
@@ -111,7 +118,7 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   if (record && session.account && !check_entitlement(session, *record)) return;
   if (open.resuming && record && record->instance != open.instance) return end(session, reason_for(Code::fenced));
   if (open.resuming && !record)
-    return end(session, reason_for(group.replica().placement().era ? Code::data_lost : Code::session_deleted));
+    return end(session, reason_for_absence(group.replica().placement().era != 0, is_temporary(open.name)));
 
   const Registry::Number number = record ? record->number : group.registry().unused_number();
   if (Session* holder = group.attached(number)) displace(*holder, open);
@@ -219,7 +226,7 @@ void Edge::end(Session& session, Error why) {
 
 void Edge::end_for_good(Group& group, const Registry::Session& record, Code code) {
   context_.notice(name_of(code), record.name);
-  if (code == Code::session_expired && is_temporary(record)) {
+  if (code == Code::session_expired && is_temporary(record.name)) {
     group.note(Registry::Erased{record.number});
     group.then([this, name = record.name, tie = record.tie] { on_erased_(name, tie); });
   } else {

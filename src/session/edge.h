@@ -68,6 +68,7 @@ class Edge : private Consumer, private CatchUp::Listener {
 
   // edge.cpp
   static Error reason_for(Code code);
+  static Error reason_for_absence(bool log_was_lost, bool was_temporary);
   Session* find(Seat seat) const;
   const Cut& cut();
   Cut reached(const Session& session);
@@ -106,7 +107,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   // edge_quotas.cpp
   /// If it returns false, the session has been dealt with.
   bool check_entitlement(Session& session, const Registry::Session& record);
-  bool is_temporary(const Registry::Session& record) const;
+  bool is_temporary(std::string_view name) const;
   /// If it returns false, the session has been ended.
   bool queue_change(Session& session, Change request);
   Error charge(const Session& session, const Change& change);

@@ -41,9 +41,9 @@ bool Edge::check_entitlement(Session& session, const Registry::Session& record) 
   return group.flush(), false;
 }
 
-bool Edge::is_temporary(const Registry::Session& record) const {
-  const std::size_t own_name = context_.operator_hash.empty() ? 0 : record.name.find('/') + 1;
-  return record.name[own_name] == wire::kTemporaryMark;
+bool Edge::is_temporary(std::string_view name) const {
+  const std::size_t own_name = context_.operator_hash.empty() ? 0 : name.find('/') + 1;
+  return name.substr(own_name).starts_with(wire::kTemporaryMark);
 }
 
 /// Not reading the connection would be kinder than refusing, but the confirmation that would free the memory comes on
