@@ -1,6 +1,15 @@
 #include "route/events.h"
 
 namespace weir::flow {
+namespace {
+
+/// Every name has a cell among the values. A run that has shapes without them could fill any memory from a few bytes.
+bool is_out_of_proportion(const wire::Abridged& event) {
+  constexpr std::size_t kMostShapeForAByte = kMaxAttributeNameBytes / event_format::kCellBytes + 2;
+  return event.shape.size() > kMostShapeForAByte * (event.values.size() + 1);
+}
+
+}  // namespace
 
 void EventList::add(const Batch& batch) {
   wire::Abridged read;
@@ -8,7 +17,7 @@ void EventList::add(const Batch& batch) {
   std::uint32_t name = 0;
   for (Reader in(batch.events); !in.empty();) {
     position += in.varint();
-    if (!read.read_next(in)) return;
+    if (!read.read_next(in) || is_out_of_proportion(read)) return;
     if (read.has_new_shape) kinship_.note_shape(read.shape);
     if (read.has_new_publisher) {
       kinship_.note_publisher(read.publisher);

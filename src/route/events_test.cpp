@@ -80,5 +80,44 @@ TEST(Events, ALikeEventCostsThreeBytesMoreThanItsValues) {
   EXPECT_EQ(written({first, second}).size() - written({first}).size(), 3 + event_format::kCellBytes);
 }
 
+TEST(Events, TheLongestNamesOfTheShortestValuesArriveWhole) {
+  weir::Event event;
+  for (std::size_t n = 0; n < kMaxAttributes; ++n)
+    event.set(std::to_string(1000 + n) + std::string(kMaxAttributeNameBytes - 4, 'x'), true);
+  const std::vector<Sent> sent{{1, "north", 1, std::string(event.bytes())},
+                               {2, "north", 2, std::string(weir::Event().bytes())}};
+  EventList list;
+  list.add({.events = written(sent)});
+  EXPECT_EQ(listed(list), sent);
+}
+
+TEST(Events, AShapeWithNoValuesCannotBeRepeatedUntilMemoryRunsOut) {
+  const std::string shape(20'000, 's');
+  EventWriter hostile;
+  for (std::uint64_t n = 1; n < 5000; ++n) hostile.add({n, {"north", n, shape}, {1, 1, std::uint32_t(shape.size())}});
+  EventList list;
+  list.add({.events = hostile.view()});
+  EXPECT_LT(list.bytes(), 40 * hostile.size());
+}
+
+TEST(Events, ARunThatIsCutShortOrDamagedIsReadWithinItsBounds) {
+  std::mt19937 random(2);
+  for (int round = 0; round < 2000; ++round) {
+    const std::vector<Sent> sent = mixed_feed(random, 100);
+    std::string run = written(sent);
+    if (run.empty()) continue;
+    run.resize(1 + random() % run.size());
+    EventList list;
+    list.add({.events = run});
+    const std::vector<Sent> start = listed(list);
+    ASSERT_TRUE(start.size() <= sent.size() && std::equal(start.begin(), start.end(), sent.begin()));
+
+    run[random() % run.size()] = random();
+    list.add({.events = run});
+    auto next = list.each();
+    for (Event event; next(event);) ASSERT_LE(event.kin.shape_bytes, event.publication.event.size());
+  }
+}
+
 }  // namespace
 }  // namespace weir::flow
