@@ -84,4 +84,5 @@ that nobody leaves a relay that is slow but alive.
 - Beyond `recording_bytes`, about 16 s of an edge's feed at full load, a cohort goes back to the logs, and then gains only if
   it is replayed faster than events come.
 - A second-tier relay fetches from the primaries itself, and cannot pause its parent.
-- A simulated broker indexes in no time, so no story covers a crowd that joins slowly, or the primaries' convoys.
+- A primary's convoys form only while its processor is what holds replays up. In a story, four that waited for a distant link,
+  and three that waited for the disk, each made a reading of their own.

@@ -140,6 +140,59 @@ TEST_F(CatchingUp, AFirmThatFailsOverSetsOutAsOneCohort) {
   EXPECT_EQ(count("catch_up_started"), 1);
 }
 
+TEST_F(CatchingUp, ACrowdIsWaitedForHoweverSlowlyItJoins) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber &first = desk_at("b5", "red"), &last = subscriber("last", "b5");
+  acknowledged(last.subscribe(0, topic_is("red")));
+  first.app().kill(), last.app().kill();
+  const Serials owed = publish_bulk(feed, "red", 10);
+
+  // The first one's marker is nearly home when the sites are cut apart, and the last one's fence has hardly left.
+  hold(relay().host(), edge().host());
+  Subscriber& first_again = successor(first);
+  pass(50ms);
+  hold(edge().host(), relay().host());
+  Subscriber& last_again = successor(last);
+  release_all();
+  cut_between_sites();
+  pass(3 * plan.settings.silence);
+  EXPECT_EQ(count("catch_up_started"), 0);
+
+  release_all();
+  until_it_has(first_again, owed);
+  until_it_has(last_again, owed);
+  EXPECT_EQ(count("catch_up_started"), 1);
+}
+
+/// They share only while the primary's processor is what holds them up. So they are near it, and want little of a range
+/// that it has in memory.
+TEST_F(CatchingUp, ReplaysFromAPrimaryFallIntoAConvoyThatSharesTheReading) {
+  constexpr int kUnwanted = 10'000;
+  plan.settings.cache_bytes = 16 << 20;
+  begin();
+  Publisher& feed = publisher();
+  std::vector<Subscriber*> away, back;
+  for (const char* near : {"a2", "a3", "a4"}) away.push_back(&desk_at(near, "red"));
+  // Each has a different place to start from.
+  for (Subscriber* desk : away) {
+    publish_bulk(feed, "blue", 20);
+    pass(2 * plan.settings.checkpoint);
+    desk->app().kill();
+  }
+  Serials owed;
+  for (int part = 0; part < 100; ++part) {
+    publish_bulk(feed, "blue", kUnwanted / 100);
+    owed.push_back(publish_bulk(feed, "red", 1)[0]);
+  }
+
+  for (Subscriber* desk : away) back.push_back(&app_near("a2").subscriber(desk->life()));
+  for (Subscriber* desk : back) until_it_has(*desk, owed);
+  EXPECT_EQ(count("replay_bytes_fetched"), 0) << "no relay should have had a part in it";
+  EXPECT_GT(count("replay_events_scanned"), kUnwanted);
+  EXPECT_LT(count("replay_events_scanned"), 2 * kUnwanted);
+}
+
 TEST_F(CatchingUp, ARelaySendsOnlyWhatIsWantedAndMatchesAgainForALatecomer) {
   begin();
   Publisher& feed = publisher();

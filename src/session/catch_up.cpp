@@ -135,6 +135,8 @@ bool CatchUp::advance(Cohort& cohort) {
   return true;
 }
 
+/// This also frees a cohort that has reached the end of a recording which stopped short, because for a moment nobody
+/// was behind: once that is gone, it goes to the log for the rest.
 void CatchUp::trim_recording() {
   Positions needed(board_.context.roster.shape.streams, std::numeric_limits<Position>::max());
   for (const Cohort& cohort : cohorts_) lower(needed, cohort.cursor);
