@@ -1,3 +1,5 @@
+// The network: making connections, and reading them.
+
 #include "server/tcp_network.h"
 
 #include "os/process.h"
@@ -6,19 +8,12 @@
 namespace weir::server {
 namespace {
 
-constexpr int kSlotBits = 24;
 constexpr std::size_t kReadBytes = 256 << 10;
 /// A longer remainder is not worth copying to the shared buffer and back.
 constexpr std::size_t kShortRemainderBytes = 32 << 10;
 /// So that strangers cannot make a secure broker hold much for them.
 constexpr std::size_t kMostHelloBytes = 4 << 10;
 constexpr int kAcceptsPerTurn = 128;
-/// Writing to this many clients in a turn, or more, earns the whole of `client_pace` as a rest.
-constexpr std::size_t kManyClients = 240;
-constexpr Duration kCourierPoll = 200us;
-constexpr std::size_t kMostParcelBytes = 1 << 20;
-
-std::size_t slot_of(ConnectionId id) { return raw(id) & ((1 << kSlotBits) - 1); }
 
 }  // namespace
 
@@ -249,101 +244,6 @@ bool TcpNetwork::report_frames(Connection& connection, Buffer& bytes, Receiver& 
   }
   bytes.consume(bytes.size() - rest.size());
   return split != wire::Split::garbage;
-}
-
-// ---- Output ----
-
-Buffer& TcpNetwork::output(ConnectionId id) {
-  Connection* connection = find(id);
-  if (!connection) return discarded_;
-  if (!connection->queued_to_write) {
-    if (connection->output.capacity() == 0) connection->output = pool_.take();
-    queue_to_write(*connection);
-  }
-  return connection->output;
-}
-
-std::size_t TcpNetwork::partial_bytes(ConnectionId id) const {
-  const Connection* connection = find(id);
-  return connection ? connection->input.size() : 0;
-}
-
-std::size_t TcpNetwork::backlog(ConnectionId id) const {
-  const Connection* connection = find(id);
-  return connection ? connection->backlog() : 0;
-}
-
-void TcpNetwork::queue_to_write(Connection& connection) {
-  if (!std::exchange(connection.queued_to_write, true)) to_write_[raw(connection.port)].push_back(&connection);
-}
-
-void TcpNetwork::send_output(Instant now) {
-  write_queued(Port::peer);
-  discarded_.release();
-  if (courier_.is_out()) return void(next_client_writes_ = std::max(next_client_writes_, now + kCourierPoll));
-  collect_from_courier();
-  if (now < next_client_writes_) return;
-
-  auto& queue = to_write_[raw(Port::client)];
-  // A write costs as much as hundreds of deliveries, so the more clients there are to write to, the less often.
-  next_client_writes_ = now + options_.client_pace * std::min(queue.size(), kManyClients) / kManyClients;
-  if (queue.size() >= options_.courier_writes)
-    std::erase_if(queue, [this](Connection* next) { return hand_to_courier(*next); });
-  if ((courier_has_parcels_ = !courier_.parcels().empty())) courier_.set_out();
-  write_queued(Port::client);
-}
-
-bool TcpNetwork::hand_to_courier(Connection& connection) {
-  // One that is far behind is left to this thread, so that its backlog is never copied.
-  if (connection.tls || connection.closed || connection.broken || !connection.writable || connection.output.empty() ||
-      connection.output.size() > kMostParcelBytes)
-    return false;
-  // Cleared now and not afterwards, or the kernel's word that there is room again could be overwritten.
-  connection.queued_to_write = connection.writable = false;
-  connection.with_courier = connection.output.size();
-  courier_.parcels().push_back({connection.id, *connection.socket, std::exchange(connection.output, {})});
-  return true;
-}
-
-void TcpNetwork::collect_from_courier() {
-  for (Courier::Parcel& parcel : courier_.parcels()) {
-    Connection& connection = *slots_[slot_of(parcel.connection)];
-    counters_.writes += parcel.sent > 0;
-    counters_.bytes_written += parcel.sent;
-    connection.with_courier = 0;
-    connection.writable |= parcel.bytes.empty();
-    if (parcel.is_broken) connection.broken = connection.readable = true;
-    if (!parcel.bytes.empty()) {
-      parcel.bytes.append(connection.output.view());
-      parcel.bytes.swap(connection.output);
-      queue_to_write(connection);
-    }
-    pool_.give(std::move(parcel.bytes));
-    if (!connection.closed) queue_to_read(connection);
-  }
-  courier_.parcels().clear();
-  courier_has_parcels_ = false;
-}
-
-void TcpNetwork::write_queued(Port port) {
-  auto& queue = to_write_[raw(port)];
-  for (Connection* connection : queue) write(*connection);
-  queue.clear();
-}
-
-void TcpNetwork::write(Connection& connection) {
-  connection.queued_to_write = false;
-  const bool was_held_back = is_held_back(connection);
-  const std::size_t sent = connection.send();
-  counters_.writes += sent > 0;
-  counters_.bytes_written += sent;
-  if (connection.output.empty()) pool_.give(std::move(connection.output));
-  if (connection.closed) {
-    free_slots_.push_back(slot_of(connection.id));
-    slots_[free_slots_.back()].reset();
-  } else if (connection.broken || was_held_back) {
-    queue_to_read(connection);
-  }
 }
 
 }  // namespace weir::server

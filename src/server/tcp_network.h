@@ -82,6 +82,10 @@ class TcpNetwork final : public Network {
     Instant deadline;
   };
 
+  /// A connection's id is a serial number above its place in `slots_`.
+  static constexpr int kSlotBits = 24;
+  static std::size_t slot_of(ConnectionId id) { return raw(id) & ((1 << kSlotBits) - 1); }
+
   /// Null once it is closed.
   Connection* find(ConnectionId id) const;
   Connection& add(Port port);
@@ -92,12 +96,14 @@ class TcpNetwork final : public Network {
 
   bool is_held_back(const Connection& connection) const;
   void queue_to_read(Connection& connection);
-  void queue_to_write(Connection& connection);
   void read_queued(Port port, Receiver& receiver, Instant stop);
   void read(Connection& connection, Receiver& receiver);
   bool report_frames(Connection& connection, Buffer& bytes, Receiver& receiver);
   void drop(Connection& connection, Receiver& receiver);
   void on_tls_failure(Connection& connection);
+
+  // tcp_network_output.cpp
+  void queue_to_write(Connection& connection);
   void write_queued(Port port);
   void write(Connection& connection);
   /// Returns false if it had better be written here.
