@@ -20,7 +20,7 @@ class Edge : private Consumer, private CatchUp::Listener {
 
   Edge(Switchboard& board, Network& network, OnErased on_erased);
 
-  // ---- Groups and sessions (edge.cpp) ----
+  // ---- Groups and sessions (edge.cpp, edge_sessions.cpp) ----
 
   void lead(Replica& replica);
   /// Sends the group's sessions elsewhere.
@@ -67,25 +67,27 @@ class Edge : private Consumer, private CatchUp::Listener {
   };
 
   // edge.cpp
-  static Error reason_for(Code code);
-  static Error reason_for_absence(bool log_was_lost, bool was_temporary);
   Session* find(Seat seat) const;
   const Cut& cut();
   Cut reached(const Session& session);
+  void consume(const flow::Batch& batch) override;
+  void deliver();
+  void beat();
+
+  // edge_sessions.cpp
+  static Error reason_for(Code code);
+  static Error reason_for_absence(bool log_was_lost, bool was_temporary);
   void displace(Session& holder, const wire::Open& open);
   void finish_opening(Session& session);
   void join(int& budget);
   void gather_crowd();
+  void on_caught_up(Session& session) override;
   void end(Session& session, Error why);
   void end_for_good(Group& group, const Registry::Session& record, Code code);
+  void on_events_lost(Session& session) override;
   void stop_delivering(Session& session);
   void remove(Session& session);
   void send_elsewhere(const Group& group);
-  void consume(const flow::Batch& batch) override;
-  void beat();
-  void deliver();
-  void on_caught_up(Session& session) override;
-  void on_events_lost(Session& session) override;
 
   // edge_changes.cpp
   void take_arrivals();
