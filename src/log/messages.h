@@ -19,8 +19,8 @@ struct Invite {
   static constexpr auto kType = PeerType::invite;
   LogId log;
   Ticket ticket;
-  Ticket
-      title;  ///< What a placement would call this pairing: its ticket, unless it stands in for one already proposed.
+  /// What a placement would call this pairing: its ticket, unless it stands in for one already proposed.
+  Ticket title;
   Placement placement;
   bool forced;  ///< An operator has declared the source's copy to be the log.
 };

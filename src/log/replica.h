@@ -28,7 +28,6 @@ class Replica {
 
   // ---- For the primary's roles ----
 
-  bool is_leading() const { return leading_; }
   /// False while the log is being handed over.
   bool can_append() const { return leading_ && !handing_over_; }
   /// Whether so much is unsaved that writers should be held back.

@@ -33,6 +33,7 @@ class RecentPages {
   /// Not while the last writes taken are still being made.
   void append(std::uint64_t segment, Bytes bytes);
   /// All that has been appended since the last call. A partly filled block ends in zeros, and comes again next time.
+  /// What it held is then written over with the same bytes, so a torn write leaves them whole (docs/disk.md).
   std::vector<Write> take_writes();
 
   bool holds(std::uint64_t segment, std::uint64_t offset) const { return find(segment, offset) != pages_.end(); }

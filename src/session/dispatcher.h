@@ -29,7 +29,7 @@ class Dispatcher {
   void prefetch_index(std::span<const Version> versions);
   Phase phase(Version version) const { return versions_[version].phase; }
   void set_phase(Version version, Phase phase) { versions_[version].phase = phase; }
-  /// It matches nothing from now on, and is cleared away by work().
+  /// It matches nothing from now on, and is cleared away by end_turn().
   void retire(Version version);
   /// Stops the summary from covering it.
   void withdraw(Version version);

@@ -31,7 +31,7 @@ void Ledger::apply(Epoch epoch, const Claimed& claimed) {
   Publisher& publisher = found->second;
   shares_[publisher.firm].names += is_new;
   const std::uint64_t last_id = publisher.id_base + publisher.outcomes.taken;
-  // Events travel before they are flushed, so a power cut can lose some that subscribers have seen. Those have IDs at
+  // Events travel before they are on both disks, so a log can lose some that subscribers have seen. Those have IDs at
   // most a window beyond the last that survived, and a new process must not use them for other events.
   if (std::exchange(publisher.claimed_in, epoch) != epoch)
     publisher.ids_possibly_seen = std::max(publisher.ids_possibly_seen, last_id + wire::kMaxUnansweredEvents);

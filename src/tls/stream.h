@@ -34,7 +34,6 @@ class Stream {
   /// Seals and sends until nothing is left or the socket is full. Returns the bytes sent, or -1 if it is broken.
   ssize_t send(int socket, Buffer& plain);
 
-  bool is_established() const { return established_; }
   /// Whether send() would have anything to do.
   bool has_to_send(const Buffer& plain) const { return !outgoing_.empty() || (established_ && !plain.empty()); }
   /// Why the stream is over. Empty if it is not, or if the other side just said goodbye.
