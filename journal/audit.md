@@ -3,7 +3,7 @@
 Tests that are written with the code share its blind spots. This one was written from the requirements and `docs/` alone,
 with a checker of its own, and the code was read afterwards for what the documents had not thought of.
 
-    tests/audit/run [--secure] [--seed N]      # about three minutes; needs unshare, ip and nft
+    tests/audit/run [--secure] [--seed N] [--set NAME=VALUE]      # about five minutes; needs unshare, ip and nft
 
 It runs nine brokers and three etcd members in a network namespace, under `weir bench` at 0.004 of full scale. Two firms
 have 9 `weir pub`, 10 `weir sub` that keep changing their filters, and 2 durable STOMP subscribers. Every line that they
@@ -34,6 +34,10 @@ Checks are named as a failure prints them. Scenarios are in `tests/audit/scenari
 | A gap is never silent: the session ends, and says so until it is deleted | `no silent gap`, `no loss` | `expiry_and_deletion` |
 | With both copies gone, those affected are told and the operator has a way on | the same | `both_copies_gone` |
 | Firms may use the same names. Entitlements bound both directions, and IDs hide names | `firms`, with `--secure` | all |
+| All of this holds on an edge with so many clients that a second thread writes to them | all | `crowded_edge`; every one with `--set courier_writes=1` |
+| A client that was given one broker outlives it | `progress` | `sole_contact_dies` |
+| A temporary session is deleted when it expires. Its process is told, and a later one starts afresh | `no needless end`, `exact` | `temporary_session_expires` |
+| A quota holds across the cluster, and a failover takes nothing away | `no needless end`, with `--secure` | `quota_through_a_failover` |
 | A durable STOMP subscriber that acknowledges loses nothing | `no loss`, `order`, `once` | all |
 
 These are promised too, and left to other tests:
@@ -41,10 +45,12 @@ These are promised too, and left to other tests:
 | Promise | Where |
 |---|---|
 | A power cut loses nothing acknowledged. SIGKILL spares the page cache, so the audit cannot see a missing flush | The simulator |
-| Damaged files; a full disk; trimming; summaries draining; no deposing in a loop; a site lost for good | The simulator |
+| An event is on one disk before it is delivered, or on two if so set; a move goes on without etcd | The simulator |
+| A flush that has returned survives a power cut, on real file systems | `src/server/power_cut_test.cpp` |
+| Damaged files; leaving a full disk; trimming; summaries draining; no deposing in a loop; a site lost for good | The simulator |
 | The selector language; bad input | `src/filter`, `tests/bad_input_test.py`, the fuzzers |
 | Every queue has a limit, and no client harms another | `tests/hostile_client_test.py`, below |
-| TLS, rights, revoking and quotas | `tests/security_test.py`, `tests/firms_test.py` |
+| TLS, rights, revoking and the other quotas | `tests/security_test.py`, `tests/firms_test.py` |
 | STOMP's receipts, `replace` and errors; Python; monitoring | Their tests in `tests/` |
 | Failover times, and all other speeds | `bench/` |
 
@@ -90,8 +96,8 @@ Faults had been tested thoroughly, and clients that are merely rude had not. Eac
 A stream's advertisement is now limited to about 1 MiB as well. The guess was that it too could outgrow a frame, but two
 attempts failed to make it.
 
-Not fixed: a session may have 4,096 unanswered changes of 512 KiB each in a broker's memory, and no quota limits the number
-of sessions. A firm that means harm can so use up a broker's memory.
+A firm could also use up a broker's memory with unanswered changes, or with sessions. Both have
+[limits](../docs/security.md#limits-at-each-broker) now.
 
 ## The simulator's own corrections
 
@@ -103,5 +109,6 @@ of sessions. A firm that means harm can so use up a broker's memory.
 - **The exemption after a clean close: too wide.** The promise excuses only an event that had to be sent again after a
   power cut. The checker excused every event in flight at the close, in any run, and those are the likeliest to repeat. It
   now also requires that two brokers crashed while the event was in flight. 20,000 seeds pass under the stricter rule.
+  It has been [narrowed again](final-check.md#the-second-round) since.
 - **Making the others active before a drain: sound.** It changes the setting and no check: the drain must still finish,
   with two copies of every log. Nothing promises that a drain finishes with nowhere to go.

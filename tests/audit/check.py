@@ -75,6 +75,8 @@ class Judge:
         for _, bench in self.history.notes["bench"]:
             self.require(bench["status"] == 0, "bench", None, bench["report"])
             self.seen["deliveries checked by weir bench"] += json.loads(bench["report"] or "{}").get("deliveries", 0)
+        for _, crowded in self.history.notes["crowded"]:
+            self.seen["connections to the crowded edge"] += crowded["connections"]
         return self
 
     # ---- Every client ----
@@ -186,7 +188,7 @@ class Judge:
     def may_have_been_sent_again(self, event):
         """The one exception that the promises make to order across a restart, and to a clean close."""
         return any(event.sent < note.at + 0.5 and note.at < event.acknowledged
-                   for note in self.history.notes["both_copies_crashed"])
+                   for note in self.history.notes["disk_lost_in_a_double_crash"])
 
     def check_exactness(self, lineage):
         """Follows every way in which deaths may have settled unanswered changes. Returns the pairs of a process and a

@@ -33,16 +33,17 @@ class Name:
 class Client:
     """One process."""
 
-    def __init__(self, cluster, name, via, seed, arguments):
+    def __init__(self, cluster, name, via, seed, arguments, only=False):
         self.cluster, self.record, self.name, self.dice = cluster, cluster.record, name, random.Random(seed)
         self.actor = f"{name.firm}/{name.name}#{next(processes)}"
         self.sent = self.answered = self.events = self.extra = 0
         self.broker = self.fatal = None
         self.busy = True
         self.record.write(self.actor, "began", name.describe(self.KIND))
+        servers = cluster.nodes[via]["client"] if only else cluster.servers(via)
         environment = os.environ | ({"WEIR_CREDENTIAL": name.credential} if name.credential else {})
         with open(cluster.folder / "logs" / "clients.log", "a") as log:
-            self.process = subprocess.Popen([cluster.program, *arguments, "--json", "--server", cluster.servers(via)],
+            self.process = subprocess.Popen([cluster.program, *arguments, "--json", "--server", servers],
                                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, env=environment,
                                             start_new_session=True)  # Or a paused one may be sent SIGHUP.
         self.reader = threading.Thread(target=self._read, daemon=True)
@@ -96,8 +97,8 @@ class Client:
 class Publisher(Client):
     KIND, GAP, BURSTS = "publisher", 0.03, (1, 1, 1, 3)
 
-    def __init__(self, cluster, name, via, seed):
-        super().__init__(cluster, name, via, seed, ["pub", "--name", name.name, "--advertise", "level < 100"])
+    def __init__(self, cluster, name, via, seed, only=False):
+        super().__init__(cluster, name, via, seed, ["pub", "--name", name.name, "--advertise", "level < 100"], only)
 
     def request(self):
         dice = self.dice  # One in fifty is outside the advertisement, and so refused by the broker.
@@ -109,9 +110,9 @@ class Subscriber(Client):
     """Subscription 0 is never changed. The others are, blindly, so that some changes must be refused."""
     KIND, GAP, BURSTS = "subscriber", 0.1, (0, 1, 1, 3)
 
-    def __init__(self, cluster, name, via, seed, standing=None):
+    def __init__(self, cluster, name, via, seed, standing=None, only=False):
         self.standing = standing
-        super().__init__(cluster, name, via, seed, ["sub", "--session", name.name, "--stdin"])
+        super().__init__(cluster, name, via, seed, ["sub", "--session", name.name, "--stdin"], only)
 
     def request(self):
         if self.standing:

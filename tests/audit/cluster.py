@@ -26,10 +26,11 @@ def nft(script):
 
 
 class Cluster:
-    def __init__(self, weir, folder, record, secure):
+    def __init__(self, weir, folder, record, secure, settings):
         self.program, self.folder, self.record, self.secure = weir, folder, record, secure
         self.sites = {site: [f"127.{number}.0.{host}" for host in (1, 2, 3)] for number, site in enumerate("abc", 1)}
         self.running, self.retired, self.options = {}, set(), []
+        self.settings = [f"--set={setting}" for setting in settings]
         self.plan_folder = folder / "plan"
         self.ca = self.plan_folder / "tls" / "ca.pem"
         (folder / "logs").mkdir()
@@ -68,7 +69,7 @@ class Cluster:
             self.record.note("start", node=name)
             command = (["sh", self.plan_folder / "etcd" / f"{name}.sh"] if name in self.etcd else
                        [self.program, "broker", "--config", self.plan_folder / "brokers" / f"{name}.toml",
-                        *self.options])
+                        *self.settings, *self.options])
             with open(self.folder / "logs" / f"{name}.log", "a") as log:
                 self.running[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                                       start_new_session=True)
@@ -83,6 +84,9 @@ class Cluster:
         self.send(how, *names)
         for name in names:
             self.running.pop(name).wait(PATIENCE)
+
+    def threads(self, name):
+        return [task.read_text().strip() for task in Path(f"/proc/{self.running[name].pid}/task").glob("*/comm")]
 
     def check_alive(self):
         for name, process in self.running.items():

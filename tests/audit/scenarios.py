@@ -6,13 +6,22 @@ import signal
 import time
 
 import filters
-from clients import Publisher, Subscriber
+from clients import Name, Publisher, Subscriber
 from cluster import holders
 from record import wait_until
 
 
 def linger(dice, least, most):
     time.sleep(dice.uniform(least, most))
+
+
+def known_as(cluster, name):
+    """To the operator."""
+    return f"{name.firm}/{name.name}" if cluster.secure else name.name
+
+
+def falls_of(cluster, client):
+    return sum(cluster.logged(how, client.name.name) for how in ("session_fell_behind", "hold_overflowed"))
 
 
 def any_stream(cluster, dice):
@@ -57,7 +66,6 @@ def overlapping_faults(cluster, crowd, dice):
 def blackout(cluster, crowd, dice):
     """Every broker and etcd member is killed at once, with some clients. They start again in any order."""
     clients = dice.sample(crowd.live(), 6)
-    crowd.record.note("both_copies_crashed")
     cluster.kill(*(nodes := all_but(cluster)))
     for client in clients:
         client.stop()
@@ -74,7 +82,7 @@ def old_disk_first(cluster, crowd, dice):
     crowd.await_progress()
     linger(dice, 1, 2)
     cluster.await_health()
-    crowd.record.note("both_copies_crashed")
+    crowd.record.note("disk_lost_in_a_double_crash")
     cluster.kill(*(site := cluster.brokers(cluster.site_of(primary))))
     cluster.replace_disk(primary, old=True)
     cluster.start(primary)
@@ -166,11 +174,10 @@ def second_processes(cluster, crowd, dice):
 def stopped_subscriber(cluster, crowd, dice):
     """It must catch up from logs whose primary has changed, while nobody else waits for it."""
     [slow] = [client for client in crowd.live(Subscriber) if client.name == crowd.recorder]
-    falls = lambda: sum(cluster.logged(how, slow.name.name) for how in ("session_fell_behind", "hold_overflowed"))
     cluster.await_calm()  # Or its group may move, which leaves it absent rather than behind.
-    before = falls()
+    before = falls_of(cluster, slow)
     slow.send(signal.SIGSTOP)
-    wait_until(lambda: falls() > before, "the stopped session to fall behind")
+    wait_until(lambda: falls_of(cluster, slow) > before, "the stopped session to fall behind")
     crowd.await_progress([client for client in crowd.live() if client is not slow])
     _, primary, _ = any_stream(cluster, dice)
     slow.send(signal.SIGCONT)
@@ -191,6 +198,41 @@ def stopped_while_its_group_moves(cluster, crowd, dice):
     sleeper.send(signal.SIGCONT)
     wait_until(lambda: sleeper.broker != edge, "the woken session to find its new edge")
     cluster.order("drain", edge, "--undo")
+
+
+def crowded_edge(cluster, crowd, dice):
+    """So many connections that their edge writes to them from a second thread. Some fall behind, and some die in the
+    middle of a write. Then a stream's primary dies while the slow ones catch up, and then the edge."""
+    cluster.await_calm()
+    _, primary, _ = any_stream(cluster, dice)
+    edge = dice.choice([name for name in cluster.brokers() if name != primary])
+    names = [crowd.name("zenith", f"throng{number:02}") for number in range(20)]
+    throng = [crowd.add(Subscriber, name, edge, standing=filters.EVERYTHING) for name in names]
+    crowd.await_progress(throng)
+    crowd.record.note("crowded", connections=sum(client.broker == edge for client in throng))
+    if not cluster.secure:  # TLS keeps writes on the first thread.
+        wait_until(lambda: "weir-courier" in cluster.threads(edge), f"{edge} to start its courier")
+    slow, doomed = throng[:4], throng[4:7]
+    for client in slow:
+        client.send(signal.SIGSTOP)
+    for client in slow:
+        wait_until(lambda: falls_of(cluster, client), f"{client.actor} to fall behind")
+    for client in doomed:
+        client.stop(dice.choice([signal.SIGKILL, signal.SIGTERM]))
+    crowd.await_progress([crowd.again(client) for client in doomed] + throng[7:])
+    for victim, waking in ((primary, slow[:2]), (edge, slow[2:])):
+        for client in waking:
+            client.send(signal.SIGCONT)
+        linger(dice, 0, 0.05)
+        cluster.kill(victim)
+        crowd.await_progress(waking)
+        cluster.start(victim)
+        cluster.await_health()
+    crowd.settle()
+    for client in crowd.live(Subscriber):
+        if client.name in names:
+            client.stop(signal.SIGTERM)
+            cluster.order("session", "delete", known_as(cluster, client.name))
 
 
 def join_and_retire(cluster, crowd, dice):
@@ -229,7 +271,7 @@ def rolling_restart(cluster, crowd, dice):
 
 def start_afresh(cluster, crowd, name):
     crowd.record.note("may_end", firm=name.firm, name=name.name, code="session_deleted")
-    cluster.order("session", "delete", f"{name.firm}/{name.name}" if cluster.secure else name.name)
+    cluster.order("session", "delete", known_as(cluster, name))
     return crowd.add(Subscriber, dataclasses.replace(name, life=name.life + 1), standing=filters.draw(crowd.dice))
 
 
@@ -243,8 +285,8 @@ def expiry_and_deletion(cluster, crowd, dice):
     start_afresh(cluster, crowd, deleted.name)
     deleted.await_end()
     for client in (away, stopped):
-        known_as = f"{client.name.firm}/{client.name.name}" if cluster.secure else client.name.name
-        wait_until(lambda: cluster.logged("session_expired", known_as), f"{known_as} to expire")
+        wait_until(lambda: cluster.logged("session_expired", known_as(cluster, client.name)),
+                   f"{client.actor} to expire")
     cluster.await_health()
     cluster.kill(away.broker)
     stopped.send(signal.SIGCONT)
@@ -254,6 +296,49 @@ def expiry_and_deletion(cluster, crowd, dice):
     cluster.start(away.broker)
     for client in (away, stopped):
         start_afresh(cluster, crowd, client.name)
+
+
+def temporary_session_expires(cluster, crowd, dice):
+    """Its own process must be told, even through a failover. A later one must find none of its subscriptions."""
+    name = dataclasses.replace(crowd.name("zenith", ""), name="~passer-by")
+    crowd.await_progress([sleeper := crowd.add(Subscriber, name, standing=filters.EVERYTHING)])
+    crowd.record.note("may_end", firm=name.firm, name=name.name, code="session_expired")
+    sleeper.send(signal.SIGSTOP)
+    wait_until(lambda: cluster.logged("session_expired", name.name), "the temporary session to expire")
+    cluster.await_health()
+    cluster.kill(edge := sleeper.broker)
+    sleeper.send(signal.SIGCONT)
+    sleeper.await_end()
+    cluster.start(edge)
+    crowd.add(Subscriber, dataclasses.replace(name, life=1), standing=filters.draw(dice))
+
+
+def quota_through_a_failover(cluster, crowd, dice):
+    """A firm has all the sessions that it may. A failover must neither end one nor make room for another."""
+    if not cluster.secure:
+        return
+    credential = cluster.order("firm", "add", "minnow", "--rights", "subscribe", "--max-sessions", "2")
+    names = [Name("minnow", f"desk{number}", credential) for number in range(3)]
+    homes = [dice.choice(cluster.brokers(site)) for site in range(3)]
+    allowed = [crowd.add(Subscriber, name, via, standing=filters.draw(dice)) for name, via in zip(names[:2], homes)]
+    crowd.await_progress(allowed)
+    cluster.kill(edge := allowed[0].broker)
+    cluster.await_two_copies()
+    time.sleep(3)  # The slack that docs/security.md allows after a move, and some.
+    crowd.record.note("may_end", firm="minnow", name="desk2", code="quota_exceeded")
+    crowd.add(Subscriber, names[2], homes[2], standing=filters.draw(dice)).await_end()
+    cluster.start(edge)
+
+
+def sole_contact_dies(cluster, crowd, dice):
+    """Clients that were given one broker's address must have learnt of others."""
+    contact = dice.choice(cluster.brokers())
+    clients = [crowd.add(Publisher, crowd.name("zenith", "hermit-feed"), contact, only=True),
+               crowd.add(Subscriber, crowd.name("zenith", "hermit"), contact, only=True, standing=filters.draw(dice))]
+    crowd.await_progress(clients)
+    cluster.kill(contact)
+    crowd.await_progress()
+    cluster.start(contact)
 
 
 def both_copies_gone(cluster, crowd, dice):
@@ -281,5 +366,6 @@ def both_copies_gone(cluster, crowd, dice):
 IN_ANY_ORDER = [two_deaths, overlapping_faults, blackout, old_disk_first, etcd_without_quorum, site_cut_off,
                 subscribers_die_with_their_edge, clients_restart, second_processes, stopped_subscriber,
                 stopped_while_its_group_moves, join_and_retire]
+ONCE = [crowded_edge, sole_contact_dies, rolling_restart]
 # These end sessions on purpose, so `weir bench` has finished by then.
-WITH_LOSSES = [expiry_and_deletion, both_copies_gone]
+WITH_LOSSES = [expiry_and_deletion, temporary_session_expires, quota_through_a_failover, both_copies_gone]
