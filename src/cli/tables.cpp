@@ -79,7 +79,7 @@ std::string stream_table(const admin::Pulse& pulse, std::size_t most) {
   std::vector<admin::StreamPulse> streams = pulse.streams;
   if (streams.empty()) return {};
   if (streams.size() > most)
-    std::ranges::stable_partition(streams, [](const auto& one) { return one.state != "leading"; });
+    std::stable_partition(streams.begin(), streams.end(), [](const auto& one) { return one.state != "leading"; });
   std::vector<Row> rows{{"log", "primary", "backup", "epoch", "kept", "state"}};
   for (const auto& [name, primary, backup, state, epoch, entries_kept] : streams)
     rows.push_back({name, primary, backup, fmt::to_string(epoch), brief(entries_kept), state});

@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include <boost/json/serialize.hpp>
-#include <ranges>
+#include <sstream>
 #include <thread>
 
 #include "admin/survey.h"
@@ -36,10 +36,10 @@ std::string page(const admin::Pulse& pulse, std::size_t lines) {
 /// Writes over the last page without clearing the screen first, which would flicker.
 void repaint(const admin::Pulse& pulse, const winsize& window) {
   const std::size_t lines = window.ws_row - 1;
-  const std::string text = page(pulse, lines);
-  std::string screen = "\x1b[H";
-  for (const auto line : text | std::views::split('\n') | std::views::take(lines))
-    screen.append(std::string_view(line.begin(), line.end()).substr(0, window.ws_col - 1)).append("\x1b[K\n");
+  std::istringstream text(page(pulse, lines));
+  std::string screen = "\x1b[H", line;
+  for (std::size_t shown = 0; shown < lines && std::getline(text, line); ++shown)
+    screen.append(line, 0, window.ws_col - 1).append("\x1b[K\n");
   fmt::print("{}\x1b[J", screen);
 }
 

@@ -118,7 +118,7 @@ std::string Plan::security_lines(const std::string& name, const std::string& ope
 
 std::string Plan::broker_file(const server::Place& broker, const std::string& operator_hash) const {
   auto members = inventory_.etcd;
-  std::ranges::stable_partition(members, [&](const auto& member) { return member.site == broker.site; });
+  std::stable_partition(members.begin(), members.end(), [&](const auto& member) { return member.site == broker.site; });
   std::vector<std::string> etcd;
   for (const auto& member : members) etcd.push_back(member.client.text());
   return fmt::format("name = {}\nsite = {}\nhost = {}\nport = {}\nlisten = {}\n", quote(broker.name), broker.site,

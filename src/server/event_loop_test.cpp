@@ -108,7 +108,8 @@ TEST_F(EventLoopTest, FramesOfAnySizeArriveWholeAndInOrderThroughPauses) {
 
 TEST_F(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {
   start();
-  const auto [out, in] = connect();
+  ConnectionId out, in;
+  std::tie(out, in) = connect();
   react = [&](ConnectionId id, Bytes) { network().pause_input(id, true); };
   for (int n = 0; n < 64'000; ++n) network().output(out).append(framed(std::string(1000, 'x')));
   ASSERT_TRUE(run_until([&] { return !frames[in].empty(); }));
@@ -133,7 +134,8 @@ TEST_F(EventLoopTest, LastWordsArriveBeforeTheCloseOfWhichOnlyTheOtherSideIsTold
 
 TEST_F(EventLoopTest, NothingIsReportedAfterClosingFromWithinAFrame) {
   start();
-  const auto [out, in] = connect();
+  ConnectionId out, in;
+  std::tie(out, in) = connect();
   react = [&](ConnectionId id, Bytes) { network().close(id); };
   network().output(out).append(framed("one") + framed("two"));
   ASSERT_TRUE(run_until([&] { return closed.contains(out); }));
@@ -168,9 +170,11 @@ TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAQuietSpeakerIsNot) {
   start({.first_frame_patience = 1s});
   const auto [speaker, speaker_in] = connect();
   network().output(speaker).append(framed("hello"));
-  const auto [vandal, vandal_in] = connect();
+  ConnectionId vandal, vandal_in;
+  std::tie(vandal, vandal_in) = connect();
   network().output(vandal).append("GET / HTTP/1.1\r\n\r\n");
-  const auto [mute, mute_in] = connect();
+  ConnectionId mute, mute_in;
+  std::tie(mute, mute_in) = connect();
   ASSERT_TRUE(run_until([&] { return closed.contains(vandal_in) && closed.contains(mute_in); }));
   EXPECT_FALSE(closed.contains(speaker_in));
   EXPECT_EQ(network().counters().dropped_for_garbage, 1);
@@ -179,8 +183,10 @@ TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAQuietSpeakerIsNot) {
 
 TEST_F(EventLoopTest, AFloodingClientDoesNotStarveAnother) {
   start({.client_read_budget = 0us});
-  const auto [flood, flood_in] = connect();
-  const auto [modest, modest_in] = connect();
+  ConnectionId flood, flood_in;
+  std::tie(flood, flood_in) = connect();
+  ConnectionId modest, modest_in;
+  std::tie(modest, modest_in) = connect();
   for (int n = 0; n < 20'000; ++n) network().output(flood).append(framed(std::string(1000, 'x')));
   ASSERT_TRUE(run_until([&] { return !frames[flood_in].empty(); }));
   network().output(modest).append(framed("me too"));

@@ -43,7 +43,7 @@ void Arrivals::advance() {
   if (per_second_ <= 0) return;
   steady_seconds_ += random_.exponential() / per_second_;
   const double seconds = bursts_ ? with_bursts(steady_seconds_) : steady_seconds_;
-  due_ = static_cast<Micros>(std::min<double>(seconds * kSecond, kEndOfTime));
+  due_ = static_cast<Micros>(std::min(seconds * kSecond, static_cast<double>(kEndOfTime)));
 }
 
 }  // namespace weir::bench
