@@ -8,6 +8,7 @@ Cluster::Cluster(World& world, ClusterPlan plan)
     : world_(world), plan_(std::move(plan)), fabric_(world, plan_.network), etcd_(fabric_), founders_{plan_.shape} {
   for (std::uint32_t site = 0; site < plan_.brokers_in_site.size(); ++site)
     for (std::uint32_t i = 0; i < plan_.brokers_in_site[site]; ++i) founders_.members.push_back(next_member(site));
+  history_.flushes_before_delivery = plan_.settings.flushes_before_delivery;
   for (const Member& member : founders_.members) add_machine(member);
   for (Machine& machine : machines_) machine.start();
 }
@@ -26,6 +27,7 @@ Machine& Cluster::add_machine(const Member& member) {
   };
   Machine& machine = machines_.emplace_back(fabric_, etcd_, std::move(options), plan_.flush_time);
   machine.on_crash = [this] { history_.crashes.push_back(history_.latest); };
+  machine.drive().on_damage = [this] { history_.disks_lost.push_back(history_.latest); };
   return machine;
 }
 

@@ -35,10 +35,12 @@ void check_endings(const std::string& name, const Tenures& tenures, std::optiona
   }
 }
 
-/// One that was delivered but not yet saved is lost if both its holders crash, and is then published again.
+/// One that was delivered but not yet saved is lost if both its holders crash and every disk that had it is lost too.
+/// It is then published again.
 bool may_be_published_after(Moment close, const Publication& event, const History& history) {
   const auto was_in_flight = [&](Moment crash) { return event.sent <= crash && crash < event.answered; };
-  return event.answered > close && std::ranges::count_if(history.crashes, was_in_flight) >= 2;
+  return event.answered > close && std::ranges::count_if(history.crashes, was_in_flight) >= 2 &&
+         std::ranges::count_if(history.disks_lost, was_in_flight) >= history.flushes_before_delivery;
 }
 
 template <class Tenures>

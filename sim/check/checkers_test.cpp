@@ -117,7 +117,11 @@ TEST_F(Checkers, ExcuseARepeatAfterACleanCloseOnlyIfBothCopiesMayHaveBeenLost) {
   deliver(answer(event));
   EXPECT_THAT(broken(), ElementsAre("once"));
   history.crashes.push_back(history.crashes[0]);
+  EXPECT_THAT(broken(), ElementsAre("once"));
+  history.disks_lost = {history.crashes[0]};
   EXPECT_THAT(broken(), IsEmpty());
+  history.flushes_before_delivery = 2;
+  EXPECT_THAT(broken(), ElementsAre("once"));
 }
 
 TEST_F(Checkers, CatchAReorderingEvenAcrossARestart) {

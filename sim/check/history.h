@@ -79,7 +79,9 @@ struct History {
   std::deque<Publication> events;
   std::map<std::string, std::deque<Tenure>> publishers;
   std::deque<SessionLife> sessions;
-  std::vector<Moment> crashes;  ///< For each crash of a broker, the last moment before it.
+  std::vector<Moment> crashes;     ///< For each crash of a broker, the last moment before it.
+  std::vector<Moment> disks_lost;  ///< The same for each disk that was damaged.
+  std::uint32_t flushes_before_delivery = 1;
   bool disk_was_full = false;
   /// Complaints about answers, which are judged as they come.
   std::vector<std::string> answers_out_of_turn;

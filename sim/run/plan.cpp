@@ -59,6 +59,8 @@ ClusterPlan draw_plan(Random& random) {
   plan.network.jitter = random.scaled(10us, 5ms);
   plan.network.window_bytes = random.scaled(2 << 10, 256 << 10);
   plan.flush_time = random.scaled(200us, 10ms);
+  // Taken from a draw that is made anyway, so that the other seeds keep their stories.
+  if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 2;
   return plan;
 }
 

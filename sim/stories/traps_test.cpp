@@ -262,6 +262,41 @@ TEST_F(Trap, PositionsDeliveredBeforeAPowerCutAreNotUsedAgain) {
   until_received(desk, acknowledged(publisher().publish({"red"})));
 }
 
+TEST_F(Trap, PositionsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  primary().drive().back_up(), primary().drive().set_slow(1h);
+  for (int i = 0; i < 5; ++i) until_received(desk, feed.publish({"red"}));
+  EXPECT_EQ(feed.unanswered(), 5);
+  feed.app().kill();
+  backup().crash(Crash::power_cut);
+  backup().drive().damage(Damage::emptied);
+  primary().crash(Crash::power_cut);
+  primary().drive().damage(Damage::rolled_back);
+  primary().drive().set_slow({});
+  for (Machine* machine : {&primary(), &backup()}) machine->start();
+
+  until_received(desk, acknowledged(publisher().publish({"red"})));
+}
+
+TEST_F(Trap, WithTwoFlushesBeforeDeliveryEitherDiskHoldsItUp) {
+  plan.settings.flushes_before_delivery = 2;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, everything()));
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().set_slow(5s);
+    until_received(desk, feed.publish({"red"}));
+    pass(10ms);  // Both disks have it, so its acknowledgement can only be on its way.
+    EXPECT_EQ(feed.unanswered(), 0) << machine->name();
+    machine->drive().set_slow({});
+  }
+}
+
 TEST_F(Trap, ARefusalIsRememberedWhenItsAnswerIsLost) {
   begin();
   Publisher& feed = publisher("feed", "a3", topic_is("red"));

@@ -35,6 +35,7 @@ void Drive::tear(Write& write) {
 }
 
 void Drive::damage(Damage damage) {
+  if (on_damage) on_damage();
   Random& random = world_.random();
   if (damage == Damage::rolled_back) files_ = backup_;
   if (damage == Damage::emptied) files_.clear();

@@ -28,6 +28,7 @@ class Drive : public Disk {
   void back_up() { backup_ = files_; }
   /// Only while unmounted.
   void damage(Damage damage);
+  std::function<void()> on_damage;
 
   std::uint64_t used_bytes() const;
   std::size_t segment_count() const;
