@@ -57,9 +57,10 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Directory& d
 
 Broker::~Broker() = default;
 
-void Broker::begin_turn(Instant now, bool is_strained) {
+void Broker::begin_turn(Instant now, bool is_strained, bool is_crowded) {
   Context& context = parts_->context;
   if (context.priority.events_first()) context.counters.events_first_us += (now - context.now) / 1us;
+  context.priority.set_crowded(is_crowded);
   context.priority.on_turn(now, is_strained, context.settings.events_first);
   context.now = now;
   if (now > parts_->next_chores) parts_->peers.excuse(now - parts_->next_chores);

@@ -40,8 +40,9 @@ class Broker {
   Broker(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now);
   ~Broker();
 
-  /// `is_strained` says that the broker has been short of processor time lately.
-  void begin_turn(Instant now, bool is_strained);
+  /// `is_strained` says that the broker has been short of processor time lately, and `is_crowded` that it often
+  /// has to queue for a processor.
+  void begin_turn(Instant now, bool is_strained, bool is_crowded = false);
   /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
   Instant end_turn();
   /// If not, events that arrive only wait for a beat, so it can do with fewer turns.

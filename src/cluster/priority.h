@@ -19,16 +19,18 @@ class Priority {
     events_first_ = is_strained && credit_ > (events_first_ ? 0s : patience / 8);
   }
 
+  void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }
+
   bool events_first() const { return events_first_; }
   /// Longer rests make for fewer packets and flushes, each with more in it.
-  Duration stretched(Duration rest) const { return is_strained_ ? rest * 3 / 2 : rest; }
+  Duration stretched(Duration rest) const { return rest * (is_strained_ ? 3 : 2) / 2 * (is_crowded_ ? 3 : 2) / 2; }
 
  private:
   static constexpr int kEarnedIn = 2;
 
   Instant last_turn_;
   Duration credit_{};
-  bool is_strained_ = false, events_first_ = false;
+  bool is_strained_ = false, is_crowded_ = false, events_first_ = false;
 };
 
 }  // namespace weir

@@ -36,8 +36,7 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   // Work that is already waiting, such as the next slice of a long job, gains nothing from a pause.
   Duration late{};
   if (due > last_turn_ended_ && pacer_.next_turn() > last_turn_ended_) {
-    const Instant wake =
-        protocol.holds_a_stream() && !is_strained() ? pacer_.next_turn() : pacer_.next_leisurely_turn(due);
+    const Instant wake = protocol.holds_a_stream() ? pacer_.next_turn() : pacer_.next_leisurely_turn(due);
     std::this_thread::sleep_until(wake);
     late = Instant::clock::now() - wake;
   }
@@ -57,7 +56,7 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   const Instant end = Instant::clock::now();
   const Duration taken = end - start;
   strain_.on_turn(end - std::exchange(last_turn_ended_, end), taken, late);
-  pacer_.on_turn(start);
+  pacer_.on_turn(start, (strain_.is_crowded() ? 1.5 : 1) * (strain_.is_high() ? 1.75 : 1));
   turns_.record(taken);
   if (taken > kStall) {
     os::log("long_turn", fmt::format("{} ms: {} on input, {} on work, the rest on output", taken / 1ms,

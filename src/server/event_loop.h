@@ -24,7 +24,7 @@ class EventLoop {
 
   TcpNetwork& network() { return network_; }
   const TcpNetwork& network() const { return network_; }
-  bool is_strained() const { return strain_.is_high(); }
+  const Strain& strain() const { return strain_; }
   const Durations& turns() const { return turns_; }
 
   /// From any thread. The task runs within a turn.

@@ -12,7 +12,13 @@ class Pacer {
  public:
   explicit Pacer(Duration pace) : pace_(pace) {}
 
-  void on_turn(Instant start) { next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) + pace_; }
+  /// A loop that is told to stretch its pace has no turns in hand.
+  void on_turn(Instant start, double stretch = 1) {
+    if (stretch > 1)
+      next_ = start + std::chrono::duration_cast<Duration>(stretch * pace_);
+    else
+      next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) + pace_;
+  }
   Instant next_turn() const { return next_; }
   /// For a loop whose input can wait a little longer, though not what is `due`.
   Instant next_leisurely_turn(Instant due) const { return std::clamp(due, next_, next_ + pace_); }

@@ -108,7 +108,7 @@ class Shell final : public Protocol {
   EventLoop& loop() { return loop_; }
 
   void begin_turn(Instant now) override {
-    broker_.begin_turn(now, loop_.is_strained());
+    broker_.begin_turn(now, loop_.strain().is_high(), loop_.strain().is_crowded());
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
   }
   Instant end_turn() override { return broker_.end_turn(); }

@@ -14,16 +14,22 @@ class Strain {
 
   /// `cycle` is the time from the end of one turn to the end of the next, and `late` how long the loop overslept.
   void on_turn(Duration cycle, Duration worked, Duration late) {
+    const std::chrono::duration<double> queued = std::max(late - kAnyTimerIsLateBy, Duration{});
     // Queueing counts for more, since it is others' work that is waiting as well as ours.
-    const std::chrono::duration<double> wanting = worked + 4 * std::max(late - kAnyTimerIsLateBy, Duration{});
-    level_ = (level_ * kMemory + wanting) / (kMemory + cycle);
+    level_ = (level_ * kMemory + worked + 4 * queued) / (kMemory + cycle);
+    queueing_ = (queueing_ * kLongMemory + queued) / (kLongMemory + cycle);
+    is_crowded_ = queueing_ > (is_crowded_ ? kCrowded / 3 : kCrowded);
   }
-  bool is_high() const { return level_ > limit_; }
+  bool is_high() const { return level_ > (is_crowded_ ? limit_ * 2 / 3 : limit_); }
+  /// Whether it often has to queue. Fewer packets then cost less time than they save, all the while.
+  bool is_crowded() const { return is_crowded_; }
 
  private:
-  static constexpr Duration kMemory = 8ms, kAnyTimerIsLateBy = 100us;
+  static constexpr Duration kMemory = 8ms, kLongMemory = 1s, kAnyTimerIsLateBy = 100us;
+  static constexpr double kCrowded = 0.04;
 
-  double limit_, level_ = 0;
+  bool is_crowded_ = false;
+  double limit_, level_ = 0, queueing_ = 0;
 };
 
 }  // namespace weir::server
