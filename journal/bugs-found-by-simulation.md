@@ -26,6 +26,15 @@ The same reasoning found, with no seed, that a recruit could be told to discard 
 deposed, and then be trusted with nothing when the new placement arrived. Discarding now withdraws that trust. The story is
 `Move.DoesNotTrustACopy...`.
 
+## The one that threw away a sound disk's history
+
+Seed 8009778, the only failure in 14,000. A broker had held a stream several times, and its journal still had an obsolete
+snapshot, in a segment that another log kept alive. The snapshot after it had gone. On restart the chain took the old one for
+its head, found all of that head's history, and let go of the other entries it had seen so far, as being of dead branches. They
+were the history of the real head, whose snapshot came later in the journal. Usually the partner would fill that hole; here its
+disk had just been emptied, so the log waited for ever. Now nothing is let go of until the whole journal has been read
+(`ChainTest.AnObsoleteSnapshotOnTheDiskCostsNoHistory`).
+
 ## The rest
 
 These stopped a log or a client, kept disk space, or repeated events after a clean close.

@@ -53,6 +53,7 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Directory& d
     if (!chain) chain = std::make_unique<Chain>(parts_->journal, record.log);
     chain->restore(record, location);
   });
+  for (auto& [log, chain] : parts_->found) chain->end_restoring();
 }
 
 Broker::~Broker() = default;

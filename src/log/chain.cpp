@@ -77,10 +77,12 @@ void Chain::prepend(Position previous, Bytes body) {
   out_of_order_to_ = std::max(out_of_order_to_, start());
   run_.push_front(write(Record::Kind::older_entry, previous, start(), body));
   rejoin();
+  drop_other_branches();
 }
 
 void Chain::write_snapshot(Position position, Bytes state) {
   adopt_snapshot(position, journal_.write({Record::Kind::snapshot, log_, trimmed_, position, saved_, state}));
+  drop_other_branches();
 }
 
 void Chain::adopt_snapshot(Position position, Location location) {
@@ -116,6 +118,9 @@ void Chain::rejoin() {
     if (run->empty()) aside_.erase(run);
     run = aside_.begin();
   }
+}
+
+void Chain::drop_other_branches() {
   if (!is_complete()) return;
   for (Run& run : aside_) release(run);
   aside_.clear();

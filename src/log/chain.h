@@ -50,6 +50,9 @@ class Chain {
 
   /// Takes a record that the journal found at start.
   void restore(const Record& record, Location location);
+  /// Call it after the last. Until then nothing is let go of: the head may be that of an obsolete snapshot, and what
+  /// that has no use for may be the history of a later one.
+  void end_restoring() { drop_other_branches(); }
   void append(Position position, Bytes body);
   /// Adds the entry at start().
   void prepend(Position previous, Bytes body);
@@ -75,6 +78,8 @@ class Chain {
   void adopt_snapshot(Position position, Location location);
   void set_aside(Entry entry);
   void rejoin();
+  /// Only once the copy is complete, since until then any of them may be needed.
+  void drop_other_branches();
   void release(Run& run);
 
   Journal& journal_;

@@ -33,6 +33,7 @@ struct Process {
     context.settings.segment_bytes = 100;
     context.settings.flush_tick = {};
     journal.load([&](const Record& record, Location location) { chain.restore(record, location); });
+    chain.end_restoring();
   }
   void flush() {
     journal.work();
@@ -99,6 +100,27 @@ TEST_F(ChainTest, KeepsWhatANewBranchDescendsFromAndNothingElse) {
   Process restarted(disk);
   EXPECT_THAT(restarted.bodies(), ElementsAre("a", "b", "c"));
   EXPECT_EQ(restarted.chain.stored_snapshot(), "state");
+}
+
+/// Found by seed 8009778.
+TEST_F(ChainTest, AnObsoleteSnapshotOnTheDiskCostsNoHistory) {
+  const std::string state(100, 's'), padding(100, ' ');  // A segment each.
+  {
+    Process process(disk);
+    process.chain.write_snapshot(position_at(1, 2), state);
+    process.flush();
+    const auto obsolete = *disk.files.begin();
+    process.chain.write_snapshot(position_at(2, 3), state);
+    process.chain.prepend(position_at(1, 2), "c" + padding);
+    process.chain.prepend(position_at(1, 1), "b");
+    process.chain.prepend(0, "a");
+    process.chain.write_snapshot(position_at(2, 3), state);
+    process.flush();
+    disk.files.insert(obsolete);  // As if another log still needed that segment.
+  }
+  Process restarted(disk);
+  EXPECT_TRUE(restarted.chain.is_complete());
+  EXPECT_THAT(restarted.bodies(), ElementsAre("a", "b", "c" + padding));
 }
 
 TEST_F(ChainTest, FreesSegmentsOnlyOnceTheSnapshotThatReplacesThemIsOnDisk) {
