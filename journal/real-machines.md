@@ -70,3 +70,6 @@ load machines took from 47 to 142 s to recover from the two-way cut.
 Not run. The request for them failed after 20 minutes, and neither a smaller size nor an MTU of 1,500 was tried after it.
 So two tiers of relays, and etcd under 800 brokers, are untested on real machines. One rehearsal at 9 brokers, made only
 to take a profile, also has no result file.
+
+**Two clusters at the same addresses.** A new, empty one took snapshots from an old one that was still stopping, and never
+became healthy. The roster now has a random identity, which peers compare as they greet (`sim/stories/identity_test.cpp`).

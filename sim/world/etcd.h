@@ -23,6 +23,8 @@ class Etcd {
   void stop_waylaying() { waylaid_host_ = nullptr; }
   std::size_t waylaid() const { return waylaid_.size(); }
   void let_swaps_through();
+  /// Revisions go on from where they were, so whatever is written next looks like news to those who knew the old keys.
+  void lose_data() { keys_.clear(); }
   void set_watch_lag(Duration lag) { watch_lag_ = lag; }
 
   /// What one process sees of it. It lasts until the run ends.

@@ -34,6 +34,7 @@ void Membership::work() {
 void Membership::enrol(const Directory::Value& current) {
   auto roster = current.revision ? decoded<Roster>(current.bytes) : founders_;
   if (!roster || roster->members.empty()) return;  // A joiner, and the founders have not started yet.
+  if (!current.revision) roster->identity = context_.random();
   if (const BrokerId id = roster->find(self_.name); id == kNoBroker) {
     roster->members.push_back(self_);
   } else {  // The same broker at a new address. It keeps its site, which other brokers' roles depend on.
@@ -50,9 +51,13 @@ void Membership::enrol(const Directory::Value& current) {
 }
 
 void Membership::adopt(const Directory::Value& value) {
-  if (value.revision <= context_.roster_revision) return;
   auto roster = decoded<Roster>(value.bytes);
-  if (!roster || (!enrolled() && !is_listed(*roster, self_))) return;
+  if (!roster) return;
+  // A running broker never changes clusters: it would bring the old one's logs into the new one.
+  const bool is_foreign = enrolled() && roster->identity != context_.roster.identity;
+  if (is_foreign && !directory_is_foreign_) context_.notice("foreign_roster", "etcd now holds another cluster");
+  directory_is_foreign_ = is_foreign;
+  if (is_foreign || value.revision <= context_.roster_revision || (!enrolled() && !is_listed(*roster, self_))) return;
   context_.self = roster->find(self_.name);
   context_.roster = std::move(*roster);
   context_.roster_revision = value.revision;
@@ -62,7 +67,7 @@ void Membership::adopt(const Directory::Value& value) {
 void Membership::refresh(std::function<void(bool)> done) {
   directory_.get(kKey, [this, done = std::move(done)](const Directory::Answer& answer) {
     if (answer.reached) adopt(answer.value);
-    done(answer.reached);
+    done(answer.reached && !directory_is_foreign_);
   });
 }
 

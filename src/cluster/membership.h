@@ -16,7 +16,7 @@ class Membership {
   bool enrolled() const { return context_.self != kNoBroker; }
   void work();
 
-  /// Reads the roster afresh, and says whether the directory answered.
+  /// Reads the roster afresh, and says whether the directory answered, and is still this cluster's.
   void refresh(std::function<void(bool reached)> done);
   /// Changes one member's entry.
   void amend(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done);
@@ -30,6 +30,7 @@ class Membership {
   const Member self_;
   const Roster founders_;
   bool enrolling_ = false;
+  bool directory_is_foreign_ = false;
 };
 
 }  // namespace weir

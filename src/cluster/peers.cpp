@@ -6,7 +6,7 @@ namespace weir {
 namespace {
 
 constexpr Bytes kMagic = "weir-peer";
-constexpr Duration kLinger = 5s, kFirstRedial = 10ms, kLastRedial = 320ms;
+constexpr Duration kLinger = 5s, kFirstRedial = 10ms, kLastRedial = 320ms, kBetweenForeignerNotices = 60s;
 
 struct Heartbeat {
   static constexpr auto kType = wire::PeerType::heartbeat;
@@ -21,7 +21,7 @@ struct Peers::Greeting {
   Bytes magic;
   std::uint32_t version = 0;
   BrokerId from = kNoBroker, to = kNoBroker;
-  std::uint64_t incarnation = 0, spare_bytes = 0;
+  std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
 };
 
 Peers::Peers(Context& context, Network& network)
@@ -87,8 +87,8 @@ void Peers::dial(BrokerId peer, Slot& state) {
 }
 
 void Peers::greet(ConnectionId connection, BrokerId peer) {
-  wire::write(network_.output(connection),
-              Greeting{kMagic, wire::kVersion, context_.self, peer, incarnation_, spare_bytes(context_.self)});
+  wire::write(network_.output(connection), Greeting{kMagic, wire::kVersion, context_.self, peer, incarnation_,
+                                                    slot(context_.self).spare_bytes, context_.roster.identity});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = kNoBroker; }
@@ -116,8 +116,10 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
 void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
   const BrokerId expected = connections_.at(connection), peer = greeting.from;
   const bool is_caller = expected == kNoBroker;
-  if (greeting.magic != kMagic || greeting.version != wire::kVersion || greeting.to != context_.self ||
-      !context_.roster.has(peer) || !context_.roster.has(context_.self) || peer == context_.self ||
+  const bool can_talk =
+      greeting.magic == kMagic && greeting.version == wire::kVersion && context_.roster.has(context_.self);
+  if (can_talk && greeting.cluster != context_.roster.identity) return refuse_foreigner(connection, greeting);
+  if (!can_talk || greeting.to != context_.self || !context_.roster.has(peer) || peer == context_.self ||
       (!is_caller && peer != expected))
     return fail(expected, connection, "it is not who we expected");
 
@@ -143,6 +145,18 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
            .wanted_at = state.wanted_at,
            .wanted_by_peer_at = context_.now};
   note_spare_bytes(state, greeting.spare_bytes);
+}
+
+void Peers::refuse_foreigner(ConnectionId connection, const Greeting& greeting) {
+  const BrokerId expected = connections_.at(connection);
+  if (context_.now >= next_foreigner_notice_) {
+    next_foreigner_notice_ = context_.now + kBetweenForeignerNotices;
+    const std::string name = context_.name_of(greeting.from);
+    context_.notice("foreign_peer",
+                    "refused a broker of another cluster" + (name.empty() ? "" : ", in the place of " + name));
+  }
+  if (expected == kNoBroker) greet(connection, greeting.from);  // So that the caller can say why, too.
+  fail(expected, connection, "it belongs to another cluster");
 }
 
 void Peers::on_closed(ConnectionId connection) {

@@ -89,6 +89,7 @@ class Peers {
   void dial(BrokerId peer, Slot& slot);
   void greet(ConnectionId connection, BrokerId peer);
   void on_greeting(ConnectionId connection, const Greeting& greeting);
+  void refuse_foreigner(ConnectionId connection, const Greeting& greeting);
   void hear(Slot& slot);
   void note_spare_bytes(Slot& slot, std::uint64_t bytes);
   void tend(BrokerId peer, Slot& slot);
@@ -105,6 +106,7 @@ class Peers {
   std::size_t frames_since_chores_ = 0;  ///< Other than heartbeats.
   bool is_busy_ = true;
   Instant suspect_until_;  ///< After a stall of our own, peers may have given us up.
+  Instant next_foreigner_notice_;
 };
 
 }  // namespace weir

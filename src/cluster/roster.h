@@ -32,6 +32,8 @@ struct Shape {
 struct Roster {
   Shape shape;
   std::vector<Member> members;
+  /// Drawn when the roster is first written. Names, ids and addresses may all be those of another cluster too.
+  std::uint64_t identity = 0;
 
   const Member& operator[](BrokerId id) const { return members[raw(id)]; }
   bool has(BrokerId id) const { return raw(id) < members.size(); }
