@@ -1,7 +1,8 @@
 # The final check
 
 The promises were checked once more after the last fixes, by someone who had written neither the code nor its tests. Raw
-lines are in `bench/results/final-check/`. The machine had about twice as much work as cores throughout.
+lines are in `bench/results/final-check/`. The machine had about twice as much work as cores throughout. There was a
+[second round](#the-second-round) after the work on speed, and [what is still open](#still-open) comes last.
 
 ## What ran
 
@@ -78,3 +79,65 @@ one. Both conditions are now required.
 
 At `d768fcb`, after these last fixes, the secure audit passed, as did the referee on seeds 237364 and, under load, 77472,
 and simulator seeds 1 to 1,000.
+
+## The second round
+
+The work on speed changed how events are encoded, paced, flushed, replayed and matched, and how the generator checks them.
+Someone who had written none of it then checked again. The machine had three or four times as much work as cores.
+
+| Commit | Check | Result |
+|---|---|---|
+| `172cfcf` | `.ci/run`, from nothing, 23 minutes | **Failed**: a benchmark did not link, and `promtool` rejected a metric. The sanitizers, fuzzers and models found nothing |
+| | Audit with four new scenarios: a part, plain, secure | **All three failed**, on the reason given to a temporary session |
+| | Referee, 12 fresh seeds | Passed |
+| `3ffb7b6` with the change of `603ff2e` | Audit with the seeds that had failed, secure, and plain with `courier_writes=1` | Passed |
+| | Referee, 8 fresh seeds | Passed |
+| | Simulator with the checker of `e33261c`, seeds 1 to 20,000 | Passed |
+| `e33261c` | `.ci/run`, on earlier builds | See `ci.txt` |
+| | Audit, plain, with the default settings | Passed |
+
+The referee's 20 seeds were all that were drawn, with every fault, and half had `weir bench` in the background. No run of any
+kind lost, repeated, reordered or misdelivered an event.
+
+**Fixed.** A temporary session that expired while its process was paused, and whose edge then died, was told `session_deleted`,
+as if an operator had done it. No record of it is left, so the next edge now goes by its name and says `session_expired`
+(`Session.ThatIsTemporary...`). The link and the metric's unit were mended, and five files that clang 14 rejected.
+
+**The second thread for writes** had a unit test and no record under faults. In `crowded_edge` 20 subscribers take everything
+from one broker without TLS, and the thread must be seen to start. Four stop reading until they fall behind, three die, and then
+a stream's primary and the edge are killed. `--set courier_writes=1` uses that thread in every scenario.
+
+### Were the changed tests as strict?
+
+| Change | Verdict |
+|---|---|
+| `b3c6ef5`: the trap of reused positions sets `flushes_before_delivery=0` | The same story and checks, which the new default cannot reach. That **left the default without the trap**, so a story now loses the one disk that had the events |
+| `68a6f0c`: one story of a full disk became five | Stricter. Refusal is still required with either holder full, now after 20 s as well, wherever there is nowhere to move |
+| `91c8dbf`: an ended session's next process; a repeated drain | Both stricter |
+| `ad0ee93`: a stalled move waits for earlier silences first | Sound. It had demanded a failover without etcd, which is not promised. No check changed |
+| `ce7a4d5`: simulated brokers are strained for a fifth of each second | More is covered, for longer than `events_first`, and no limit was eased. All brokers are strained at the same moments, though |
+| `ffa9586`, `5798d28`: the disk's tests | Stricter: they read the file rather than the process's own memory, and some simulated reads must now wait |
+| `df683c9`: a quiet broker's file may be 512 KiB, from 128 | **Looser**, because the least step of growth was raised from 64 to 256 KiB on purpose. It still fails if the segment is given its whole size. Left |
+| `1b63188`, `3a2cd6b`, `b9fda36`: the tap's fixture; `c1f7b70`: a frame's new form | No expectation changed |
+| `34fb7aa`: `pending_bytes` in four tests is an eighth | The same limit, which is now multiplied by eight without security |
+| `e8c77d9`, `1a9702f`, `da768d5`, `0737fab`, `856a6c7`, `0053069` | They follow a new interface. The batch test now tries every size |
+| The generator: when latency is read | Never before the hand-over: after at most 32 events, and after each look at the sockets. It runs from when the event was due |
+| The generator: checks made later | Every delivery and answer is written down in order, and checked as before. Each thread finishes its backlog before it ends, and the audit of completeness waits for the threads |
+| The generator: publishers' answers are timed in batches | An acknowledgement may seem later by one look at the sockets, so slightly fewer events are provably owed. It cannot convict wrongly |
+
+**The excuse for a repeat after a clean close is narrower.** Any two crashes used to do. The simulator now also requires that as
+many disks were damaged, while the event was in flight, as it had to be flushed to. The audit no longer excuses a blackout, only
+the crash with an old disk. No test had tried `flushes_before_delivery=2`; a story does now, and one simulated run in eight.
+That story's first draft was wrong: it took a slow disk's delay for fixed, when it is drawn. As it stands it fails with the setting at 1.
+
+## Still open
+
+No seed is known to fail: 35791, 94250 and 12717 are all [closed](#left-open-and-closed-since). But:
+
+- Earlier rounds found a fault about once in 50,000 seeds, and this one ran 20,000.
+- No recorded run has faults at full load. There, only the generator's own checks apply.
+- A real power cut is tried only on one broker's files. For a cluster it is simulated.
+- There is still no check under faults of renewing certificates, replacing an etcd member, an upgrade between two builds, a
+  broker that comes back at a new address, or STOMP's `ack:auto`. The audit still excuses `fenced` on any STOMP connection.
+- The generator checks a payload's length and its first 16 bytes. The audit and the simulator compare all of it.
+- `.ci/run` gives clang only what the fuzzers need.
