@@ -93,7 +93,7 @@ Someone who had written none of it then checked again. The machine had three or 
 | `3ffb7b6` with the change of `603ff2e` | Audit with the seeds that had failed, secure, and plain with `courier_writes=1` | Passed |
 | | Referee, 8 fresh seeds | Passed |
 | | Simulator with the checker of `e33261c`, seeds 1 to 20,000 | Passed |
-| `e33261c` | `.ci/run`, on earlier builds | See `ci.txt` |
+| `e33261c` | `.ci/run`, on earlier builds, 14 minutes | Ten stages passed. **The secure audit failed**, and that is [still open](#still-open) |
 | | Audit, plain, with the default settings | Passed |
 
 The referee's 20 seeds were all that were drawn, with every fault, and half had `weir bench` in the background. No run of any
@@ -132,7 +132,15 @@ That story's first draft was wrong: it took a slow disk's delay for fixed, when 
 
 ## Still open
 
-No seed is known to fail: 35791, 94250 and 12717 are all [closed](#left-open-and-closed-since). But:
+**A session that is behind, and reads no faster than its events come, has no change answered.** In `crowded_edge` at `e33261c`
+the audit's one Python process took about 250 events a second from each of 18 subscribers, of 330 published. Those that stayed
+near the live path had their answers, late. One that had been stopped never got back to it: it went on being replayed events for
+74 s, far beyond the moment of its next change, which stayed unanswered. Nothing was lost. `Edge::open_windows` opens a window only
+for a live session, so such a subscriber cannot even unsubscribe its way out, and in the end expires. The cure would be to note
+the edge's cut when a change's fence passes, and to open the window once the replay is beyond it. The scenario has not been changed.
+It passed the seven other times that it ran, and will fail again whenever the recorder is short of processor time.
+
+No simulator seed is known to fail: 35791, 94250 and 12717 are all [closed](#left-open-and-closed-since). But:
 
 - Earlier rounds found a fault about once in 50,000 seeds, and this one ran 20,000.
 - No recorded run has faults at full load. There, only the generator's own checks apply.
