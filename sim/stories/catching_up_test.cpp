@@ -69,6 +69,29 @@ class CatchingUp : public Story {
   }
 };
 
+TEST_F(CatchingUp, AReaderThatCanNeverCatchUpCanStillChangeItsFilters) {
+  plan.settings.client_backlog_bytes = 16 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& slow = desk_at("b5", "red");
+  slow.app().pause_reading(true);
+  publish_bulk(feed, "red", 1000);
+  const auto& change = slow.modify(0, topic_is("blue"));
+  for (int round = 0; round < 40 && change.answered == kNotYet; ++round) {
+    const std::size_t had = slow.received().size();
+    slow.app().pause_reading(false);
+    world.run_until([&] { return slow.received().size() > had + 50; }, 100ms, 10us);
+    slow.app().pause_reading(true);
+    publish_bulk(feed, "red", 100 + slow.received().size() - had);
+    feed.publish({"blue"});
+    pass(100ms);
+  }
+  EXPECT_NE(change.answered, kNotYet);
+  EXPECT_EQ(count("window_opened_behind"), 1);
+  slow.app().pause_reading(false);
+  until_received(slow, feed.publish({"blue"}));
+}
+
 TEST_F(CatchingUp, ASlowReaderIsServedByItsEdgeAlone) {
   stop_reading_for(500);
   EXPECT_GT(count("events_replayed"), 300);

@@ -96,7 +96,9 @@ class Edge : private Consumer, private CatchUp::Listener {
   void admit_changes(int& budget);
   void admit(Session& session, Change& change);
   void open_windows(int& budget);
-  void open_window(Session& session, int& budget);
+  void open_window_behind(Session& session);
+  /// For the changes whose fence is at most `passed`. The session has been sent all that it is owed up to `at`.
+  void open_window(Session& session, std::uint64_t passed, const Cut& at, int& budget);
   void log_window(Session& session, const Cut& cut);
   void close_windows(const std::vector<SessionRef>& sessions);
   void prefetch_versions(const Change& change);

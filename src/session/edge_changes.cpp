@@ -128,7 +128,7 @@ void Edge::open_windows(int& budget) {
   for (; !to_wake_.empty() && budget > 0; to_wake_.pop_front()) {
     Session& session = *to_wake_.front();
     if (!session.is_active() || session.state == State::opening || session.window) continue;
-    if (session.state == State::live && session.admitted > 0) open_window(session, budget);
+    if (session.state == State::live && session.admitted > 0) open_window(session, intake_.passed(), cut(), budget);
     if (!session.wants_to_close || !session.changes.empty() || session.is_ahead_of_sent) continue;
     const Cut last = reached(session);
     stop_delivering(session);
@@ -136,8 +136,25 @@ void Edge::open_windows(int& budget) {
   }
 }
 
-void Edge::open_window(Session& session, int& budget) {
-  const flow::FenceNumber passed = intake_.passed();
+/// One that reads more slowly than its events come will never be live, and must be able to narrow its filters. Its
+/// changes take effect as soon as its replay is beyond their fence, and it sets out again from there.
+void Edge::open_window_behind(Session& session) {
+  if ((session.state != State::behind && session.state != State::catching_up) || session.window || !session.admitted)
+    return;
+  const Change& first = session.changes.front();
+  Session::Landmark& landmark = session.landmark;
+  if (!landmark.cut || landmark.fence < first.fence) landmark = {intake_.passed(), cut()};
+  // Most are live in a moment, and quicker for staying with their cohort.
+  if (landmark.fence < first.fence || context_.now - first.arrived < 4 * context_.settings.checkpoint) return;
+  const Cut at = reached(session);
+  if (is_short_of(*at, *landmark.cut)) return;
+  catch_up_.fall_behind(session, at);
+  int budget = 0;
+  open_window(session, landmark.fence, at, budget);
+  context_.notice("window_opened_behind", session.record().name);
+}
+
+void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at, int& budget) {
   const std::size_t most = std::min(session.admitted, kMostChangesInAWindow);
   for (std::size_t bytes = 0; session.window < most && bytes < kMostBytesInAWindow; ++session.window, --budget) {
     Change& change = session.changes[session.window];
@@ -154,7 +171,7 @@ void Edge::open_window(Session& session, int& budget) {
       dispatcher_.set_phase(change.replaces, Phase::leaving);
     }
   }
-  if (session.window) claim(session, Claim::Kind::window, session.sent = cut());
+  if (session.window) claim(session, Claim::Kind::window, session.sent = at);
 }
 
 void Edge::log_window(Session& session, const Cut& cut) {

@@ -144,6 +144,7 @@ void Edge::on_caught_up(Session& session) {
   session.state = State::live;
   session.is_ahead_of_sent = false;
   session.joined = nullptr;
+  session.landmark = {};
   wake(session);
 }
 

@@ -67,6 +67,11 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   std::uint64_t answered = 0;    ///< The number of the last change that is no longer in `changes`.
   std::uint64_t client_has = 0;  ///< The last answer that the client says it got.
   std::uint64_t join_fence = 0;
+  /// While it is behind with changes waiting: a fence that has passed, and where the edge was by then.
+  struct Landmark {
+    std::uint64_t fence = 0;
+    Cut cut;
+  } landmark;
   bool wants_to_close = false, is_queued_to_admit = false;
 
   /// Everything up to here has been sent. It is not kept up to date while events flow freely.
