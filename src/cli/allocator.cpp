@@ -30,30 +30,8 @@ namespace weir::cli {
 namespace {
 
 constexpr std::size_t kPageBytes = 4096, kBlockBytes = 4 << 20, kBlocks = 6;
-constexpr std::uintptr_t kHugePageBytes = 2 << 20;
 constexpr int kFlags = MALLOCX_LG_ALIGN(12) | MALLOCX_TCACHE_NONE | MALLOCX_ARENA(0);
 constexpr Duration kWhileBusy = 50ms, kWhileIdle = 1s;
-
-/// Giving back part of a huge page breaks it up, and the gap then comes back one small fault at a time.
-bool purge_whole_huge_pages(extent_hooks_t*, void* extent, std::size_t, std::size_t offset, std::size_t length,
-                            unsigned) {
-  const std::uintptr_t start = reinterpret_cast<std::uintptr_t>(extent) + offset;
-  const std::uintptr_t first = (start + kHugePageBytes - 1) & -kHugePageBytes, end = (start + length) & -kHugePageBytes;
-  if (first < end) madvise(reinterpret_cast<void*>(first), end - first, MADV_DONTNEED);
-  return true;  // As if it had failed, or the allocator would take all of it to be zeros.
-}
-
-void keep_huge_pages_whole() {
-  static extent_hooks_t ours;
-  extent_hooks_t* hooks = nullptr;
-  std::size_t size = sizeof hooks;
-  if (mallctl("arena.0.extent_hooks", &hooks, &size, nullptr, 0) != 0) return;
-  ours = *hooks;
-  ours.decommit = nullptr;
-  ours.purge_lazy = nullptr;
-  ours.purge_forced = purge_whole_huge_pages;
-  mallctl("arena.0.extent_hooks", nullptr, nullptr, &(hooks = &ours), size);
-}
 
 /// The first arena is made before the setting is read, and would give back at once any 8 MiB that came free together.
 void keep_large_blocks() {
@@ -93,7 +71,6 @@ void top_up() {
 void keep_heap_warm() {
   if (!mallocx) return;
   keep_large_blocks();
-  keep_huge_pages_whole();
   std::thread(work).detach();
 }
 
