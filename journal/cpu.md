@@ -20,16 +20,26 @@ quoted with their commits, whose raw output was not kept.
 | The first second of every run had a 50 to 120 ms spike | Edges were moving back to their rightful relays. Move at once while the summary is empty | Worst second 51-66 to 6 ms at a tenth of the load, with the rest |
 | The system's default congestion control was BBR, which paces bursts | Ask for cubic on each socket | p99 59-86 to 36-56 ms at 80 brokers and half rate, in all three pairs. One pair at 9 brokers went the other way, 65 to 90 |
 
+## The second round
+
+At 3b9d93e a 100 ms burst at three times the rate left a backlog of hundreds of milliseconds. Every cost had to fall by about
+half, and no one change could do that. In cores, at full load on 80 brokers, from profiles of a busy machine:
+
+| | Before | After | How |
+|---|--:|--:|---|
+| Brokers' sockets | 6.3 | 4.3 | [Beats](beats.md), half the lanes, [abridged events](event-encoding.md) |
+| Flushes | 3.4 | 1.6 | [Direct writes from the loop](disk.md) |
+| Changes | 3.6 | 2.2 | [Batches, a lazy registry, rarer sweeps](changes.md) |
+| Matching | 2.0 | 1.3 | [Floats, in groups of 128](index.md) |
+| The generator and the client library | 5.6 | 4.5 | [Checks put off until after a burst](load-generator.md) |
+
+The rest came from what a broker does [during a burst](bursts.md), and from [not stalling on new memory](memory.md).
+
 ## What is left
 
-The whole machine at full load with 80 brokers, at 3b9d93e: `sendto` 20%, `recvfrom` 6%, flushes 4%, other kernel work 9%,
-index 9%, dispatch 3%, copying 2%, and the generator's own code about 10%. No function has more than 7%. With 9 brokers,
-matching is an eighth of a broker's time, dispatch and copying another, changes a sixth and the kernel two fifths.
-
-A 100 ms burst at three times the rate leaves a backlog of 100 x (3u - 1) ms, where u is the share of a processor that
-batching cannot save. Staying under 25 ms needs u of about 0.4, and 9 brokers have about 0.6. Two designs might get there,
-and neither was built: splitting an edge's connections over threads, each with its own index; and sending attribute names
-once for each link rather than in every event, which by arithmetic saves 45% of the bytes.
+`bench/load/profile` on a quiet machine, 80 brokers at ce7a4d5: user code 8.3 cores (searching the index 1.0, dispatch 0.8,
+copying 0.4, nothing else above 0.3), `sendto` 3.8, `recvfrom` 1.3, flushes 1.0, sleeping and waking 0.8. With 9 brokers: user
+2.9, `sendto` 1.3, `recvfrom` 0.4.
 
 ## Wrong guesses
 
@@ -37,6 +47,7 @@ once for each link rather than in every event, which by arithmetic saves 45% of 
   2.6 of 21.3 cores and left p99 at 410 ms instead of 467 (3b9d93e). The work that cannot be batched fills the machine.
 - **That brokers should slow down when they are woken late**, leaving the processors to relays. It added a millisecond to
   the median and nothing to the tail: p99 59-86 ms with it, 53-61 without. `experiments/slower-when-woken-late.patch`.
+  Once the other costs had fallen, [it was right after all](bursts.md).
 - **That cubic was worse.** Two noisy pairs said so, and it was nearly thrown away.
 - **That a workload with many optional attributes was slow because its 256 shapes of event overran a cache of 16.** The
   cache now grows, and the profile hardly moved. The time is in walking several trees under each key.
