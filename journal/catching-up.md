@@ -37,7 +37,8 @@ Every broker is down for 5 to 7 s, and the load goes on.
 The last session was level 4.4 and 4.7 s after the last broker started. **The middle row was no cure**, and at full load it
 took 54 s against 57. Sessions come through their fences over seconds, and we waited only 0.7 s for them. So each edge sent
 off several small cohorts, which went to the primaries, and filled the places that the large one needed. The last row has
-not been run at full load, nor on real machines.
+not been run at full load here. On [real machines](real-machines.md#the-second-round) at full load, all were level 48 s
+after the loss.
 
 ## SIGKILL of the busiest broker: 80 brokers, full load, a quiet machine of 32 cores
 

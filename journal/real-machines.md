@@ -1,7 +1,8 @@
 # Real machines
 
-The figures are in [performance-field.md](../docs/performance-field.md), and each run named here is in
-[bench/results/field](../bench/results/field/README.md). One run of each: like runs differ by tens of percent.
+There were two rounds. The runs of the first are in [first-round](../bench/results/field/first-round/README.md), and those
+of [the second](#the-second-round) in [bench/results/field](../bench/results/field/README.md), with their figures in
+[performance-field.md](../docs/performance-field.md). One run of each: like runs differ by tens of percent.
 
 ## 9 brokers: the machines are the floor
 
@@ -71,5 +72,45 @@ Not run. The request for them failed after 20 minutes, and neither a smaller siz
 So two tiers of relays, and etcd under 800 brokers, are untested on real machines. One rehearsal at 9 brokers, made only
 to take a profile, also has no result file.
 
-**Two clusters at the same addresses.** A new, empty one took snapshots from an old one that was still stopping, and never
-became healthy. The roster now has a random identity, which peers compare as they greet (`sim/stories/identity_test.cpp`).
+## The second round
+
+After [beats](beats.md), cheaper [changes](changes.md) and the new [catching up](catching-up.md), p99 at 80 brokers fell
+from 139 to 65 ms and cores from 22 to 15. The floor was 27 ms both times. Three times the load is now kept up with for 10 s,
+where twice was not. A power loss everywhere repairs 352 gaps rather than 143,000, and subscribers catch up while the load runs.
+
+**12 machines.** Nothing broke, at either MTU. The systemd unit ran under systemd itself, booted in private namespaces: it
+came up healthy, was restarted after a SIGKILL, and stopped cleanly.
+
+**204 machines.** Two tiers of relays worked at the first attempt. With 30,000 connections two things gave way:
+
+- The one-core load machines, with 770 connections and about 10,000 packets a second each, fell behind from the first
+  second, before any fault. The run of 30 s was stopped after 100, with deliveries up to 90 s late. The checks on arrival
+  that we read had found nothing, but the audit did not finish, so there is no verdict and no result file.
+- While the sessions were being named, the one-core etcd members were saturated. Brokers logged `etcd_unreachable` 286
+  times, and a member saw four leaders. With two cores each, at 78 brokers, the same sessions loaded in 4.6 s.
+
+**1,000 machines.** The request to grow the 204 had not been met after 28 minutes, and those were lost with it. Hence the
+short runs at 80 brokers, and the first row once. etcd under 800 brokers is still untested.
+
+**80 brokers.**
+
+| Run | Settings | p50 | p99 | Change p99 | Cores |
+|---|---|--:|--:|--:|--:|
+| `full-1` | Defaults: 12 streams in 3 lanes | 23 | 65 | 156 | 14.9 |
+| `six-lanes` | 24 streams in 6 lanes | 22 | 55 | 143 | 17.2 |
+| `slow-paces` | Every pace twice as slow | 26 | 51 | 123 | 12.5 |
+
+The last two ran once, for 15 s, so their p99s are weak evidence. Slow paces save CPU where packets are this dear, and cost
+about 2 ms on the median. No default was changed.
+
+- **Two clusters at the same addresses.** Three times we started an empty cluster while the last was still stopping. New
+  brokers installed snapshots from old ones, and the cluster never became healthy, so no load ran. These were the first
+  tries of `six-lanes`, `slow-paces` and the power loss everywhere. In the third, the fault came while the cluster was idle
+  and stuck. It formed after the restart, and its load is `full-after-restart`. Since these runs the roster has a random
+  identity, which peers compare as they greet (`sim/stories/identity_test.cpp`).
+- **A relay's loss delays events for 3.3 s**, where other losses take 1.3. We suspect that with three lanes the borrowed
+  relay carries twice its load, on a machine that is already full, while its new children repair their gaps. Not proven.
+- **After the two-way cut, two relays took 64 s to reach the far site again.** The machines' own network was reported broken
+  for several of them from then on, one of these relays among them, but we cannot show that it was the cause for both. The
+  next cluster, for 30,000 connections, never formed on it and ran no load. Later runs leave out two machines.
+  After the one-way cut the network was again reported broken for a few machines, yet all were level in 20 s.
