@@ -92,6 +92,48 @@ TEST_F(CatchingUp, AReaderThatCanNeverCatchUpCanStillChangeItsFilters) {
   until_received(slow, feed.publish({"blue"}));
 }
 
+/// Found by the audit. The first stream alone brings more than it reads, so the second must be given its turn.
+TEST_F(CatchingUp, AReaderThatOneStreamKeepsFullCanStillChangeItsFilters) {
+  plan.settings.client_backlog_bytes = 16 << 10;
+  begin();
+  Publisher &first = publisher(), &second = publisher("other-feed", "b1");
+  Subscriber& slow = desk_at("b5", "red");
+  slow.app().pause_reading(true);
+  publish_bulk(first, "red", 500);
+  publish_bulk(second, "red", 500);
+  const auto& change = slow.modify(0, topic_is("blue"));
+  for (int round = 0; round < 40 && change.answered == kNotYet; ++round) {
+    const std::size_t had = slow.received().size();
+    slow.app().pause_reading(false);
+    world.run_until([&] { return slow.received().size() > had + 50; }, 100ms, 10us);
+    slow.app().pause_reading(true);
+    publish_bulk(first, "red", 100 + slow.received().size() - had);
+    pass(100ms);
+  }
+  EXPECT_NE(change.answered, kNotYet);
+  slow.app().pause_reading(false);
+  until_received(slow, second.publish({"blue"}));
+}
+
+TEST_F(CatchingUp, AStreamThatIsOutOfReachDoesNotHoldUpTheOthersAtAChange) {
+  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.settings.recording_bytes = 64 << 10;
+  begin();
+  Publisher &far = publisher(), &near = publisher("other-feed", "b1");
+  Subscriber& slow = desk_at("b5", "red");
+  slow.app().pause_reading(true);
+  publish_bulk(far, "red", 1000);
+  const auto& change = slow.subscribe(1, topic_is("blue"));
+  pass(2s);
+  publish_bulk(near, "red", 500);
+  cut_between_sites();
+  slow.app().pause_reading(false);
+  until_received(slow, near.publish({"red"}));
+  EXPECT_EQ(change.answered, kNotYet);
+  release_all();
+  acknowledged(change);
+}
+
 TEST_F(CatchingUp, ASlowReaderIsServedByItsEdgeAlone) {
   stop_reading_for(500);
   EXPECT_GT(count("events_replayed"), 300);

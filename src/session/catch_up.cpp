@@ -60,9 +60,14 @@ void CatchUp::start(const Cut& now, bool far) {
   Cohort& cohort = cohorts_.emplace_back(Cohort{far, *now, Positions(now->size()), {going, waiting_.end()}});
   waiting_.erase(going, waiting_.end());
   cohort.replays.resize(now->size());
+  cohort.last_delivery = board_.context.now;
   for (const SessionRef& member : cohort.members) {
     lower(cohort.cursor, *member->sent);
     if (member->joined && is_short_of(*member->sent, *member->joined)) raise(cohort.joined, *member->joined);
+    const Cut& landmark = member->landmark.cut;
+    if (landmark && member->has_overdue_change(board_.context) && is_short_of(*member->sent, *landmark) &&
+        (!cohort.landmark || is_short_of(*landmark, *cohort.landmark)))
+      cohort.landmark = landmark;
     member->state = State::catching_up;
     member->replayed = &cohort.cursor;
   }
@@ -90,12 +95,14 @@ void CatchUp::deliver(Cohort& cohort, const flow::Batch& batch) {
       if (cohort.has(member) && (*member->sent)[batch.stream] < batch.to) listener_.on_events_lost(*member);
   dispatcher_.deliver_replayed(batch, cohort.cursor);
   cohort.cursor[batch.stream] = batch.to;
+  cohort.last_delivery = board_.context.now;
 }
 
 bool CatchUp::read_log(Cohort& cohort, flow::Stream stream) {
   std::unique_ptr<Replay>& replay = cohort.replays[stream];
   for (;; replay.reset()) {
     if (!replay) {
+      if (cohort.waits_on(stream)) return false;
       // This comes round again if the recording has had to let go of its beginning meanwhile.
       const Position until = std::max(cohort.joined[stream], recording_.start(stream, intake_.cursor(stream)));
       if (cohort.cursor[stream] >= until) return true;
@@ -109,6 +116,7 @@ bool CatchUp::read_log(Cohort& cohort, flow::Stream stream) {
 
 void CatchUp::read_recording(Cohort& cohort, flow::Stream stream, std::ptrdiff_t& budget) {
   while (const auto batch = recording_.after(stream, cohort.cursor[stream])) {
+    if (cohort.waits_on(stream)) return;
     if (budget <= 0) return board_.context.wake_at(board_.context.now);
     budget -= batch->events.size();
     deliver(cohort, *batch);
@@ -116,12 +124,19 @@ void CatchUp::read_recording(Cohort& cohort, flow::Stream stream, std::ptrdiff_t
 }
 
 bool CatchUp::advance(Cohort& cohort) {
+  // A stream that is out of reach must not hold up the others.
+  const bool is_stalled = board_.context.now - cohort.last_delivery > board_.context.settings.silence;
+  if (is_stalled) cohort.landmark = nullptr;
   // More than has just come in, so that it gains however long the edge's turns are.
   std::ptrdiff_t budget = board_.context.settings.chunk_bytes + 2 * newly_recorded_bytes_;
   bool is_level = true;
   for (flow::Stream stream = 0; stream < cohort.cursor.size(); ++stream) {
     if (read_log(cohort, stream)) read_recording(cohort, stream, budget);
     is_level &= cohort.cursor[stream] == intake_.cursor(stream);
+  }
+  if (cohort.landmark && !is_short_of(cohort.cursor, *cohort.landmark)) {
+    cohort.landmark = nullptr;
+    board_.context.wake_at(board_.context.now);
   }
   if (!is_level) return std::ranges::none_of(cohort.members, std::bind_front(&Cohort::has, &cohort));
   const Cut level = cut_at(cohort.cursor);

@@ -144,8 +144,7 @@ void Edge::open_window_behind(Session& session) {
   const Change& first = session.changes.front();
   Session::Landmark& landmark = session.landmark;
   if (!landmark.cut || landmark.fence < first.fence) landmark = {intake_.passed(), cut()};
-  // Most are live in a moment, and quicker for staying with their cohort.
-  if (landmark.fence < first.fence || context_.now - first.arrived < 4 * context_.settings.checkpoint) return;
+  if (landmark.fence < first.fence || !session.has_overdue_change(context_)) return;
   const Cut at = reached(session);
   if (is_short_of(*at, *landmark.cut)) return;
   catch_up_.fall_behind(session, at);

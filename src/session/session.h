@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/time.h"
+#include "cluster/context.h"
 #include "filter/filter.h"
 #include "firm/account.h"
 #include "session/registry.h"
@@ -82,6 +83,10 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   Buffer held;                          ///< Whole frames.
 
   bool is_active() const { return state != State::ending && state != State::gone; }
+  /// Most that are behind are live in a moment, and are quicker for letting their changes wait until then.
+  bool has_overdue_change(const Context& context) const {
+    return admitted && context.now - changes.front().arrived >= 4 * context.settings.checkpoint;
+  }
   Seat seat() const;
   /// Only while it is attached. Too slow to ask at every change, since it makes the registry catch up.
   const Registry::Session& record() const;
