@@ -1,10 +1,24 @@
 # Against ActiveMQ and NATS
 
 The question is how many events a second each carries for each broker core, with 25,000 subscriptions on 375
-subscribers. The targets were 5,000 times ActiveMQ and 20 times NATS. **The first is missed by far. The second is just
-met, by less than the noise.**
+subscribers. The targets were 5,000 times ActiveMQ and 20 times NATS. **The first is missed. The second is met.**
 
 ## Results
+
+At 147205c, on a 32-thread EPYC VM with no other work (`bench/results/rivals/quiet-machine.txt`). The three ran side by
+side, not in turns, and were stopped after 115 s, which left ActiveMQ two runs. Nothing was wrong in any trial.
+
+| Worst run | Offered | Carried | Broker cores | Events/s for each core | The other runs | Weir's worst against their worst, and best |
+|---|---|---|---|---|---|---|
+| ActiveMQ | 760 | 228 | 0.81 | **282** | 465 | 2,990x, 1,813x: **missed** |
+| NATS | 30,000 | 13,800 | 0.69 | **20,100** | 23,000, 24,500 | 42x, 34x: met |
+| Weir, 2 brokers | 2,700,000 | 1,514,000 | 1.80 | **843,000** | 865,000, 889,000 | |
+
+Offered 1.8M events a second, Weir kept up, with a longest delay of 170 ms. ActiveMQ was offered two to three times what
+it carried, which may cost it something; against its best run of all, the 560 below, the ratio is 1,500. Three brokers
+and the other layouts were not run again: every figure from here on is from the earlier comparison.
+
+## The earlier comparison
 
 `bench/rivals/run TRACE`; every trial is in `bench/results/rivals/comparison.jsonl`. One 32-core Xeon VM, loopback,
 clients on the same machine, **a load average of 65 to 95 from other work**. Each trial had priority for the processor
