@@ -30,6 +30,7 @@ Checks are named as a failure prints them. Scenarios are in `tests/audit/scenari
 | Any number may crash, pause or be cut off at once | all | `overlapping_faults`, `site_cut_off` |
 | Without etcd, existing clients carry on | `progress` | `etcd_without_quorum` |
 | A slow subscriber catches up from the logs, and nobody waits for it | `no loss`, `progress` | `stopped_subscriber` |
+| One that never catches up still has its changes answered | `progress` | `crowded_edge`, but only when the recorder is slow |
 | Joining, draining, retiring and restarting end no client | `no needless end`, `bench` | `join_and_retire`, `rolling_restart` |
 | A gap is never silent: the session ends, and says so until it is deleted | `no silent gap`, `no loss` | `expiry_and_deletion` |
 | With both copies gone, those affected are told and the operator has a way on | the same | `both_copies_gone` |
@@ -48,11 +49,16 @@ These are promised too, and left to other tests:
 | An event is on one disk before it is delivered, or on two if so set; a move goes on without etcd | The simulator |
 | A flush that has returned survives a power cut, on real file systems | `src/server/power_cut_test.cpp` |
 | Damaged files; leaving a full disk; trimming; summaries draining; no deposing in a loop; a site lost for good | The simulator |
+| Brokers refuse the peers and the roster of another cluster | `sim/stories/identity_test.cpp` |
+| A reader that is always behind has its changes answered, and a stream that is out of reach holds up no other | `sim/stories/catching_up_test.cpp` |
+| Overload pushes back on publishers, and everyone reconnecting at once converges | `src/client/requests_test.cpp`, `Session.OfAWholeFirm...`, `bench/load/recovery` |
 | The selector language; bad input | `src/filter`, `tests/bad_input_test.py`, the fuzzers |
 | Every queue has a limit, and no client harms another | `tests/hostile_client_test.py`, below |
 | TLS, rights, revoking and the other quotas | `tests/security_test.py`, `tests/firms_test.py` |
 | STOMP's receipts, `replace` and errors; Python; monitoring | Their tests in `tests/` |
 | Failover times, and all other speeds | `bench/` |
+
+What no test checks under faults is listed in [the final check](final-check.md#still-open).
 
 ## That it can fail
 
@@ -71,7 +77,9 @@ Seeds 1, 2 and 4 passed only after the corrections below, and seed 3 was a parti
 after all the fixes on this page. Each of those four checked 54,000 to 60,000 acknowledged events, about 9,000 acknowledged
 changes, 175,000 to 220,000 owed deliveries and 30,000 or more over STOMP, besides the 250,000 or so of `weir bench`.
 
-No run showed a wrong answer from Weir. The audit itself was wrong four times, apart from plain slips:
+Later runs, and the faults that they found, are in [the final check](final-check.md).
+
+None of those seeds showed a wrong answer from Weir. The audit itself was wrong four times, apart from plain slips:
 
 | Seen | Why the audit was wrong | Replaced by |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 The promises were checked once more after the last fixes, by someone who had written neither the code nor its tests. Raw
 lines are in `bench/results/final-check/`. The machine had about twice as much work as cores throughout. There was a
-[second round](#the-second-round) after the work on speed, and [what is still open](#still-open) comes last.
+[second round](#the-second-round) after the work on speed and a [third](#the-third-round) after its fixes, and [what is still open](#still-open) comes last.
 
 ## What ran
 
@@ -93,7 +93,7 @@ Someone who had written none of it then checked again. The machine had three or 
 | `3ffb7b6` with the change of `603ff2e` | Audit with the seeds that had failed, secure, and plain with `courier_writes=1` | Passed |
 | | Referee, 8 fresh seeds | Passed |
 | | Simulator with the checker of `e33261c`, seeds 1 to 20,000 | Passed |
-| `e33261c` | `.ci/run`, on earlier builds, 14 minutes | Ten stages passed. **The secure audit failed**, and that is [still open](#still-open) |
+| `e33261c` | `.ci/run`, on earlier builds, 14 minutes | Ten stages passed. **The secure audit failed**, which led to [the third round](#the-third-round) |
 | | Audit, plain, with the default settings | Passed |
 
 The referee's 20 seeds were all that were drawn, with every fault, and half had `weir bench` in the background. No run of any
@@ -130,22 +130,56 @@ many disks were damaged, while the event was in flight, as it had to be flushed 
 the crash with an old disk. No test had tried `flushes_before_delivery=2`; a story does now, and one simulated run in eight.
 That story's first draft was wrong: it took a slow disk's delay for fixed, when it is drawn. As it stands it fails with the setting at 1.
 
+## The third round
+
+The second round's failure was a session that read 250 events a second, of 330 published. It was never live again, and only a
+live session had its changes answered. `7122a85` opens a window as soon as the replay is beyond the change's fence. A third
+checker then ran everything again, with about twice as much work as cores.
+
+| Commit | Check | Result |
+|---|---|---|
+| `7122a85` | Audit, secure, with the seed that had failed (817390) | **Failed again**, in the same place |
+| | Audit, secure and plain, fresh seeds | Passed |
+| | Referee, 20 fresh seeds; simulator, 35,000 fresh seeds | Passed |
+| | The README, from a clean clone: the demo, the example, `a1` killed | Passed |
+| With the change of `842499a` | Audit: secure with 817390, secure and plain with fresh seeds | Passed |
+| | Referee, 20 fresh seeds; simulator, 100,000 fresh seeds | Passed |
+| | `.ci/run` in that clone, by stages: all but the audit and the referee with faults, which are above | Passed |
+
+The referee had every fault, and `weir bench` in the background of half its runs. No run lost, repeated, reordered or
+misdelivered an event.
+
+**The first cure was half of one.** A replay read whichever streams were at hand first, and began again each time the reader
+was full. Those streams alone kept it full, so it was given events one second old while others had waited 70, and it never
+passed the fence on all of them. The story had only one busy stream. Now no stream goes beyond an overdue change's fence until
+all are there, unless one has been out of reach for `silence`. Each half has a story that fails without it.
+
+That 817390 then passed proves little, since its recorder happened to keep up. So `crowded_edge` was also run with the four stopped
+subscribers held to the failed run's 270 events a second. Before the change both of two runs stuck, and after it both passed.
+The audit itself was not changed. After a power loss on 24 brokers at 0.3 of the load, the longest delay was 9.4 s, against 13.1
+with no window opened behind: one run each on a busy machine, which shows only that no great harm was done.
+
+| Change | As strict? |
+|---|---|
+| `ceb5478`: four more scenarios for the audit | Stricter. A blackout no longer excuses a repeat, and no other check or limit changed |
+| `e33261c`: a repeat after a clean close | Stricter, since it only adds a condition. Any damaged disk counts, though, and not just one that had the event |
+| `2c3650f`: the chain's fixture calls `end_restoring` | The same. The broker does so too, and no expectation changed |
+
 ## Still open
 
-**A session that is behind, and reads no faster than its events come, has no change answered.** In `crowded_edge` at `e33261c`
-the audit's one Python process took about 250 events a second from each of 18 subscribers, of 330 published. Those that stayed
-near the live path had their answers, late. One that had been stopped never got back to it: it went on being replayed events for
-74 s, far beyond the moment of its next change, which stayed unanswered. Nothing was lost. `Edge::open_windows` opens a window only
-for a live session, so such a subscriber cannot even unsubscribe its way out, and in the end expires. The cure would be to note
-the edge's cut when a change's fence passes, and to open the window once the replay is beyond it. The scenario has not been changed.
-It passed the seven other times that it ran, and will fail again whenever the recorder is short of processor time.
+No audit, referee or simulator seed is known to fail. But:
 
-No simulator seed is known to fail: 35791, 94250 and 12717 are all [closed](#left-open-and-closed-since). But:
-
-- Earlier rounds found a fault about once in 50,000 seeds, and this one ran 20,000.
+- **The last fix, `842499a`, was written by the one who checked it**, and nobody else has read it.
+- **The simulator's random runs hardly ever open a window for a session that is behind**: none of 1,200 seeds did. That rests on
+  three stories and the runs above. With the wait for it taken out of `7122a85`, 99 of 1,000 seeds did, and all passed.
+- Such windows are opened without the limit on filters in a turn, so a large crowd could make a long one. Recovery at full
+  load was measured before they existed.
+- From reading the code: a resumed session that never catches up cannot close cleanly, though it can unsubscribe first.
+- `crowded_edge` allows 60 s for an answer, and a recorder that is slow enough would still need more.
+- Earlier rounds found a fault about once in 50,000 seeds, and the last code has had 100,000.
 - No recorded run has faults at full load. There, only the generator's own checks apply.
 - A real power cut is tried only on one broker's files. For a cluster it is simulated.
-- There is still no check under faults of renewing certificates, replacing an etcd member, an upgrade between two builds, a
-  broker that comes back at a new address, or STOMP's `ack:auto`. The audit still excuses `fenced` on any STOMP connection.
+- There is still no check under faults of renewing certificates, replacing an etcd member, restoring etcd, an upgrade between two
+  builds, a broker that comes back at a new address, or STOMP's `ack:auto`. The audit still excuses `fenced` on any STOMP connection.
 - The generator checks a payload's length and its first 16 bytes. The audit and the simulator compare all of it.
 - `.ci/run` gives clang only what the fuzzers need.
