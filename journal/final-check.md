@@ -169,7 +169,7 @@ with no window opened behind: one run each on a busy machine, which shows only t
 
 No audit, referee or simulator seed is known to fail. But:
 
-- **The last fix, `842499a`, was written by the one who checked it**, and nobody else has read it.
+- **The last fix, `842499a`, was written by the one who checked it**. One other person has since read it.
 - **The simulator's random runs hardly ever open a window for a session that is behind**: none of 1,200 seeds did. That rests on
   three stories and the runs above. With the wait for it taken out of `7122a85`, 99 of 1,000 seeds did, and all passed.
 - Such windows are opened without the limit on filters in a turn, so a large crowd could make a long one. Recovery at full

@@ -24,6 +24,11 @@ The last was on main for an hour. In [30 minutes at full load](../bench/results/
 brokers from 4.7 to 14.2 GB: small, lasting blocks pinned one huge page after another.
 `experiments/purge-whole-huge-pages.patch` has it.
 
+**The choice is not yet shown to be flat.** In [21 minutes on three brokers](../bench/results/load/soak-three-brokers.jsonl) it
+rose from 758 to 1,340 MB and then stayed there, with only a third to two thirds still in huge pages. Before there was a
+reserve, a like run rose by 6%. Fragmentation from cutting small blocks out of large ones is the suspect, but other code
+changed too.
+
 ## Wrong guesses
 
 - **That it was enough to touch the journal's pages ahead.** It removed three quarters of the time spent in faults, and not the stalls.
