@@ -101,9 +101,8 @@ children the first took every row, so that trees of identical rows split and dis
 turns, which took a change on the weak set from 1.0 to 0.55 µs.
 
 **Pauses.** By the thread's own CPU clock, the slowest change took 4.5 to 6.2 ms with huge pages and under 0.3 without, so
-the first touch of a huge page was the cause. `base/warm_memory.h` has another thread touch the pool's memory first, for
-3 MB a process. If that thread is starved the pause returns, as it did in one run of three at a load average of 100. The
-broker's other tables, and the lists of keys that have several trees, do not use it.
+the first touch of a huge page was the cause. Another thread now [touches memory first](memory.md). If that thread
+is starved the pause returns, as it did in one run of three at a load average of 100.
 
 **No gain**, in nanoseconds an event at the edge of 25,000:
 

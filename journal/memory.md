@@ -1,6 +1,6 @@
 # The first touch of memory
 
-**Decision.** A thread keeps 24 MiB of a busy broker's free heap resident (`src/cli/allocator.cpp`).
+**Decision.** A thread keeps 24 MiB of a busy broker's free heap resident (`src/heap`).
 
 ## The problem
 

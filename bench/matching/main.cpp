@@ -1,9 +1,6 @@
 // Times the index on one core, and prints a JSON object for each run. bench/index runs all the cases.
 
 #include <fmt/format.h>
-#ifdef WEIR_JEMALLOC
-#include <jemalloc/jemalloc.h>
-#endif
 
 #include <CLI/CLI.hpp>
 #include <ctime>
@@ -12,8 +9,10 @@
 #include "base/check.h"
 #include "filter/event.h"
 #include "hash_then_scan.h"
+#include "heap/heap.h"
 #include "match/index.h"
 #include "match/kernels.h"
+#include "os/process.h"
 #include "workloads.h"
 
 namespace weir::matching {
@@ -50,25 +49,16 @@ double now_ns(clockid_t clock = CLOCK_MONOTONIC) {
   return time.tv_sec * 1e9 + time.tv_nsec;
 }
 
-double heap_bytes() {
-  std::size_t bytes = 0;
-#ifdef WEIR_JEMALLOC
-  std::uint64_t epoch = 1;
-  std::size_t size = sizeof bytes;
-  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
-  mallctl("stats.allocated", &bytes, &size, nullptr, 0);
-#endif
-  return bytes;
-}
+double heap_bytes() { return os::allocated_bytes(); }
 
 void write_standing(Script& script, Workload& workload, std::size_t count) {
   std::vector<std::string> selectors;
   for (std::size_t place = 0; place < count; ++place) selectors.push_back(workload.selector(place, false));
   script.standing.reserve(count);
-  const double heap = heap_bytes(), start = now_ns();
+  const double before = heap_bytes(), start = now_ns();
   for (const std::string& selector : selectors) script.standing.push_back(*Filter::parse(selector));
   script.parse_ns = (now_ns() - start) / count;
-  script.filter_bytes = sizeof(Filter) + (heap_bytes() - heap) / count;
+  script.filter_bytes = sizeof(Filter) + (heap_bytes() - before) / count;
 }
 
 /// Stands for the summaries upstream of an edge: they pass what its filters want, and what some others like them would.
@@ -212,7 +202,7 @@ class Holder {
 Totals run_index(const Options& options, const Script& script, Stopwatch& watch) {
   Totals totals;
   Matches tags;
-  const double heap = heap_bytes();
+  const double before = heap_bytes();
   std::deque<Holder> holders;
   while (holders.size() < options.copies) holders.emplace_back(options, script, watch, totals);
 
@@ -229,7 +219,7 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
     while (change != script.changes.end() && change->after_event < first + events.size()) ++change;
     if (change != due) holder.apply({due, change});
   }
-  totals.bytes = (heap_bytes() - heap) / options.copies - options.filters * sizeof(Index::Handle);
+  totals.bytes = (heap_bytes() - before) / options.copies - options.filters * sizeof(Index::Handle);
   totals.load.ns /= options.copies, totals.load.least_ns /= options.copies;
   return totals;
 }
@@ -290,6 +280,7 @@ void run(const Options& options) {
 
 int main(int argc, char** argv) {
   using namespace weir;
+  heap::keep_warm();
   std::vector<std::string> kernels;
   for (const match::Kernels& usable : match::usable_kernels()) kernels.push_back(usable.name);
   matching::Options options;

@@ -52,6 +52,8 @@ constexpr Plain kPlain[] = {
     {"gauges", "disk_nearly_full", "disk_nearly_full", "1 while publishes are refused for lack of disk."},
     {"shell", "processor_us", "processor_seconds_total", "Processor time of the whole process.", 1e6},
     {"shell", "resident_bytes", "resident_bytes", "Memory in use."},
+    {"shell", "allocated_bytes", "allocated_bytes", "The part of it that holds data, and is not spare."},
+    {"shell", "loop_page_faults", "loop_page_faults_total", "Page faults on the event loop, each of which stalls it."},
     {"shell", "busy_us", "loop_busy_seconds_total", "Time that the event loop spent working.", 1e6},
     {"shell", "turns", "loop_turns_total", "Turns of the event loop."},
     {"shell", "bytes_read", "read_bytes_total", "Bytes read from clients and brokers."},

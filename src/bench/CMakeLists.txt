@@ -2,4 +2,4 @@
 foreach(folder oracle workload verify measure shards drive)
   add_subdirectory(${folder})
 endforeach()
-weir_library(bench USES weir_bench_drive weir_admin)
+weir_library(bench USES weir_bench_drive weir_admin weir_os)

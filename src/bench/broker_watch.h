@@ -41,7 +41,7 @@ class BrokerWatch {
     BrokerAddress address;
     std::map<std::string, Rise> counters;
     std::map<std::string, Link> links;
-    Rise cpu_seconds;
+    Rise cpu_seconds, page_faults;
     double rss_mb = 0;
   };
 

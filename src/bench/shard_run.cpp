@@ -1,12 +1,11 @@
 #include "bench/shard_run.h"
 
-#include <sys/resource.h>
-
 #include <filesystem>
 #include <numeric>
 
 #include "bench/shards/testimony.h"
 #include "bench/workload/random.h"
+#include "os/process.h"
 
 namespace weir::bench {
 namespace {
@@ -30,12 +29,6 @@ double unix_time() {
 }
 double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 unsigned cores() { return std::max(1u, std::thread::hardware_concurrency()); }
-
-double peak_rss_mb() {
-  rusage usage{};
-  ::getrusage(RUSAGE_SELF, &usage);
-  return static_cast<double>(usage.ru_maxrss) / 1024;
-}
 
 std::string describe(const Recipe& recipe) {
   const std::string base = recipe.trace.empty() ? fmt::format("{} at scale {}", recipe.shape, recipe.scale)
@@ -76,7 +69,7 @@ Result<Outcome> ShardRun::run() {
     outcome_.tally.findings.note(Wrong::failed, "gave up waiting for the last deliveries");
   close();
   finish_audit();
-  figures_.peak_rss_mb = peak_rss_mb();
+  figures_.peak_rss_mb = static_cast<double>(os::peak_resident_bytes()) / (1 << 20);
   outcome_.shards = {figures_};
   return std::move(outcome_);
 }

@@ -1,6 +1,6 @@
-#include "cli/allocator.h"
 #include "cli/command.h"
 #include "deploy/broker_file.h"
+#include "heap/heap.h"
 #include "server/security.h"
 #include "server/serve.h"
 
@@ -22,7 +22,7 @@ int run(const Arguments& arguments) {
     return tls ? 0 : fail(tls.error());
   }
   if (!arguments.data.empty()) config->data = arguments.data;
-  keep_heap_warm();
+  heap::keep_warm();
   const auto error = server::serve(*config);
   return error ? fail(*error) : 0;
 }

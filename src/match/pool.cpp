@@ -8,12 +8,13 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/warm_memory.h"
 
 namespace weir::match {
 
+constexpr std::align_val_t kAlignment{Pool::kLineBytes};
+
 Pool::~Pool() {
-  for (char* chunk : chunks_) ::operator delete(chunk, kWarmBlockAlignment);
+  for (char* chunk : chunks_) ::operator delete(chunk, kAlignment);
 }
 
 Pool::Line Pool::allocate(std::size_t lines) {
@@ -39,13 +40,11 @@ void Pool::free(Line first, std::size_t lines) {
 
 // The first few are small, as most indexes are.
 void Pool::add_chunk(std::size_t at_least) {
-  static_assert(kChunkLines * kLineBytes == kWarmBlockBytes && std::align_val_t{kLineBytes} == kWarmBlockAlignment);
   WEIR_CHECK(chunks_.size() < (1u << 31) / kChunkLines);
   left_ = chunk_lines_ = std::clamp(2 * chunk_lines_, std::bit_ceil(at_least), kChunkLines);
   next_ = chunks_.size() * kChunkLines;
   const std::size_t bytes = left_ * kLineBytes;
-  chunks_.push_back(
-      static_cast<char*>(bytes == kWarmBlockBytes ? take_warm_block() : ::operator new(bytes, kWarmBlockAlignment)));
+  chunks_.push_back(static_cast<char*>(::operator new(bytes, kAlignment)));
   ASAN_POISON_MEMORY_REGION(chunks_.back(), bytes);
 }
 

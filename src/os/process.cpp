@@ -1,6 +1,7 @@
 #include "os/process.h"
 
 #include <fmt/core.h>
+#include <jemalloc/jemalloc.h>
 #include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -8,6 +9,8 @@
 #include <ctime>
 #include <fstream>
 #include <sstream>
+
+#pragma weak mallctl
 
 namespace weir::os {
 
@@ -48,6 +51,27 @@ std::size_t resident_bytes() {
   std::size_t mapped = 0, resident = 0;
   std::ifstream("/proc/self/statm") >> mapped >> resident;
   return resident * sysconf(_SC_PAGESIZE);
+}
+
+std::size_t peak_resident_bytes() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_maxrss * 1024;
+}
+
+std::size_t allocated_bytes() {
+  if (!mallctl) return 0;
+  std::uint64_t epoch = 0;  // Writing any has the figures brought up to date.
+  mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
+  std::size_t bytes = 0, size = sizeof bytes;
+  mallctl("stats.allocated", &bytes, &size, nullptr, 0);
+  return bytes;
+}
+
+std::uint64_t page_faults_of_this_thread() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt + usage.ru_majflt;
 }
 
 void name_this_thread(const char* name) { pthread_setname_np(pthread_self(), name); }

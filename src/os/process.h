@@ -21,6 +21,11 @@ std::size_t raise_open_file_limit();
 /// Of all this process's threads, in the kernel and out of it.
 std::chrono::microseconds processor_time();
 std::size_t resident_bytes();
+std::size_t peak_resident_bytes();
+/// What has been allocated and not yet freed. Zero in a program that is not linked with jemalloc.
+std::size_t allocated_bytes();
+/// How often the calling thread has touched a page that was not there yet.
+std::uint64_t page_faults_of_this_thread();
 
 /// The name that top and perf show for the calling thread.
 void name_this_thread(const char* name);

@@ -54,6 +54,8 @@ void add_shell_figures(const EventLoop& loop, const gateway::Figures& stomp, jso
   const TcpNetwork::Counters& counters = loop.network().counters();
   report["shell"] = json::object{{"processor_us", os::processor_time().count()},
                                  {"resident_bytes", os::resident_bytes()},
+                                 {"allocated_bytes", os::allocated_bytes()},
+                                 {"loop_page_faults", os::page_faults_of_this_thread()},
                                  {"turns", turns.count},
                                  {"busy_us", turns.total / 1us},
                                  {"turn_p50_us", turns.bound(0.5) / 1us},

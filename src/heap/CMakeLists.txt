@@ -1,0 +1,5 @@
+weir_library(heap USES weir_os)
+if(NOT WEIR_SANITIZE)
+  find_library(JEMALLOC libjemalloc_pic.a REQUIRED)
+  target_link_libraries(weir_heap PRIVATE ${JEMALLOC})
+endif()
