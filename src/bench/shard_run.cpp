@@ -1,5 +1,7 @@
 #include "bench/shard_run.h"
 
+#include <sys/prctl.h>
+
 #include <filesystem>
 #include <numeric>
 
@@ -29,6 +31,10 @@ double unix_time() {
 }
 double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 unsigned cores() { return std::max(1u, std::thread::hardware_concurrency()); }
+
+/// The first touch of a huge page can stop a thread for 10 ms or more, which would count against the brokers.
+/// Those that the process has already are kept.
+void allow_new_huge_pages(bool allowed) { ::prctl(PR_SET_THP_DISABLE, !allowed, 0, 0, 0); }
 
 std::string describe(const Recipe& recipe) {
   const std::string base = recipe.trace.empty() ? fmt::format("{} at scale {}", recipe.shape, recipe.scale)
@@ -63,10 +69,12 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, Team& team,
 Result<Outcome> ShardRun::run() {
   crew_.emplace(stage_, placement_, figures_.threads);
   if (const auto error = load()) return close(), *error;
+  allow_new_huge_pages(false);
   play();
   hear_testimony();
   if (!go_through(Phase::draining))
     outcome_.tally.findings.note(Wrong::failed, "gave up waiting for the last deliveries");
+  allow_new_huge_pages(true);
   close();
   finish_audit();
   figures_.peak_rss_mb = static_cast<double>(os::peak_resident_bytes()) / (1 << 20);

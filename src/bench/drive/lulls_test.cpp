@@ -8,9 +8,9 @@ namespace {
 class Chores : public testing::Test {
  protected:
   /// The time allowed during so many milliseconds of traffic.
-  Micros allowed(int milliseconds, std::uint64_t traffic) {
+  Micros allowed(int milliseconds, std::uint64_t traffic, bool piling_up = true) {
     Micros sum = 0;
-    while (milliseconds-- > 0) sum += lulls_.allowance(now_ += kMillisecond, traffic);
+    while (milliseconds-- > 0) sum += lulls_.allowance(now_ += kMillisecond, traffic, piling_up);
     return sum;
   }
 
@@ -18,11 +18,17 @@ class Chores : public testing::Test {
   Lulls lulls_;
 };
 
-TEST_F(Chores, WaitDuringABurstAndGoOnAfterIt) {
+TEST_F(Chores, WaitDuringABurstAndForAsLongAgain) {
   allowed(1'000, 400);
   EXPECT_EQ(allowed(100, 400), 25 * kMillisecond);
   EXPECT_LT(allowed(100, 1'200), kMillisecond);
+  EXPECT_EQ(allowed(100, 400), 0);
   EXPECT_GT(allowed(100, 400), 20 * kMillisecond);
+}
+
+TEST_F(Chores, AreSpreadThinnerWhileTheyKeepUp) {
+  allowed(1'000, 400);
+  EXPECT_EQ(2 * allowed(100, 400, /*piling_up=*/false), allowed(100, 400));
 }
 
 TEST_F(Chores, DoNotWaitForEverOnTrafficThatStaysHigh) {

@@ -148,8 +148,10 @@ void Worker::do_chores(std::uint64_t traffic) {
   const bool overfull = examiner.backlog_bytes() > kMostUnexaminedBytes;
   if (now >= next_round_ || overfull) examiner.begin_round(), next_round_ = now + kExamineEvery;
   while (examiner.backlog_bytes() > kMostUnexaminedBytes && examiner.examine_slice(tally_.findings)) continue;
-  const Micros until = now + lulls_.allowance(now, traffic);
   const Micros horizon = std::min<Micros>(stage_.clock.now() + kLookAhead, stage_.end);
+  const bool piling_up =
+      examiner.backlog_bytes() > kMostUnexaminedBytes / 4 || written_until_ < horizon - kLookAhead / 2;
+  const Micros until = now + lulls_.allowance(now, traffic, piling_up);
   while (local_time() < until && do_a_chore(horizon)) continue;
 }
 
