@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
+#include "tls/stream.h"
 
 namespace weir::server {
 
@@ -15,10 +16,12 @@ class Courier {
  public:
   struct Parcel {
     ConnectionId connection;
-    int socket;    ///< It must stay open until the round has been collected.
-    Buffer bytes;  ///< Afterwards, what the kernel would not take.
+    int socket;        ///< It must stay open until the round has been collected, and so must `tls`.
+    tls::Stream* tls;  ///< Null for plain TCP.
+    Buffer bytes;      ///< Afterwards, what has not been sent,
+    Buffer sealed;     ///< which comes after this, if it has been encrypted but not sent.
     std::size_t sent = 0;
-    bool is_broken = false;
+    bool is_full = false, is_broken = false;
   };
 
   ~Courier();
@@ -32,8 +35,10 @@ class Courier {
   enum class State : int { in, out, dismissed };
 
   void work();
+  void deliver(Parcel& parcel);
 
   std::vector<Parcel> parcels_;
+  Buffer sealed_;
   std::atomic<State> state_ = State::in;
   std::thread thread_;  ///< Started when first needed.
 };

@@ -4,11 +4,13 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <fstream>
 #include <map>
 #include <random>
 #include <set>
 #include <thread>
 
+#include "tls/certificates.h"
 #include "wire/frame.h"
 
 namespace weir::server {
@@ -19,6 +21,20 @@ std::string framed(Bytes body) {
   out.append_fixed(static_cast<std::uint32_t>(body.size()));
   out.append(body);
   return std::string(out.view());
+}
+
+/// For a loop that is both the caller and the server.
+Tls make_tls() {
+  const tls::Identity authority = tls::make_authority("test"), own = *tls::issue(authority, "a1", {"127.0.0.1"});
+  const std::string stem = testing::TempDir() + "weir-loop-" + std::to_string(getpid());
+  const tls::Files files{stem + ".ca", stem + ".pem", stem + ".key"};
+  std::ofstream(files.authority) << authority.certificate;
+  std::ofstream(files.certificate) << own.certificate;
+  std::ofstream(files.key) << own.key;
+  const Tls made{.for_clients = *tls::Context::load(tls::Context::Side::open_server, files),
+                 .as_caller = *tls::Context::load(tls::Context::Side::caller, files)};
+  for (const auto& file : {files.authority, files.certificate, files.key}) std::filesystem::remove(file);
+  return made;
 }
 
 /// One loop that dials itself, and notes all that it is told.
@@ -83,6 +99,32 @@ TEST_F(EventLoopTest, TheCourierKeepsOrderWhenSocketsFillAndClose) {
   }
   for (const int kept : {0, 1}) {
     ASSERT_TRUE(run_until([&] { return frames[pairs[kept].first].size() == sent.size(); }));
+    EXPECT_TRUE(frames[pairs[kept].first] == sent);
+  }
+  EXPECT_TRUE(run_until([&] { return closed.contains(pairs[3].first) && closed.contains(pairs[2].second); }));
+}
+
+TEST_F(EventLoopTest, TheCourierEncryptsInOrderWhileTheLoopDecryptsAndSocketsFill) {
+  start({.client_pace = 0us, .courier_writes = 1, .tls = make_tls()});
+  std::vector<std::pair<ConnectionId, ConnectionId>> pairs;
+  for (int n = 0; n < 4; ++n) pairs.push_back(connect());
+  std::mt19937 random(1);
+  std::vector<std::string> sent;
+  for (int round = 0; round < 300; ++round) {
+    sent.emplace_back(round == 0 ? 1 : 1 + random() % 200'000, 'a' + round % 26);
+    for (const auto& [caller, server] : pairs) {
+      network().output(server).append(framed(sent.back()));
+      network().output(caller).append(framed(std::to_string(round)));
+    }
+    network().pause_input(pairs[0].first, round > 10 && round % 100 < 80);
+    if (round == 150) network().close(pairs[3].second);
+    if (round == 200) network().close(pairs[2].first);
+    turn();
+  }
+  for (const int kept : {0, 1}) {
+    ASSERT_TRUE(run_until([&] {
+      return frames[pairs[kept].first].size() == sent.size() && frames[pairs[kept].second].size() == sent.size();
+    }));
     EXPECT_TRUE(frames[pairs[kept].first] == sent);
   }
   EXPECT_TRUE(run_until([&] { return closed.contains(pairs[3].first) && closed.contains(pairs[2].second); }));

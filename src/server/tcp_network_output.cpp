@@ -10,6 +10,13 @@ constexpr std::size_t kManyClients = 240;
 constexpr Duration kCourierPoll = 200us;
 constexpr std::size_t kMostParcelBytes = 1 << 20;
 
+/// Leaves `earlier` as a spare.
+void put_back(Buffer& earlier, Buffer& later) {
+  if (earlier.empty()) return;
+  earlier.append(later.view());
+  earlier.swap(later);
+}
+
 }  // namespace
 
 Buffer& TcpNetwork::output(ConnectionId id) {
@@ -54,13 +61,14 @@ void TcpNetwork::send_output(Instant now) {
 
 bool TcpNetwork::hand_to_courier(Connection& connection) {
   // One that is far behind is left to this thread, so that its backlog is never copied.
-  if (connection.tls || connection.closed || connection.broken || !connection.writable || connection.output.empty() ||
-      connection.output.size() > kMostParcelBytes)
+  if (connection.closed || connection.broken || !connection.writable || connection.output.empty() ||
+      connection.output.size() > kMostParcelBytes || (connection.tls && !connection.tls->outgoing().empty()))
     return false;
   // Cleared now and not afterwards, or the kernel's word that there is room again could be overwritten.
   connection.queued_to_write = connection.writable = false;
   connection.with_courier = connection.output.size();
-  courier_.parcels().push_back({connection.id, *connection.socket, std::exchange(connection.output, {})});
+  courier_.parcels().push_back(
+      {connection.id, *connection.socket, connection.tls.get(), std::exchange(connection.output, {})});
   return true;
 }
 
@@ -70,13 +78,11 @@ void TcpNetwork::collect_from_courier() {
     counters_.writes += parcel.sent > 0;
     counters_.bytes_written += parcel.sent;
     connection.with_courier = 0;
-    connection.writable |= parcel.bytes.empty();
+    connection.writable |= !parcel.is_full;
     if (parcel.is_broken) connection.broken = connection.readable = true;
-    if (!parcel.bytes.empty()) {
-      parcel.bytes.append(connection.output.view());
-      parcel.bytes.swap(connection.output);
-      queue_to_write(connection);
-    }
+    put_back(parcel.bytes, connection.output);
+    if (connection.tls) put_back(parcel.sealed, connection.tls->outgoing());
+    if (connection.has_to_send()) queue_to_write(connection);
     pool_.give(std::move(parcel.bytes));
     if (!connection.closed) queue_to_read(connection);
   }

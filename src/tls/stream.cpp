@@ -20,13 +20,13 @@ bool could_be_tls(Bytes first) { return (first[0] == 21 || first[0] == 22) && (f
 
 }  // namespace
 
-/// OpenSSL reads from incoming_ and writes to outgoing_, which saves a copy each way over its own memory pipes.
+/// OpenSSL reads from incoming_ and writes to sink_, which saves a copy each way over its own memory pipes.
 BIO* Stream::make_pipe(Stream& stream) {
   static BIO_METHOD* const method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "weir");
     BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
     BIO_meth_set_write(made, [](BIO* pipe, const char* bytes, int count) {
-      static_cast<Stream*>(BIO_get_data(pipe))->outgoing_.append(Bytes(bytes, count));
+      static_cast<Stream*>(BIO_get_data(pipe))->sink_->append(Bytes(bytes, count));
       return count;
     });
     BIO_meth_set_read(made, [](BIO* pipe, char* into, int most) {
@@ -64,6 +64,7 @@ void Stream::on_stalled(int result) {
 }
 
 bool Stream::open(Bytes sealed, Buffer& plain) {
+  const std::lock_guard lock(mutex_);
   if (!sealed.empty() && !std::exchange(heard_, true) && !could_be_tls(sealed)) {
     over_ = peer_is_plain_ = true;
     failure_ = "the other side does not speak TLS";
@@ -79,11 +80,25 @@ bool Stream::open(Bytes sealed, Buffer& plain) {
   return !over_;
 }
 
+bool Stream::write(Buffer& plain, std::size_t bytes) {
+  sink_->room(bytes + 64 * (1 + bytes / kRecordBytes));
+  const int count = SSL_write(ssl_, plain.data(), bytes);
+  if (count > 0) plain.consume(count);
+  return count > 0;
+}
+
+bool Stream::seal_apart(Buffer& plain, Buffer& sealed) {
+  const std::lock_guard lock(mutex_);
+  if (!established_ || plain.empty() || !outgoing_.empty()) return true;
+  sink_ = &sealed;
+  const bool written = write(plain, plain.size());
+  sink_ = &outgoing_;
+  if (!written) ERR_clear_error();
+  return written;
+}
+
 void Stream::seal(Buffer& plain, std::size_t most) {
-  if (!established_ || plain.empty()) return;
-  const std::size_t wanted = std::min(plain.size(), most);
-  outgoing_.room(wanted + 64 * (1 + wanted / kRecordBytes));
-  if (const int count = SSL_write(ssl_, plain.data(), wanted); count > 0) return plain.consume(count);
+  if (!established_ || plain.empty() || write(plain, std::min(plain.size(), most))) return;
   over_ = true;
   established_ = false;
   failure_ = take_complaint();

@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <mutex>
+
 #include "base/buffer.h"
 #include "tls/context.h"
 
@@ -24,6 +26,10 @@ class Stream {
   bool open(Bytes sealed, Buffer& plain);
   /// Moves up to `most` bytes from `plain` to outgoing(). Until the handshake is done it moves none.
   void seal(Buffer& plain, std::size_t most);
+  /// Moves all of `plain` to `sealed`, which must be sent before anything that is later in outgoing(). Moves none if
+  /// something is there already, or the handshake is not done. Returns false if the stream is broken.
+  /// Only this may be called by a second thread, while the first neither seals, sends nor changes outgoing().
+  bool seal_apart(Buffer& plain, Buffer& sealed);
   /// What is ready for the other side. open() may add to it too.
   Buffer& outgoing() { return outgoing_; }
 
@@ -46,10 +52,13 @@ class Stream {
  private:
   static bio_st* make_pipe(Stream& stream);
   void on_stalled(int result);
+  bool write(Buffer& plain, std::size_t bytes);
 
+  std::mutex mutex_;  ///< Between open() and seal_apart().
   ssl_st* ssl_;
   Bytes incoming_;
   Buffer outgoing_;
+  Buffer* sink_ = &outgoing_;  ///< Where OpenSSL writes.
   bool heard_ = false, established_ = false, over_ = false, peer_is_plain_ = false;
   std::string failure_;
 };
