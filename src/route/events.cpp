@@ -1,5 +1,7 @@
 #include "route/events.h"
 
+#include "base/check.h"
+
 namespace weir::flow {
 namespace {
 
@@ -11,13 +13,25 @@ bool is_out_of_proportion(const wire::Abridged& event) {
 
 }  // namespace
 
+bool is_well_formed(const Batch& batch) {
+  wire::Abridged read;
+  Position room = batch.to;
+  for (Reader in(batch.events); !in.empty();) {
+    const Position step = in.varint();
+    if (step > room || !read.read_next(in) || is_out_of_proportion(read)) return false;
+    room -= step;
+  }
+  return batch.from <= batch.to;
+}
+
 void EventList::add(const Batch& batch) {
   wire::Abridged read;
   Position position = 0;
   std::uint32_t name = 0;
   for (Reader in(batch.events); !in.empty();) {
     position += in.varint();
-    if (!read.read_next(in) || is_out_of_proportion(read)) return;
+    const bool is_readable = read.read_next(in);
+    WEIR_CHECK(is_readable);
     if (read.has_new_shape) kinship_.note_shape(read.shape);
     if (read.has_new_publisher) {
       kinship_.note_publisher(read.publisher);

@@ -38,10 +38,14 @@ class EventWriter {
   Position position_ = 0;
 };
 
+/// Whether all of its events can be read, and none lies beyond its range. Ask as it arrives: once a cursor has moved
+/// over a batch, whatever was missing from it is lost.
+bool is_well_formed(const Batch& batch);
+
 /// The events of any number of batches, made whole again.
 class EventList {
  public:
-  /// Leaves out repeats.
+  /// Leaves out repeats. The batch must be well formed.
   void add(const Batch& batch);
   void clear() { bytes_.clear(), places_.clear(); }
   std::size_t bytes() const { return bytes_.size(); }

@@ -86,6 +86,7 @@ TEST(Events, TheLongestNamesOfTheShortestValuesArriveWhole) {
     event.set(std::to_string(1000 + n) + std::string(kMaxAttributeNameBytes - 4, 'x'), true);
   const std::vector<Sent> sent{{1, "north", 1, std::string(event.bytes())},
                                {2, "north", 2, std::string(weir::Event().bytes())}};
+  ASSERT_TRUE(is_well_formed({.to = 2, .events = written(sent)}));
   EventList list;
   list.add({.events = written(sent)});
   EXPECT_EQ(listed(list), sent);
@@ -95,24 +96,35 @@ TEST(Events, AShapeWithNoValuesCannotBeRepeatedUntilMemoryRunsOut) {
   const std::string shape(20'000, 's');
   EventWriter hostile;
   for (std::uint64_t n = 1; n < 5000; ++n) hostile.add({n, {"north", n, shape}, {1, 1, std::uint32_t(shape.size())}});
-  EventList list;
-  list.add({.events = hostile.view()});
-  EXPECT_LT(list.bytes(), 40 * hostile.size());
+  EXPECT_FALSE(is_well_formed({.to = 5000, .events = hostile.view()}));
 }
 
-TEST(Events, ARunThatIsCutShortOrDamagedIsReadWithinItsBounds) {
-  std::mt19937 random(2);
-  for (int round = 0; round < 2000; ++round) {
-    const std::vector<Sent> sent = mixed_feed(random, 100);
-    std::string run = written(sent);
-    if (run.empty()) continue;
-    run.resize(1 + random() % run.size());
-    EventList list;
-    list.add({.events = run});
-    const std::vector<Sent> start = listed(list);
-    ASSERT_TRUE(start.size() <= sent.size() && std::equal(start.begin(), start.end(), sent.begin()));
+TEST(Events, AnEventMayNotLieBeyondItsBatch) {
+  const std::string run = written({{8, "north", 1, std::string(weir::Event().bytes())}});
+  EXPECT_TRUE(is_well_formed({.from = 7, .to = 8, .events = run}));
+  EXPECT_FALSE(is_well_formed({.from = 6, .to = 7, .events = run}));
+}
 
+TEST(Events, ARunThatIsCutWithinAnEventIsMalformed) {
+  std::mt19937 random(2);
+  for (int round = 0; round < 50; ++round) {
+    std::vector<Sent> sent = mixed_feed(random, 100);
+    for (std::string run = written(sent); !run.empty(); run.pop_back()) {
+      const bool ends_with_an_event = !sent.empty() && run == written(sent);
+      ASSERT_EQ(is_well_formed({.to = 200, .events = run}), ends_with_an_event);
+      if (ends_with_an_event) sent.pop_back();
+    }
+  }
+}
+
+TEST(Events, ADamagedRunIsMalformedOrIsReadWithinItsBounds) {
+  std::mt19937 random(3);
+  for (int round = 0; round < 2000; ++round) {
+    std::string run = written(mixed_feed(random, 100));
+    if (run.empty()) continue;
     run[random() % run.size()] = random();
+    if (!is_well_formed({.to = 200, .events = run})) continue;
+    EventList list;
     list.add({.events = run});
     auto next = list.each();
     for (Event event; next(event);) ASSERT_LE(event.kin.shape_bytes, event.publication.event.size());

@@ -1,6 +1,14 @@
 #include "route/switchboard.h"
 
+#include "route/events.h"
+
 namespace weir {
+
+void Switchboard::receive(Link from, const flow::Batch& batch) {
+  if (flow::is_well_formed(batch)) return receive<flow::Batch>(from, batch);
+  context.notice("malformed_batch", "from " + context.name_of(from.peer));
+  peers.cut(from, "it sent a malformed batch");
+}
 
 void ChildEnd::on(const flow::Dismiss& dismiss) {
   if (board_.context.roster.is_stream(dismiss.stream)) board_.placements.learn(dismiss.stream, dismiss.placement);

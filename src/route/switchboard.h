@@ -21,6 +21,8 @@ struct Switchboard {
   /// Bytes of replay that may still be handled in this turn, so that catching up never holds up live events for long.
   std::int64_t replay_budget = 0;
 
+  /// A malformed batch costs its link. Each flow on that then starts again from its cursor, so nothing is lost.
+  void receive(Link from, const flow::Batch& batch);
   template <class Message>
   void receive(Link from, const Message& message);
 };

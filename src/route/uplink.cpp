@@ -7,7 +7,7 @@
 namespace weir {
 
 void Uplink::on(const flow::Batch& batch) {
-  if (batch.stream >= taps_.size() || batch.to < batch.from) return board_.peers.cut(link(), "it sent a foreign batch");
+  if (batch.stream >= taps_.size()) return board_.peers.cut(link(), "it sent a foreign batch");
   if (carries(batch.stream) && taps_[batch.stream]) taps_[batch.stream]->on(batch, covered_by(batch));
 }
 
