@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import shutil
 import signal
 import socket
 import subprocess
@@ -57,6 +58,46 @@ class Up(WeirTest):
         self.assertEqual(http_get(address, "/readyz")[0], 200)
         self.assertEqual(http_get(address, "/nothing")[0], 404)
         self.assertGreater(json.loads(http_get(address, "/status")[1])["shell"]["bytes_read"], 0)
+
+
+class DataFolders(WeirTest):
+    def setUp(self):
+        super().setUp()
+        self.up("--brokers", 3, "--sites", 1)
+        self.await_health()
+
+    def command(self, name, data):
+        return [data if word == self.brokers[name]["data"] else word for word in self.brokers[name]["command"]]
+
+    def assert_refused(self, name, data, words):
+        result = weir(*self.command(name, data)[1:])
+        self.assertEqual(result.returncode, 1, result.stderr)
+        self.assertIn(f"the data folder {data} {words}", result.stderr)
+
+    def test_that_of_another_broker_is_refused_and_left_fit_for_its_owner(self):
+        self.kill("a2")
+        self.kill("a3")
+        self.assert_refused("a2", self.brokers["a3"]["data"], "belongs to the broker a3")
+        for name in ("a2", "a3"):
+            self.spawn(*self.brokers[name]["command"])
+        self.await_health()
+
+    def test_that_of_an_earlier_cluster_with_the_same_names_is_refused(self):
+        stop(self.process)
+        old = Path(self.brokers["a2"]["data"]).rename(self.folder / "old")
+        shutil.rmtree(self.folder / "cluster")
+        self.up("--brokers", 3, "--sites", 1)
+        self.kill("a2")
+        self.assert_refused("a2", old, "belongs to a cluster that this etcd does not hold")
+        self.spawn(*self.command("a2", self.folder / "empty"))
+        self.await_health()
+
+    def test_an_etcd_that_has_lost_its_data_gets_no_new_cluster_from_old_folders(self):
+        stop(self.process)
+        for member in self.etcd:
+            shutil.rmtree(next(word for word in member["command"] if word.startswith("--data-dir=")).partition("=")[2])
+            self.spawn(*member["command"])
+        self.assert_refused("a1", self.brokers["a1"]["data"], "belongs to a cluster that this etcd does not hold")
 
 
 class PlanAndNode(WeirTest):

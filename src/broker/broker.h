@@ -4,8 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "cluster/roster.h"
-#include "cluster/settings.h"
+#include "cluster/membership.h"
 #include "firm/firm.h"
 #include "ports/directory.h"
 #include "ports/disk.h"
@@ -26,6 +25,7 @@ struct BrokerOptions {
   std::string operator_hash;
   /// Adds what only the shell knows, such as processor time, to each report.
   std::function<void(boost::json::object& report)> add_to_report;
+  Allegiance allegiance;
 };
 
 enum class Port { peer, client };

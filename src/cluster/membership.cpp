@@ -15,8 +15,12 @@ bool is_listed(const Roster& roster, const Member& self) {
 
 }  // namespace
 
-Membership::Membership(Context& context, Directory& directory, Member self, Roster founders)
-    : context_(context), directory_(directory), self_(std::move(self)), founders_(std::move(founders)) {
+Membership::Membership(Context& context, Directory& directory, Member self, Roster founders, Allegiance allegiance)
+    : context_(context),
+      directory_(directory),
+      self_(std::move(self)),
+      founders_(std::move(founders)),
+      allegiance_(std::move(allegiance)) {
   directory_.watch(kKey, [this](const std::string&, const Directory::Value& value) { adopt(value); });
 }
 
@@ -33,6 +37,8 @@ void Membership::work() {
 
 void Membership::enrol(const Directory::Value& current) {
   auto roster = current.revision ? decoded<Roster>(current.bytes) : founders_;
+  if (allegiance_.cluster && (!current.revision || (roster && roster->identity != *allegiance_.cluster)))
+    return allegiance_.on_estranged();
   if (!roster || roster->members.empty()) return;  // A joiner, and the founders have not started yet.
   if (!current.revision) roster->identity = context_.random();
   if (const BrokerId id = roster->find(self_.name); id == kNoBroker) {
@@ -52,12 +58,13 @@ void Membership::enrol(const Directory::Value& current) {
 
 void Membership::adopt(const Directory::Value& value) {
   auto roster = decoded<Roster>(value.bytes);
-  if (!roster) return;
+  if (!roster || (!enrolled() && allegiance_.cluster && roster->identity != *allegiance_.cluster)) return;
   // A running broker never changes clusters: it would bring the old one's logs into the new one.
   const bool is_foreign = enrolled() && roster->identity != context_.roster.identity;
   if (is_foreign && !directory_is_foreign_) context_.notice("foreign_roster", "etcd now holds another cluster");
   directory_is_foreign_ = is_foreign;
   if (is_foreign || value.revision <= context_.roster_revision || (!enrolled() && !is_listed(*roster, self_))) return;
+  if (!enrolled()) allegiance_.on_enrolled(roster->identity);
   context_.self = roster->find(self_.name);
   context_.roster = std::move(*roster);
   context_.roster_revision = value.revision;

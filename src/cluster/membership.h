@@ -6,11 +6,20 @@
 
 namespace weir {
 
+/// Ties a broker's disk to one cluster.
+struct Allegiance {
+  std::optional<std::uint64_t> cluster;  ///< The identity of the one that the disk has served, if any.
+  /// Hears the cluster's identity before the broker writes anything for it.
+  std::function<void(std::uint64_t cluster)> on_enrolled = [](std::uint64_t) {};
+  /// The directory holds another cluster, or none. The broker neither joins that nor founds one.
+  std::function<void()> on_estranged = [] {};
+};
+
 /// Keeps the context's roster in step with the directory's, and enrols this broker in it. The roster is one key, so
 /// that a thousand brokers starting together cost one write and one watch each.
 class Membership {
  public:
-  Membership(Context& context, Directory& directory, Member self, Roster founders);
+  Membership(Context& context, Directory& directory, Member self, Roster founders, Allegiance allegiance);
 
   /// Until then the context has no roster, and the broker can do nothing.
   bool enrolled() const { return context_.self != kNoBroker; }
@@ -29,6 +38,7 @@ class Membership {
   Directory& directory_;
   const Member self_;
   const Roster founders_;
+  const Allegiance allegiance_;
   bool enrolling_ = false;
   bool directory_is_foreign_ = false;
 };

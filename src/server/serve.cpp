@@ -13,6 +13,7 @@
 #include "os/undertaker.h"
 #include "server/endpoints.h"
 #include "server/file_disk.h"
+#include "server/label.h"
 
 namespace weir::server {
 namespace {
@@ -62,7 +63,8 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
           .tls = std::move(tls)};
 }
 
-BrokerOptions broker_options(const Config& config, const EventLoop& loop, const gateway::Figures& stomp) {
+BrokerOptions broker_options(const Config& config, const EventLoop& loop, const gateway::Figures& stomp,
+                             Allegiance allegiance) {
   std::random_device random;
   return {.self = config.place.member(),
           .founders = config.founders,
@@ -70,7 +72,8 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
           .seed = std::uint64_t{random()} << 32 | random(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
-          .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(stomp))};
+          .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(stomp)),
+          .allegiance = std::move(allegiance)};
 }
 
 ClientOptions as_own_client(const Config& config) {
@@ -87,13 +90,13 @@ gateway::Options gateway_options(const Config& config, const Tls& tls) {
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
 class Shell final : public Protocol {
  public:
-  Shell(const Config& config, Claims claims, const TcpNetwork::Options& network)
+  Shell(const Config& config, Claims claims, const TcpNetwork::Options& network, std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                     std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
-        broker_(broker_options(config, loop_, stomp_figures_), loop_.network(), disk_, directory_,
-                Instant::clock::now()),
+        broker_(broker_options(config, loop_, stomp_figures_, allegiance(config, cluster)), loop_.network(), disk_,
+                directory_, Instant::clock::now()),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config)),
         http_(std::move(claims.http), network.tls.for_clients,
@@ -106,6 +109,8 @@ class Shell final : public Protocol {
   }
 
   EventLoop& loop() { return loop_; }
+  /// Why the loop stopped, unless it was asked to.
+  const std::optional<Error>& failure() const { return failure_; }
 
   void begin_turn(Instant now) override {
     broker_.begin_turn(now, loop_.strain().is_high(), loop_.strain().is_crowded());
@@ -118,7 +123,22 @@ class Shell final : public Protocol {
   void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }
 
  private:
+  Allegiance allegiance(const Config& config, std::optional<std::uint64_t> labelled) {
+    const auto label = [&config, labelled](std::uint64_t cluster) {
+      if (labelled) return;
+      // A full disk is no reason to stay away. The next start tries again.
+      if (const auto error = write_label(config.data, {.cluster = cluster, .broker = config.place.name}))
+        os::log("folder_unlabelled", error->message);
+    };
+    const auto refuse = [this, &config] {
+      failure_ = refuse_folder(config.data, "belongs to a cluster that this etcd does not hold");
+      loop_.stop();
+    };
+    return {labelled, label, refuse};
+  }
+
   EventLoop loop_;
+  std::optional<Error> failure_;
   FileDisk disk_;
   etcd::EtcdDirectory directory_;
   gateway::Figures stomp_figures_;
@@ -148,15 +168,18 @@ std::optional<Error> serve(const Config& config) {
   if (!tls) return tls.error();
   auto claims = claim_patiently(config);
   if (!claims) return claims.error();
+  const auto cluster = check_label(config.data, config.place.name);
+  if (!cluster) return cluster.error();
   const TcpNetwork::Options network = network_options(config.tuning, claims->peer, *tls);
   const os::Undertaker undertaker(*claims->folder);  // No successor may load the folder while a write is under way.
-  Shell shell(config, std::move(*claims), network);
+  Shell shell(config, std::move(*claims), network, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
                                  network.most_connections, config.place.address.text()));
   running_loop = &shell.loop();
   shell.loop().run(shell);
+  running_loop = nullptr;
   os::log("stopped", config.place.name);
-  return std::nullopt;
+  return shell.failure();
 }
 
 }  // namespace weir::server
