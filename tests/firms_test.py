@@ -1,10 +1,12 @@
 """Each firm keeps to its rights, entitlement and quotas, and out of the others' way."""
 
 import json
+import re
 import signal
 import subprocess
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import PATIENCE, WEIR, stop, wait_until, weir
 from secure_harness import SecureTest, acting_as
@@ -188,6 +190,36 @@ class Quotas(FirmTest):
         self.assertEqual(subscriber.events(1), [{"n": max(n for n in numbers if not codes[n])}])
         self.assertEqual(subscriber.change("unsubscribe", 1)["type"], "ack")
 
+    def test_a_publisher_beyond_either_rate_is_slowed_and_loses_nothing(self):
+        events = [{"n": n, "pad": "x" * 1000} for n in range(600)]
+        subscriber = self.listen(self.operator, "s")
+        for name, option, most in (("chatty", "--max-events", 150), ("bulky", "--max-event-bytes", 150_000)):
+            credential = self.firm("add", name, "--rights", "publish", option, most)
+            began = time.monotonic()
+            self.assertEqual([answer["type"] for answer in self.answers(credential, events)], ["ack"] * len(events))
+            # Four seconds' worth, less the second and the frame of 64 KiB that may come at once.
+            self.assertGreater(time.monotonic() - began, 2.5)
+            self.assertEqual(subscriber.events(len(events)), events)
+
+    def test_a_firm_deep_in_debt_holds_up_nobody_else_and_gains_nothing_by_calling_again(self):
+        acme = self.firm("add", "acme", "--rights", "publish", "--max-event-bytes", 10)
+        subscriber = self.listen(self.operator, "s")
+        self.assertEqual(self.answers(acme, [{"pad": "x" * 50_000}])[0]["type"], "ack")
+        subscriber.events(1)
+        again = self.spawn(WEIR, "pub", "--server", self.server, "--name", "feed", "--credential", acme,
+                           stdin=subprocess.PIPE)
+        with again.stdin as lines:
+            lines.write('{"from": "acme"}\n')
+        reports = lambda: [self.https(broker["http"], "/metrics", f"Bearer {self.operator}")[1]
+                           for broker in self.brokers.values()]
+        slowed = lambda: sum(map(int, re.findall(r"^weir_publishers_slowed_total\S* (\d+)", "".join(reports()), re.M)))
+        wait_until(lambda: slowed() >= 2, "its second connection to be slowed")
+        self.publish("a1", [{"from": "house"}])
+        self.assertEqual(subscriber.events(1), [{"from": "house"}])
+        self.firm("set", "acme", "--max-event-bytes", 0)
+        self.assertEqual(subscriber.events(1), [{"from": "acme"}])
+        self.assertEqual(again.wait(PATIENCE), 0)
+
     def test_refusals_stay_true_through_a_failover(self):
         subscriber = self.session(self.firm("add", "acme", "--max-subscriptions", 2000), "s")
         home = self.home_of(subscriber)
@@ -312,6 +344,15 @@ class ClusterWideQuotas(SecureTest):
         self.assertIn("acme may have at most 1 connections", (self.plan / "logs" / "b2.log").read_text())
         stop(first.process)
         self.assertEqual(second.change("subscribe", 1, "TRUE")["type"], "ack")
+
+    def test_publishers_at_every_broker_share_one_rate(self):
+        acme = self.firm("add", "acme", "--rights", "publish", "--max-events", 1000)
+        events, began = [{"pad": "x" * 1000}] * 3000, time.monotonic()
+        with ThreadPoolExecutor() as pool:
+            answers = list(pool.map(lambda name: self.answers(acme, events, name=name, via=name), self.brokers))
+        self.assertEqual([answer["type"] for answer in sum(answers, [])], ["ack"] * len(events) * len(self.brokers))
+        # Each broker may allow a second's worth before it hears of the others. Counting apart, they would take two or three.
+        self.assertGreater(time.monotonic() - began, 1.5 * len(self.brokers))
 
     def test_changes_that_were_overdrawn_at_some_brokers_are_owed_at_all(self):
         acme = self.firm("add", "acme", "--max-changes", 20)

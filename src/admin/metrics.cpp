@@ -21,6 +21,7 @@ struct Plain {
 constexpr Plain kPlain[] = {
     {"counters", "events_published", "events_published_total", "Events taken from publishers."},
     {"counters", "events_refused", "events_refused_total", "Events refused, such as malformed ones."},
+    {"counters", "publishers_slowed", "publishers_slowed_total", "Times that a publisher waited for its firm's rate."},
     {"counters", "events_forwarded", "events_forwarded_total", "Events sent down a flow by a stream or relay here."},
     {"counters", "events_withheld", "events_withheld_total", "Events that a summary kept off a flow."},
     {"counters", "events_pulled", "events_pulled_total", "Events that arrived at this edge."},

@@ -58,6 +58,8 @@ void Door::on_closed(ConnectionId connection) {
   const auto found = visitors_.find(connection);
   if (found != visitors_.end() && found->second.account) {
     --found->second.account->here.connections;
+    if (const auto slowed = slowed_.find(found->second.account); slowed != slowed_.end())
+      slowed->second.erase(connection);
     context_.accounts.have_news = true;
   }
   visitors_.erase(connection);
@@ -99,7 +101,8 @@ void Door::name_new_neighbours() {
     if (visitor.has_greeted) welcome(connection, visitor);
 }
 
-void Door::on(ConnectionId connection, Visitor&, const wire::Publish& publish) {
+void Door::on(ConnectionId connection, Visitor& visitor, const wire::Publish& publish) {
+  if (visitor.account && visitor.account->firm.quotas.limits_publishing()) meter(connection, *visitor.account, publish);
   for (auto& [log, stream] : logs_.streams())
     if (stream.inlet.publish({connection, publish.channel}, publish)) return;
 }
@@ -165,6 +168,8 @@ void Door::on(ConnectionId connection, Visitor& visitor, const wire::Open& open)
   if (!visitor.account) return place(seat, visitor, open);
   const auto name = name_for(*visitor.account, open);
   if (!name) return refuse(seat, name.error());
+  // Or each new connection would bring one more frame for nothing.
+  if (open.role == wire::Role::publisher) slow_if_in_debt(seat.connection, *visitor.account);
   wire::Open scoped = open;
   scoped.name = *name;
   place(seat, visitor, scoped);
@@ -269,6 +274,7 @@ void Door::redirect(Seat seat, LogId log) {
 }
 
 void Door::work() {
+  if (!slowed_.empty()) resume_slowed();
   if (!context_.chores) return;
   if (firms_) recount_if_changed(), cut_hoarders();
   if (std::exchange(neighbours_revision_, context_.roster_revision) != context_.roster_revision) name_new_neighbours();

@@ -90,6 +90,9 @@ class Door {
   void count_publishers(Account& account);
   void recount_if_changed();
   void cut_hoarders();
+  void meter(ConnectionId connection, Account& account, const wire::Publish& publish);
+  void slow_if_in_debt(ConnectionId connection, const Account& account);
+  void resume_slowed();
 
   Context& context_;
   Placements& placements_;
@@ -100,6 +103,8 @@ class Door {
   const Ask ask_;
   std::optional<Register> firms_;
   boost::unordered_flat_map<ConnectionId, Visitor> visitors_;
+  /// Not read until their firm has paid for what it has published.
+  std::map<const Account*, std::set<ConnectionId>> slowed_;
   std::vector<BrokerId> neighbours_ = context_.layout.neighbours(context_.self);
   std::uint64_t neighbours_revision_ = 0;
   std::uint32_t new_publishers_ = 0, new_visitors_ = 0;

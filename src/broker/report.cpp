@@ -57,6 +57,7 @@ json::object counters_of(const Context& context) {
   const Counters& counters = context.counters;
   json::object all{{"events_published", counters.events_published},
                    {"events_refused", counters.events_refused},
+                   {"publishers_slowed", counters.publishers_slowed},
                    {"events_forwarded", counters.events_forwarded},
                    {"events_withheld", counters.events_withheld},
                    {"events_pulled", counters.events_pulled},

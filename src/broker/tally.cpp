@@ -64,14 +64,13 @@ void Tally::report_own_usage() {
   std::vector<Reading> readings;
   for (auto& [name, account] : context_.accounts) {
     const Quotas& quotas = account.firm.quotas;
-    has_quotas_ |= quotas.most != Usage{} || quotas.changes_per_second != 0;
+    has_quotas_ |= quotas.most != Usage{} || quotas.changes_per_second != 0 || quotas.limits_publishing();
     // For a firm that the cluster had spoken of before this broker knew it.
     if (const auto heard = elsewhere_.extract(name)) account.elsewhere = heard.mapped();
     Usage& reported = reported_[name];
     const Usage usage = is_in_doubt ? reported : worth_telling(account);
-    const Duration spent = std::exchange(account.changes_unreported, {});
-    if (std::exchange(reported, usage) != usage || spent > 0s)
-      readings.push_back({name, usage, static_cast<std::uint64_t>(spent / 1ns)});
+    const Spending spent{account.changes.take_unreported_ns(), account.publishing.take_unreported_ns()};
+    if (std::exchange(reported, usage) != usage || spent != Spending{}) readings.push_back({name, usage, spent});
   }
   nodes_[kLeaf].junction.hear(kOwnAccounts, readings);
 }
@@ -81,7 +80,8 @@ void Tally::adopt(const std::vector<Reading>& elsewhere) {
     if (Account* account = context_.accounts.named(reading.firm)) {
       elsewhere_.erase(reading.firm);
       account->elsewhere = reading.usage;
-      account->owe_for_changes(Duration(reading.changes_ns), context_.now);
+      account->changes.owe(Duration(reading.spent.changes_ns), context_.now);
+      account->publishing.owe(Duration(reading.spent.publishing_ns), context_.now);
     } else {
       elsewhere_[reading.firm] = reading.usage;
     }

@@ -28,6 +28,8 @@ constexpr QuotaFlag kQuotaFlags[] = {
     {"--max-filter-bytes", "filter_bytes", "Bytes of all its filters (64 MiB for a new firm)"},
     {"--max-publishers", "publishers", "Names that it has ever published under (10,000 for a new firm)"},
     {"--max-changes", "changes_per_second", "Changes in a second"},
+    {"--max-events", "events_per_second", "Events published in a second"},
+    {"--max-event-bytes", "event_bytes_per_second", "Bytes of events published in a second"},
     {"--max-lag", "lag_seconds", "Seconds that a session may be away or behind"}};
 
 struct FirmFlags : ClientFlags {

@@ -12,11 +12,15 @@ Result<std::string> Account::publisher_name(std::string_view own_name) const {
 
 bool Account::spend_change(Instant now) {
   if (firm.quotas.changes_per_second == 0) return true;
-  const Duration price = Duration(1s) / Duration::rep(firm.quotas.changes_per_second);
-  if (changes_paid_until + price > now + 1s) return false;
-  owe_for_changes(price, now);
-  changes_unreported += price;
+  const Duration price = Meter::price_of(1, firm.quotas.changes_per_second);
+  if (changes.solvent_at() + price > now) return false;
+  changes.spend(price, now);
   return true;
+}
+
+void Account::spend_on_publishing(std::uint64_t events, std::uint64_t bytes, Instant now) {
+  const Quotas::Publishing& most = firm.quotas.publishing;
+  publishing.spend(std::max(Meter::price_of(events, most.events), Meter::price_of(bytes, most.bytes)), now);
 }
 
 Error Account::refusal(const Resource& resource) const {

@@ -2,10 +2,10 @@
 
 #include <map>
 
-#include "base/time.h"
 #include "filter/bound.h"
 #include "firm/firm.h"
 #include "firm/loan.h"
+#include "firm/meter.h"
 
 namespace weir {
 
@@ -18,8 +18,7 @@ struct Account {
 
   Usage here;       ///< As last counted, and raised for all that has been allowed since.
   Usage elsewhere;  ///< At all other brokers, a moment ago.
-  Instant changes_paid_until;
-  Duration changes_unreported{};      ///< How far this broker has moved that on since it last told the others.
+  Meter changes, publishing;
   std::uint64_t pending_bytes = 0;    ///< Of its requests that are being held here.
   std::uint64_t publishers_tied = 0;  ///< By this process.
 
@@ -30,8 +29,8 @@ struct Account {
 
   /// Takes one change from the quota, if there is one to take. A second's worth may come at once.
   bool spend_change(Instant now);
-  /// Others have spent that much of the quota. What was overdrawn must be paid off before there are more changes.
-  void owe_for_changes(Duration spent, Instant now) { changes_paid_until = std::max(changes_paid_until, now) + spent; }
+  /// Never refuses. The events cost whichever is more, their number or their size.
+  void spend_on_publishing(std::uint64_t events, std::uint64_t bytes, Instant now);
   Error refusal(const Resource& resource) const;
 };
 

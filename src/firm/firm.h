@@ -24,6 +24,13 @@ struct Quotas {
   Usage most;
   std::uint64_t changes_per_second = 0;
   std::uint64_t lag_seconds = 0;  ///< How long a session may be away or behind.
+  /// In a second.
+  struct Publishing {
+    std::uint64_t events = 0, bytes = 0;
+    bool operator==(const Publishing&) const = default;
+  } publishing;
+
+  bool limits_publishing() const { return publishing != Publishing{}; }
 };
 
 /// For a new firm: far more than an honest one needs, and far less than a broker has.

@@ -26,8 +26,8 @@ void Junction::hear(SideId side, const std::vector<Reading>& readings) {
     Sum &heard = found->second.heard[reading.firm], &total = totals_[reading.firm];
     total.usage -= std::exchange(heard.usage, reading.usage);
     total.usage += reading.usage;
-    total.changes_ns += reading.changes_ns;
-    heard.changes_ns += reading.changes_ns;
+    total.spent += reading.spent;
+    heard.spent += reading.spent;
     changed_.insert(reading.firm);
   }
 }
@@ -36,10 +36,10 @@ void Junction::add_news(std::vector<Reading>& news, Side& side, const std::strin
   Sum others = totals_[firm];
   if (const auto own = side.heard.find(firm); own != side.heard.end()) {
     others.usage -= own->second.usage;
-    others.changes_ns -= std::exchange(own->second.changes_ns, 0);
+    others.spent -= std::exchange(own->second.spent, {});
   }
-  if (std::exchange(side.told[firm], others.usage) != others.usage || others.changes_ns)
-    news.push_back({firm, others.usage, others.changes_ns});
+  if (std::exchange(side.told[firm], others.usage) != others.usage || others.spent != Spending{})
+    news.push_back({firm, others.usage, others.spent});
 }
 
 void Junction::tell(const std::function<void(SideId, std::vector<Reading>)>& send) {
@@ -51,7 +51,7 @@ void Junction::tell(const std::function<void(SideId, std::vector<Reading>)>& sen
       for (const std::string& firm : changed_) add_news(news, side, firm);
     if (!news.empty()) send(id, std::move(news));
   }
-  for (const std::string& firm : std::exchange(changed_, {})) totals_[firm].changes_ns = 0;
+  for (const std::string& firm : std::exchange(changed_, {})) totals_[firm].spent = {};
   has_newcomer_ = false;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "firm/meter.h"
 #include "firm/usage.h"
 
 namespace weir {
@@ -14,7 +15,7 @@ namespace weir {
 struct Reading {
   std::string firm;
   Usage usage;
-  std::uint64_t changes_ns = 0;  ///< How much of its change rate it has spent there since the last reading.
+  Spending spent;  ///< Since the last reading.
 };
 
 /// A node in a tree that adds up usage. It tells each side what all the others come to, so nobody's own usage comes
@@ -35,7 +36,7 @@ class Junction {
  private:
   struct Sum {
     Usage usage;
-    std::uint64_t changes_ns = 0;  ///< Not passed on yet.
+    Spending spent;  ///< Not passed on yet.
   };
   struct Side {
     std::map<std::string, Sum> heard;

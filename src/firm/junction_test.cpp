@@ -14,12 +14,13 @@ class AJunction : public testing::Test {
     for (const Junction::SideId side : {1, 2, 3}) junction_.join(side);
   }
   void hear(Junction::SideId side, std::uint64_t sessions, std::uint64_t changes_ns = 0) {
-    junction_.hear(side, {{"acme", {.sessions = sessions}, changes_ns}});
+    junction_.hear(side, {{"acme", {.sessions = sessions}, {changes_ns, 2 * changes_ns}}});
   }
   Told tell() {
     Told told;
     junction_.tell([&](Junction::SideId side, const std::vector<Reading>& news) {
-      told[side] = {news.at(0).usage.sessions, news.at(0).changes_ns};
+      told[side] = {news.at(0).usage.sessions, news.at(0).spent.changes_ns};
+      EXPECT_EQ(news.at(0).spent.publishing_ns, 2 * told[side].second);
     });
     return told;
   }

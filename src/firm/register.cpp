@@ -45,6 +45,8 @@ void Register::adopt(const std::string& name, const Directory::Value& value) {
   account.revision = value.revision;
   if (entitlement) account.entitlement = std::move(*entitlement);
   const Firm before = std::exchange(account.firm, std::move(firm));
+  // A debt that was run up at a low rate could outlast any rise.
+  if (account.firm.quotas.publishing != before.quotas.publishing) account.publishing = {};
   if (known) on_changed_(account, before);
 }
 

@@ -105,5 +105,14 @@ TEST(Account, ASecondsWorthOfChangesMayComeAtOnceHoweverLongTheWait) {
   EXPECT_EQ(spend_all(2h), 100);
 }
 
+TEST(Account, PublishingCostsWhicheverIsMoreOfEventsAndBytes) {
+  Account account{.firm{.quotas{.publishing{.events = 100, .bytes = 10'000}}}};
+  const Instant now = Instant() + 1h;
+  account.spend_on_publishing(100, 500, now);
+  EXPECT_EQ(account.publishing.solvent_at(), now);
+  account.spend_on_publishing(1, 30'000, now);
+  EXPECT_EQ(account.publishing.solvent_at(), now + 3s);
+}
+
 }  // namespace
 }  // namespace weir

@@ -13,10 +13,7 @@ constexpr int kIdBitsInAnEra = 48;
 
 /// Each event gains a name and an ID in the log, so a frame of tiny ones grows many times over.
 bool has_too_many_events(const wire::Publish& publish) {
-  if (publish.events.size() <= wire::kMaxEventsInAFrame) return false;
-  std::size_t count = 0;
-  for (Reader in(publish.events); !in.empty(); ++count) in.sized_bytes();
-  return count > wire::kMaxEventsInAFrame;
+  return publish.events.size() > wire::kMaxEventsInAFrame && publish.count() > wire::kMaxEventsInAFrame;
 }
 
 }  // namespace
@@ -154,10 +151,9 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
 
   if (notes_.size() + events_.size() >= context_.settings.chunk_bytes) append();
   const bool is_backed_up = replica_.is_congested() || scribe_.waiting_bytes() > context_.settings.unsaved_bytes;
-  if (is_backed_up && paused_.insert(seat.connection).second) {
-    context_.notice("publisher_held_back");
-    network_.pause_input(seat.connection, true);
-  }
+  if (!is_backed_up) return true;
+  if (paused_.insert(seat.connection).second) context_.notice("publisher_held_back");
+  network_.pause_input(seat.connection, true);  // Every time, since others pause and resume it too.
   return true;
 }
 

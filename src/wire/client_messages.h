@@ -78,6 +78,12 @@ struct Publish {
   std::uint64_t answered = 0;
   bool resent = false;  ///< These were sent before, on an earlier channel.
   Bytes events;         ///< Each a varint length and an encoded event (filter/event.h). Keep it near 64 KiB or less.
+
+  std::size_t count() const {
+    std::size_t count = 0;
+    for (Reader in(events); !in.empty(); ++count) in.sized_bytes();
+    return count;
+  }
 };
 
 enum class Op : std::uint8_t { subscribe, modify, unsubscribe };
