@@ -49,6 +49,22 @@ class CatchingUp : public Story {
     until_it_has(slow, owed);
   }
 
+  /// It reads a little at a time, and more than that is published meanwhile. Then `between` is called.
+  void outpace(
+      Subscriber& slow, Publisher& feed, const std::function<bool()>& is_done, const Then& between = [] {}) {
+    for (int round = 0; round < 40 && !is_done(); ++round) {
+      const std::size_t had = slow.received().size();
+      slow.app().pause_reading(false);
+      world.run_until([&] { return slow.received().size() > had + 50; }, 100ms, 10us);
+      slow.app().pause_reading(true);
+      publish_bulk(feed, "red", 100 + slow.received().size() - had);
+      between();
+      pass(100ms);
+    }
+    EXPECT_TRUE(is_done());
+    slow.app().pause_reading(false);
+  }
+
   void cut_between_sites() {
     std::vector<Host*> sites[2];
     for (Host& host : cluster->fabric().hosts()) sites[host.site].push_back(&host);
@@ -77,18 +93,9 @@ TEST_F(CatchingUp, AReaderThatCanNeverCatchUpCanStillChangeItsFilters) {
   slow.app().pause_reading(true);
   publish_bulk(feed, "red", 1000);
   const auto& change = slow.modify(0, topic_is("blue"));
-  for (int round = 0; round < 40 && change.answered == kNotYet; ++round) {
-    const std::size_t had = slow.received().size();
-    slow.app().pause_reading(false);
-    world.run_until([&] { return slow.received().size() > had + 50; }, 100ms, 10us);
-    slow.app().pause_reading(true);
-    publish_bulk(feed, "red", 100 + slow.received().size() - had);
-    feed.publish({"blue"});
-    pass(100ms);
-  }
-  EXPECT_NE(change.answered, kNotYet);
+  outpace(
+      slow, feed, [&] { return change.answered != kNotYet; }, [&] { feed.publish({"blue"}); });
   EXPECT_EQ(count("window_opened_behind"), 1);
-  slow.app().pause_reading(false);
   until_received(slow, feed.publish({"blue"}));
 }
 
@@ -102,17 +109,55 @@ TEST_F(CatchingUp, AReaderThatOneStreamKeepsFullCanStillChangeItsFilters) {
   publish_bulk(first, "red", 500);
   publish_bulk(second, "red", 500);
   const auto& change = slow.modify(0, topic_is("blue"));
-  for (int round = 0; round < 40 && change.answered == kNotYet; ++round) {
-    const std::size_t had = slow.received().size();
-    slow.app().pause_reading(false);
-    world.run_until([&] { return slow.received().size() > had + 50; }, 100ms, 10us);
-    slow.app().pause_reading(true);
-    publish_bulk(first, "red", 100 + slow.received().size() - had);
-    pass(100ms);
-  }
-  EXPECT_NE(change.answered, kNotYet);
-  slow.app().pause_reading(false);
+  outpace(slow, first, [&] { return change.answered != kNotYet; });
   until_received(slow, second.publish({"blue"}));
+}
+
+TEST_F(CatchingUp, AResumedReaderThatCanNeverCatchUpCanStillCloseCleanly) {
+  plan.settings.client_backlog_bytes = 16 << 10;
+  begin();
+  Publisher &first = publisher(), &second = publisher("other-feed", "b1");
+  Subscriber& slow = desk_at("b5", "red");
+  slow.app().set_confirm_delay(1h);  // So that its logged cursor is far short of what it has had.
+  until_it_has(slow, publish_bulk(second, "red", 300));
+  slow.app().pause_reading(true);
+  publish_bulk(first, "red", 500);
+  kill_for_good(edge());
+  slow.app().set_confirm_delay({});
+  slow.close();
+  outpace(slow, first, [&] { return slow.left(); });
+  EXPECT_EQ(ending_of(slow), Code::closed);
+
+  Subscriber& next = successor(slow);
+  until_received(next, first.publish({"red"}));
+  EXPECT_THAT(next.received(), testing::Each(testing::Not(testing::AnyOfArray(slow.received()))));
+}
+
+TEST_F(CatchingUp, TheWindowsOfACrowdThatIsBehindAreOpenedOverSeveralTurns) {
+  constexpr int kDesks = 12, kChangesEach = 256;
+  plan.settings.client_backlog_bytes = 16 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& slow = desk_at("b5", "red");
+  std::vector<Subscriber*> crowd{&slow};
+  while (crowd.size() < kDesks) {
+    crowd.push_back(&slow.app().subscriber(cluster->new_session(fmt::format("desk{}", crowd.size()))));
+    acknowledged(crowd.back()->subscribe(0, topic_is("red")));
+  }
+  slow.app().pause_reading(true);
+  publish_bulk(feed, "red", 500);
+  for (Subscriber* desk : crowd)
+    for (int id = 1; id <= kChangesEach; ++id) desk->subscribe(id, topic_is("blue"));
+  pass(2s);
+
+  std::map<std::uint64_t, int> opened_in_turn;
+  cluster->on_notice = [&](Machine& machine, std::string_view what) {
+    if (what == "window_opened_behind") ++opened_in_turn[machine.process().turns()];
+  };
+  outpace(slow, feed, [&] { return std::ranges::none_of(crowd, &Subscriber::unanswered); });
+  cluster->on_notice = nullptr;
+  EXPECT_THAT(opened_in_turn, testing::AllOf(testing::SizeIs(testing::Gt(1)),
+                                             testing::Each(testing::Pair(testing::_, testing::Le(kDesks / 2)))));
 }
 
 TEST_F(CatchingUp, AStreamThatIsOutOfReachDoesNotHoldUpTheOthersAtAChange) {

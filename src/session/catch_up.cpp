@@ -65,7 +65,7 @@ void CatchUp::start(const Cut& now, bool far) {
     lower(cohort.cursor, *member->sent);
     if (member->joined && is_short_of(*member->sent, *member->joined)) raise(cohort.joined, *member->joined);
     const Cut& landmark = member->landmark.cut;
-    if (landmark && member->has_overdue_change(board_.context) && is_short_of(*member->sent, *landmark) &&
+    if (landmark && member->awaits_landmark(board_.context) && is_short_of(*member->sent, *landmark) &&
         (!cohort.landmark || is_short_of(*landmark, *cohort.landmark)))
       cohort.landmark = landmark;
     member->state = State::catching_up;

@@ -44,7 +44,7 @@ class CatchUp {
     std::vector<SessionRef> members;
     std::unique_ptr<Summary> summary;
     std::vector<std::unique_ptr<Replay>> replays;  ///< By stream. Null while it is not reading that log.
-    /// The first landmark that a member's overdue change is waiting for. No stream goes beyond it until all are there,
+    /// The first landmark that a member's change or close is waiting for. No stream goes beyond it until all are there,
     /// or else the streams that are quickest to hand could fill a slow reader for ever.
     Cut landmark;
     Instant last_delivery;

@@ -96,7 +96,8 @@ class Edge : private Consumer, private CatchUp::Listener {
   void admit_changes(int& budget);
   void admit(Session& session, Change& change);
   void open_windows(int& budget);
-  void open_window_behind(Session& session);
+  void wake_those_behind();
+  void check_landmark(Session& session, int& budget);
   /// For the changes whose fence is at most `passed`. The session has been sent all that it is owed up to `at`.
   void open_window(Session& session, std::uint64_t passed, const Cut& at, int& budget);
   void log_window(Session& session, const Cut& cut);

@@ -111,6 +111,7 @@ void Edge::admit(Session& session, Change& change) {
 }
 
 void Edge::open_windows(int& budget) {
+  if (context_.chores && (catch_up_.has_waiting() || catch_up_.is_replaying())) wake_those_behind();
   const flow::FenceNumber passed = fenced_.empty() ? 0 : intake_.passed();
   for (; !fenced_.empty() && fenced_.front().first <= passed; fenced_.pop_front())
     to_wake_.emplace_back(std::move(fenced_.front().second))->prefetch();
@@ -129,6 +130,7 @@ void Edge::open_windows(int& budget) {
     Session& session = *to_wake_.front();
     if (!session.is_active() || session.state == State::opening || session.window) continue;
     if (session.state == State::live && session.admitted > 0) open_window(session, intake_.passed(), cut(), budget);
+    if (session.is_behind()) check_landmark(session, budget);
     if (!session.wants_to_close || !session.changes.empty() || session.is_ahead_of_sent) continue;
     const Cut last = reached(session);
     stop_delivering(session);
@@ -136,19 +138,26 @@ void Edge::open_windows(int& budget) {
   }
 }
 
-/// One that reads more slowly than its events come will never be live, and must be able to narrow its filters. Its
-/// changes take effect as soon as its replay is beyond their fence, and it sets out again from there.
-void Edge::open_window_behind(Session& session) {
-  if ((session.state != State::behind && session.state != State::catching_up) || session.window || !session.admitted)
-    return;
-  const Change& first = session.changes.front();
+void Edge::wake_those_behind() {
+  for (const auto& [connection, line] : lines_)
+    for (const auto& [channel, session] : line.sessions)
+      if (session->is_behind() &&
+          (session->awaits_landmark(context_) || (session->is_ahead_of_sent && !session->landmark.cut)))
+        to_wake_.push_back(session);
+}
+
+/// One that reads more slowly than its events come will never be live, and must still be able to narrow its filters,
+/// or close. Either can be done as soon as its replay is beyond its landmark, and it sets out again from there.
+void Edge::check_landmark(Session& session, int& budget) {
+  const flow::FenceNumber fence = session.admitted ? session.changes.front().fence : 0;
   Session::Landmark& landmark = session.landmark;
-  if (!landmark.cut || landmark.fence < first.fence) landmark = {intake_.passed(), cut()};
-  if (landmark.fence < first.fence || !session.has_overdue_change(context_)) return;
+  if (!landmark.cut || landmark.fence < fence) landmark = {intake_.passed(), cut()};
+  if (landmark.fence < fence || !session.awaits_landmark(context_)) return;
   const Cut at = reached(session);
   if (is_short_of(*at, *landmark.cut)) return;
+  if (std::exchange(session.is_ahead_of_sent, false)) context_.notice("landmark_reached", session.record().name);
+  if (!session.admitted) return;
   catch_up_.fall_behind(session, at);
-  int budget = 0;
   open_window(session, landmark.fence, at, budget);
   context_.notice("window_opened_behind", session.record().name);
 }

@@ -36,9 +36,6 @@ bool Edge::was_recently_written(ConnectionId connection) const {
 void Edge::do_chores() {
   for (auto& [connection, line] : lines_)
     if (line.backlog) check_backlog(line);
-  if (catch_up_.has_waiting() || catch_up_.is_replaying())
-    for (const auto& [connection, line] : lines_)
-      for (const auto& [channel, session] : line.sessions) open_window_behind(*session);
   for (const auto& [id, group] : groups_)
     if (group.replica().is_stranded()) send_elsewhere(group);
   if (context_.now < next_tick_) return;

@@ -68,7 +68,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   std::uint64_t answered = 0;    ///< The number of the last change that is no longer in `changes`.
   std::uint64_t client_has = 0;  ///< The last answer that the client says it got.
   std::uint64_t join_fence = 0;
-  /// While it is behind with changes waiting: a fence that has passed, and where the edge was by then.
+  /// While it is behind: a fence that has passed, and where the edge was by then. The client can have had nothing from
+  /// beyond there, unless the replay has brought it.
   struct Landmark {
     std::uint64_t fence = 0;
     Cut cut;
@@ -77,15 +78,16 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
 
   /// Everything up to here has been sent. It is not kept up to date while events flow freely.
   Cut sent;
-  bool is_ahead_of_sent = false;        ///< The client may also have later events, until it has caught up.
+  bool is_ahead_of_sent = false;        ///< The client may also have later events, up to its landmark.
   const Positions* replayed = nullptr;  ///< How far its replay has got.
   Cut joined;                           ///< What the edge pulls has covered its filters from here on.
   Buffer held;                          ///< Whole frames.
 
   bool is_active() const { return state != State::ending && state != State::gone; }
+  bool is_behind() const { return state == State::behind || state == State::catching_up; }
   /// Most that are behind are live in a moment, and are quicker for letting their changes wait until then.
-  bool has_overdue_change(const Context& context) const {
-    return admitted && context.now - changes.front().arrived >= 4 * context.settings.checkpoint;
+  bool awaits_landmark(const Context& context) const {
+    return wants_to_close || (admitted && context.now - changes.front().arrived >= 4 * context.settings.checkpoint);
   }
   Seat seat() const;
   /// Only while it is attached. Too slow to ask at every change, since it makes the registry catch up.
