@@ -15,8 +15,11 @@ class BrokerProcess final : public Process {
   void ask(std::string json, std::function<void(std::string)> reply);
 
  private:
-  /// Every broker is short of time for a fifth of each second, which must make no difference to what is delivered.
-  void begin_turn(Instant now) override { broker_->begin_turn(now, now.time_since_epoch() % 1s < 200ms); }
+  /// By its own clock, every broker is short of time for a fifth of each second, and crowded for one second in three.
+  /// Neither must make any difference to what is delivered.
+  void begin_turn(Instant now) override {
+    broker_->begin_turn(now, now.time_since_epoch() % 1s < 200ms, now.time_since_epoch() % 3s < 1s);
+  }
   Instant end_turn() override { return broker_->end_turn(); }
   void on_accepted(ConnectionId connection, std::string_view address) override;
   void on_frame(ConnectionId connection, Bytes frame) override { broker_->on_frame(connection, frame); }

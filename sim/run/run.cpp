@@ -28,6 +28,7 @@ class Run {
     for (auto rounds = random_.between(1, 5); rounds > 0 && recover(); --rounds) {
       world_.run_for(random_.scaled(10ms, 500ms));
       if (!recover()) break;
+      if (random_.percent(12) && !swamp()) break;
       play_round();
       // Half of the runs end in silence, where no later event can reveal a gap that a broker has missed.
       if (rounds == 1 && random_.percent(50)) workload_.set_running(false);
@@ -59,6 +60,14 @@ class Run {
     if (draw >= 92 && spare_broker) return begin("stalled_move"), stalled_move();
     if (draw < 60) begin("join"), cluster_.join(random_.below(cluster_.plan().shape.sites));
     nemesis_.storm(true);
+  }
+
+  /// The round that follows finds a subscriber anywhere on its way behind and back.
+  bool swamp() {
+    begin("swamped");
+    workload_.swamp_one();
+    world_.run_for(random_.scaled(100ms, 4s));
+    return recover();
   }
 
   void begin(std::string_view round) {

@@ -9,7 +9,7 @@ namespace {
 // Requests pile up during a fault. These limits keep a run short, and keep few the possibilities that the checker must
 // try when a process dies with changes unanswered.
 constexpr std::size_t kMaxUnansweredEvents = 40, kMaxUnansweredChanges = 5;
-constexpr SubscriptionId kStandingIds = 5;
+constexpr SubscriptionId kStandingIds = 5, kFloodId = kStandingIds + 1;
 
 }  // namespace
 
@@ -161,6 +161,29 @@ void Workload::hoard(Desk& desk) {
   hoarded_ = random_.scaled(200, 2000);
   for (std::int64_t n = 1; n <= hoarded_; ++n)
     change(desk, ChangeOp::subscribe, -n, topic_is(fmt::format("hoard{}", n)));
+}
+
+void Workload::swamp_one() {
+  constexpr std::int64_t kEvents = 150, kMostBuffered = 64 << 10;
+  Seat& seat = *random_.pick(desks_).seat;
+  for (Desk& desk : desks_)
+    if (desk.seat == &seat) change(desk, ChangeOp::subscribe, kFloodId, topic_is("flood"));
+
+  // Many times what the way to it can hold, for many times as long as a change waits for its session to be live again.
+  const Settings& settings = cluster_.plan().settings;
+  const std::int64_t buffered = cluster_.plan().network.window_bytes + settings.client_backlog_bytes;
+  const std::int64_t payload = std::min(buffered, kMostBuffered) * random_.between(4, 12) / kEvents;
+  const Duration lasts = (4 * settings.checkpoint + settings.heartbeat) * random_.between(3, 8);
+  World& world = cluster_.world();
+  for (std::int64_t event = 0; event < kEvents; ++event)
+    world.after(lasts * event / kEvents,
+                [=, this] { publish({.topic = "flood", .payload_bytes = std::size_t(payload)}, [] {}); });
+  seat.app->set_reading_time(lasts / (kEvents * payload) * random_.between(15, 40) / 10);
+  world.after(lasts * random_.between(1, 3), [app = seat.app] { app->set_reading_time({}); });
+  if (random_.percent(30))
+    world.after(random_.between(lasts / 2, lasts), [this] {
+      if (running_) reopen_one();
+    });
 }
 
 void Workload::change_some() {

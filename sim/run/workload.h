@@ -30,6 +30,8 @@ class Workload {
   void usurp_one();
   /// One session is deleted, and a new one begun.
   void erase_one();
+  /// For a while, one application is sent more than it can read. Its sessions fall behind, and stay so.
+  void swamp_one();
   /// Asks to remove every subscription that may exist. Returns false once none can.
   bool unsubscribe_all();
 

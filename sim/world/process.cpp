@@ -68,9 +68,14 @@ void Process::read(Socket& socket) {
   if (socket.received.empty() && !socket.peer_closed) return;
   Bytes input = socket.received.view(), frame;
   while (socket.owner && !socket.input_paused) {
+    if (world().now() < next_read_) {
+      fabric_.consume(socket, socket.received.size() - input.size());
+      return schedule_turn(next_read_ - world().now());
+    }
     const wire::Split split = wire::split_frame(input, frame, wire::kMaxPeerFrameBytes);
     WEIR_CHECK(split != wire::Split::garbage);
     if (split == wire::Split::incomplete) break;
+    next_read_ = world().now() + reading_time_ * std::ssize(frame);
     if (world().tracing(Trace::frames))
       world().note(host_.name, "  <- {} on {}: {:02x}", socket.peer->host->name, raw(socket.id),
                    fmt::join(std::basic_string<std::uint8_t>(frame.begin(),
