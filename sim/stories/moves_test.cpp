@@ -146,6 +146,23 @@ TEST_F(Move, WaitsForEtcdWhenTheBackupHasRestarted) {
   expect_debt_paid();
 }
 
+TEST_F(Move, WaitsForEtcdAndSoDoChangesInOtherSites) {
+  begin();
+  Publisher& elsewhere = publisher("elsewhere", "b1");
+  Subscriber& far_away = subscriber();
+  acknowledged(far_away.subscribe(1, topic_is("red")));
+  cluster->etcd().set_down(true);
+  backup().crash();
+  backup().start();
+  const Change& change = far_away.subscribe(2, topic_is("blue"));
+  pass(10s);
+  until_received(far_away, elsewhere.publish({"red"}));
+  EXPECT_EQ(change.answered, kNotYet);
+
+  cluster->etcd().set_down(false);
+  acknowledged(change);
+}
+
 TEST_F(Move, IsNotMadeByABackupWhoseCopyIsOnlyInMemory) {
   owe(5);
   backup().crash();

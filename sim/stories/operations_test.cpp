@@ -103,6 +103,24 @@ TEST_F(Operation, WhileASiteIsDownOtherSitesEventsFlowAndChangesWait) {
   acknowledged(change);
 }
 
+TEST_F(Operation, WhileASiteIsDownASessionThatReconnectsGetsNothing) {
+  begin();
+  Publisher& near = publisher("near", "b1");
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).crash(Crash::power_cut);
+  for (Socket* socket : cluster->fabric().open_sockets())
+    if (socket->host == &desk.app().host()) cluster->fabric().reset(*socket);
+  const Publication& event = acknowledged(near.publish({"red"}));
+  pass(20s);
+  EXPECT_EQ(desk.broker(), edge().name());
+  EXPECT_THAT(desk.received(), testing::IsEmpty());
+
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).start();
+  until_received(desk, event);
+}
+
 TEST_F(Operation, WhenASiteIsGoneForGoodTheOperatorRestartsItsLogsElsewhere) {
   begin();
   Subscriber& desk = subscriber();
