@@ -64,6 +64,22 @@ the firm's favour when a broker fails.
 Too many unanswered changes cannot be met by pausing the connection, as too many events are: the confirmation that would
 free them is behind them on the same connection. So they are refused, and their text dropped at once.
 
+## The rate of publishing
+
+| Beyond the rate | |
+|---|---|
+| Refuse the event | A refusal is logged, so it costs the stream nearly as much, and the publisher has a hole to mend |
+| Hold back acknowledgements | A million events may be unanswered, and a hostile client need not wait for any |
+| Keep the rest of the frame, and take it bit by bit | Exact, but it holds up to 4 MiB for each connection |
+| **Take the frame, and stop reading until it is paid for** | TCP holds the rest. A publisher that opens while its firm is in debt is stopped at once, or each new connection would bring a free frame |
+
+## The cost of matching has no quota
+
+`bench/dear_filters` shows [what one firm can do](../bench/results/dear_filters.txt) (processor time, one run on a busy machine). Weighing
+filters by how dear they look would not cure it. An honest firm may well have 7,000 filters with a `<>` in them, which are cheap only
+because the rest of each seldom passes, and as many that always pass cost 400 µs an event. The cure is to meter the checks that each
+firm's filters really cause, and let its sessions fall behind. That needs an index for each firm, or an owner in each record, and was not built.
+
 ## What went wrong
 
 Revoking one's own credential passed its test once, and then failed. The command was answered before the change was applied,
