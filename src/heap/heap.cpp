@@ -90,7 +90,7 @@ void keep_what_is_freed() {
 
 void give_back_spare() {
   const std::size_t allocated = os::allocated_bytes();
-  if (!mallocx || os::resident_bytes() < allocated + allocated / 2 + 2 * kSpareBlocksKept * kSpareBlockBytes) return;
+  if (!mallocx || os::resident_bytes() < allocated + allocated / 4 + kSpareBlocksKept * kSpareBlockBytes) return;
   // As many as would fill the heap to its greatest extent. Any that lie beyond it are only addresses.
   std::vector<void*> blocks((std::max(os::peak_resident_bytes(), allocated) - allocated) / kSpareBlockBytes);
   for (void*& block : blocks) block = mallocx(kSpareBlockBytes, kFlags);
