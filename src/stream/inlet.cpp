@@ -103,6 +103,32 @@ bool Inlet::keeps_too_many_refusals(const Channel& channel) const {
   return share.refusals * kBytesOfARefusal > context_.most_pending_bytes();
 }
 
+bool Inlet::take(Channel& channel, Bytes events, Room room) {
+  std::vector<Refusal> refusals;
+  bool is_cut_short = false;
+  for (Reader in(events); !in.empty();) {
+    const wire::Publication publication{channel.name, channel.id_base + ++channel.taken, in.sized_bytes()};
+    if (Error error = admit(channel, publication.event, room == Room::none); error.code != Code::ok) {
+      if ((is_cut_short = refusals.empty() && keeps_too_many_refusals(channel))) {
+        --channel.taken;
+        break;
+      }
+      ++context_.counters.events_refused;
+      if (refusals.empty() || refusals.back().last + 1 != channel.taken || refusals.back().code != error.code)
+        refusals.push_back({channel.taken, 0, error.code, std::move(error.message)});
+      refusals.back().last = channel.taken;
+      continue;
+    }
+    ++context_.counters.events_published;
+    ++event_count_;
+    if (room == Room::reserve) reserve_used_ += publication.size();
+    events_.append_varint(publication.size());
+    publication.write(events_);
+  }
+  for (Refusal& refusal : refusals) wire::write(notes_, Ledger::Refused{channel.name, std::move(refusal)});
+  return !is_cut_short;
+}
+
 bool Inlet::publish(Seat seat, const wire::Publish& publish) {
   const auto found = channels_.find(seat);
   if (found == channels_.end()) return false;
@@ -120,31 +146,13 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
     context_.notice("publisher_awaits_room", channel.name);
     return channel.awaits_room = true;
   }
-  std::vector<Refusal> refusals;
-  bool is_cut_short = false;
-  for (Reader in(publish.events); !in.empty();) {
-    const wire::Publication publication{channel.name, channel.id_base + ++channel.taken, in.sized_bytes()};
-    if (Error error = admit(channel, publication.event, is_full && !uses_reserve); error.code != Code::ok) {
-      if ((is_cut_short = refusals.empty() && keeps_too_many_refusals(channel))) {
-        --channel.taken;
-        break;
-      }
-      ++context_.counters.events_refused;
-      if (refusals.empty() || refusals.back().last + 1 != channel.taken || refusals.back().code != error.code)
-        refusals.push_back({channel.taken, 0, error.code, std::move(error.message)});
-      refusals.back().last = channel.taken;
-      continue;
-    }
-    ++context_.counters.events_published;
-    ++event_count_;
-    if (uses_reserve) reserve_used_ += publication.size();
-    events_.append_varint(publication.size());
-    publication.write(events_);
-  }
-  for (Refusal& refusal : refusals) wire::write(notes_, Ledger::Refused{channel.name, std::move(refusal)});
+  const bool took_all = take(channel, publish.events,
+                             uses_reserve ? Room::reserve
+                             : is_full    ? Room::none
+                                          : Room::plenty);
   wire::write(notes_, Ledger::Took{channel.name, channel.taken, publish.answered});
   answers_.emplace_back(seat, channel.taken);
-  if (is_cut_short)
+  if (!took_all)
     end(seat, {Code::quota_exceeded, "too many of the firm's refused events have not had their answers collected"});
   else if (channel.taken - publish.answered > wire::kMaxUnansweredEvents)
     end(seat, {Code::protocol_error, "too many events are unanswered"});

@@ -39,11 +39,14 @@ class Inlet {
     std::uint64_t ids_possibly_seen = 0;
   };
   using Channels = std::map<Seat, Channel>;
+  enum class Room { plenty, reserve, none };  ///< On the disks.
 
   void advertise(const std::optional<Filter>& advertisement);
   void finish_opening(Seat seat);
   Error admit(const Channel& channel, Bytes event, bool is_full) const;
   bool keeps_too_many_refusals(const Channel& channel) const;
+  /// Adds each event, or its refusal, to the entry being gathered. Returns false if it had to stop short.
+  bool take(Channel& channel, Bytes events, Room room);
   void append(std::function<void()> saved = {});
   void answer(Seat seat, std::uint64_t through);
   void end(Seat seat, const Error& why);
