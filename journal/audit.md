@@ -54,7 +54,7 @@ These are promised too, and left to other tests:
 | Overload pushes back on publishers, and everyone reconnecting at once converges | `src/client/requests_test.cpp`, `Session.OfAWholeFirm...`, `bench/load/recovery` |
 | The selector language; bad input | `src/filter`, `tests/bad_input_test.py`, the fuzzers |
 | Every queue has a limit, and no client harms another | `tests/hostile_client_test.py`, below |
-| TLS, rights, revoking and the other quotas | `tests/security_test.py`, `tests/firms_test.py` |
+| TLS, rights, revoking and the other quotas | `tests/security_test.py`, `tests/firms_test.py`, `tests/*quotas_test.py` |
 | STOMP's receipts, `replace` and errors; Python; monitoring | Their tests in `tests/` |
 | Failover times, and all other speeds | `bench/` |
 

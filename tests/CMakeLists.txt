@@ -7,5 +7,6 @@ foreach(script ${scripts})
   cmake_path(GET script STEM stem)
   string(REGEX REPLACE "_test$" "" name end_to_end_${stem})
   add_test(NAME ${name} COMMAND Python3::Interpreter -B ${script} -v)
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT WEIR=$<TARGET_FILE:weir_program> PROCESSORS 2 TIMEOUT 900)
+  # They take longest, and mostly wait, so COST has them started first.
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT WEIR=$<TARGET_FILE:weir_program> PROCESSORS 2 TIMEOUT 900 COST 100)
 endforeach()

@@ -76,3 +76,15 @@ class SecureTest(WeirTest):
                 return reply.status, reply.read().decode(errors="replace")
         except urllib.error.HTTPError as refusal:
             return refusal.code, refusal.read().decode()
+
+
+class FirmTest(SecureTest):
+    def setUp(self):
+        super().setUp()
+        self.up_secure(brokers=3)
+
+    def home_of(self, session):
+        """The broker that has that session open."""
+        while (line := session.lines.get(timeout=90)).get("state") != "connected":
+            pass
+        return line["broker"]
