@@ -44,6 +44,9 @@ void Relay::on(Child& asking, const flow::Lanes& lanes) {
 void Relay::want_lanes() {
   flow::LaneSet lanes = 0;
   for_each_child([&](const Subscriber& child) { lanes |= child.lanes; });
+  // A lane that comes back starts further on, and must not be joined to what is left of it from before.
+  for (flow::Stream stream = 0; stream < gathered_.size(); ++stream)
+    if (!(lanes & lane_of(stream))) gathered_[stream] = {};
   intake_.want(lanes & ~flow::LaneSet{0} >> (flow::kMostLanes - context_.roster.shape.lanes));
 }
 
