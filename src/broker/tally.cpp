@@ -81,7 +81,9 @@ void Tally::adopt(const std::vector<Reading>& elsewhere) {
       elsewhere_.erase(reading.firm);
       account->elsewhere = reading.usage;
       account->changes.owe(Duration(reading.spent.changes_ns), context_.now);
-      account->publishing.owe(Duration(reading.spent.publishing_ns), context_.now);
+      // A reading may come after its quota has been lifted.
+      if (account->firm.quotas.limits_publishing())
+        account->publishing.owe(Duration(reading.spent.publishing_ns), context_.now);
     } else {
       elsewhere_[reading.firm] = reading.usage;
     }
