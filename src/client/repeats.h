@@ -28,7 +28,7 @@ class Repeats {
     for (std::size_t at = key.hash();; ++at) {
       const Slot& slot = slots_[at & mask_];
       if (slot.head == key.head && slot.tail == key.tail && slot.size == key.size &&
-          (key.size <= kLongestExact || names_[slot.row] == publisher))
+          (key.size <= kLongestExact || long_names_[slot.row] == publisher))
         return slot.row;
       if (slot.size == 0) return add_row(key, publisher);
     }
@@ -45,7 +45,7 @@ class Repeats {
   void clear() { *this = {}; }
 
  private:
-  static constexpr std::size_t kLongestExact = 16;
+  static constexpr std::size_t kLongestExact = 16, kLeastSlots = 16;
 
   struct Slot {
     std::uint64_t head = 0, tail = 0;
@@ -53,13 +53,14 @@ class Repeats {
   };
 
   std::uint32_t add_row(const Key& key, Bytes publisher);
-  void place(const Key& key, std::uint32_t row);
+  void place(const Slot& slot);
   void lay_out(std::size_t width);
 
   std::vector<Slot> slots_ = std::vector<Slot>(1);
   std::vector<std::uint64_t> cells_;
   std::size_t mask_ = 0, width_ = 0;
-  std::vector<std::string> names_;  ///< By row.
+  std::uint32_t rows_ = 0;
+  std::vector<std::string> long_names_;  ///< By row, as far as the last that has one.
 };
 
 inline Repeats::Key Repeats::Key::of(Bytes name) {
