@@ -107,9 +107,8 @@ std::size_t ShardRun::thread_count() const {
   if (options_.threads > 0) return options_.threads;
   const double event_rate =
       options_.recipe.trace.empty() ? options_.recipe.event_rate() : stage_.workload.events_per_second;
-  const double wanted =
-      std::max(stage_.workload.subscribers.size() / kSessionsPerThread, event_rate / kEventsPerThread) *
-      (options_.connection_each ? 1.5 : 1) / team_.count();
+  const double for_events = event_rate / kEventsPerThread * (options_.connection_each ? 1.5 : 1);
+  const double wanted = std::max(stage_.workload.subscribers.size() / kSessionsPerThread, for_events) / team_.count();
   // Even a light load costs a write for each publisher in nearly every turn, which is one thread's work.
   return std::min<std::size_t>(1 + static_cast<std::size_t>(std::ceil(wanted)), cores());
 }

@@ -14,7 +14,7 @@ constexpr Micros kExamineEvery = 200 * kMillisecond;
 constexpr std::size_t kMostUnexaminedBytes = 64 << 20;  // Beyond that, checking comes first.
 constexpr std::size_t kReservedForASession = 10 << 10;
 constexpr std::size_t kSessionsInAParty = 64;
-constexpr std::uint64_t kBusyTraffic = 32;  // Deliveries and answers to events, in one look at the sockets.
+constexpr std::uint64_t kBusyTraffic = 8;  // Deliveries and answers to events, in one look at the sockets.
 
 }  // namespace
 
