@@ -8,24 +8,32 @@ namespace weir::server {
 
 Courier::~Courier() {
   if (!thread_.joinable()) return;
-  state_.wait(State::out);
-  state_ = State::dismissed;
-  state_.notify_all();
+  std::unique_lock lock(mutex_);
+  is_dismissed_ = true;
+  lock.unlock();
+  wake_.notify_one();
   thread_.join();
 }
 
 void Courier::set_out() {
   if (!thread_.joinable()) thread_ = std::thread(&Courier::work, this);
-  state_ = State::out;
-  state_.notify_all();
+  std::unique_lock lock(mutex_);
+  is_out_ = true;
+  lock.unlock();
+  wake_.notify_one();
+}
+
+bool Courier::wait_for_a_round() {
+  std::unique_lock lock(mutex_);
+  wake_.wait(lock, [this] { return is_out_ || is_dismissed_; });
+  return is_out_;
 }
 
 void Courier::work() {
   os::name_this_thread("weir-courier");
-  while (state_.wait(State::in), state_ == State::out) {
+  for (os::ThreadMeter meter; wait_for_a_round(); is_out_ = false) {
     for (Parcel& parcel : parcels_) deliver(parcel);
-    state_ = State::in;
-    state_.notify_all();
+    last_round_ = meter.take();
   }
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <thread>
 #include <vector>
 
 #include "base/buffer.h"
 #include "base/ids.h"
+#include "os/thread_meter.h"
 #include "tls/stream.h"
 
 namespace weir::server {
@@ -26,21 +28,27 @@ class Courier {
 
   ~Courier();
 
-  /// Only while the courier is not out.
+  // These three only while the courier is not out.
   std::vector<Parcel>& parcels() { return parcels_; }
+  os::ThreadMeter::Reading last_round() const { return last_round_; }
   void set_out();
-  bool is_out() const { return state_ == State::out; }
+
+  bool is_out() const { return is_out_; }
 
  private:
-  enum class State : int { in, out, dismissed };
-
   void work();
+  bool wait_for_a_round();
   void deliver(Parcel& parcel);
 
   std::vector<Parcel> parcels_;
   Buffer sealed_;
-  std::atomic<State> state_ = State::in;
-  std::thread thread_;  ///< Started when first needed.
+  os::ThreadMeter::Reading last_round_;
+
+  std::atomic<bool> is_out_ = false;
+  bool is_dismissed_ = false;
+  std::mutex mutex_;
+  std::condition_variable wake_;  ///< Waiting on an atomic begins by yielding, which on a busy machine takes long.
+  std::thread thread_;            ///< Started when first needed.
 };
 
 }  // namespace weir::server

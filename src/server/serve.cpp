@@ -58,6 +58,7 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
           .most_connections = files - reserve,
           .more_for_peers = reserve / 2,
           .client_pace = 1us * tuning.client_pace_us,
+          .most_extra_client_rest = tuning.heartbeat * 2 / 3,  // Or clients might take it for silence.
           .courier_writes = tuning.courier_writes,
           .most_unread_bytes = 2 * tuning.client_backlog_bytes,
           .tls = std::move(tls)};

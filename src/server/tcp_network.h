@@ -6,6 +6,7 @@
 #include "os/resolver.h"
 #include "ports/network.h"
 #include "server/buffer_pool.h"
+#include "server/client_pace.h"
 #include "server/connection.h"
 #include "server/courier.h"
 #include "server/inbox.h"
@@ -34,6 +35,7 @@ class TcpNetwork final : public Network {
     /// Once a turn has spent this long on clients' input, the rest of them go first in the next.
     Duration client_read_budget = 2ms;
     Duration client_pace = 12ms;  ///< Least time between writes to clients, when there are many to write to.
+    Duration most_extra_client_rest = 100ms;  ///< When the machine cannot keep up with those writes.
     std::size_t courier_writes = 12;
     std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
     Tls tls;
@@ -108,7 +110,7 @@ class TcpNetwork final : public Network {
   void write(Connection& connection);
   /// Returns false if it had better be written here.
   bool hand_to_courier(Connection& connection);
-  void collect_from_courier();
+  void collect_from_courier(Instant now);
 
   Poller& poller_;
   Inbox& inbox_;
@@ -126,6 +128,7 @@ class TcpNetwork final : public Network {
   std::deque<Newcomer> newcomers_;
   Buffer shared_input_, discarded_;
   BufferPool pool_;
+  ClientPace client_pace_{options_.client_pace, options_.most_extra_client_rest};
   Instant next_client_writes_;
   Counters counters_;
   Instant next_tls_complaint_;

@@ -5,8 +5,6 @@
 namespace weir::server {
 namespace {
 
-/// Writing to this many clients in a turn, or more, earns the whole of `client_pace` as a rest.
-constexpr std::size_t kManyClients = 240;
 constexpr Duration kCourierPoll = 200us;
 constexpr std::size_t kMostParcelBytes = 1 << 20;
 
@@ -47,12 +45,11 @@ void TcpNetwork::send_output(Instant now) {
   write_queued(Port::peer);
   discarded_.release();
   if (courier_.is_out()) return void(next_client_writes_ = std::max(next_client_writes_, now + kCourierPoll));
-  collect_from_courier();
+  collect_from_courier(now);
   if (now < next_client_writes_) return;
 
   auto& queue = to_write_[raw(Port::client)];
-  // A write costs as much as hundreds of deliveries, so the more clients there are to write to, the less often.
-  next_client_writes_ = now + options_.client_pace * std::min(queue.size(), kManyClients) / kManyClients;
+  next_client_writes_ = now + client_pace_.rest_after(queue.size());
   if (queue.size() >= options_.courier_writes)
     std::erase_if(queue, [this](Connection* next) { return hand_to_courier(*next); });
   if ((courier_has_parcels_ = !courier_.parcels().empty())) courier_.set_out();
@@ -72,7 +69,9 @@ bool TcpNetwork::hand_to_courier(Connection& connection) {
   return true;
 }
 
-void TcpNetwork::collect_from_courier() {
+void TcpNetwork::collect_from_courier(Instant now) {
+  if (!std::exchange(courier_has_parcels_, false)) return;
+  client_pace_.on_round(courier_.last_round(), now);
   for (Courier::Parcel& parcel : courier_.parcels()) {
     Connection& connection = *slots_[slot_of(parcel.connection)];
     counters_.writes += parcel.sent > 0;
@@ -87,7 +86,6 @@ void TcpNetwork::collect_from_courier() {
     if (!connection.closed) queue_to_read(connection);
   }
   courier_.parcels().clear();
-  courier_has_parcels_ = false;
 }
 
 void TcpNetwork::write_queued(Port port) {
