@@ -67,7 +67,7 @@ void Broker::begin_turn(Instant now, bool is_strained, bool is_crowded) {
   context.now = now;
   if (now > parts_->next_chores) parts_->peers.excuse(now - parts_->next_chores);
   context.next_turn = kNever;
-  if (parts_->roles) parts_->roles->board.replay_budget = context.settings.chunk_bytes;
+  if (parts_->roles) parts_->roles->board.replay_allowance.begin_turn();
 }
 
 Instant Broker::end_turn() {

@@ -48,8 +48,9 @@ json::array links_of(Roles& roles) {
     add(stream.outlet.audience(), "stream",
         [&, log = log](const Child&) { return raw(log) % context.roster.shape.lanes; });
   for (auto& [tier, relay] : roles.relays)  // A flow that carries several lanes is listed under the first.
-    add(relay.audience(), "relay",
-        [&relay = relay](const Child& child) { return std::countr_zero(relay.lanes_of(child)); });
+    add(relay.audience(), "relay", [&, &relay = relay](const Child& child) {
+      return std::countr_zero(relay.strands_of(child)) % context.roster.shape.lanes;
+    });
   return links;
 }
 

@@ -23,7 +23,7 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
   };
   const bool understood =
       wire::dispatch<Batch, Advertisement, Dismiss>(frame, to_child) ||
-      wire::dispatch<Fence, Entries, Steered, More, Floors, Lanes, Pause, Detach>(frame, to_parent) ||
+      wire::dispatch<Fence, Entries, Steered, More, Floors, Strands, Pause, Detach>(frame, to_parent) ||
       replication::dispatch(frame, to_replica) ||
       wire::dispatch<Attach, Rerun>(frame, [&](const auto& message) { attach(from, message); }) ||
       wire::dispatch<Tally::Statement>(frame, [&](const auto& message) { tally.receive(from, message); });

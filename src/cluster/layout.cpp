@@ -43,6 +43,16 @@ BrokerId Layout::home_of(LogId group) const {
   return BrokerId{(raw(group) - roster_.shape.streams) / roster_.shape.groups_per_broker};
 }
 
+/// Those who may take over another's sessions. Relays are left out if they are few: when one fails, the others have its
+/// lane to carry.
+std::vector<BrokerId> Layout::heirs_in_site(BrokerId broker) const {
+  std::vector<BrokerId> ring = site_of(broker);
+  const std::size_t first_relay = 2 * streams_in_site(), relays = roster_.shape.lanes;
+  if (ring.size() >= std::max(first_relay + relays, 5 * relays))
+    ring.erase(ring.begin() + first_relay, ring.begin() + first_relay + relays);
+  return ring;
+}
+
 std::vector<BrokerId> Layout::holders(LogId log) const {
   const Shape& shape = roster_.shape;
   std::vector<BrokerId> list;
@@ -57,9 +67,11 @@ std::vector<BrokerId> Layout::holders(LogId log) const {
   }
   // Each of a broker's groups has a different backup, so that its crash spreads over several.
   const BrokerId home = home_of(log);
-  const auto& ring = site_of(home);
+  const std::vector<BrokerId> ring = heirs_in_site(home);
   const std::size_t rank = rank_in_site(home), nth = (raw(log) - shape.streams) % shape.groups_per_broker;
-  const std::size_t backup = rank + 1 + nth % std::max<std::size_t>(1, ring.size() - 1);
+  const auto own_place = std::ranges::find(ring, home);
+  const std::size_t next = (own_place == ring.end() ? rank : own_place - ring.begin()) + 1;
+  const std::size_t backup = next + nth % std::max<std::size_t>(1, ring.size() - 1);
   extend(list, {home}, 0, 1);
   extend(list, ring, backup, kLocalChoices - 1);
   add_other_sites(list, roster_[home].site, rank + nth);

@@ -31,6 +31,7 @@ class Layout {
   const std::vector<BrokerId>& site_of(BrokerId broker) const { return sites_[roster_[broker].site % sites_.size()]; }
   std::size_t rank_in_site(BrokerId broker) const;
   std::uint32_t streams_in_site() const;
+  std::vector<BrokerId> heirs_in_site(BrokerId broker) const;
   void extend(std::vector<BrokerId>& list, const std::vector<BrokerId>& ring, std::size_t start,
               std::size_t count) const;
   void add_other_sites(std::vector<BrokerId>& list, std::uint32_t site, std::size_t start) const;

@@ -43,6 +43,23 @@ TEST(Layout, NoneOfEightyBrokersHasTwoHeavyRoles) {
   for (const auto& [broker, count] : roles) EXPECT_EQ(count, 1);
 }
 
+TEST(Layout, NoRelayOfEightyBrokersInheritsSessions) {
+  const Roster roster = roster_of(80);
+  const Layout layout(roster, 40);
+  std::map<BrokerId, std::set<BrokerId>> heirs_of;
+  std::map<BrokerId, std::uint32_t> inherited;
+  for (std::uint32_t log = roster.shape.streams; log < roster.log_count(); ++log) {
+    const auto holders = layout.holders(LogId{log});
+    heirs_of[holders[0]].insert(holders[1]);
+    ++inherited[holders[1]];
+  }
+  for (const auto& [home, heirs] : heirs_of) EXPECT_EQ(heirs.size(), roster.shape.groups_per_broker);
+  for (const auto& [heir, groups] : inherited) EXPECT_LE(groups, 2 * roster.shape.groups_per_broker);
+  for (std::uint32_t site = 0; site < 3; ++site)
+    for (std::uint32_t lane = 0; lane < roster.shape.lanes; ++lane)
+      EXPECT_FALSE(inherited.contains(layout.relays(BrokerId{site}, lane, 1)[0]));
+}
+
 TEST(Layout, NoRelayOfEightHundredBrokersHasMoreChildrenThanTheFanout) {
   const Roster roster = roster_of(800);
   const Layout layout(roster, 40);

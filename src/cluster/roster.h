@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,10 @@ struct Shape {
   std::uint32_t streams = 1;  ///< Stream s lives in site s % sites.
   std::uint32_t lanes = 1;    ///< Stream s travels in lane s % lanes.
   std::uint32_t groups_per_broker = 4;
+
+  /// A lane is two strands, if it has the streams for that. They part only while its relay is gone.
+  /// Stream s is in strand s % strands(), and strand t in lane t % lanes.
+  std::uint32_t strands() const { return 2 * lanes <= std::min(streams, 64u) ? 2 * lanes : lanes; }
 
   /// What suits a cluster of this size.
   static Shape suggested(std::uint32_t brokers, std::uint32_t sites);

@@ -10,7 +10,7 @@ constexpr std::size_t kMostTimedFences = 1024;
 }
 
 Intake::Intake(Switchboard& board, Consumer& consumer) : Intake(board, consumer, 0) {
-  want(~flow::LaneSet{0} >> (flow::kMostLanes - board.context.roster.shape.lanes));
+  want(~flow::StrandSet{0} >> (flow::kMostStrands - board.context.roster.shape.strands()));
 }
 
 Intake::Intake(Switchboard& board, Consumer& consumer, std::uint32_t tier)
@@ -24,11 +24,11 @@ std::uint32_t Intake::parent_tier() const {
   return is_edge() ? board_.context.layout.relay_tiers(board_.context.self) : relay_tier_ - 1;
 }
 
-void Intake::want(flow::LaneSet lanes) {
-  lanes_ = lanes;
-  uplinks_.want(lanes, parent_tier());
+void Intake::want(flow::StrandSet strands) {
+  strands_ = strands;
+  uplinks_.want(strands, parent_tier());
   for (flow::Stream stream = 0; stream < taps_.size(); ++stream) {
-    if (!(flow::lane_of(stream, board_.context.roster.shape.lanes) & lanes))
+    if (!(flow::strand_of(stream, board_.context.roster.shape.strands()) & strands))
       taps_[stream].reset();
     else if (!taps_[stream])
       taps_[stream] = std::make_unique<Tap>(board_, stream, *summary_, uplinks_, consumer_);
@@ -65,7 +65,7 @@ void Intake::narrow() {
 
 void Intake::push(std::uint64_t pulled, std::uint64_t wanted) {
   Context& context = board_.context;
-  if (context.chores && is_edge()) want(lanes_);  // The site may have grown a tier.
+  if (context.chores && is_edge()) want(strands_);  // The site may have grown a tier.
   narrowing_.observe(pulled, wanted);
   narrow();
   time_fences();

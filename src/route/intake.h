@@ -10,12 +10,12 @@ namespace weir {
 /// The upstream side of an edge or a relay: a summary of what it wants, the flows that bring it, and fences.
 class Intake {
  public:
-  /// An edge's: every lane, from the nearest tier of relays.
+  /// An edge's: every strand, from the nearest tier of relays.
   Intake(Switchboard& board, Consumer& consumer);
-  /// A relay's: no lanes yet, from the tier above its own.
+  /// A relay's: no strands yet, from the tier above its own.
   Intake(Switchboard& board, Consumer& consumer, std::uint32_t tier);
 
-  void want(flow::LaneSet lanes);
+  void want(flow::StrandSet strands);
   void pause(bool is_paused) { uplinks_.pause(is_paused); }
 
   Summary& summary() { return *summary_; }
@@ -53,7 +53,7 @@ class Intake {
   Consumer& consumer_;
   const std::uint32_t relay_tier_;  ///< Zero at an edge.
   const std::unique_ptr<Summary> summary_;
-  flow::LaneSet lanes_ = 0;
+  flow::StrandSet strands_ = 0;
   Taps taps_;
   Uplinks uplinks_{board_, *summary_, taps_};
   std::uint32_t roster_size_ = 0;

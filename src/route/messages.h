@@ -16,10 +16,10 @@ using Stream = std::uint32_t;
 /// A child numbers its fences 1, 2, 3... A later one stands for all before it.
 using FenceNumber = std::uint64_t;
 
-/// A bit for each lane.
-using LaneSet = std::uint64_t;
-inline constexpr std::uint32_t kMostLanes = 64;
-inline LaneSet lane_of(Stream stream, std::uint32_t lanes) { return LaneSet{1} << stream % lanes; }
+/// A bit for each strand (see Shape).
+using StrandSet = std::uint64_t;
+inline constexpr std::uint32_t kMostStrands = 64;
+inline StrandSet strand_of(Stream stream, std::uint32_t strands) { return StrandSet{1} << stream % strands; }
 
 /// How many batches of a replay may be on their way at once.
 inline constexpr std::uint32_t kReplayWindow = 8;
@@ -30,7 +30,7 @@ struct Attach {
   static constexpr auto kType = PeerType::attach;
   Id flow;
   std::uint32_t tier;  ///< Zero for a stream's primary, otherwise the tier of relay.
-  // The rest is for a primary only. A relay has no log, and is told what to carry by Lanes.
+  // The rest is for a primary only. A relay has no log, and is told what to carry by Strands.
   Stream stream;
   Position from;   ///< Zero: from the first fence's marker.
   Position until;  ///< If not zero this is a replay, which ends there.
@@ -52,11 +52,11 @@ struct Pause {
   bool is_paused;
 };
 
-/// What a relay is to carry from now on. A lane that is new starts at the next fence's marker.
-struct Lanes {
-  static constexpr auto kType = PeerType::lanes;
+/// What a relay is to carry from now on. A strand that is new starts at the next fence's marker.
+struct Strands {
+  static constexpr auto kType = PeerType::strands;
   Id flow;
-  LaneSet lanes;
+  StrandSet strands;
 };
 
 /// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put the term.

@@ -23,8 +23,8 @@ void Parent::handle_deferred() {
     // None may use up our memory by sending faster than we index.
     for (Bytes frame; (entry_budget_ > 0 || frames.size() > settings.link_backlog_bytes) &&
                       wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
-      wire::dispatch<Entries, Fence, Steered, More, Floors, Lanes>(frame,
-                                                                   [&](const auto& read) { handle(*child, read); });
+      wire::dispatch<Entries, Fence, Steered, More, Floors, Strands>(frame,
+                                                                     [&](const auto& read) { handle(*child, read); });
     child->deferred_bytes_handled += child->deferred.size() - frames.size();
     frames.empty() ? child->deferred.release() : child->deferred.consume(child->deferred.size() - frames.size());
     context_.wake_at(context_.now);

@@ -16,7 +16,7 @@ class Parent {
   virtual void on(Child& child, const flow::Floors& floors) = 0;
   virtual void on(Child&, const flow::Steered&) {}
   virtual void on(Child&, const flow::More&) {}
-  virtual void on(Child&, const flow::Lanes&) {}
+  virtual void on(Child&, const flow::Strands&) {}
   virtual void on(Child&, const flow::Pause&) {}
 
   /// Returns false if the message is for a flow that this parent does not have.

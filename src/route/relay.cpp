@@ -33,21 +33,21 @@ void Relay::on(Child&, const flow::Floors& floors) {
   for (const flow::Floor& floor : floors.floors) intake_.add_floor(floor);
 }
 
-void Relay::on(Child& asking, const flow::Lanes& lanes) {
+void Relay::on(Child& asking, const flow::Strands& strands) {
   Subscriber& child = static_cast<Subscriber&>(asking);
-  child.lanes = lanes.lanes;
+  child.strands = strands.strands;
   for (flow::Stream stream = 0; stream < child.streams.size(); ++stream)
-    if (!(child.lanes & lane_of(stream))) child.streams[stream] = {};
-  want_lanes();
+    if (!(child.strands & strand_of(stream))) child.streams[stream] = {};
+  want_strands();
 }
 
-void Relay::want_lanes() {
-  flow::LaneSet lanes = 0;
-  for_each_child([&](const Subscriber& child) { lanes |= child.lanes; });
-  // A lane that comes back starts further on, and must not be joined to what is left of it from before.
+void Relay::want_strands() {
+  flow::StrandSet strands = 0;
+  for_each_child([&](const Subscriber& child) { strands |= child.strands; });
+  // A strand that comes back starts further on, and must not be joined to what is left of it from before.
   for (flow::Stream stream = 0; stream < gathered_.size(); ++stream)
-    if (!(lanes & lane_of(stream))) gathered_[stream] = {};
-  intake_.want(lanes & ~flow::LaneSet{0} >> (flow::kMostLanes - context_.roster.shape.lanes));
+    if (!(strands & strand_of(stream))) gathered_[stream] = {};
+  intake_.want(strands & ~flow::StrandSet{0} >> (flow::kMostStrands - context_.roster.shape.strands()));
 }
 
 /// It stays so until the link has half drained: every gap costs the child a round trip, so one long is better than
@@ -64,8 +64,9 @@ bool Relay::is_congested(Subscriber& child) const {
 void Relay::push_back() {
   std::size_t children = 0, backed_up = 0, nearly_skipped = 0;
   for_each_child([&](const Subscriber& child) {
-    const bool is_backed_up = child.lanes != 0 && peers_.backlog(child.link) > context_.settings.link_backlog_bytes / 4;
-    children += child.lanes != 0;
+    const bool is_backed_up =
+        child.strands != 0 && peers_.backlog(child.link) > context_.settings.link_backlog_bytes / 4;
+    children += child.strands != 0;
     backed_up += is_backed_up;
     nearly_skipped += is_backed_up && !child.is_skipped;
   });
@@ -109,7 +110,7 @@ void Relay::hand_out(Gathered& gathered) {
 
   for_each_child([&](Subscriber& child) {
     Progress& progress = child.streams[batch.stream];
-    if (!(child.lanes & lane_of(batch.stream))) return;
+    if (!(child.strands & strand_of(batch.stream))) return;
     const bool was_started = progress.from != 0;
     for (const Child::Waiting& waiting : child.waiting) {
       if (waiting.condition > batch.marker) break;
@@ -160,7 +161,7 @@ void Relay::beat() {
 void Relay::work() {
   audience_.work();
   handle_deferred();
-  if (context_.chores) want_lanes();
+  if (context_.chores) want_strands();
   intake_.pull();
   if (context_.chores || context_.due(next_beat_)) beat();
   reruns_.work();

@@ -20,8 +20,8 @@ class Relay : public Parent, private Consumer {
   void on(Link from, const flow::Attach& attach) override;
   void on(Child& child, const flow::Fence& fence) override;
   void on(Child& child, const flow::Floors& floors) override;
-  void on(Child& child, const flow::Lanes& lanes) override;
-  flow::LaneSet lanes_of(const Child& child) const { return static_cast<const Subscriber&>(child).lanes; }
+  void on(Child& child, const flow::Strands& strands) override;
+  flow::StrandSet strands_of(const Child& child) const { return static_cast<const Subscriber&>(child).strands; }
   void work();
 
  private:
@@ -34,7 +34,7 @@ class Relay : public Parent, private Consumer {
     bool has_news = false;
   };
   struct Subscriber : Child {
-    flow::LaneSet lanes = 0;
+    flow::StrandSet strands = 0;
     bool is_skipped = false, was_sent_events = false;
     std::vector<Progress> streams;
   };
@@ -56,8 +56,10 @@ class Relay : public Parent, private Consumer {
   template <class Visit>
   void for_each_child(Visit&& visit);
 
-  flow::LaneSet lane_of(flow::Stream stream) const { return flow::lane_of(stream, context_.roster.shape.lanes); }
-  void want_lanes();
+  flow::StrandSet strand_of(flow::Stream stream) const {
+    return flow::strand_of(stream, context_.roster.shape.strands());
+  }
+  void want_strands();
   Intake intake_;
   Audience audience_;
   std::vector<Gathered> gathered_ = std::vector<Gathered>(context_.roster.shape.streams);

@@ -18,7 +18,7 @@ class RelayTest : public testing::Test, protected TestBroker {
     relay.on(self, flow::Attach{kChild, 1});
   }
 
-  void carry(flow::LaneSet lanes) { relay.receive(self, flow::Lanes{kChild, lanes}); }
+  void carry(flow::StrandSet strands) { relay.receive(self, flow::Strands{kChild, strands}); }
   void take_turn() { context.now += 10ms, relay.work(); }
 
   /// As the primary would, for the relay's latest flow, and for every fence.

@@ -13,15 +13,17 @@ Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position 
     : ChildEnd(board), stream_(stream), until_(until), received_(from) {}
 
 Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Parents& parents,
-               std::function<const Summary&()> summary)
+               std::function<const Summary&()> summary, bool is_lone)
     : ChildEnd(board),
       stream_(stream),
       until_(until),
       received_(from),
       parents_(&parents),
+      is_lone_(is_lone),
       summary_(std::move(summary)) {}
 
 bool Replay::is_worth_describing() const {
+  if (is_lone_) return true;
   return summary_ && count_of(until_) > count_of(received_) + kLogEntriesInShortRange &&
          summary_().entries() * kBytesInAnEntry <= board_.context.settings.chunk_bytes;
 }
@@ -75,9 +77,10 @@ std::optional<flow::KeptBatch> Replay::take() {
 }
 
 std::optional<flow::KeptBatch> Replay::next() {
-  if (!arrived_.empty() && board_.replay_budget <= 0) return board_.context.wake_at(board_.context.now), std::nullopt;
+  if (!arrived_.empty() && board_.replay_allowance.is_spent())
+    return board_.context.wake_at(board_.context.now), std::nullopt;
   std::optional<flow::KeptBatch> batch = take();
-  if (batch) board_.replay_budget -= batch->events.size() + 1;
+  if (batch) board_.replay_allowance.spend(batch->events.size() + 1);
   return batch;
 }
 

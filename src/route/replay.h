@@ -27,9 +27,10 @@ class Replay : public ChildEnd {
   /// Of every event.
   Replay(Switchboard& board, flow::Stream stream, Position from, Position until);
   /// Of at least the events that are covered both by `summary`, which is asked for only if it is needed, and by all
-  /// that `parents` have been fenced for.
+  /// that `parents` have been fenced for. One that `is_lone` expects no other edge to want the range, so a relay has no
+  /// work to share, and a far larger summary is worth sending to the primary.
   Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Parents& parents,
-         std::function<const Summary&()> summary);
+         std::function<const Summary&()> summary, bool is_lone = false);
 
   /// The next batch, if there is one and this turn has time for it.
   std::optional<flow::KeptBatch> next();
@@ -49,6 +50,7 @@ class Replay : public ChildEnd {
   const Position until_;
   Position received_;
   const Parents* const parents_ = nullptr;
+  const bool is_lone_ = false;
   const std::function<const Summary&()> summary_;
   std::deque<flow::KeptBatch> arrived_;
   /// How many more batches may come unfiltered before the summary is sent after all. Zero if it will not be.

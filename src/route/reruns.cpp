@@ -4,8 +4,8 @@
 
 namespace weir {
 namespace {
-/// How many bytes can be gone through for one child in the time that one takes to match.
-constexpr std::ptrdiff_t kCopiesForEachMatch = 16;
+/// How many bytes can be unpacked or copied in the time that one takes to match.
+constexpr std::ptrdiff_t kCopiesForEachMatch = 8;
 }  // namespace
 
 void Reruns::on(Link from, const flow::Rerun& request) {
@@ -56,7 +56,7 @@ void Reruns::work() {
   ++round_;
   viewers_.remove_if([&](Viewer& viewer) { return !follow_child(viewer); });
   put_in_order();
-  budget_ = context.settings.chunk_bytes;
+  budget_ = board_.replay_allowance.bytes();
   for (Viewer& viewer : viewers_)
     if (viewer.first_round) advance(viewer);
   viewers_.remove_if([](const Viewer& viewer) { return viewer.sent >= viewer.request.until; });
@@ -65,22 +65,34 @@ void Reruns::work() {
 
 void Reruns::advance(Viewer& viewer) {
   const flow::Rerun& request = viewer.request;
-  const std::size_t chunk = board_.context.settings.chunk_bytes;
   Reel& reel = reels_.try_emplace(request.stream, board_, request.stream).first->second;
-  while (budget_ > 0 && viewer.credit > 0 && viewer.cursor < request.until) {
+  while (budget_ > 0 && viewer.wants_more()) {
     Reel::Stretch* const stretch = reel.after(viewer.cursor, request.until);
     if (!stretch) break;
-    const bool lost = stretch->head.lost;
-    if (lost && viewer.sent != viewer.cursor) send(viewer);
     events_.clear();
     events_.add(stretch->get());
+    budget_ -= 1 + stretch->events.size() / kCopiesForEachMatch;
     if (stretch->picked_in_round < viewer.first_round) pick(*stretch);
-    copy(*stretch, viewer);
-    // Each batch spends a round trip's credit, so a sparse replay goes on until it has something to show.
-    if (lost || viewer.cursor == request.until || viewer.events.size() >= chunk / 2 ||
-        viewer.scanned_bytes >= 8 * chunk)
-      send(viewer, lost);
+    // Unpacking a stretch costs more than one child's share of it, so all who are at this place get theirs now.
+    for (Viewer& other : viewers_)
+      if (other.can_take(*stretch)) serve(*stretch, other);
   }
+}
+
+bool Reruns::Viewer::can_take(const Reel::Stretch& stretch) const {
+  return wants_more() && request.stream == stretch.head.stream && stretch.head.from <= cursor &&
+         cursor < stretch.head.to && first_round != 0 && first_round <= stretch.picked_in_round;
+}
+
+void Reruns::serve(const Reel::Stretch& stretch, Viewer& viewer) {
+  const std::size_t chunk = board_.context.settings.chunk_bytes;
+  const bool lost = stretch.head.lost;
+  if (lost && viewer.sent != viewer.cursor) send(viewer);
+  copy(stretch, viewer);
+  // Each batch spends a round trip's credit, so a sparse replay goes on until it has something to show.
+  if (lost || viewer.cursor == viewer.request.until || viewer.events.size() >= chunk / 2 ||
+      viewer.scanned_bytes >= 8 * chunk)
+    send(viewer, lost);
 }
 
 void Reruns::pick(Reel::Stretch& stretch) {
@@ -99,6 +111,7 @@ void Reruns::pick(Reel::Stretch& stretch) {
 
 void Reruns::copy(const Reel::Stretch& stretch, Viewer& viewer) {
   const Position to = std::min(stretch.head.to, viewer.request.until);
+  const std::size_t had = viewer.events.size();
   for (const std::uint32_t pick : stretch.picks[viewer.slot]) {
     const flow::Event event = events_[pick];
     if (event.position <= viewer.cursor || event.position > to) continue;
@@ -107,7 +120,7 @@ void Reruns::copy(const Reel::Stretch& stretch, Viewer& viewer) {
   }
   viewer.cursor = to;
   viewer.scanned_bytes += stretch.events.size();
-  budget_ -= 1 + stretch.events.size() / kCopiesForEachMatch;
+  budget_ -= (viewer.events.size() - had) / kCopiesForEachMatch;
 }
 
 void Reruns::send(Viewer& viewer, bool lost) {

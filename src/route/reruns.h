@@ -34,6 +34,9 @@ class Reruns {
     std::uint32_t credit = flow::kReplayWindow;
     std::size_t scanned_bytes = 0;
     flow::EventWriter events;
+
+    bool wants_more() const { return credit > 0 && cursor < request.until; }
+    bool can_take(const Reel::Stretch& stretch) const;
   };
 
   std::list<Viewer>::iterator find(Link from, flow::Id flow);
@@ -41,6 +44,7 @@ class Reruns {
   bool follow_child(Viewer& viewer);
   void put_in_order();
   void advance(Viewer& viewer);
+  void serve(const Reel::Stretch& stretch, Viewer& viewer);
   void pick(Reel::Stretch& stretch);
   void copy(const Reel::Stretch& stretch, Viewer& viewer);
   void send(Viewer& viewer, bool lost = false);

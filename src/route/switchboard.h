@@ -5,6 +5,7 @@
 #include "cluster/peers.h"
 #include "cluster/placements.h"
 #include "route/messages.h"
+#include "route/replay_allowance.h"
 
 namespace weir {
 
@@ -18,8 +19,7 @@ struct Switchboard {
 
   boost::unordered_flat_map<flow::Id, ChildEnd*> ends;
   flow::Id last_flow = 0;
-  /// Bytes of replay that may still be handled in this turn, so that catching up never holds up live events for long.
-  std::int64_t replay_budget = 0;
+  ReplayAllowance replay_allowance{context.settings.chunk_bytes};
 
   /// A malformed batch costs its link. Each flow on that then starts again from its cursor, so nothing is lost.
   void receive(Link from, const flow::Batch& batch);

@@ -8,6 +8,7 @@ namespace weir {
 
 void Uplink::on(const flow::Batch& batch) {
   if (batch.stream >= taps_.size()) return board_.peers.cut(link(), "it sent a foreign batch");
+  board_.replay_allowance.on_live(batch.events.size());
   if (carries(batch.stream) && taps_[batch.stream]) taps_[batch.stream]->on(batch, covered_by(batch));
 }
 
@@ -61,6 +62,7 @@ bool StreamUplink::tend() {
   attach(primary, 0, stream_, taps_[stream_]->cursor(), 0);
   forget_summary();
   describing_.reset();
+  attached_at_ = board_.context.now;
   is_paused_ = false;
   return true;
 }
@@ -80,6 +82,8 @@ void StreamUplink::on(const flow::Advertisement& advertisement) {
 void StreamUplink::describe_slice() {
   if (!describing_) return;
   const Summary::EntryId first = describing_->next;
+  // A new flow means that something has failed, and both ends have replays to give. A large summary can wait for those.
+  if (first > 0 && board_.context.now - attached_at_ < board_.context.settings.silence) return;
   describing_->next += board_.context.settings.chunk_bytes / 128 + 1;
   const bool has_more = summary_.inspect(first, describing_->next, std::bind_front(&StreamUplink::send_entry, this));
   flush();
@@ -98,7 +102,7 @@ RelayUplink::RelayUplink(Switchboard& board, const Summary& summary, const Taps&
 }
 
 bool RelayUplink::carries(flow::Stream stream) const {
-  return (lanes_ | leaving_ | left_) & flow::lane_of(stream, board_.context.roster.shape.lanes);
+  return (strands_ | leaving_ | left_) & flow::strand_of(stream, board_.context.roster.shape.strands());
 }
 
 void RelayUplink::fence(flow::FenceNumber number, std::uint32_t roster_size) {
@@ -110,14 +114,14 @@ void RelayUplink::on(const flow::Batch& batch) {
   Uplink::on(batch);
 }
 
-void RelayUplink::take(flow::LaneSet lanes) {
-  lanes_ |= lanes;
-  send_lanes();
+void RelayUplink::take(flow::StrandSet strands) {
+  strands_ |= strands;
+  send_strands();
 }
 
-void RelayUplink::hand_on(flow::LaneSet lanes) {
-  leaving_ |= lanes_ & lanes;
-  lanes_ &= ~lanes;
+void RelayUplink::hand_on(flow::StrandSet strands) {
+  leaving_ |= strands_ & strands;
+  strands_ &= ~strands;
 }
 
 void RelayUplink::send_entries(Bytes changes) {
@@ -128,7 +132,7 @@ void RelayUplink::send_entries(Bytes changes) {
 
 void RelayUplink::do_chores() {
   board_.peers.reach(link().peer);
-  if (std::exchange(left_, std::exchange(leaving_, 0))) send_lanes();
+  if (std::exchange(left_, std::exchange(leaving_, 0))) send_strands();
   // A fixed amount more than has been added, so that it ends however fast the summary changes.
   std::ptrdiff_t quota = std::exchange(newly_unsent_bytes_, 0) + board_.context.settings.chunk_bytes / 4;
   for (; quota > 0 && !unsent_.empty(); unsent_.pop_front()) {

@@ -68,10 +68,11 @@ class StreamUplink final : public Uplink {
 
   const flow::Stream stream_;
   std::optional<Describing> describing_;
+  Instant attached_at_;
   bool is_paused_ = false;
 };
 
-/// From one relay, for any number of lanes. They share one copy of the summary there.
+/// From one relay, for any number of strands. They share one copy of the summary there.
 class RelayUplink final : public Uplink {
  public:
   /// A summary sent `gently` takes seconds, and costs a relay little even if all its children send theirs at once.
@@ -82,15 +83,15 @@ class RelayUplink final : public Uplink {
   void fence(flow::FenceNumber number, std::uint32_t roster_size) override;
   void on(const flow::Batch& batch) override;
 
-  /// Whether the whole summary is on its way, so that the relay can be given lanes.
+  /// Whether the whole summary is on its way, so that the relay can be given strands.
   bool is_ready() const { return unsent_.empty(); }
   bool has_delivered() const { return has_delivered_; }
-  flow::LaneSet lanes() const { return lanes_; }
-  bool is_unused() const { return !(lanes_ | leaving_ | left_); }
+  flow::StrandSet strands() const { return strands_; }
+  bool is_unused() const { return !(strands_ | leaving_ | left_); }
 
-  void take(flow::LaneSet lanes);
+  void take(flow::StrandSet strands);
   /// They keep coming for a moment, while another relay gets going.
-  void hand_on(flow::LaneSet lanes);
+  void hand_on(flow::StrandSet strands);
   void do_chores();
 
  private:
@@ -98,9 +99,9 @@ class RelayUplink final : public Uplink {
     return std::exchange(markers_[batch.stream], batch.marker);
   }
   void send_entries(Bytes changes) override;
-  void send_lanes() { send(flow::Lanes{id(), lanes_ | leaving_ | left_}); }
+  void send_strands() { send(flow::Strands{id(), strands_ | leaving_ | left_}); }
 
-  flow::LaneSet lanes_ = 0, leaving_ = 0, left_ = 0;
+  flow::StrandSet strands_ = 0, leaving_ = 0, left_ = 0;
   bool has_delivered_ = false, is_gentle_;
   std::vector<flow::FenceNumber> markers_ = std::vector<flow::FenceNumber>(taps_.size());  ///< The last, by stream.
   std::deque<std::string> unsent_;

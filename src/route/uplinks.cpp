@@ -4,15 +4,16 @@
 
 namespace weir {
 
-void Uplinks::want(flow::LaneSet lanes, std::uint32_t tier) {
+void Uplinks::want(flow::StrandSet strands, std::uint32_t tier) {
   const Shape& shape = board_.context.roster.shape;
-  const flow::LaneSet added = lanes & ~lanes_;
-  lanes_ = lanes;
+  const flow::StrandSet added = strands & ~strands_;
+  strands_ = strands;
   if (std::exchange(tier_, tier) != tier) relays_.clear();
-  for (const auto& relay : relays_) relay->hand_on(~lanes);
-  std::erase_if(streams_, [&](const auto& uplink) { return !(flow::lane_of(uplink->stream(), shape.lanes) & lanes); });
+  for (const auto& relay : relays_) relay->hand_on(~strands);
+  std::erase_if(streams_,
+                [&](const auto& uplink) { return !(flow::strand_of(uplink->stream(), shape.strands()) & strands); });
   for (flow::Stream stream = 0; tier == 0 && stream < shape.streams; ++stream)
-    if (flow::lane_of(stream, shape.lanes) & added)
+    if (flow::strand_of(stream, shape.strands()) & added)
       streams_.push_back(std::make_unique<StreamUplink>(board_, summary_, taps_, stream));
 }
 
@@ -22,15 +23,15 @@ bool Uplinks::tend() {
   return tier_ == 0 ? needs_fence : tend_relays();
 }
 
-flow::LaneSet Uplinks::served() const {
-  flow::LaneSet lanes = 0;
-  for (const auto& relay : relays_) lanes |= relay->is_attached() ? relay->lanes() : 0;
-  return lanes;
+flow::StrandSet Uplinks::served() const {
+  flow::StrandSet strands = 0;
+  for (const auto& relay : relays_) strands |= relay->is_attached() ? relay->strands() : 0;
+  return strands;
 }
 
 bool Uplinks::are_attached() const {
   return tier_ == 0 ? std::ranges::all_of(streams_, [](const auto& uplink) { return uplink->is_attached(); })
-                    : served() == lanes_;
+                    : served() == strands_;
 }
 
 void Uplinks::pause(bool is_paused) {
@@ -44,7 +45,7 @@ void Uplinks::describe_slices() {
 }
 
 const ChildEnd* Uplinks::relay_of(flow::Stream stream) const {
-  const RelayUplink* relay = serving(stream % board_.context.roster.shape.lanes);
+  const RelayUplink* relay = serving(stream % board_.context.roster.shape.strands());
   return relay && relay->is_attached() ? relay : nullptr;
 }
 
@@ -56,20 +57,20 @@ bool Uplinks::tend_relays() {
     for (const auto& relay : relays_) relay->do_chores();
   bool has_moved = false;
   std::vector<const RelayUplink*> awaited;
-  for (std::uint32_t lane = 0; lane < context.roster.shape.lanes; ++lane)
-    if (lanes_ >> lane & 1) has_moved |= tend_lane(lane, awaited);
+  for (std::uint32_t strand = 0; strand < context.roster.shape.strands(); ++strand)
+    if (strands_ >> strand & 1) has_moved |= tend_strand(strand, awaited);
   std::erase_if(relays_,
                 [&](const auto& relay) { return relay->is_unused() && !std::ranges::count(awaited, relay.get()); });
   return has_moved;
 }
 
-bool Uplinks::tend_lane(std::uint32_t lane, std::vector<const RelayUplink*>& awaited) {
-  RelayUplink* const current = serving(lane);
+bool Uplinks::tend_strand(std::uint32_t strand, std::vector<const RelayUplink*>& awaited) {
+  RelayUplink* const current = serving(strand);
   // A small summary is simply sent.
   const bool is_large = summary_.entries() * 128 > board_.context.settings.chunk_bytes;
-  RelayUplink* next = current || !is_large ? current : lender(lane);
+  RelayUplink* next = current || !is_large ? current : lender(strand);
 
-  if (const Link best = best_relay(lane, current)) {
+  if (const Link best = best_relay(strand, current)) {
     auto found = std::ranges::find(relays_, best, [](const auto& relay) { return relay->link(); });
     if (found == relays_.end())
       found =
@@ -80,19 +81,19 @@ bool Uplinks::tend_lane(std::uint32_t lane, std::vector<const RelayUplink*>& awa
       awaited.push_back(found->get());
   }
   if (next == current) return false;
-  if (current) current->hand_on(flow::LaneSet{1} << lane);
+  if (current) current->hand_on(flow::StrandSet{1} << strand);
   if (summary_.members() > 0)
-    board_.context.notice(next->lanes() && !current ? "lane_borrowed" : "relay_changed",
+    board_.context.notice(next->strands() && !current ? "lane_borrowed" : "relay_changed",
                           board_.context.name_of(next->link().peer));
-  next->take(flow::LaneSet{1} << lane);
+  next->take(flow::StrandSet{1} << strand);
   return true;
 }
 
 /// The first on the list that is not known to be down. A relay that works is left only for one that has been up a
 /// while.
-Link Uplinks::best_relay(std::uint32_t lane, const RelayUplink* current) {
+Link Uplinks::best_relay(std::uint32_t strand, const RelayUplink* current) {
   Context& context = board_.context;
-  for (const BrokerId relay : context.layout.relays(context.self, lane, tier_)) {
+  for (const BrokerId relay : context.layout.relays(context.self, strand % context.roster.shape.lanes, tier_)) {
     const Link link = board_.peers.reach(relay);
     if (link && (!current || summary_.members() == 0 || board_.peers.is_steady(relay))) return link;
     if (link && std::ranges::count(relays_, link, [](const auto& uplink) { return uplink->link(); })) return link;
@@ -101,16 +102,18 @@ Link Uplinks::best_relay(std::uint32_t lane, const RelayUplink* current) {
   return {};
 }
 
-RelayUplink* Uplinks::serving(std::uint32_t lane) const {
-  const auto found = std::ranges::find_if(relays_, [&](const auto& relay) { return relay->lanes() >> lane & 1; });
+RelayUplink* Uplinks::serving(std::uint32_t strand) const {
+  const auto found = std::ranges::find_if(relays_, [&](const auto& relay) { return relay->strands() >> strand & 1; });
   return found == relays_.end() ? nullptr : found->get();
 }
 
-/// All of a relay's children choose alike, so that the lane still crosses to the site only once.
-RelayUplink* Uplinks::lender(std::uint32_t lane) const {
+/// All of a relay's children choose alike, so that the strand still crosses to the site only once.
+RelayUplink* Uplinks::lender(std::uint32_t strand) const {
   const std::uint32_t lanes = board_.context.roster.shape.lanes;
-  for (std::uint32_t step = 1; step < lanes; ++step)
-    if (RelayUplink* relay = serving((lane + step) % lanes); relay && relay->has_delivered()) return relay;
+  for (std::uint32_t step = 0; step + 1 < lanes; ++step) {
+    const std::uint32_t lane = (strand + 1 + (strand / lanes + step) % (lanes - 1)) % lanes;
+    if (RelayUplink* relay = serving(lane); relay && relay->has_delivered()) return relay;
+  }
   return nullptr;
 }
 

@@ -1,5 +1,7 @@
 #include "session/catch_up.h"
 
+#include "session/group.h"
+
 namespace weir {
 namespace {
 
@@ -10,10 +12,13 @@ constexpr std::ptrdiff_t kCohortsOfEachKind = 2;
 constexpr std::uint64_t kFarEntries = 4096;
 /// For more filters than this, the edge's own summary is about as tight, and costs nothing to make.
 constexpr std::size_t kMostFiltersToSummarise = 1500;
+/// Limits within which describing a lone cohort to every primary costs less than fetching the whole feed.
+constexpr std::size_t kMostLoneFilters = 25'000;
+constexpr std::uint64_t kLeastLoneEntries = 256;
 
-bool is_far(const Positions& sent, const Positions& now) {
+bool is_behind_by(std::uint64_t entries, const Positions& sent, const Positions& now) {
   for (std::size_t stream = 0; stream < now.size(); ++stream)
-    if (count_of(now[stream]) > count_of(sent[stream]) + kFarEntries) return true;
+    if (count_of(now[stream]) > count_of(sent[stream]) + entries) return true;
   return false;
 }
 
@@ -53,7 +58,8 @@ void CatchUp::start(const Cut& now) {
 
 void CatchUp::start(const Cut& now, bool far) {
   const auto stays = [&](const SessionRef& session) {
-    return session->window || !listener_.has_room(*session->line) || is_far(*session->sent, *now) != far;
+    return session->window || !listener_.has_room(*session->line) ||
+           is_behind_by(kFarEntries, *session->sent, *now) != far;
   };
   const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), stays);
   if (going == waiting_.end()) return;
@@ -71,8 +77,21 @@ void CatchUp::start(const Cut& now, bool far) {
     member->state = State::catching_up;
     member->replayed = &cohort.cursor;
   }
+  cohort.is_lone = is_lone(cohort, *now);
   board_.context.notice("catch_up_started", std::to_string(cohort.members.size()) + " sessions");
   board_.context.wake_at(board_.context.now);
+}
+
+/// Sessions that have come from a broker that failed, to one that did not. Only its few heirs want that range.
+bool CatchUp::is_lone(const Cohort& cohort, const Positions& now) const {
+  const Context& context = board_.context;
+  std::size_t filters = 0;
+  for (const SessionRef& member : cohort.members) {
+    if (context.layout.home_of(member->group->id()) == context.self) return false;
+    filters += member->record().selectors.size();
+  }
+  return context.now - context.started > context.settings.settle && filters <= kMostLoneFilters &&
+         is_behind_by(kLeastLoneEntries, cohort.cursor, now);
 }
 
 const Summary& CatchUp::summary_of(Cohort& cohort) {
@@ -81,7 +100,7 @@ const Summary& CatchUp::summary_of(Cohort& cohort) {
   std::size_t filters = 0;
   for (const SessionRef& member : cohort.members)
     if (cohort.has(member)) filters += records.emplace_back(&member->record())->selectors.size();
-  if (filters > kMostFiltersToSummarise) return intake_.summary();
+  if (!cohort.is_lone && filters > kMostFiltersToSummarise) return intake_.summary();
   cohort.summary = make_summary(board_.context.settings.summary_policy);
   for (const Registry::Session* record : records)
     for (const auto& [id, selector] : record->selectors)
@@ -106,8 +125,9 @@ bool CatchUp::read_log(Cohort& cohort, flow::Stream stream) {
       // This comes round again if the recording has had to let go of its beginning meanwhile.
       const Position until = std::max(cohort.joined[stream], recording_.start(stream, intake_.cursor(stream)));
       if (cohort.cursor[stream] >= until) return true;
-      replay = std::make_unique<Replay>(board_, stream, cohort.cursor[stream], until, intake_.uplinks(),
-                                        [this, &cohort]() -> const Summary& { return summary_of(cohort); });
+      replay = std::make_unique<Replay>(
+          board_, stream, cohort.cursor[stream], until, intake_.uplinks(),
+          [this, &cohort]() -> const Summary& { return summary_of(cohort); }, cohort.is_lone);
     }
     while (const auto batch = replay->next()) deliver(cohort, batch->get());
     if (!replay->is_done()) return false;

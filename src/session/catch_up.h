@@ -48,12 +48,14 @@ class CatchUp {
     /// or else the streams that are quickest to hand could fill a slow reader for ever.
     Cut landmark;
     Instant last_delivery;
+    bool is_lone = false;
 
     bool waits_on(flow::Stream stream) const { return landmark && cursor[stream] >= (*landmark)[stream]; }
     bool has(const SessionRef& session) const { return session->replayed == &cursor; }
   };
 
   void start(const Cut& now, bool far);
+  bool is_lone(const Cohort& cohort, const Positions& now) const;
   const Summary& summary_of(Cohort& cohort);
   /// Returns true when the cohort is finished with.
   bool advance(Cohort& cohort);

@@ -51,7 +51,8 @@ void Outlet::place_markers(Reading& child) {
 
 bool Outlet::can_take(const Reading& child) const {
   // A replay is paced by its reader, and the rest by how fast the link drains.
-  if (child.until) return child.credit > 0;
+  const bool is_being_described = !child.steered && (child.entry_count > 0 || !child.deferred.empty());
+  if (child.until) return child.credit > 0 && !is_being_described;
   return !child.is_paused && peers_.backlog(child.link) < context_.settings.link_backlog_bytes / 4;
 }
 

@@ -33,7 +33,7 @@ enum class PeerType : std::uint8_t {
   more,
   floors,
   detach,
-  lanes,
+  strands,
   rerun,
   pause,
   // route/messages.h, from parent to child
