@@ -34,19 +34,26 @@ Bytes Chain::body(const Entry& entry) {
 }
 
 std::uint64_t Chain::bytes() const {
-  std::uint64_t sum = snapshot_.length;
+  std::uint64_t sum = snapshot_bytes_;
   for (auto entry = after(trimmed_); entry != end(); ++entry) sum += entry->location.length;
   return sum;
 }
 
-Bytes Chain::stored_snapshot() { return snapshot_.segment ? journal_.read(snapshot_, scratch_) : Bytes{}; }
+std::string Chain::stored_snapshot() {
+  std::string state;
+  const std::size_t parts = snapshot_.size() - (snapshot_.size() > 1);
+  for (std::size_t part = 0; part < parts; ++part) state += journal_.read(snapshot_[part], scratch_);
+  return state;
+}
 
 void Chain::restore(const Record& record, Location location) {
   note_saved(record.saved);
   Entry entry{record.previous, record.position, location};
-  if (record.kind == Record::Kind::snapshot) {
+  if (record.kind == Record::Kind::draft_part || record.kind == Record::Kind::draft_end) {
+    restore_draft(record, location);
+  } else if (record.kind == Record::Kind::snapshot) {
     trim(record.previous);
-    adopt_snapshot(record.position, location);
+    adopt_snapshot(record.position, {location});
   } else if (record.kind == Record::Kind::entry && record.previous == head_) {
     head_ = record.position;
     run_.push_back(std::move(entry));
@@ -57,6 +64,26 @@ void Chain::restore(const Record& record, Location location) {
   } else {
     set_aside(std::move(entry));
   }
+}
+
+/// A draft may have lost parts, to damage or because it was obsolete. Then it is as if it had never been ended.
+void Chain::restore_draft(const Record& record, Location location) {
+  const bool is_end = record.kind == Record::Kind::draft_end;
+  if (!is_end && record.previous == 0) abandon_draft();
+  const bool fits = is_end ? !draft_.empty() && record.body == seal_of_draft() : record.previous == draft_.size();
+  draft_.push_back(location);
+  if (!fits) return abandon_draft();
+  if (!is_end) return;
+  trim(record.previous);
+  adopt_snapshot(record.position, std::exchange(draft_, {}));
+}
+
+/// Where the draft begins and how many parts it has, which tells it from any other.
+std::string Chain::seal_of_draft() const {
+  Buffer seal;
+  for (const std::uint64_t number : {draft_.front().segment, std::uint64_t{draft_.front().offset}, draft_.size()})
+    seal.append_varint(number);
+  return std::string(seal.view());
 }
 
 Chain::Entry Chain::write(Record::Kind kind, Position previous, Position position, Bytes body) {
@@ -81,12 +108,26 @@ void Chain::prepend(Position previous, Bytes body) {
 }
 
 void Chain::write_snapshot(Position position, Bytes state) {
-  adopt_snapshot(position, journal_.write({Record::Kind::snapshot, log_, trimmed_, position, saved_, state}));
+  adopt_snapshot(position, {journal_.write({Record::Kind::snapshot, log_, trimmed_, position, saved_, state})});
   drop_other_branches();
 }
 
-void Chain::adopt_snapshot(Position position, Location location) {
-  journal_.release(std::exchange(snapshot_, location));
+void Chain::add_to_draft(Bytes part) {
+  draft_.push_back(journal_.write({Record::Kind::draft_part, log_, draft_.size(), head_, saved_, part}));
+}
+
+void Chain::end_draft() {
+  if (draft_.empty()) add_to_draft({});
+  draft_.push_back(journal_.write({Record::Kind::draft_end, log_, trimmed_, head_, saved_, seal_of_draft()}));
+  adopt_snapshot(head_, std::exchange(draft_, {}));
+  drop_other_branches();
+}
+
+void Chain::adopt_snapshot(Position position, std::vector<Location> records) {
+  release(snapshot_);
+  snapshot_ = std::move(records);
+  snapshot_bytes_ = 0;
+  for (const Location& record : snapshot_) snapshot_bytes_ += record.length;
   snapshot_position_ = position;
   trimmed_on_disk_ = trimmed_;
   if (position != head_) {
@@ -129,15 +170,16 @@ void Chain::drop_other_branches() {
 bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
   // The index of entries is in memory, and a restart applies them all again.
   const Iterator kept = after(trimmed_);
-  if (static_cast<std::size_t>(kept - run_.begin()) > 4096 + snapshot_.length / 64) return true;
+  if (static_cast<std::size_t>(kept - run_.begin()) > 4096 + snapshot_bytes_ / 64) return true;
   // A snapshot keeps its own segment alive too, so even an idle log must move on. Large ones do so less often.
   const auto is_old = [&](Location location) {
-    return location.segment && journal_.segments_since(location) * segment_bytes > 64ull * snapshot_.length;
+    return location.segment && journal_.segments_since(location) * segment_bytes > 64ull * snapshot_bytes_;
   };
   // History is fetched newest first, so any such entry may be the one in the oldest segment. Of the rest, the first is.
   const Iterator in_order = after(out_of_order_to_);
   const Iterator last = in_order < kept ? in_order + 1 : kept;
-  return is_old(snapshot_) || std::ranges::any_of(run_.begin(), last, is_old, &Entry::location);
+  return (!snapshot_.empty() && is_old(snapshot_.front())) ||
+         std::ranges::any_of(run_.begin(), last, is_old, &Entry::location);
 }
 
 void Chain::evict(std::size_t keep_bytes) {
@@ -154,11 +196,18 @@ void Chain::release(Run& run) {
   run.clear();
 }
 
+void Chain::release(std::vector<Location>& records) {
+  for (const Location& record : records) journal_.release(record);
+  records.clear();
+}
+
 void Chain::discard() {
   release(run_);
   for (Run& run : aside_) release(run);
   aside_.clear();
-  journal_.release(std::exchange(snapshot_, {}));
+  release(snapshot_);
+  abandon_draft();
+  snapshot_bytes_ = 0;
   head_ = trimmed_ = trimmed_on_disk_ = saved_ = snapshot_position_ = 0;
 }
 

@@ -42,22 +42,27 @@ class Chain {
   /// Good until the next call on this chain.
   Bytes body(const Entry& entry);
   Position snapshot_position() const { return snapshot_position_; }
-  std::size_t snapshot_bytes() const { return snapshot_.length; }
+  std::size_t snapshot_bytes() const { return snapshot_bytes_; }
   /// What a new copy would take on disk. It goes through every entry.
   std::uint64_t bytes() const;
   /// The snapshot found at start.
-  Bytes stored_snapshot();
+  std::string stored_snapshot();
 
   /// Takes a record that the journal found at start.
   void restore(const Record& record, Location location);
   /// Call it after the last. Until then nothing is let go of: the head may be that of an obsolete snapshot, and what
   /// that has no use for may be the history of a later one.
-  void end_restoring() { drop_other_branches(); }
+  void end_restoring() { abandon_draft(), drop_other_branches(); }
   void append(Position position, Bytes body);
   /// Adds the entry at start().
   void prepend(Position previous, Bytes body);
   /// Records the state as of `position`, which becomes the head, and lets go of the trimmed entries.
   void write_snapshot(Position position, Bytes state);
+  /// A large snapshot is drafted in parts, among other records: written at once, it would hold up every event for tens
+  /// of milliseconds. The parts mean nothing until end_draft() makes them the snapshot as of the head.
+  void add_to_draft(Bytes part);
+  void end_draft();
+  void abandon_draft() { release(draft_); }
   void note_saved(Position position) { saved_ = std::max(saved_, position); }
   void trim(Position position) { trimmed_ = std::max(trimmed_, position); }
 
@@ -75,18 +80,22 @@ class Chain {
   };
 
   Entry write(Record::Kind kind, Position previous, Position position, Bytes body);
-  void adopt_snapshot(Position position, Location location);
+  void restore_draft(const Record& record, Location location);
+  std::string seal_of_draft() const;
+  void adopt_snapshot(Position position, std::vector<Location> records);
   void set_aside(Entry entry);
   void rejoin();
   /// Only once the copy is complete, since until then any of them may be needed.
   void drop_other_branches();
   void release(Run& run);
+  void release(std::vector<Location>& records);
 
   Journal& journal_;
   const LogId log_;
   Position head_ = 0, trimmed_ = 0, trimmed_on_disk_ = 0, saved_ = 0, snapshot_position_ = 0;
-  Position out_of_order_to_ = 0;  ///< Entries after this one lie in the journal in their own order.
-  Location snapshot_;
+  Position out_of_order_to_ = 0;            ///< Entries after this one lie in the journal in their own order.
+  std::vector<Location> snapshot_, draft_;  ///< A snapshot is one record, or a draft's parts and then its end.
+  std::size_t snapshot_bytes_ = 0;
   Run run_;
   std::vector<Run> aside_;
   std::deque<Cached> cache_;

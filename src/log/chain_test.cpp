@@ -123,6 +123,42 @@ TEST_F(ChainTest, AnObsoleteSnapshotOnTheDiskCostsNoHistory) {
   EXPECT_THAT(restarted.bodies(), ElementsAre("a", "b", "c" + padding));
 }
 
+TEST_F(ChainTest, ADraftIsTheSnapshotOnlyOnceItHasEnded) {
+  for (const bool ends : {false, true}) {
+    Process process(disk);
+    process.chain.add_to_draft("first half, ");
+    process.chain.append(position_at(1, count_of(process.chain.head()) + 1), "between");
+    process.chain.add_to_draft("second half");
+    if (ends) process.chain.end_draft();
+    process.flush();
+    Process restarted(disk);
+    EXPECT_EQ(restarted.chain.stored_snapshot(), ends ? "first half, second half" : "");
+    EXPECT_EQ(restarted.chain.snapshot_position(), ends ? process.chain.head() : 0);
+  }
+}
+
+TEST_F(ChainTest, NoLossOfSegmentsMakesOneSnapshotOutOfTwoDrafts) {
+  const auto part = [](char letter) { return std::string(70, letter); };  // A segment holds one.
+  {
+    Process process(disk);
+    for (const char* letters : {"abc", "xyz"}) {
+      for (const char letter : std::string_view(letters)) process.chain.add_to_draft(part(letter));
+      process.chain.end_draft();
+    }
+    process.journal.work();  // Written, but nothing has been removed yet.
+  }
+  const std::vector<std::uint64_t> segments = disk.segments();
+  ASSERT_GE(segments.size(), 6);
+  std::set<std::string> found;
+  for (unsigned lost = 0; lost < 1u << segments.size(); ++lost) {
+    MemoryDisk damaged = disk;
+    for (std::size_t at = 0; at < segments.size(); ++at)
+      if (lost >> at & 1) damaged.files.erase(segments[at]);
+    found.insert(Process(damaged).chain.stored_snapshot());
+  }
+  EXPECT_THAT(found, ElementsAre("", part('a') + part('b') + part('c'), part('x') + part('y') + part('z')));
+}
+
 TEST_F(ChainTest, FreesSegmentsOnlyOnceTheSnapshotThatReplacesThemIsOnDisk) {
   write({"first", "second", "third", "fourth", "fifth", "sixth"});
   const std::uint64_t oldest = disk.files.begin()->first;

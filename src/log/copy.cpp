@@ -23,6 +23,7 @@ void Copy::append(Position position, Bytes body) {
 void Copy::install(Position position, Bytes snapshot) {
   chain_->write_snapshot(position, snapshot);
   machine_->reset(snapshot);
+  chain_->abandon_draft();
   draft_.reset();
   complete_at_.reset();
   flushed_ = 0;
@@ -63,8 +64,13 @@ void Copy::compact() {
   Context& context = host_.context;
   if (!context.due(draft_->next_part)) return;
   context.wake_at(draft_->next_part = context.now + 4ms);
-  if (!machine_->write_snapshot_part(draft_->bytes, draft_->cursor)) return;
-  chain_->write_snapshot(chain_->head(), draft_->bytes.view());
+  const bool is_whole = machine_->write_snapshot_part(draft_->bytes, draft_->cursor);
+  const Bytes bytes = draft_->bytes.view();
+  const std::size_t chunk = context.settings.chunk_bytes;
+  for (std::size_t at = 0; at < bytes.size(); at += chunk) chain_->add_to_draft(bytes.substr(at, chunk));
+  draft_->bytes.clear();
+  if (!is_whole) return;
+  chain_->end_draft();
   draft_.reset();
 }
 

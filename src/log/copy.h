@@ -48,7 +48,7 @@ class Copy {
   const std::unique_ptr<Machine> machine_;
   /// A snapshot in the making. A large state cannot be written out in one turn.
   struct Draft {
-    Buffer bytes;
+    Buffer bytes;  ///< Not yet in the journal.
     std::uint64_t cursor = 0;
     Instant next_part;
   };

@@ -12,10 +12,10 @@
 namespace weir {
 
 struct Record {
-  enum class Kind : std::uint8_t { entry, older_entry, snapshot };
+  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end };
   Kind kind = Kind::entry;
   LogId log = kNoLog;
-  Position previous = 0;  ///< For a snapshot: the position up to which the log is trimmed.
+  Position previous = 0;  ///< For a snapshot or a draft's end: how far the log is trimmed. For a part: its index.
   Position position = 0;
   Position saved = 0;  ///< What was known to be on both disks when this was written.
   Bytes body;
