@@ -6,6 +6,8 @@
 #include <cmath>
 #include <set>
 
+#include "bench/workload/shape.h"
+
 namespace weir::matching {
 namespace {
 
@@ -203,7 +205,9 @@ struct OrNotLike : Even {
 }  // namespace
 
 std::vector<std::string> workload_names() {
-  return {"tidewater", "one-key", "three-ranges", "weak-set", "or-not-like", "system-tidewater", "system-telemetry"};
+  std::vector<std::string> names{"tidewater", "one-key", "three-ranges", "weak-set", "or-not-like"};
+  for (const std::string& shape : bench::shape_names()) names.push_back("system-" + shape);
+  return names;
 }
 
 std::unique_ptr<Workload> make_workload(const std::string& name, std::size_t filters, double matches,

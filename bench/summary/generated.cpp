@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "bench/workload/recipe.h"
+#include "bench/workload/shape.h"
 #include "workload.h"
 
 namespace weir::summary_bench {
@@ -39,7 +39,7 @@ void add_changes(Workload& workload, bench::ChangeSource& source, std::uint32_t 
 }  // namespace
 
 std::optional<Workload> generate(const std::string& shape, Duration length, int stride) {
-  if (shape != "tidewater" && shape != "telemetry") return std::nullopt;
+  if (std::ranges::count(bench::shape_names(), shape) == 0) return std::nullopt;
   const bench::Recipe recipe{.shape = shape, .seed = 1, .seconds = std::chrono::duration<double>(length).count()};
   const Result<bench::Workload> plan = make_workload(recipe);
   if (!plan) return std::nullopt;

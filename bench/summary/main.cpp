@@ -38,7 +38,7 @@ int main(int argc, char** argv) {
   std::vector<std::string> policies{"merged"};
   CLI::App app("Measures what covering summaries pull and what they cost");
   app.add_option("workload", source,
-                 "A trace's folder, or tidewater, telemetry, ranges, sparse, logic, bands or unique")
+                 "A trace's folder, a shape of weir bench, or ranges, sparse, logic, bands or unique")
       ->required();
   app.add_option("policies", policies, "flood, exact, merged, or such as merged,boxes=4,width=0.5");
   app.add_option("--edges", edges, "Edges in the site")->check(CLI::Range(1, 64));

@@ -13,6 +13,7 @@
 #include "bench/broker_watch.h"
 #include "bench/measure/report.h"
 #include "bench/shards/team.h"
+#include "bench/workload/shape.h"
 #include "cli/security_flags.h"
 
 namespace weir::cli {
@@ -96,7 +97,7 @@ int run_merge(const Arguments& arguments) {
 
 void declare_load(Command& command, bench::Recipe& recipe) {
   command.option("--trace", recipe.trace, "Replay this trace instead of a synthetic load").value_name("DIR");
-  command.option("--shape", recipe.shape, "The synthetic load").one_of({"tidewater", "telemetry"});
+  command.option("--shape", recipe.shape, "The synthetic load").one_of(bench::shape_names());
   command.option("--scale", recipe.scale, "1 is 2M subscriptions, 150k changes/s and 500k events/s").range(0, 100);
   command.option("--seconds", recipe.seconds, "0 runs until interrupted; -1 is the whole trace, or else 10")
       .range(-1, 1e7);

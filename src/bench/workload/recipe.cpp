@@ -1,7 +1,7 @@
 #include "bench/workload/recipe.h"
 
 #include "bench/workload/scenarios.h"
-#include "bench/workload/telemetry.h"
+#include "bench/workload/shape.h"
 #include "bench/workload/tidewater.h"
 #include "bench/workload/trace.h"
 
@@ -11,7 +11,7 @@ Result<Workload> make_workload(const Recipe& recipe) {
   const bool is_tidewater = recipe.trace.empty() && recipe.shape == "tidewater";
   const auto market = is_tidewater ? std::make_shared<const Market>(recipe.seed, recipe.fanout) : nullptr;
   Result<Workload> workload = is_tidewater           ? tidewater(recipe, market)
-                              : recipe.trace.empty() ? telemetry(recipe)
+                              : recipe.trace.empty() ? shaped(recipe)
                                                      : read_trace(recipe.trace);
   if (!workload) return workload;
   if (recipe.trace.empty() || recipe.seconds > 0) workload->length = std::min(workload->length, recipe.length());

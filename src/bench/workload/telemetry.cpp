@@ -1,13 +1,11 @@
-#include "bench/workload/telemetry.h"
-
 #include <fmt/format.h>
 
-#include "bench/workload/churn.h"
+#include "bench/workload/shape.h"
 
 namespace weir::bench {
 namespace {
 
-constexpr int kGateways = 24, kDevices = 200'000, kTenants = 5'000, kZones = 2'000;
+constexpr int kDevices = 200'000, kTenants = 5'000, kZones = 2'000;
 constexpr std::string_view kKinds[] = {"reading", "heartbeat", "motion", "door", "alarm", "fault"};
 constexpr std::string_view kFirmware[] = {"1.9.4", "2.0.1", "2.1.0", "2.1.7-beta", "3.0.0-rc1"};
 constexpr std::string_view kNotes[] = {"sensor timeout", "link down", "100% full", "door's ajar", "retry limit"};
@@ -39,41 +37,22 @@ struct Fleet {
   Weighted kinds{60.0, 25.0, 8.0, 5.0, 1.5, 0.5};
 };
 
-class Gateway : public EventSource {
- public:
-  Gateway(const Recipe& recipe, std::shared_ptr<const Fleet> fleet, int gateway)
-      : fleet_(std::move(fleet)),
-        random_(recipe.seed, 'e', gateway),
-        arrivals_(Random(recipe.seed, 't', gateway), recipe.event_rate() / kGateways, recipe.bursts) {}
-
-  Micros due() const override { return arrivals_.due(); }
-
-  std::uint32_t take(std::span<Datum> row) override {
-    const int device = fleet_->chatty(random_);
-    const auto sometimes = [&](double probability, Datum value) {
-      return random_.chance(probability) ? value : Datum{};
-    };
-    row[kDevice] = Datum::of_text(fleet_->devices[device]);
-    row[kTenant] = Datum::of_text(fleet_->tenants[device % kTenants]);
-    row[kZone] = sometimes(0.8, Datum::of_text(fleet_->zones[scramble(device) % kZones]));
-    row[kKind] = Datum::of_text(kKinds[fleet_->kinds(random_)]);
-    row[kSeverity] = sometimes(0.3, Datum::of_integer(static_cast<int>(random_.exponential())));
-    row[kCelsius] = sometimes(0.5, Datum::of_real(20 + 12 * random_.normal()));
-    row[kBattery] = sometimes(0.4, Datum::of_integer(random_.below(101)));
-    row[kLat] = sometimes(0.25, Datum::of_real(random_.uniform(30, 60)));
-    row[kLon] = row[kLat].is_number() ? Datum::of_real(random_.uniform(-10, 40)) : Datum{};
-    row[kVersion] = sometimes(0.2, Datum::of_text(kFirmware[device % std::size(kFirmware)]));
-    row[kCharging] = sometimes(0.4, Datum::of_boolean(random_.chance(0.3)));
-    row[kNote] = sometimes(0.05, Datum::of_text(kNotes[random_.below(std::size(kNotes))]));
-    arrivals_.advance();
-    return random_.chance(0.002) ? random_.between(8'000, 60'000) : random_.between(16, 200);
-  }
-
- private:
-  std::shared_ptr<const Fleet> fleet_;
-  Random random_;
-  Arrivals arrivals_;
-};
+std::uint32_t reading(const Fleet& fleet, Random& random, std::span<Datum> row) {
+  const int device = fleet.chatty(random);
+  row[kDevice] = Datum::of_text(fleet.devices[device]);
+  row[kTenant] = Datum::of_text(fleet.tenants[device % kTenants]);
+  row[kZone] = sometimes(random, 0.8, Datum::of_text(fleet.zones[scramble(device) % kZones]));
+  row[kKind] = Datum::of_text(kKinds[fleet.kinds(random)]);
+  row[kSeverity] = sometimes(random, 0.3, Datum::of_integer(static_cast<int>(random.exponential())));
+  row[kCelsius] = sometimes(random, 0.5, Datum::of_real(20 + 12 * random.normal()));
+  row[kBattery] = sometimes(random, 0.4, Datum::of_integer(random.below(101)));
+  row[kLat] = sometimes(random, 0.25, Datum::of_real(random.uniform(30, 60)));
+  row[kLon] = row[kLat].is_number() ? Datum::of_real(random.uniform(-10, 40)) : Datum{};
+  row[kVersion] = sometimes(random, 0.2, Datum::of_text(kFirmware[device % std::size(kFirmware)]));
+  row[kCharging] = sometimes(random, 0.4, Datum::of_boolean(random.chance(0.3)));
+  row[kNote] = sometimes(random, 0.05, Datum::of_text(kNotes[random.below(std::size(kNotes))]));
+  return random.chance(0.002) ? random.between(8'000, 60'000) : random.between(16, 200);
+}
 
 /// Names stay with the filter's identity. Thresholds are tuned anew on each change.
 std::string alert(const Fleet& fleet, Random identity, Micros when) {
@@ -102,16 +81,12 @@ std::string alert(const Fleet& fleet, Random identity, Micros when) {
 
 }  // namespace
 
-Workload telemetry(const Recipe& recipe) {
+Shape telemetry() {
   const auto fleet = std::make_shared<const Fleet>();
-  Workload workload{.columns = {"device", "tenant", "zone", "kind", "severity", "celsius", "battery", "lat", "lon",
-                                "firmware", "charging", "note"}};
-  for (int gateway = 0; gateway < kGateways; ++gateway)
-    workload.publishers.push_back(
-        {gateway % kSites, [=] { return std::make_unique<Gateway>(recipe, fleet, gateway); }});
-  const auto write = [fleet](Random identity, Micros when, std::string& out) { out += alert(*fleet, identity, when); };
-  workload.subscribers = churning_subscribers(recipe, write, [](int) { return std::string(); });
-  return workload;
+  return {{"device", "tenant", "zone", "kind", "severity", "celsius", "battery", "lat", "lon", "firmware", "charging",
+           "note"},
+          [fleet](Random& random, Micros, std::span<Datum> row) { return reading(*fleet, random, row); },
+          [fleet](Random identity, Micros when, std::string& out) { out += alert(*fleet, identity, when); }};
 }
 
 }  // namespace weir::bench

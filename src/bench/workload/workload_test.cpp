@@ -7,7 +7,7 @@
 
 #include "bench/oracle/predicate.h"
 #include "bench/workload/market.h"
-#include "bench/workload/recipe.h"
+#include "bench/workload/shape.h"
 
 namespace weir::bench {
 namespace {
@@ -73,8 +73,8 @@ TEST(Market, PricesWanderByATenthOfAPercentInASecond) {
 }
 
 TEST(Workloads, MakeOnlyValidChangesAndKeepToTheirAdvertisements) {
-  std::vector<Recipe> recipes{{.shape = "telemetry"},
-                              {.scenario = "uncover", .uncover = "flap", .keyless = true, .holders = 3}};
+  std::vector<Recipe> recipes{{.scenario = "uncover", .uncover = "flap", .keyless = true, .holders = 3}};
+  for (const std::string& shape : shape_names()) recipes.push_back({.shape = shape});
   for (const char* scenario : {"uncover", "race", "hot-symbol", "firm-remake", "slow"})
     recipes.push_back({.scenario = scenario});
   for (Recipe& recipe : recipes) {
