@@ -7,13 +7,7 @@ namespace weir {
 using event_format::kLongString;
 using event_format::kTopByte;
 
-// A plain key is the very cell that an event holds for that string.
-Key text_key(Bytes text) {
-  if (text.size() > kMaxPlainKeyBytes) return kLongString << kTopByte | XXH3_64bits(text.data(), text.size()) >> 8;
-  Key key = text.size() << kTopByte;
-  for (std::size_t i = 0; i < text.size(); ++i) key |= Key{static_cast<std::uint8_t>(text[i])} << 8 * i;
-  return key;
-}
+Key hashed_key(Bytes text) { return kLongString << kTopByte | XXH3_64bits(text.data(), text.size()) >> 8; }
 
 std::optional<Bytes> text_of(const Key& key) {
   if (key >> kTopByte > kMaxPlainKeyBytes) return std::nullopt;

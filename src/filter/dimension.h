@@ -44,7 +44,17 @@ inline constexpr std::size_t kMaxPlainKeyBytes = 7, kOrderBytes = 6;
 inline Key number_key(double number) { return std::bit_cast<Key>(number + 0.0); }
 inline double number_of(Key key) { return std::bit_cast<double>(key); }
 
-Key text_key(Bytes text);
+Key hashed_key(Bytes text);
+/// A plain key is the very cell that an event holds for that string. Its reads overlap, so as not to go byte by byte.
+inline Key text_key(Bytes text) {
+  const std::size_t size = text.size();
+  if (size > kMaxPlainKeyBytes) return hashed_key(text);
+  const auto part = [&]<class Word>(Word, std::size_t at) { return Key{load<Word>(text.data() + at)} << 8 * at; };
+  const Key key = size << event_format::kTopByte;
+  if (size >= 4) return key | part(std::uint32_t{}, 0) | part(std::uint32_t{}, size - 4);
+  return size == 0 ? key
+                   : key | part(std::uint8_t{}, 0) | part(std::uint8_t{}, size / 2) | part(std::uint8_t{}, size - 1);
+}
 /// The string that a key stands for, read from `key` itself, unless it was hashed.
 std::optional<Bytes> text_of(const Key& key);
 

@@ -14,7 +14,9 @@ namespace {
 using Terms = std::vector<Term>;
 
 // Each length is a dimension that an index must probe for every event, so there should not be many.
-constexpr std::size_t kMaxAffixBytes = 64, kMaxInfixBytes = 16;
+constexpr std::size_t kMaxAffixBytes = 64;
+// One of these is probed at every place in a string.
+constexpr std::size_t kInfixLengths[] = {16, 11, 7, 5, 4, 3, 2, 1, 0};
 
 /// The most keys and constraints that multiplying out may yield, and may handle on the way.
 constexpr std::size_t kMaxWeight = 2 * kMaxSelectorMembers, kMaxWork = 16 * kMaxWeight;
@@ -180,7 +182,9 @@ class Expander {
     exact_ &= longest <= kMaxPlainKeyBytes && longest + runs == pattern.size();
     require_part(terms, step, Facet::prefix, prefix.substr(0, kMaxAffixBytes));
     require_part(terms, step, Facet::suffix, suffix.substr(suffix.size() - std::min(suffix.size(), kMaxAffixBytes)));
-    require_part(terms, step, Facet::infix, infix.substr(infix.size() - std::min(infix.size(), kMaxInfixBytes)));
+    const std::size_t kept = *std::ranges::lower_bound(kInfixLengths, infix.size(), std::greater());
+    exact_ &= kept == infix.size();
+    require_part(terms, step, Facet::infix, infix.substr(infix.size() - kept));
   }
 
   void require_part(Terms& terms, const Step& step, Facet facet, Bytes part) {

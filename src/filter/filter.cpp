@@ -15,8 +15,8 @@ struct Parts {
 
 Parts parts_of(const char* code) {
   if (!code) return {};
-  const Bytes terms(code + 2 * sizeof(std::uint32_t), load<std::uint32_t>(code));
-  return {terms, Bytes(terms.data() + terms.size(), load<std::uint32_t>(code + sizeof(std::uint32_t)))};
+  const Bytes program(code + 2 * sizeof(std::uint32_t), load<std::uint32_t>(code + sizeof(std::uint32_t)));
+  return {Bytes(program.data() + program.size(), load<std::uint32_t>(code)), program};
 }
 
 }  // namespace
@@ -26,7 +26,7 @@ Filter::Filter(Bytes encoded_terms, Bytes program) {
                                  static_cast<std::uint32_t>(program.size())};
   auto code = std::make_shared_for_overwrite<char[]>(sizeof sizes + encoded_terms.size() + program.size());
   std::memcpy(code.get(), sizes, sizeof sizes);
-  std::ranges::copy(program, std::ranges::copy(encoded_terms, code.get() + sizeof sizes).out);
+  std::ranges::copy(encoded_terms, std::ranges::copy(program, code.get() + sizeof sizes).out);
   code_ = std::move(code);
 }
 

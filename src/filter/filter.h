@@ -45,7 +45,7 @@ class Filter {
 
   /// Starts to load the rest of what accepts() will need, some time after prefetch().
   void prefetch_program() const;
-  /// Starts to load the terms.
+  /// Starts to load the program, or the terms if there is none.
   void prefetch() const {
     if (code_) weir::prefetch(code_.get(), kUsualBytes);
   }
@@ -57,7 +57,7 @@ class Filter {
   Filter(Bytes encoded_terms, Bytes program);
   static Filter compile(Bytes program);
 
-  /// Two sizes, the encoded terms, and the program (program.h), which is left out if the terms are exact.
+  /// Two sizes, the program (program.h), which is left out if the terms are exact, and the encoded terms.
   std::shared_ptr<const char[]> code_;
 };
 

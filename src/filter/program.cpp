@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/same_bytes.h"
 #include "filter/like.h"
 
 namespace weir {
@@ -19,6 +20,8 @@ struct StepHeader {
 
 /// A literal takes this much in a table. The text of strings follows the table.
 constexpr std::size_t kSlotBytes = 12;
+/// These are quicker to try in turn than to search.
+constexpr std::size_t kFewTexts = 8;
 
 void write_table(Buffer& out, std::span<const Literal> literals) {
   std::uint64_t text_at = literals.size() * kSlotBytes;
@@ -45,10 +48,7 @@ bool holds(const Step& step, const Literal& value) {
 
 bool passes_test(const Step& step, const EventView& event) {
   for (auto at = event.begin(); at != event.end(); ++at) {
-    const Bytes name = at.name();
-    // Most names differ in their length or their last byte, which spares a call.
-    if (name.size() != step.attribute.size() || (!name.empty() && name.back() != step.attribute.back())) continue;
-    if (name != step.attribute) continue;
+    if (!same_bytes(at.name(), step.attribute)) continue;
     if (step.op == Op::present) return !step.negated;
     const Literal value =
         at.type() == Type::string ? Literal{.text = event.text(at.index())} : Literal::of((*at).value);
@@ -120,6 +120,11 @@ Literal Members::operator[](std::size_t index) const {
 }
 
 bool Members::contains(const Literal& value) const {
+  if (type_ == Facet::text && size() <= kFewTexts) {
+    for (std::size_t i = 0; i < size(); ++i)
+      if (same_bytes((*this)[i].text, value.text)) return value.type == type_;
+    return false;
+  }
   std::size_t first = 0;
   for (std::size_t count = size(); count > 1; count -= count / 2)
     if ((*this)[first + count / 2] <= value) first += count / 2;

@@ -6,15 +6,16 @@
 namespace weir::match {
 namespace {
 
-void assign_columns(Layout& layout, std::span<const Use> uses) {
+void assign_columns(Layout& layout, GateSlots& slots, std::span<const Use> uses) {
   static constexpr const Positions* kSpare = &Positions::kZero;
-  layout.positions.fill(&kSpare), layout.signs.fill(1);
+  layout.positions.fill(&kSpare), layout.signs.fill(1), slots.fill(0);
   Geometry& geometry = layout.geometry;
   for (const Role role : {Role::band, Role::floor, Role::ceiling, Role::required}) {
     for (std::size_t i = 0; i < uses.size(); ++i) {
       if (uses[i].role != role) continue;
       const auto add_column = [&](float sign) {
         layout.positions[geometry.columns] = &layout.axes[i]->positions;
+        if (geometry.columns < slots.size()) slots[geometry.columns] = layout.axes[i]->slot + (sign < 0);
         layout.signs[geometry.columns++] = sign;
       };
       layout.first_columns[i] = geometry.columns;
@@ -67,6 +68,10 @@ double Variety::estimate() const {
   return 1 + slots * slots / sum - slots;
 }
 
+Catalog::Catalog(Pool& pool) : pool_(pool) {
+  for (std::size_t slot = kSlots - 2; slot > 0; slot -= 2) free_slots_.push_back(slot);
+}
+
 Layout& Catalog::layout(std::span<const Use> uses) {
   if (!latest_ || !serves(*latest_, uses)) latest_ = &find_or_add_layout(uses);
   return *latest_;
@@ -86,7 +91,7 @@ Layout& Catalog::find_or_add_layout(std::span<const Use> uses) {
 }
 
 Layout& Catalog::add_layout(std::span<const Use> uses) {
-  if (free_ids_.empty()) free_ids_.push_back(layouts_.size()), layouts_.emplace_back();
+  if (free_ids_.empty()) free_ids_.push_back(layouts_.size()), layouts_.emplace_back(), gate_slots_.emplace_back();
   Layout& layout = *(layouts_[free_ids_.back()] = std::make_unique<Layout>());
   layout.id = free_ids_.back();
   free_ids_.pop_back();
@@ -98,7 +103,7 @@ Layout& Catalog::add_layout(std::span<const Use> uses) {
     layout.roles.push_back(use.role);
   }
   layout.first_columns.resize(uses.size());
-  assign_columns(layout, uses);
+  assign_columns(layout, gate_slots_[layout.id], uses);
   assign_anchor(layout, uses);
   return layout;
 }
@@ -151,6 +156,8 @@ Axis& Catalog::acquire(const Use& use) {
     auto& attribute = attributes_[use.dimension->attribute];
     if (!attribute) attribute = std::make_unique<Attribute>(), attribute->serial = ++version_;
     axis = attribute->axes.emplace_back(std::make_unique<Axis>(*use.dimension, use.origin, pool_)).get();
+    if (!free_slots_.empty() && use.dimension->facet != Facet::presence)
+      axis->slot = free_slots_.back(), free_slots_.pop_back();
   }
   ++axis->layouts;
   return *axis;
@@ -158,6 +165,7 @@ Axis& Catalog::acquire(const Use& use) {
 
 void Catalog::release(Axis& axis) {
   if (--axis.layouts > 0) return;
+  if (axis.slot) free_slots_.push_back(axis.slot);
   const auto attribute = attributes_.find(axis.dimension.attribute);
   std::erase_if(attribute->second->axes, [gone = &axis](const auto& sibling) { return sibling.get() == gone; });
   if (attribute->second->axes.empty()) attributes_.erase(attribute), ++version_;

@@ -34,6 +34,11 @@ struct alignas(64) Positions {
   static const Positions kNowhere, kZero;
 };
 
+/// Where a Screen keeps an event's position on an axis, with its negation in the next. Slot zero passes every bound.
+using Slot = std::uint8_t;
+inline constexpr std::size_t kSlots = 256;
+using GateSlots = std::array<Slot, kGateColumns>;
+
 /// A dimension that some filter in the index uses.
 struct Axis {
   Axis(Dimension dimension, double origin, Pool& pool) : origin(origin), keyed(pool), dimension(std::move(dimension)) {
@@ -47,6 +52,8 @@ struct Axis {
 
   const Positions* positions;  ///< Of the events being matched, or else absent().
   double origin;               ///< What numbers are measured from. See Catalog::origin_for().
+  Slot slot = 0;               ///< Stays zero if there were none left, or if even an absent attribute has a position.
+  std::uint8_t unsifted_groups = 0;  ///< How many more groups of events skip the sieve, which stopped too few.
   std::size_t layouts = 0;
   std::size_t placing_layouts = 0;  ///< Those that use it for anything but keys.
   Bucket unkeyed;                   ///< Rows that have no set to anchor them, but need some value on this axis.
@@ -106,11 +113,12 @@ struct Layout {
 /// The axes and layouts in use. Names come from clients, so each is forgotten with the last row that needs it.
 class Catalog {
  public:
-  explicit Catalog(Pool& pool) : pool_(pool) {}
+  explicit Catalog(Pool& pool);
   ~Catalog() { everywhere_.destroy(); }
 
   Layout& layout(std::span<const Use> uses);
   Layout& operator[](LayoutId id) const { return *layouts_[id]; }
+  GateSlots gate_slots(LayoutId id) const { return gate_slots_[id]; }
   /// For a layout that has no trees left.
   void forget(Layout& layout);
 
@@ -145,7 +153,9 @@ class Catalog {
   ByName<std::unique_ptr<Attribute>> attributes_;
   ByName<Layout*> by_signature_;
   std::vector<std::unique_ptr<Layout>> layouts_;
+  std::vector<GateSlots> gate_slots_;  ///< Apart from the layouts, so that they stay in the cache.
   std::vector<LayoutId> free_ids_;
+  std::vector<Slot> free_slots_;
   Layout* latest_ = nullptr;
   Bucket everywhere_;
   Buffer signature_;

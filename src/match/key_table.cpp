@@ -14,7 +14,7 @@ std::uint64_t secret_seed() {
   return seed;
 }
 
-std::size_t segment_lines(std::size_t slots) { return 1 + Pool::lines_for(slots * sizeof(Bucket)); }
+std::size_t segment_lines(std::size_t slots) { return 1 + Pool::lines_for(slots * (sizeof(Bucket) + 1)); }
 
 }  // namespace
 
@@ -36,7 +36,7 @@ Bucket& KeyTable::find_or_add(Key key) {
   if (Bucket& found = find(key); !found.empty()) return found;
   const std::uint64_t hash = hash_of(key);
   while (segment_of(hash)->size >= (mask_ + 1) * 5 / 8) grow(hash);
-  ++segment_of(hash)->size, ++size_;
+  count_in(hash), ++size_;
   return find(key) = Bucket(key);
 }
 
@@ -51,12 +51,26 @@ void KeyTable::erase(Bucket& bucket) {
     slots[gap] = std::exchange(slots[at], Bucket());
     gap = at;
   }
+  if (++segment->stale > mask_ / 4) renew_sieve(segment);
+}
+
+void KeyTable::count_in(std::uint64_t hash) {
+  ++segment_of(hash)->size;
+  sieve_word(hash) |= sieve_bits(hash);
+}
+
+void KeyTable::renew_sieve(Segment* segment) {
+  std::fill_n(sieve_of(segment), mask_ / 8 + 1, 0);
+  segment->size = segment->stale = 0;
+  for (const Bucket& bucket : std::span(segment->slots(), mask_ + 1))
+    if (!bucket.empty()) count_in(hash_of(bucket.key()));
 }
 
 KeyTable::Segment* KeyTable::make_segment(std::uint32_t depth) {
   const Pool::Line line = pool_.allocate(segment_lines(mask_ + 1));
   auto* segment = new (pool_[line]) Segment{line, depth};
   std::uninitialized_default_construct_n(segment->slots(), mask_ + 1);
+  std::uninitialized_fill_n(sieve_of(segment), mask_ / 8 + 1, 0);
   return segment;
 }
 
@@ -79,7 +93,7 @@ void KeyTable::grow(std::uint64_t hash) {
   for (const Bucket& bucket : std::span(old->slots(), old_slots)) {
     if (bucket.empty()) continue;
     find(bucket.key()) = bucket;
-    ++segment_of(hash_of(bucket.key()))->size;
+    count_in(hash_of(bucket.key()));
   }
   pool_.free(old->line, segment_lines(old_slots));
 }

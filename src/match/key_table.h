@@ -45,10 +45,19 @@ class KeyTable {
 
   /// Starts to load the key's first line.
   Cursor start(Key key) const {
-    const std::uint64_t hash = hash_of(key);
-    const Cursor cursor{key, segment_of(hash)->slots(), home_of(hash), static_cast<std::uint16_t>(mask_)};
+    const Cursor cursor = cursor_for(key, hash_of(key));
     prefetch_line(cursor.slots + cursor.home);
     return cursor;
+  }
+
+  /// The same, but false for nearly every key that is not here, and then without touching the slots.
+  bool sift(Key key, Cursor& cursor) const {
+    const std::uint64_t hash = hash_of(key), &word = sieve_word(hash), bits = sieve_bits(hash);
+    const bool may_hold = (word & bits) == bits;
+    cursor = cursor_for(key, hash);
+    const void* lines[] = {&word, cursor.slots + cursor.home};
+    prefetch_line(lines[may_hold]);
+    return may_hold;
   }
 
   /// The key's bucket, or else an empty one.
@@ -60,10 +69,12 @@ class KeyTable {
   void erase(Bucket& bucket);
 
  private:
-  /// Followed in memory by its slots, which are probed linearly.
+  /// Followed in memory by its slots, which are probed linearly, and then by its *sieve*: a Bloom filter of its keys,
+  /// at a byte for each slot.
   struct alignas(Pool::kLineBytes) Segment {
     Pool::Line line;
     std::uint32_t depth = 0, size = 0;
+    std::uint32_t stale = 0;  ///< How many keys have gone that the sieve still passes.
     Bucket* slots() { return reinterpret_cast<Bucket*>(this + 1); }
   };
 
@@ -72,6 +83,16 @@ class KeyTable {
   std::uint16_t home_of(std::uint64_t hash) const { return hash & (mask_ - 1); }
   std::size_t place_of(std::uint64_t hash) const { return hash >> 32 & (directory_.size() - 1); }
   Segment* segment_of(std::uint64_t hash) const { return directory_[place_of(hash)]; }
+  Cursor cursor_for(Key key, std::uint64_t hash) const {
+    return {key, segment_of(hash)->slots(), home_of(hash), static_cast<std::uint16_t>(mask_)};
+  }
+  std::uint64_t* sieve_of(Segment* segment) const {
+    return reinterpret_cast<std::uint64_t*>(segment->slots() + mask_ + 1);
+  }
+  std::uint64_t& sieve_word(std::uint64_t hash) const { return sieve_of(segment_of(hash))[home_of(hash) / 8]; }
+  static std::uint64_t sieve_bits(std::uint64_t hash) { return 1ull << (hash >> 16 & 63) | 1ull << (hash >> 22 & 63); }
+  void count_in(std::uint64_t hash);
+  void renew_sieve(Segment* segment);
   Segment* make_segment(std::uint32_t depth);
   void grow(std::uint64_t hash);
 

@@ -9,7 +9,7 @@ namespace weir::match {
 
 namespace {
 
-constexpr std::size_t kChecksApart = 4;
+constexpr std::size_t kChecksApart = 4, kTreesPrefetched = 24;
 
 /// Whether rounding has changed nothing, as with flags, short codes and small integers. A tie is then a pass.
 bool is_unrounded(const Probe& probe) {
@@ -108,10 +108,15 @@ void Lookup::probe_keyed() {
   for (std::size_t i = 0; i < seeks.size(); ++i) buckets[i] = &seeks[i].cursor.guess();
   for (std::size_t i = 0; i < seeks.size(); ++i) {
     if (buckets[i]->key() != seeks[i].cursor.key && !buckets[i]->empty()) buckets[i] = &seeks[i].cursor.finish();
-    if (buckets[i]->has_several()) prefetch(buckets[i]->trees().data(), buckets[i]->trees().size_bytes());
+    if (buckets[i]->has_several())
+      prefetch(buckets[i]->trees().data(), std::min(buckets[i]->trees().size(), kTreesPrefetched) * sizeof(Tree));
   }
-  for (std::size_t i = 0; i < seeks.size(); ++i)
-    for (const Tree& tree : buckets[i]->trees()) probe(tree, seeks[i].event);
+  for (std::size_t i = 0; i < seeks.size(); ++i) {
+    if (const std::span<const Tree> trees = buckets[i]->trees(); trees.size() < Screen::kFewestTrees)
+      for (const Tree& tree : trees) probe(tree, seeks[i].event);
+    else
+      for (const Tree* tree : screen_.pass(trees, readout_.axes(), seeks[i].event)) probe(*tree, seeks[i].event);
+  }
 }
 
 void Lookup::break_ties() {
@@ -146,7 +151,7 @@ void Lookup::collect(Matches& matches) {
   matches.tags_.commit_to(tags + matches.starts_[count_]);
 }
 
-// A check waits for its record, then for the start of its filter, and then for the program. Each is begun some checks
+// A check waits for its record, then for the start of its filter, and then for the rest. Each is begun some checks
 // after the one before. Places before the first wrap round, and so fall outside the span.
 void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step) {
   if (step < handles.size()) records_.prefetch(handles[step]);

@@ -8,6 +8,7 @@
 #include "match/matches.h"
 #include "match/readout.h"
 #include "match/records.h"
+#include "match/screen.h"
 
 namespace weir::match {
 
@@ -16,7 +17,7 @@ namespace weir::match {
 class Lookup {
  public:
   Lookup(const Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
-      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), readout_(catalog) {}
+      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), readout_(catalog), screen_(catalog) {}
 
   void match(std::span<const Bytes> events, Matches& matches);
 
@@ -34,6 +35,7 @@ class Lookup {
   Records& records_;
   const Kernels& kernels_;
   Readout readout_;
+  Screen screen_;
 
   // Working memory, kept to spare allocations.
   std::size_t count_ = 0;

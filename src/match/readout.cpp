@@ -2,18 +2,12 @@
 
 #include <algorithm>
 
+#include "base/same_bytes.h"
+
 namespace weir::match {
 namespace {
 
-/// As ==, but without a call, since shapes are short.
-bool is_same_shape(Bytes a, Bytes b) {
-  constexpr std::size_t kStep = sizeof(std::uint64_t);
-  if (a.size() != b.size() || a.size() < kStep) return a == b;
-  const auto difference_at = [&](std::size_t at) { return load<std::uint64_t>(&a[at]) ^ load<std::uint64_t>(&b[at]); };
-  std::uint64_t difference = difference_at(a.size() - kStep);
-  for (std::size_t at = 0; at + kStep < a.size(); at += kStep) difference |= difference_at(at);
-  return difference == 0;
-}
+constexpr std::uint8_t kUnsiftedGroups = 100;
 
 bool can_have_value(Type type, Facet facet) {
   if (facet == Facet::presence) return true;
@@ -43,7 +37,7 @@ void Readout::clear() {
 void Readout::sight_attributes() {
   for (std::size_t first = 0, end = 0; first < events_.size(); first = end) {
     const Bytes shape = events_[first].shape();
-    for (++end; end < events_.size() && is_same_shape(events_[end].shape(), shape);) ++end;
+    for (++end; end < events_.size() && same_bytes(events_[end].shape(), shape);) ++end;
     for (auto at = events_[first].begin(); at != events_[first].end(); ++at) {
       Attribute* attribute = names_.find(at.name());
       if (!attribute) continue;
@@ -68,18 +62,29 @@ template <class KeyOf>
 [[gnu::always_inline]] inline void Readout::read(Axis& axis, std::span<const Sighting> sightings, Facet facet,
                                                  KeyOf key_of) {
   Positions* positions = axis.placing_layouts > 0 ? &lend_positions(axis) : nullptr;
-  const bool keyed = !axis.keyed.empty();
+  const bool keyed = !axis.keyed.empty(), sifts = keyed && axis.unsifted_groups == 0;
+  const std::size_t earlier_seeks = seeks_.size();
+  std::size_t keys = 0;
   for (const Sighting sighting : sightings) {
     if (!can_have_value(sighting.type, facet)) continue;
     Seek* seek = seeks_.room(Matches::kMostEvents);
+    keys += sighting.end - sighting.first;
     for (std::uint8_t event = sighting.first; event < sighting.end; ++event) {
       Key key;
       if (!key_of(events_[event], sighting, key)) continue;
-      if (keyed) *seek++ = {axis.keyed.start(key), event};
+      if (sifts)
+        seek->event = event, seek += axis.keyed.sift(key, seek->cursor);
+      else if (keyed)
+        *seek++ = {axis.keyed.start(key), event};
       if (positions) positions->set(event, position_of(facet, key) - axis.origin);
     }
     seeks_.commit_to(seek);
   }
+  // For a key that is there, the sieve is one more cache miss.
+  if (!sifts)
+    axis.unsifted_groups -= keyed;
+  else if (3 * (seeks_.size() - earlier_seeks) > 2 * keys)
+    axis.unsifted_groups = kUnsiftedGroups;
 }
 
 // The commonest facets get loops of their own.
@@ -111,9 +116,9 @@ void Readout::read(Axis& axis, std::span<const Sighting> sightings) {
 // A run that recurs in the text is sought once, or a long and dull string would find the same rows without end.
 void Readout::read_infixes(const Axis& axis, Bytes text, std::size_t event) {
   infixes_.clear();
+  KeyTable::Cursor cursor;
   for (std::size_t at = 0, length = axis.dimension.length; at + length <= text.size(); ++at)
-    axis.keyed.start(infixes_.emplace_back(text_key(text.substr(at, length))));
-  std::erase_if(infixes_, [&](Key key) { return axis.keyed.find(key).empty(); });
+    if (axis.keyed.sift(text_key({text.data() + at, length}), cursor)) infixes_.push_back(cursor.key);
   std::ranges::sort(infixes_);
   infixes_.erase(std::unique(infixes_.begin(), infixes_.end()), infixes_.end());
   for (const Key key : infixes_) seeks_.push({axis.keyed.start(key), static_cast<std::uint8_t>(event)});

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "bench/verify/same_bytes.h"
+#include "base/same_bytes.h"
 #include "bench/verify/session_check.h"
 
 namespace weir::bench {

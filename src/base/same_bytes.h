@@ -2,7 +2,7 @@
 
 #include "base/buffer.h"
 
-namespace weir::bench {
+namespace weir {
 
 /// For a few dozen bytes that are nearly always equal, where a call to memcmp() would cost more than the comparing.
 inline bool same_bytes(Bytes left, Bytes right) {
@@ -16,7 +16,8 @@ inline bool same_bytes(Bytes left, Bytes right) {
     for (std::size_t offset = 0; offset + sizeof(Word) < size; offset += sizeof(Word)) difference |= at(offset);
     return difference;
   };
-  return size >= 8 ? !difference_in(std::uint64_t{}) : size >= 4 ? !difference_in(std::uint32_t{}) : left == right;
+  if (size >= 4) return size >= 8 ? !difference_in(std::uint64_t{}) : !difference_in(std::uint32_t{});
+  return size == 0 || !difference_in(std::uint8_t{});
 }
 
-}  // namespace weir::bench
+}  // namespace weir
