@@ -41,16 +41,33 @@ bool differ_in_one_set(const Term& a, const Term& b) {
   });
 }
 
+bool is_one_step(Bytes steps) { return !steps.empty() && (Step::take(steps), steps.empty()); }
+
 class Expander {
  public:
   Expansion run(Bytes program) {
-    Terms terms(1);
-    terms[0].constraints.reserve(4);
-    narrow(terms, Step::take(program));
-    return {std::move(terms), exact_};
+    Expansion expansion{Terms(1)};
+    expansion.terms[0].constraints.reserve(4);
+    narrow_by_each(expansion, program);
+    return expansion;
   }
 
  private:
+  /// Terms only ever narrow, so once they say a step exactly they always will.
+  void narrow_by_each(Expansion& expansion, Bytes steps) {
+    while (!steps.empty()) {
+      const Bytes from = steps;
+      const Step step = Step::take(steps);
+      if (step.op == Op::all || (step.op == Op::any && is_one_step(step.operand))) {
+        narrow_by_each(expansion, step.operand);
+        continue;
+      }
+      exact_ = true;
+      narrow(expansion.terms, step);
+      if (!exact_) expansion.remainder.append(from.substr(0, from.size() - steps.size()));
+    }
+  }
+
   /// Leaves in `terms` what also passes the step. Doing less than that is always safe, if the result is marked inexact.
   void narrow(Terms& terms, const Step& step) {
     switch (step.op) {
@@ -71,8 +88,7 @@ class Expander {
   }
 
   void narrow_to_any(Terms& terms, Bytes steps) {
-    if (Bytes rest = steps; !rest.empty())
-      if (const Step first = Step::take(rest); rest.empty()) return narrow(terms, first);
+    if (is_one_step(steps)) return narrow(terms, Step::take(steps));
     Terms choices;
     while (!steps.empty()) {
       Terms branch(1);

@@ -10,40 +10,40 @@ namespace weir {
 namespace {
 
 struct Parts {
-  Bytes terms, program;
+  Bytes terms, remainder;
 };
 
 Parts parts_of(const char* code) {
   if (!code) return {};
-  const Bytes program(code + 2 * sizeof(std::uint32_t), load<std::uint32_t>(code + sizeof(std::uint32_t)));
-  return {Bytes(program.data() + program.size(), load<std::uint32_t>(code)), program};
+  const Bytes remainder(code + 2 * sizeof(std::uint32_t), load<std::uint32_t>(code + sizeof(std::uint32_t)));
+  return {Bytes(remainder.data() + remainder.size(), load<std::uint32_t>(code)), remainder};
 }
 
 }  // namespace
 
-Filter::Filter(Bytes encoded_terms, Bytes program) {
+Filter::Filter(Bytes encoded_terms, Bytes remainder) {
   const std::uint32_t sizes[] = {static_cast<std::uint32_t>(encoded_terms.size()),
-                                 static_cast<std::uint32_t>(program.size())};
-  auto code = std::make_shared_for_overwrite<char[]>(sizeof sizes + encoded_terms.size() + program.size());
+                                 static_cast<std::uint32_t>(remainder.size())};
+  auto code = std::make_shared_for_overwrite<char[]>(sizeof sizes + encoded_terms.size() + remainder.size());
   std::memcpy(code.get(), sizes, sizeof sizes);
-  std::ranges::copy(encoded_terms, std::ranges::copy(program, code.get() + sizeof sizes).out);
+  std::ranges::copy(encoded_terms, std::ranges::copy(remainder, code.get() + sizeof sizes).out);
   code_ = std::move(code);
 }
 
 Result<Filter> Filter::parse(Bytes selector) {
-  thread_local Buffer term;  // Never large, since a plain selector is not.
-  term.clear();
-  if (selector.size() <= kMaxSelectorBytes && encode_if_plain(selector, term)) return Filter(term.view(), {});
+  thread_local Buffer term, remainder;  // Never large, since a plain selector is not.
+  term.clear(), remainder.clear();
+  if (encode_if_plain(selector, term, remainder)) return Filter(term.view(), remainder.view());
   Buffer program;
   if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;
   return compile(program.view());
 }
 
 Filter Filter::compile(Bytes program) {
-  const auto [terms, exact] = expand(program);
+  const auto [terms, remainder] = expand(program);
   Buffer encoded;
   for (const Term& term : terms) encode_term(encoded, term);
-  return Filter(encoded.view(), exact ? Bytes{} : program);
+  return Filter(encoded.view(), remainder.view());
 }
 
 Filter Filter::of(const Term& term) {
@@ -53,9 +53,8 @@ Filter Filter::of(const Term& term) {
 }
 
 bool Filter::accepts(EventView event) const {
-  const auto [terms, program] = parts_of(code_.get());
-  if (!program.empty()) return run_program(program, event);
-  for (Reader in(terms); !in.empty();) {
+  if (!confirms(event)) return false;
+  for (Reader in(encoded_terms()); !in.empty();) {
     bool accepted = true;
     for (std::uint64_t count = in.varint(); count > 0; --count) {
       const ConstraintView constraint = ConstraintView::read(in);
@@ -65,6 +64,8 @@ bool Filter::accepts(EventView event) const {
   }
   return false;
 }
+
+bool Filter::confirms(EventView event) const { return run_program(parts_of(code_.get()).remainder, event); }
 
 std::vector<Term> Filter::terms() const {
   std::vector<Term> all;
@@ -81,11 +82,11 @@ void Filter::terms(std::vector<Term>& terms) const {
 
 Bytes Filter::encoded_terms() const { return parts_of(code_.get()).terms; }
 
-void Filter::prefetch_program() const {
-  const Bytes program = parts_of(code_.get()).program;
-  weir::prefetch(program.data(), std::min(program.size(), 2 * kUsualBytes));
+void Filter::prefetch_long_remainder() const {
+  const Bytes remainder = parts_of(code_.get()).remainder;
+  weir::prefetch(remainder.data(), std::min(remainder.size(), 2 * kUsualBytes));
 }
 
-bool Filter::terms_are_exact() const { return parts_of(code_.get()).program.empty(); }
+bool Filter::terms_are_exact() const { return parts_of(code_.get()).remainder.empty(); }
 
 }  // namespace weir

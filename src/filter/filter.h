@@ -43,21 +43,25 @@ class Filter {
   /// Whether the terms also accept nothing else.
   bool terms_are_exact() const;
 
-  /// Starts to load the rest of what accepts() will need, some time after prefetch().
-  void prefetch_program() const;
-  /// Starts to load the program, or the terms if there is none.
+  /// A quicker accepts(), for an event that one of the terms is known to accept.
+  bool confirms(EventView event) const;
+
+  /// Starts to load what confirms() will need: a little at first, and some time later whatever is left.
+  void prefetch_remainder() const { weir::prefetch(code_.get(), kUsualRemainderBytes); }
+  void prefetch_long_remainder() const;
+  /// Starts to load the terms.
   void prefetch() const {
     if (code_) weir::prefetch(code_.get(), kUsualBytes);
   }
 
  private:
-  static constexpr std::size_t kUsualBytes = 160;
+  static constexpr std::size_t kUsualBytes = 160, kUsualRemainderBytes = 48;
 
   friend class Bound;
-  Filter(Bytes encoded_terms, Bytes program);
+  Filter(Bytes encoded_terms, Bytes remainder);
   static Filter compile(Bytes program);
 
-  /// Two sizes, the program (program.h), which is left out if the terms are exact, and the encoded terms.
+  /// Two sizes, a program (program.h) for the *remainder* that the terms do not say, and the encoded terms.
   std::shared_ptr<const char[]> code_;
 };
 

@@ -9,12 +9,12 @@
 namespace weir {
 namespace {
 
-constexpr std::size_t kMostConstraints = 8, kMostKeys = 128;
+constexpr std::size_t kMostBytes = 8 << 10, kMostConstraints = 12, kMostKeys = 128;
 constexpr double kInfinity = Interval::kInfinity;
 
 class PlainReader {
  public:
-  explicit PlainReader(Bytes selector) : lexer_(selector) {}
+  PlainReader(Bytes selector, Buffer& remainder) : lexer_(selector), remainder_(remainder) {}
 
   bool read() {
     do {
@@ -45,9 +45,12 @@ class PlainReader {
     lexer_.advance();
     switch (test) {
       case Token::equal:
-        return read_keys(constraint, false);
+      case Token::unequal:
+        return read_member() && finish_set(constraint, test == Token::unequal);
       case Token::in:
-        return lexer_.take(Token::open) && read_keys(constraint, true) && lexer_.take(Token::close);
+        return read_members() && finish_set(constraint, false);
+      case Token::not_:
+        return lexer_.take(Token::in) && read_members() && finish_set(constraint, true);
       case Token::between:
         return read_number(low) && lexer_.take(Token::and_) && read_number(high) && low <= high;
       case Token::at_least:
@@ -63,38 +66,59 @@ class PlainReader {
     }
   }
 
-  bool is_at(Facet type) const {
-    return lexer_.token() == Token::literal && lexer_.value().type == type && lexer_.value().has_own_key();
-  }
-
   bool read_number(double& number) {
     number = lexer_.value().nearest;
-    return is_at(Facet::number) && lexer_.take(Token::literal);
+    return lexer_.value().type == Facet::number && lexer_.value().has_own_key() && lexer_.take(Token::literal);
   }
 
-  bool read_keys(ConstraintView& constraint, bool is_list) {
-    constraint.facet = lexer_.value().type;
-    Key* const first = keys_.data() + keys_.size();
+  bool read_member() {
+    if (keys_.size() + members_.size() == kMostKeys) return false;
+    members_.push_back(lexer_.value());
+    return members_.back().type == members_.front().type && lexer_.take(Token::literal);
+  }
+
+  bool read_members() {
+    if (!lexer_.take(Token::open)) return false;
     do {
-      if (!is_at(constraint.facet) || keys_.size() == kMostKeys) return false;
-      keys_.push_back(lexer_.value().key());
-      lexer_.advance();
-    } while (is_list && lexer_.take(Token::comma));
-    Key* last = keys_.data() + keys_.size();
-    if (last - first > 1) std::sort(first, last), last = std::unique(first, last);
-    constraint.keys = Bytes(reinterpret_cast<const char*>(first), (last - first) * sizeof(Key));
+      if (!read_member()) return false;
+    } while (lexer_.take(Token::comma));
+    return lexer_.take(Token::close);
+  }
+
+  bool finish_set(ConstraintView& constraint, bool negated) {
+    const Facet type = members_.front().type;
+    if (negated && type == Facet::boolean) return false;
+    constraint.facet = negated && type == Facet::text ? Facet::order : type;
+    if (!negated) constraint.keys = keys_of_members();
+    if (negated || !std::ranges::all_of(members_, &Literal::has_own_key)) {
+      const std::size_t opened = Step{Op::member, negated, type, constraint.attribute}.open(remainder_);
+      Members::write(remainder_, {members_.data(), members_.size()});
+      Step::close(remainder_, opened);
+    }
+    members_.clear();
     return true;
   }
 
+  Bytes keys_of_members() {
+    Key* const first = keys_.data() + keys_.size();
+    for (const Literal& member : members_) keys_.push_back(member.key());
+    Key* last = keys_.data() + keys_.size();
+    if (last - first > 1) std::sort(first, last), last = std::unique(first, last);
+    return {reinterpret_cast<const char*>(first), (last - first) * sizeof(Key)};
+  }
+
   Lexer lexer_;
+  Buffer& remainder_;
+  boost::container::static_vector<Literal, kMostKeys> members_;                    ///< Of the set being read.
   boost::container::static_vector<ConstraintView, kMostConstraints> constraints_;  ///< Ascending by attribute.
   boost::container::static_vector<Key, kMostKeys> keys_;
 };
 
 }  // namespace
 
-bool encode_if_plain(Bytes selector, Buffer& term) {
-  PlainReader reader(selector);
+bool encode_if_plain(Bytes selector, Buffer& term, Buffer& remainder) {
+  if (selector.size() > kMostBytes) return false;
+  PlainReader reader(selector, remainder);
   return reader.read() && (reader.encode(term), true);
 }
 

@@ -4,7 +4,9 @@
 
 #include <charconv>
 
+#include "filter/expansion.h"
 #include "filter/filter.h"
+#include "filter/parser.h"
 #include "filter/random_selectors.h"
 
 namespace weir {
@@ -12,19 +14,22 @@ namespace {
 
 /// Parentheses mean nothing, but send a selector the long way.
 bool is_plain_and_compiled_alike(const std::string& selector) {
-  Buffer term;
-  if (!encode_if_plain(selector, term)) return false;
+  Buffer term, remainder, program;
+  if (!encode_if_plain(selector, term, remainder)) return false;
   const Result<Filter> long_way = Filter::parse("(" + selector + ")");
-  EXPECT_TRUE(long_way && long_way->terms_are_exact() && long_way->encoded_terms() == term.view()) << selector;
+  EXPECT_TRUE(long_way && long_way->encoded_terms() == term.view()) << selector;
+  EXPECT_EQ(parse_selector(selector, program).code, Code::ok) << selector;
+  EXPECT_EQ(expand(program.view()).remainder.view(), remainder.view()) << selector;
   return true;
 }
 
 TEST(Plain, TakesOnlyWhatItCanDoExactly) {
-  for (const char* selector : {"b IN ('y','x','y') AND c BETWEEN 1.5 AND 2 AND a > -0.0", "a = TRUE", "\"a\"\"b\" < 3"})
+  for (const char* selector : {"b IN ('y','x','y') AND c BETWEEN 1.5 AND 2 AND a > -0.0", "a = TRUE", "a = 'eight by'",
+                               "a = 9007199254740993", "a <> 1 AND b NOT IN ('x')", "\"a\"\"b\" < 3"})
     EXPECT_TRUE(is_plain_and_compiled_alike(selector)) << selector;
   for (const char* selector :
-       {"", "a", "a = 1 AND", "a = 1 !", "a = 1, 2", "a IN (1, 'x')", "a > 1 AND a < 2", "a > 'x'", "a = 'eight by'",
-        "a = 9007199254740993", "a BETWEEN 2 AND 1", "\"\" = 1", "a = 1x"})
+       {"", "a", "a = 1 AND", "a = 1 !", "a = 1, 2", "a IN (1, 'x')", "a > 1 AND a < 2", "a > 'x'", "a <> TRUE",
+        "a > 9007199254740993", "a BETWEEN 2 AND 1", "\"\" = 1", "a = 1x"})
     EXPECT_FALSE(is_plain_and_compiled_alike(selector)) << selector;
 }
 

@@ -125,6 +125,27 @@ TEST(Index, AgreesWithALinearScanWhenKeysAreMany) {
       [&] { return Event().set("k", key()).set("x", 1); });
 }
 
+TEST(Index, AgreesWithALinearScanWhenOneKeyHasFiltersOfManyForms) {
+  Twins twins(5);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
+  constexpr int kAttributes = 150;  // More than a screen has room for.
+  const char* tests[] = {"> 5", "< 5", "BETWEEN 3 AND 6", "IS NULL", "IN (1, 2, 7)", "<> 4"};
+  twins.run(
+      1500,
+      [&] {
+        std::string selector = fmt::format("k = {}", any(3));
+        for (auto left = any(4); left > 0; --left)
+          selector += fmt::format(" AND x{} {}", any(any(2) ? 6 : kAttributes), tests[any(std::size(tests))]);
+        return selector;
+      },
+      [&] {
+        Event event;
+        for (int i = 0; i < kAttributes; ++i)
+          if (any(2)) event.set(fmt::format("x{}", i), any(10));
+        return event.set("k", any(3));
+      });
+}
+
 TEST(Index, AgreesWithALinearScanOnHugeBoundsAndManyAttributes) {
   Twins twins(4);
   const double values[] = {-1.7e308, -1e39, -1e-320, 0, 1e-46, 16777217, 1e39, 1.7e308, INFINITY, -INFINITY};

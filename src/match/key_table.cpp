@@ -36,7 +36,7 @@ Bucket& KeyTable::find_or_add(Key key) {
   if (Bucket& found = find(key); !found.empty()) return found;
   const std::uint64_t hash = hash_of(key);
   while (segment_of(hash)->size >= (mask_ + 1) * 5 / 8) grow(hash);
-  count_in(hash), ++size_;
+  count_in(key), ++size_;
   return find(key) = Bucket(key);
 }
 
@@ -54,16 +54,18 @@ void KeyTable::erase(Bucket& bucket) {
   if (++segment->stale > mask_ / 4) renew_sieve(segment);
 }
 
-void KeyTable::count_in(std::uint64_t hash) {
+void KeyTable::count_in(Key key) {
+  const std::uint64_t hash = hash_of(key);
+  const Cursor cursor = cursor_for(key, hash);
+  cursor.sieve_word() |= cursor.sieve_bits();
   ++segment_of(hash)->size;
-  sieve_word(hash) |= sieve_bits(hash);
 }
 
 void KeyTable::renew_sieve(Segment* segment) {
   std::fill_n(sieve_of(segment), mask_ / 8 + 1, 0);
   segment->size = segment->stale = 0;
   for (const Bucket& bucket : std::span(segment->slots(), mask_ + 1))
-    if (!bucket.empty()) count_in(hash_of(bucket.key()));
+    if (!bucket.empty()) count_in(bucket.key());
 }
 
 KeyTable::Segment* KeyTable::make_segment(std::uint32_t depth) {
@@ -93,7 +95,7 @@ void KeyTable::grow(std::uint64_t hash) {
   for (const Bucket& bucket : std::span(old->slots(), old_slots)) {
     if (bucket.empty()) continue;
     find(bucket.key()) = bucket;
-    count_in(hash_of(bucket.key()));
+    count_in(bucket.key());
   }
   pool_.free(old->line, segment_lines(old_slots));
 }

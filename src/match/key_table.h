@@ -26,7 +26,12 @@ class KeyTable {
   struct Cursor {
     Key key;
     Bucket* slots;
-    std::uint16_t home, mask;
+    std::uint16_t home, mask, mark;
+
+    std::uint64_t& sieve_word() const { return reinterpret_cast<std::uint64_t*>(slots + mask + 1)[home / 8]; }
+    std::uint64_t sieve_bits() const { return 1ull << mark % 64 | 1ull << mark / 64 % 64; }
+    /// False for nearly every key that is not in the table.
+    bool passes_sieve() const { return (sieve_bits() & ~sieve_word()) == 0; }
 
     /// The key's bucket or an empty one, if its first line has either. Otherwise starts to load the next line.
     Bucket& guess() const {
@@ -50,14 +55,11 @@ class KeyTable {
     return cursor;
   }
 
-  /// The same, but false for nearly every key that is not here, and then without touching the slots.
-  bool sift(Key key, Cursor& cursor) const {
-    const std::uint64_t hash = hash_of(key), &word = sieve_word(hash), bits = sieve_bits(hash);
-    const bool may_hold = (word & bits) == bits;
-    cursor = cursor_for(key, hash);
-    const void* lines[] = {&word, cursor.slots + cursor.home};
-    prefetch_line(lines[may_hold]);
-    return may_hold;
+  /// Starts to load the key's part of the sieve instead, which is far smaller than the slots.
+  Cursor start_sifting(Key key) const {
+    const Cursor cursor = cursor_for(key, hash_of(key));
+    prefetch_line(&cursor.sieve_word());
+    return cursor;
   }
 
   /// The key's bucket, or else an empty one.
@@ -84,14 +86,12 @@ class KeyTable {
   std::size_t place_of(std::uint64_t hash) const { return hash >> 32 & (directory_.size() - 1); }
   Segment* segment_of(std::uint64_t hash) const { return directory_[place_of(hash)]; }
   Cursor cursor_for(Key key, std::uint64_t hash) const {
-    return {key, segment_of(hash)->slots(), home_of(hash), static_cast<std::uint16_t>(mask_)};
+    return {key, segment_of(hash)->slots(), home_of(hash), std::uint16_t(mask_), std::uint16_t(hash >> 16)};
   }
   std::uint64_t* sieve_of(Segment* segment) const {
     return reinterpret_cast<std::uint64_t*>(segment->slots() + mask_ + 1);
   }
-  std::uint64_t& sieve_word(std::uint64_t hash) const { return sieve_of(segment_of(hash))[home_of(hash) / 8]; }
-  static std::uint64_t sieve_bits(std::uint64_t hash) { return 1ull << (hash >> 16 & 63) | 1ull << (hash >> 22 & 63); }
-  void count_in(std::uint64_t hash);
+  void count_in(Key key);
   void renew_sieve(Segment* segment);
   Segment* make_segment(std::uint32_t depth);
   void grow(std::uint64_t hash);

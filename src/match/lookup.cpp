@@ -9,7 +9,7 @@ namespace weir::match {
 
 namespace {
 
-constexpr std::size_t kChecksApart = 4, kTreesPrefetched = 24;
+constexpr std::size_t kChecksApart = 8, kTreesPrefetched = 24;
 
 /// Whether rounding has changed nothing, as with flags, short codes and small integers. A tie is then a pass.
 bool is_unrounded(const Probe& probe) {
@@ -35,6 +35,12 @@ unsigned lanes_failing(const float* bounds, const Probe& probe, unsigned lanes) 
     failing |= fails << lane;
   }
   return failing;
+}
+
+void prefetch_first(std::span<const Tree> trees) {
+  trees = trees.first(std::min(trees.size(), kTreesPrefetched));
+  for (std::size_t at = 0; at < trees.size(); at += Pool::kLineBytes / sizeof(Tree)) prefetch_line_far(&trees[at]);
+  prefetch_line_far(&trees.back());
 }
 
 }  // namespace
@@ -108,8 +114,7 @@ void Lookup::probe_keyed() {
   for (std::size_t i = 0; i < seeks.size(); ++i) buckets[i] = &seeks[i].cursor.guess();
   for (std::size_t i = 0; i < seeks.size(); ++i) {
     if (buckets[i]->key() != seeks[i].cursor.key && !buckets[i]->empty()) buckets[i] = &seeks[i].cursor.finish();
-    if (buckets[i]->has_several())
-      prefetch(buckets[i]->trees().data(), std::min(buckets[i]->trees().size(), kTreesPrefetched) * sizeof(Tree));
+    if (buckets[i]->has_several()) prefetch_first(buckets[i]->trees());
   }
   for (std::size_t i = 0; i < seeks.size(); ++i) {
     if (const std::span<const Tree> trees = buckets[i]->trees(); trees.size() < Screen::kFewestTrees)
@@ -155,8 +160,8 @@ void Lookup::collect(Matches& matches) {
 // after the one before. Places before the first wrap round, and so fall outside the span.
 void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step) {
   if (step < handles.size()) records_.prefetch(handles[step]);
-  if ((step -= kChecksApart) < handles.size()) records_[handles[step]].check.prefetch();
-  if ((step -= kChecksApart) < handles.size()) records_[handles[step]].check.prefetch_program();
+  if ((step -= kChecksApart) < handles.size()) records_[handles[step]].prefetch_check();
+  if ((step -= kChecksApart) < handles.size()) records_[handles[step]].check.prefetch_long_remainder();
 }
 
 // Among the tags are the handles of doubtful entries. Each gives way to its tag, or to nothing.
@@ -178,7 +183,7 @@ void Lookup::settle_doubts(Matches& matches) {
       prefetch_checks(handles, end - handles.data() + 3 * kChecksApart);
       if (Record& record = records_[*end++]; !record.settled) {
         record.settled = true;
-        if (!record.checked || record.check.accepts(events_[event])) tags[to++] = record.tag;
+        if (record.upholds(events_[event])) tags[to++] = record.tag;
       }
     }
     for (; first != end; ++first) records_[*first].settled = false;

@@ -47,17 +47,18 @@ void Placer::place(std::uint32_t handle, const Filter& filter, Like like) {
   filter.terms(terms_);
   if (like) meet(handle, like);
   const bool doubtful = !filter.terms_are_exact() || terms_.size() > 1;
-  bool exact = filter.terms_are_exact();
+  bool exact = true;
   for (const Term& term : terms_) exact &= place_rows(handle, term, doubtful, like);
-  records_[handle].checked = !exact;
-  if (!exact) records_[handle].check = filter;
+  if (exact && filter.terms_are_exact()) return;
+  records_[handle].doubt = exact ? Record::Doubt::remainder : Record::Doubt::all;
+  records_[handle].check = filter;
 }
 
 void Placer::place(std::uint32_t handle, const Term& term, Like like) {
   if (like) meet(handle, like);
-  const bool exact = place_rows(handle, term, false, like);
-  records_[handle].checked = !exact;
-  if (!exact) records_[handle].check = Filter::of(term);
+  if (place_rows(handle, term, false, like)) return;
+  records_[handle].doubt = Record::Doubt::all;
+  records_[handle].check = Filter::of(term);
 }
 
 void Placer::meet(std::uint32_t handle, Like like) {

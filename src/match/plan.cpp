@@ -28,7 +28,7 @@ const Constraint* choose_anchor(const Term& term, const Catalog& catalog) {
 }
 
 Role role_of(const Constraint& constraint) {
-  if (constraint.dimension.facet == Facet::infix) return Role::unheld;
+  if (constraint.dimension.facet == Facet::infix) return Role::required;
   const bool has_low = constraint.interval.low != Interval{}.low,
              has_high = constraint.interval.high != Interval{}.high;
   if (constraint.is_set() || (has_low && has_high)) return Role::band;
@@ -80,7 +80,8 @@ void Plan::fill_columns(const Constraint& constraint, const Use& use, std::size_
       if (role == Role::band) exact &= row.set(column + 1, -interval.high);
     }
   };
-  if (!constraint.is_set())
+  exact &= !constraint.is_set() || role == Role::band;
+  if (!constraint.is_set() || role != Role::band)
     return fill(rows, {constraint.interval.low - use.origin, constraint.interval.high - use.origin});
 
   const Facet facet = constraint.dimension.facet;

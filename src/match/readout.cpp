@@ -64,27 +64,31 @@ template <class KeyOf>
   Positions* positions = axis.placing_layouts > 0 ? &lend_positions(axis) : nullptr;
   const bool keyed = !axis.keyed.empty(), sifts = keyed && axis.unsifted_groups == 0;
   const std::size_t earlier_seeks = seeks_.size();
-  std::size_t keys = 0;
   for (const Sighting sighting : sightings) {
     if (!can_have_value(sighting.type, facet)) continue;
     Seek* seek = seeks_.room(Matches::kMostEvents);
-    keys += sighting.end - sighting.first;
     for (std::uint8_t event = sighting.first; event < sighting.end; ++event) {
       Key key;
       if (!key_of(events_[event], sighting, key)) continue;
-      if (sifts)
-        seek->event = event, seek += axis.keyed.sift(key, seek->cursor);
-      else if (keyed)
-        *seek++ = {axis.keyed.start(key), event};
+      if (keyed) *seek++ = {sifts ? axis.keyed.start_sifting(key) : axis.keyed.start(key), event};
       if (positions) positions->set(event, position_of(facet, key) - axis.origin);
     }
     seeks_.commit_to(seek);
   }
-  // For a key that is there, the sieve is one more cache miss.
-  if (!sifts)
+  if (sifts)
+    sift(axis, earlier_seeks);
+  else
     axis.unsifted_groups -= keyed;
-  else if (3 * (seeks_.size() - earlier_seeks) > 2 * keys)
-    axis.unsifted_groups = kUnsiftedGroups;
+}
+
+// For a key that is there the sieve is one more cache miss, so it is given a rest if most are.
+void Readout::sift(Axis& axis, std::size_t earlier_seeks) {
+  const std::span<Seek> seeks(seeks_.begin() + earlier_seeks, seeks_.end());
+  std::size_t kept = 0;
+  for (const Seek seek : seeks) seeks[kept] = seek, kept += seek.cursor.passes_sieve();
+  for (const Seek& seek : seeks.first(kept)) prefetch_line_far(seek.cursor.slots + seek.cursor.home);
+  seeks_.commit_to(seeks.data() + kept);
+  if (3 * kept > 2 * seeks.size()) axis.unsifted_groups = kUnsiftedGroups;
 }
 
 // The commonest facets get loops of their own.
@@ -106,19 +110,22 @@ void Readout::read(Axis& axis, std::span<const Sighting> sightings) {
       const auto found = key_of(event.value(at.index, at.type), axis.dimension.facet, axis.dimension.length);
       return key = found.value_or(0), found.has_value();
     });
-  } else if (!axis.keyed.empty()) {
+  } else {
+    Positions* positions = axis.placing_layouts > 0 ? &lend_positions(axis) : nullptr;
     for (const Sighting at : sightings)
-      for (std::size_t event = at.first; at.type == Type::string && event < at.end; ++event)
-        read_infixes(axis, events_[event].text(at.index), event);
+      for (std::size_t event = at.first; at.type == Type::string && event < at.end; ++event) {
+        if (positions) positions->set(event, 0);  // A column can only require that there is a string.
+        if (!axis.keyed.empty()) read_infixes(axis, events_[event].text(at.index), event);
+      }
   }
 }
 
 // A run that recurs in the text is sought once, or a long and dull string would find the same rows without end.
 void Readout::read_infixes(const Axis& axis, Bytes text, std::size_t event) {
   infixes_.clear();
-  KeyTable::Cursor cursor;
   for (std::size_t at = 0, length = axis.dimension.length; at + length <= text.size(); ++at)
-    if (axis.keyed.sift(text_key({text.data() + at, length}), cursor)) infixes_.push_back(cursor.key);
+    if (const auto cursor = axis.keyed.start_sifting(text_key({&text[at], length})); cursor.passes_sieve())
+      infixes_.push_back(cursor.key);
   std::ranges::sort(infixes_);
   infixes_.erase(std::unique(infixes_.begin(), infixes_.end()), infixes_.end());
   for (const Key key : infixes_) seeks_.push({axis.keyed.start(key), static_cast<std::uint8_t>(event)});

@@ -34,6 +34,7 @@ class Readout {
   void read(Axis& axis, std::span<const Sighting> sightings);
   template <class KeyOf>
   void read(Axis& axis, std::span<const Sighting> sightings, Facet facet, KeyOf key_of);
+  void sift(Axis& axis, std::size_t earlier_seeks);
   void read_infixes(const Axis& axis, Bytes text, std::size_t event);
   Positions& lend_positions(Axis& axis);
 

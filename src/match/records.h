@@ -49,14 +49,23 @@ class alignas(32) Record {
 
   /// Takes all that `other` has, once this record has dropped its own leaves.
   void take(Record& other) {
-    check = std::move(other.check), tag = other.tag, checked = other.checked;
+    check = std::move(other.check), tag = other.tag, doubt = other.doubt;
     other.has_many() ? void(many_ = other.many_) : void(std::ranges::copy(other.few_, few_));
     count_ = std::exchange(other.count_, 0);
   }
 
-  Filter check;           ///< Has the last word, if `checked`.
+  /// How much of the filter the rows leave unsaid.
+  enum class Doubt : std::uint8_t { none, remainder, all };
+
+  bool upholds(EventView event) const {
+    return doubt == Doubt::none || (doubt == Doubt::remainder ? check.confirms(event) : check.accepts(event));
+  }
+  void prefetch_check() const { doubt == Doubt::remainder ? check.prefetch_remainder() : check.prefetch(); }
+
+  Filter check;           ///< Has the last word, if there is any doubt.
   std::uint32_t tag = 0;  ///< In a free record, the next free handle.
-  bool live = false, checked = false;
+  Doubt doubt = Doubt::none;
+  bool live = false;
   bool settled = false;  ///< Already judged for the event being matched.
 
  private:
