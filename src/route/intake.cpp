@@ -17,7 +17,7 @@ Intake::Intake(Switchboard& board, Consumer& consumer, std::uint32_t tier)
     : board_(board),
       consumer_(consumer),
       relay_tier_(tier),
-      summary_(make_summary(board.context.settings.summary_policy)),
+      summary_(make_summary(board.context.settings.summary_policy, is_edge())),
       taps_(board.context.roster.shape.streams) {}
 
 std::uint32_t Intake::parent_tier() const {

@@ -68,6 +68,8 @@ class Summary {
 ///   merged  a few boxes for each key value, with slack, and a bound on their number (the default)
 ///   exact   exact covering: a term is sent unless another covers it (a yardstick)
 ///   flood   one entry that admits everything, while there are members (a yardstick)
-std::unique_ptr<Summary> make_summary(std::string_view policy);
+/// An edge's may have more keys than any other. It goes to a few relays close by, and not to every stream in the
+/// cluster.
+std::unique_ptr<Summary> make_summary(std::string_view policy, bool is_edges = false);
 
 }  // namespace weir

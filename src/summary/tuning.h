@@ -41,4 +41,6 @@ struct Tuning {
   std::uint64_t slice_effort = 150'000;
 };
 
+inline constexpr Tuning kEdgeTuning = {.max_keyed_entries = 1 << 20, .max_keys = 400'000};
+
 }  // namespace weir::summary
