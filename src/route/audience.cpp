@@ -72,6 +72,7 @@ void Audience::choose(Child& child, bool unfiltered) {
   events_at_choice_ = events_;
   child.forwarded_at_choice_ = child.forwarded;
   chosen_.push_back(&child);
+  is_worth_matching_ |= !unfiltered && !child.appetite_.takes_nearly_all(context_.now);
   if (unfiltered)
     unfiltered_.push_back(&child);
   else
@@ -80,28 +81,26 @@ void Audience::choose(Child& child, bool unfiltered) {
 
 void Audience::clear_choice() {
   for (Child* child : chosen_) {
-    seats_[child->slot].filtered = nullptr;
+    const bool was_matched = std::exchange(seats_[child->slot].filtered, nullptr) && is_worth_matching_;
     const std::uint64_t offered = events_ - events_at_choice_;
     const std::uint64_t forwarded = child->forwarded - child->forwarded_at_choice_;
     child->offered += offered;
+    if (was_matched) child->appetite_.observe(offered, forwarded, context_.now);
     context_.counters.events_forwarded += forwarded;
     context_.counters.events_withheld += offered - forwarded;
   }
   chosen_.clear();
   unfiltered_.clear();
+  is_worth_matching_ = false;
 }
 
 void Audience::forward(const flow::Event& event, const BatchMatcher::Tags& slots) {
-  const auto copy_for = [&](Child& child) {
-    child.events.add(event);
-    ++child.forwarded;
-  };
   ++events_;
   events_wanted_ += !slots.empty();
-  for (Child* child : unfiltered_) copy_for(*child);
+  for (Child* child : unfiltered_) copy(event, *child);
   for (const std::uint32_t slot : slots) {
     Seat& seat = seats_[slot];
-    if (seat.filtered && std::exchange(seat.last_event, events_) != events_) copy_for(*seat.filtered);
+    if (seat.filtered && std::exchange(seat.last_event, events_) != events_) copy(event, *seat.filtered);
   }
 }
 

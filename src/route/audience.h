@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cluster/peers.h"
+#include "route/appetite.h"
 #include "route/batch_matcher.h"
 #include "route/entries.h"
 #include "route/messages.h"
@@ -46,6 +47,7 @@ struct Child {
   static constexpr Index::Handle kNone = ~0u;
   std::vector<Entry> entries_;
   std::uint64_t forwarded_at_choice_ = 0;
+  Appetite appetite_;
 };
 
 /// The children of a stream's primary or of a relay, with all their summaries in one index.
@@ -65,14 +67,15 @@ class Audience {
   /// Includes the child in the next calls of offer(), until clear_choice().
   void choose(Child& child, bool unfiltered);
   void clear_choice();
-  /// Copies each event that `next` yields for each chosen child that wants it.
+  /// Copies each event that `next` yields for each chosen child that wants it, or for all if they want nearly all.
   template <class Next>
   void offer(Next next) {
     const auto forward = [this](const flow::Event& event, const BatchMatcher::Tags& slots) {
       this->forward(event, slots);
     };
-    if (unfiltered_.size() < chosen_.size()) return match(next, forward);
-    for (flow::Event event; next(event);) forward(event, {});
+    if (is_worth_matching_) return match(next, forward);
+    for (flow::Event event; next(event); ++events_, ++events_wanted_)
+      for (Child* child : chosen_) copy(event, *child);
   }
 
   /// Only calls visit(event, slots) for each. A slot may be listed more than once.
@@ -97,6 +100,7 @@ class Audience {
     std::uint64_t last_event = 0;
   };
   void prefetch_entries(const Child& child, std::span<const Summary::EntryId> ids);
+  static void copy(const flow::Event& event, Child& child) { child.events.add(event), ++child.forwarded; }
   void drop(Child::Entry& entry);
   void forward(const flow::Event& event, const BatchMatcher::Tags& slots);
 
@@ -109,6 +113,7 @@ class Audience {
   std::vector<std::uint32_t> free_slots_;
   std::vector<Seat> seats_;  ///< By slot.
   std::vector<Child*> chosen_, unfiltered_;
+  bool is_worth_matching_ = false;  ///< For the sake of any that is chosen.
   std::uint64_t events_ = 0, events_wanted_ = 0, events_at_choice_ = 0;
   BatchMatcher matcher_;
   Term scratch_;
