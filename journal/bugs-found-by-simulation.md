@@ -35,6 +35,14 @@ were the history of the real head, whose snapshot came later in the journal. Usu
 disk had just been emptied, so the log waited for ever. Now nothing is let go of until the whole journal has been read
 (`ChainTest.AnObsoleteSnapshotOnTheDiskCostsNoHistory`).
 
+## The one where a relay vouched for what it never pulled
+
+Seed 122653, at `9b37bfd`, lost an acknowledged event with no disk or process at fault. A relay's last child for a lane left it and
+came back, and a stalled link brought both requests in one turn. The relay dropped the lane and took it up again further on, but
+still held the old flow's last marker, gathered for its next beat. It started the child there, and then told it that the stretch
+up to the new flow's marker held nothing that it wanted. The hole came with beats, and several long runs had passed over it.
+A relay now forgets what it has gathered of a lane that it drops (`RelayTest.DoesNotVouch...`).
+
 ## The rest
 
 These stopped a log or a client, kept disk space, or repeated events after a clean close.
@@ -80,6 +88,17 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
   whose swap was held up until etcd had gone. A backup with such a swap undecided cannot follow its old primary, which the
   promises own up to. The round now lets such silences play out first.
 
+### Two seeds that the checkers get wrong
+
+Both are at `9b37bfd`. Neither checker has been changed, so seeds like them will come again.
+
+- **124733** repeats an event after a clean close. Both holders had crashed and the one disk with the event was damaged, which is
+  [a limit that the promises own up to](../docs/promises.md#the-limits). The checker excuses that only if the event is acknowledged after
+  the close has ended, and here it was 6 ms before. No broker could meet that, since a close is logged some time after its cut is chosen.
+- **158478** runs out of processor time in the checker of debts. A subscriber died with hundreds of changes unanswered, and so did
+  several successors with a few. While a delivery is still on its way, every combination is tried in vain. Given two more
+  simulated seconds before the first look, the same run passes.
+
 ## Long runs
 
 | Commit | Seeds | Failed |
@@ -89,6 +108,7 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | `9e95a12` and later | | See [the final check](final-check.md) |
 | Just before `ad0ee93` | 2,000,001 to 2,100,000 | 4: seeds 2016186 and 2053642 above, and two clients that knew no living broker |
 | `7e81e8b` | 4,000,001 to 4,100,000 | 4: seeds 4088465, 4090036 and 4096830 above, and one such client |
+| `9b37bfd`, with swamped subscribers | 100,001 to 200,000 | 3: seed 122653 above, and two that are [the checkers' own](#two-seeds-that-the-checkers-get-wrong) |
 
 Those clients (seeds 2056306, 2084599, 4074215) knew only two founders, and both were down. Brokers that joined were named to a
 client only when it connected. A broker now says Welcome again whenever its neighbours change.

@@ -62,6 +62,15 @@ With a fifth of the brokers given a tenth of the time for 15 s, overload feeds i
 1.7 and 1.1 GB between sites against 4.6. The longest delay is no better: 17.3 and 11.1 s against 16.8. The likely reason is
 that nobody leaves a relay that is slow but alive.
 
+## A reader that never catches up
+
+A resumed session may have had events beyond its logged cursor, so a clean close used to wait until it was live, which for a slow
+reader is never. But it can have had nothing beyond where its new edge was once its fence had passed. That is the landmark that its
+changes already wait for, so a close now waits for the same. Both go through the edge's ordinary queue, and so share the turn's budget.
+
+Random runs had opened a window for a session that was behind in none of 1,200 seeds. With subscribers that are
+[swamped](../sim/README.md#a-seed), 9,547 of 100,000 did, and 6,869 reached a landmark while the client may have been ahead.
+
 ## Options not built
 
 | | Why not |

@@ -32,3 +32,9 @@ whole events. A feed that never repeats a shape gains nothing and loses nothing.
 
 Abridging and making whole again take about 0.6 of a core in all. A first version built each record on the stack and copied
 it, and two fifths of its time went on that one copy, stalled behind the stores that had just been made.
+
+## Checking a batch as it arrives
+
+A batch is made whole at the next beat, when its stream's cursor has moved on, so a flaw found then could only lose events. It is
+therefore walked once on arrival, and a malformed one costs its link. In one profile of 9 brokers at full load, on a busy machine,
+that walk took 0.04 of 6.2 cores (the profile was not kept).

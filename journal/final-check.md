@@ -167,14 +167,11 @@ with no window opened behind: one run each on a busy machine, which shows only t
 
 ## Still open
 
-No audit, referee or simulator seed is known to fail. But:
+No audit, referee or simulator seed was known to fail. A later run [found three](bugs-found-by-simulation.md#long-runs). Also:
 
 - **The last fix, `842499a`, was written by the one who checked it**. One other person has since read it.
-- **The simulator's random runs hardly ever open a window for a session that is behind**: none of 1,200 seeds did. That rests on
-  three stories and the runs above. With the wait for it taken out of `7122a85`, 99 of 1,000 seeds did, and all passed.
-- Such windows are opened without the limit on filters in a turn, so a large crowd could make a long one. Recovery at full
-  load was measured before they existed.
-- From reading the code: a resumed session that never catches up cannot close cleanly, though it can unsubscribe first.
+- Recovery at full load was measured before windows were opened for sessions that are behind. Their budget, their
+  closes and their place in random runs [came after this check](catching-up.md#a-reader-that-never-catches-up).
 - `crowded_edge` allows 60 s for an answer, and a recorder that is slow enough would still need more.
 - Earlier rounds found a fault about once in 50,000 seeds, and the last code has had 100,000.
 - No recorded run has faults at full load. There, only the generator's own checks apply.
