@@ -1,14 +1,14 @@
-# The first touch of memory
+# A heap that is warm, in huge pages, and flat
 
-**Decision.** A thread keeps 24 MiB of a busy broker's free heap resident (`src/heap`).
+**Decision** (`src/heap`). jemalloc keeps all of the main thread's free memory in one list, and never gives any back. One
+thread keeps the next 24 MiB resident while the broker is busy, and every 30 s gives back long free stretches, in whole huge
+pages, if over a fifth of the heap is free.
 
-## The problem
+## First problem: the first touch
 
 A log of every turn on 9 brokers showed single turns of 20 to 66 ms, in the first second and the first burst, each with page
 faults in it. On a virtual machine whose host backs memory lazily, a new huge page is that dear. Any broker's stall is
 everyone's, since each is a primary or a relay. The faults were wherever a buffer grew: the journal, links, deliveries.
-
-## Options
 
 Three brokers at 120,000 events/s for 80 s, side by side on a busy machine, one run each. The raw output was not kept.
 
@@ -16,18 +16,39 @@ Three brokers at 120,000 events/s for 80 s, side by side on a busy machine, one 
 |---|--:|--:|
 | No reserve | 10,656 | 557, 571 |
 | A reserve, which only requests of 64 KiB or more may be cut from | 24,361 | 627, 605 |
-| **A reserve that any request may be cut from** | 150 | 629, 640 |
+| A reserve that any request may be cut from | 150 | 629, 640 |
 | A reserve for large requests, and only whole huge pages given back | 25 | 617, 665 |
 | A reserve for any, and only whole huge pages given back | 37 | 648, 769 |
 
-The last was on main for an hour. In [30 minutes at full load](../bench/results/load/soak-full-growing.jsonl) it took 18
-brokers from 4.7 to 14.2 GB: small, lasting blocks pinned one huge page after another.
-`experiments/purge-whole-huge-pages.patch` has it.
+## Second problem: it grew
 
-**The choice is not yet shown to be flat.** In [21 minutes on three brokers](../bench/results/load/soak-three-brokers.jsonl) it
-rose from 758 to 1,340 MB and then stayed there, with only a third to two thirds still in huge pages. Before there was a
-reserve, a like run rose by 6%. Fragmentation from cutting small blocks out of large ones is the suspect, but other code
-changed too.
+In [30 minutes at full load](../bench/results/load/soak-full-growing.jsonl) the last of those
+(`experiments/purge-whole-huge-pages.patch`) took 18 brokers from 4.7 to 14.2 GB. The third took
+[three brokers](../bench/results/load/soak-three-brokers.jsonl) from 758 to 1,340 MB.
+
+jemalloc's own count, now `weir_allocated_bytes`, showed that the data was not growing. jemalloc has two lists of free memory.
+What lies a while in the first is purged and moves to the second, which is used only when the first has nothing that fits. With
+a reserve it always has. So small gaps left for good, the reserve replaced them with new addresses, and the kernel, mending
+the huge pages that the gaps had broken, made them resident again.
+
+Two brokers for 8 minutes, side by side on a very busy machine, one run each
+([raw](../bench/results/load/heap-variants.tsv), `experiments/heap-variants.patch`). All had 350 to 425 MiB allocated
+throughout, and each stalled with the machine at second 384.
+
+| | Resident at 40, 360 and 480 s, MiB | In huge pages at the end | Faults on the loops after 20 s |
+|---|--:|--:|--:|
+| No reserve, and jemalloc as it comes | 488, 512, 536 | 18% | 159,153 |
+| The reserve, as it was | 533, 762, 821 | 46% | 437 |
+| The reserve, and nothing is purged | 569, 677, 711 | 95% | 24 |
+| **The reserve, and one list** | 536, 608, 668 | 95% | 16 |
+
+The last two rise only in steps, to a new peak of use. One list does better, probably because it joins small free neighbours
+at once. The index had a warming thread of its own, and its slowest change is as short without (0.24 and 0.36 ms).
+
+**Giving back** finds only long stretches. After a backlog of many seconds a heap stays at 1.5 to 1.8 times what is allocated,
+whether it looks for 16 MiB or for 8 ([raw](../bench/results/load/heap-giving-back.tsv)); that memory serves the next backlog.
+An [overloaded run](../bench/results/load/soak-overloaded.jsonl) shows the steps. An index also keeps the size that it had
+when it held most.
 
 ## Wrong guesses
 
@@ -35,3 +56,5 @@ changed too.
 - **That `oversize_threshold:0` did what it says.** Our first arena went on giving back at once any 8 MiB that came free
   together, until it was told separately. So the thread faulted its reserve in again twenty times a second, which took 4 cores
   at 80 brokers and about doubled their worst second.
+- **That small, lasting blocks pinned the huge pages.** The gaps between them were of use; the allocator had stopped looking there.
+- **That `thp:always` kept the heap in huge pages.** With purging, two thirds of it were out of them after 20 s.
