@@ -46,6 +46,11 @@ Link Peers::reach(BrokerId peer) {
 
 bool Peers::is_down(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].down; }
 
+bool Peers::is_silent(BrokerId peer) const {
+  return peer != context_.self && raw(peer) < slots_.size() &&
+         context_.now - slots_[raw(peer)].heard_at >= context_.settings.silence;
+}
+
 bool Peers::is_steady(BrokerId peer) const {
   if (peer == context_.self) return true;
   if (raw(peer) >= slots_.size()) return false;

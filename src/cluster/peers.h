@@ -29,6 +29,8 @@ class Peers {
   Link reach(BrokerId peer);
   /// Whether the last link, or the last attempt at one, failed. A peer that is being dialled anew is neither.
   bool is_down(BrokerId peer) const;
+  /// Whether nothing has been heard from it for `silence`. One that was killed is known to be down long before that.
+  bool is_silent(BrokerId peer) const;
   /// Whether it hung up while we were held up ourselves, which says nothing against it, and is being dialled again.
   bool is_being_recalled(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].recalled; }
   /// Whether its link has lasted long enough to move roles to it.

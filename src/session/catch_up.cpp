@@ -12,7 +12,7 @@ constexpr std::ptrdiff_t kCohortsOfEachKind = 2;
 constexpr std::uint64_t kFarEntries = 4096;
 /// For more filters than this, the edge's own summary is about as tight, and costs nothing to make.
 constexpr std::size_t kMostFiltersToSummarise = 1500;
-/// Limits within which describing a lone cohort to every primary costs less than fetching the whole feed.
+/// Within these, describing a lone cohort to every primary costs less than its relays' fetching the whole feed.
 constexpr std::size_t kMostLoneFilters = 25'000;
 constexpr std::uint64_t kLeastLoneEntries = 256;
 
@@ -82,12 +82,13 @@ void CatchUp::start(const Cut& now, bool far) {
   board_.context.wake_at(board_.context.now);
 }
 
-/// Sessions that have come from a broker that failed, to one that did not. Only its few heirs want that range.
+/// Sessions that have come from a broker that fell silent, to one that stayed up. Only its few heirs want that range,
+/// and it is long.
 bool CatchUp::is_lone(const Cohort& cohort, const Positions& now) const {
   const Context& context = board_.context;
   std::size_t filters = 0;
   for (const SessionRef& member : cohort.members) {
-    if (context.layout.home_of(member->group->id()) == context.self) return false;
+    if (!board_.peers.is_silent(context.layout.home_of(member->group->id()))) return false;
     filters += member->record().selectors.size();
   }
   return context.now - context.started > context.settings.settle && filters <= kMostLoneFilters &&
