@@ -60,14 +60,16 @@ bool Forest::is_worth_trying(const Descent& descent, Geometry& geometry, const R
 
 // The gate stands in for the root where it can, which spares a cache miss.
 Odds Forest::odds_with(const Tree& tree, Geometry& geometry, const Row& row) {
-  constexpr double kMemory = 64, kNearness = 2;
+  constexpr double kMemory = 64;
+  // Beside several bands a threshold seldom rules out as much as they do, and sorting by it would scatter them.
+  const double nearness = geometry.bands < 2 ? 2 : 0.1;
   Odds odds(geometry);
   for (std::size_t c = geometry.first_threshold(); c < geometry.bounded(); ++c) {
     const double loosest = std::min(row[c], c < kGateColumns ? tree.gate[c] : least_in(at(tree.root), c));
     double& spread = geometry.spread[c];
     if (const double distance = row[c] - loosest; distance > 0 && std::isfinite(distance))
       spread += (distance - spread) / kMemory;
-    odds.origin[c] = loosest - (spread / kNearness + Odds::kLeastWidth * (1 + std::abs(loosest)));
+    odds.origin[c] = loosest - (spread / nearness + Odds::kLeastWidth * (1 + std::abs(loosest)));
   }
   return odds;
 }

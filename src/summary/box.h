@@ -44,6 +44,7 @@ struct Box {
     return -1;
   }
 
+  int size() const { return find(kNoAxis) < 0 ? kMaxSides : find(kNoAxis); }
   /// How many of its sides are ranges with two ends.
   int bands() const;
 

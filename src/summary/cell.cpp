@@ -7,8 +7,8 @@ namespace weir::summary {
 namespace {
 
 /// What one box around both admits beyond what they admit apart. Negative if they overlap enough.
-double waste(const Axes& axes, const Box& a, const Box& b) {
-  return axes.extent(hull(a, b)) - axes.extent(a) - axes.extent(b);
+double waste(const Axes& axes, const Box& a, const Box& b, double extent_of_b) {
+  return axes.extent(hull(a, b)) - axes.extent(a) - extent_of_b;
 }
 
 struct Pairing {
@@ -20,8 +20,9 @@ struct Pairing {
 
 Pairing best_partner(const Axes& axes, const std::vector<Box>& boxes, std::size_t merged) {
   Pairing best;
+  const double extent = axes.extent(boxes[merged]);
   for (std::size_t kept = 0; kept < boxes.size(); ++kept)
-    if (kept != merged) best = std::min(best, {waste(axes, boxes[kept], boxes[merged]), kept, merged});
+    if (kept != merged) best = std::min(best, {waste(axes, boxes[kept], boxes[merged], extent), kept, merged});
   return best;
 }
 
@@ -36,13 +37,18 @@ Cell::Entry& Cell::open(const Box& box, const Context& context) {
 Cell::Entry& Cell::widen(const Claim& claim, const Context& context) {
   Entry* nearest = nullptr;
   double least = 0;
+  const double claimed = context.axes.extent(claim.padded);
   for (Entry& entry : entries_) {
-    const double wasted = waste(context.axes, entry.box, claim.padded);
+    const double wasted = waste(context.axes, entry.box, claim.padded, claimed);
     if (!nearest || wasted < least) nearest = &entry, least = wasted;
   }
-  const bool has_room = entries_.size() < context.max_boxes && context.spare_entries > 0;
-  if (!nearest || (has_room && least > 0)) return open(claim.padded, context);
-  nearest->box = hull(nearest->box, claim.padded);
+  if (!nearest) return open(claim.padded, context);
+  const Box stretched = hull(nearest->box, claim.padded);
+  // Boxes on different attributes have a hull that says little or nothing, so an edge keeps those apart for longer.
+  const bool loses_a_side = !context.relayed && stretched.size() < std::max(nearest->box.size(), claim.padded.size());
+  const std::size_t max_boxes = loses_a_side ? context.tuning.max_boxes : context.max_boxes;
+  if (least > 0 && entries_.size() < max_boxes && context.spare_entries > 0) return open(claim.padded, context);
+  nearest->box = stretched;
   nearest->id = context.ledger.widen(nearest->id);
   return *nearest;
 }
