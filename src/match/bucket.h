@@ -41,7 +41,6 @@ class Bucket {
 
  private:
   static constexpr LayoutId kSeveral = (1 << 27) - 1;
-  using Gate = decltype(Tree::gate);
 
   /// Where they are is kept in place of the gate.
   std::span<Tree> several() const { return std::bit_cast<std::span<Tree>>(only_.gate); }

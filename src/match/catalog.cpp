@@ -35,6 +35,7 @@ void assign_anchor(Layout& layout, std::span<const Use> uses) {
   if (!layout.keyed)
     anchor = std::ranges::find_if(uses, [](Use use) { return use.dimension->facet != Facet::presence; });
   if (anchor != uses.end()) layout.anchor = layout.axes[anchor - uses.begin()];
+  if (layout.keyed) layout.anchor->anchored.push_back(&layout);
 }
 
 bool serves(const Layout& layout, std::span<const Use> uses) {
@@ -109,6 +110,7 @@ Layout& Catalog::add_layout(std::span<const Use> uses) {
 }
 
 void Catalog::forget(Layout& layout) {
+  if (layout.keyed) std::erase(layout.anchor->anchored, &layout);
   for (std::size_t i = 0; i < layout.axes.size(); ++i) {
     layout.axes[i]->placing_layouts -= layout.roles[i] != Role::key;
     release(*layout.axes[i]);

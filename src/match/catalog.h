@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "filter/term.h"
+#include "match/hurdle.h"
 #include "match/key_table.h"
 #include "match/matches.h"
 #include "match/odds.h"
@@ -39,6 +40,8 @@ using Slot = std::uint8_t;
 inline constexpr std::size_t kSlots = 256;
 using GateSlots = std::array<Slot, kGateColumns>;
 
+struct Layout;
+
 /// A dimension that some filter in the index uses.
 struct Axis {
   Axis(Dimension dimension, double origin, Pool& pool) : origin(origin), keyed(pool), dimension(std::move(dimension)) {
@@ -53,7 +56,8 @@ struct Axis {
   const Positions* positions;  ///< Of the events being matched, or else absent().
   double origin;               ///< What numbers are measured from. See Catalog::origin_for().
   Slot slot = 0;               ///< Stays zero if there were none left, or if even an absent attribute has a position.
-  std::uint8_t unsifted_groups = 0;  ///< How many more groups of events skip the sieve, which stopped too few.
+  Hurdle gates, sieve;         ///< Before the look for a key: those of the layouts in `anchored`, and that of `keyed`.
+  std::vector<const Layout*> anchored;
   std::size_t layouts = 0;
   std::size_t placing_layouts = 0;  ///< Those that use it for anything but keys.
   Bucket unkeyed;                   ///< Rows that have no set to anchor them, but need some value on this axis.
@@ -97,6 +101,7 @@ struct Layout {
   /// For each column, where to find the events' values, and what to multiply them by. Spare columns hold zeros.
   std::array<const Positions* const*, kMaxColumns> positions;
   Row signs;
+  Gate gate = {kInfinity, kInfinity, kInfinity, kInfinity};  ///< Of every row that it ever held.
   Geometry geometry;
   bool has_residuals = false;  ///< Whether any bound that it ever held was more than a float.
   LayoutId id = 0;

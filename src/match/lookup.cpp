@@ -87,24 +87,11 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches) {
   search_.probes.commit_to(probe + open);
 }
 
-// Every event comes to these gates, so they take four at a time.
 void Lookup::probe_unkeyed(Bucket& bucket) {
   for (const Tree& tree : bucket.trees()) {
-    const Layout& layout = catalog_[tree.layout];
-    for (std::size_t base = 0; base < count_; base += 32) {
-      const std::size_t count = std::min<std::size_t>(32, count_ - base);
-      std::uint64_t open = 0;
-      for (std::size_t first = 0; first < count; first += 4) {
-        __m128 passed = _mm_castsi128_ps(_mm_set1_epi8(-1));
-#pragma GCC unroll 4
-        for (std::size_t c = 0; c < kGateColumns; ++c) {
-          const __m128 values = _mm_load_ps(&(*layout.positions[c])->rounded[base + first]) * layout.signs[c];
-          passed = _mm_and_ps(passed, _mm_cmple_ps(_mm_set1_ps(tree.gate[c]), values));
-        }
-        open |= std::uint64_t(_mm_movemask_ps(passed)) << first;
-      }
-      for (open &= (1ull << count) - 1; open; open &= open - 1) probe(tree, base + std::countr_zero(open));
-    }
+    EventSet open;
+    open.admit(catalog_[tree.layout], tree.gate, count_);
+    open.for_each([&](std::size_t event) { probe(tree, event); });
   }
 }
 

@@ -79,14 +79,17 @@ inline void prefetch_node(const Pool& pool, NodeId id, std::size_t columns, std:
   prefetch(pool[id / 2] - before, before + Node::searched_bytes(columns, capacity));
 }
 
+/// The least bounds in the first columns of many rows. An event that fails them fails every row.
+using Gate = std::array<float, kGateColumns>;
+
 /// The rows that share a key and a layout. Half a cache line, and kept in the hash table itself, so that most events
 /// are turned away by the gate at the cost of a single miss.
 struct alignas(32) Tree {
   Key key = 0;
   NodeId root = 0;
   LayoutId layout : 27 = 0;
-  std::uint32_t root_capacity : 5 = 0;     ///< A root that is a leaf may be smaller than other nodes.
-  std::array<float, kGateColumns> gate{};  ///< The least of the first columns.
+  std::uint32_t root_capacity : 5 = 0;  ///< A root that is a leaf may be smaller than other nodes.
+  Gate gate{};
 };
 
 }  // namespace weir::match

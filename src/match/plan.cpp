@@ -48,8 +48,10 @@ void Plan::make(const Term& term, Catalog& catalog) {
     for (const Key key : used_[i]->keys) layout->axes[i]->variety.observe(key);
     fill_columns(*used_[i], uses_[i], layout->first_columns[i]);
   }
-  for (const ExactRow& row : rows)
+  for (const ExactRow& row : rows) {
     layout->has_residuals = layout->has_residuals || row.residuals != ExactRow{}.residuals;
+    for (std::size_t c = 0; c < kGateColumns; ++c) layout->gate[c] = std::min(layout->gate[c], row.rounded[c]);
+  }
 }
 
 void Plan::assign_roles(const Term& term, const Constraint* anchor, const Catalog& catalog) {

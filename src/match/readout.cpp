@@ -7,7 +7,7 @@
 namespace weir::match {
 namespace {
 
-constexpr std::uint8_t kUnsiftedGroups = 100;
+constexpr std::size_t kMostLayoutsTried = 24;
 
 bool can_have_value(Type type, Facet facet) {
   if (facet == Facet::presence) return true;
@@ -21,8 +21,12 @@ void Readout::read(std::span<const EventView> events) {
   events_ = events;
   sight_attributes();
   std::ranges::sort(attributes_, {}, &Attribute::serial);
+  for (const Attribute* attribute : attributes_)
+    for (const auto& axis : attribute->axes)
+      if (axis->placing_layouts > 0) place(*axis, *attribute);
   for (Attribute* attribute : attributes_) {
-    for (const auto& axis : attribute->axes) read(*axis, {attribute->sightings.begin(), attribute->sightings.size()});
+    for (const auto& axis : attribute->axes)
+      if (!axis->keyed.empty()) seek(*axis, *attribute);
     attribute->sightings.clear();
   }
   attributes_.clear();
@@ -58,66 +62,77 @@ Positions& Readout::lend_positions(Axis& axis) {
   return positions;
 }
 
-template <class KeyOf>
-[[gnu::always_inline]] inline void Readout::read(Axis& axis, std::span<const Sighting> sightings, Facet facet,
-                                                 KeyOf key_of) {
-  Positions* positions = axis.placing_layouts > 0 ? &lend_positions(axis) : nullptr;
-  const bool keyed = !axis.keyed.empty(), sifts = keyed && axis.unsifted_groups == 0;
-  const std::size_t earlier_seeks = seeks_.size();
-  for (const Sighting sighting : sightings) {
-    if (!can_have_value(sighting.type, facet)) continue;
-    Seek* seek = seeks_.room(Matches::kMostEvents);
-    for (std::uint8_t event = sighting.first; event < sighting.end; ++event) {
-      Key key;
-      if (!key_of(events_[event], sighting, key)) continue;
-      if (keyed) *seek++ = {sifts ? axis.keyed.start_sifting(key) : axis.keyed.start(key), event};
-      if (positions) positions->set(event, position_of(facet, key) - axis.origin);
+// Calls visit(event, facet, key). The commonest facets get loops of their own, in which the facet is a constant.
+template <class Visit>
+[[gnu::always_inline]] inline void Readout::for_each_key(const Axis& axis, const Attribute& attribute,
+                                                         const EventSet* among, Visit visit) {
+  const auto for_each_value = [&](Facet facet, auto read) __attribute__((always_inline)) {
+    for (const Sighting at : attribute.sightings) {
+      if (!can_have_value(at.type, facet)) continue;
+      for (std::uint8_t event = at.first; event < at.end; ++event)
+        if (Key key = 0; (!among || among->has(event)) && read(events_[event], at, key)) visit(event, facet, key);
     }
-    seeks_.commit_to(seek);
+  };
+  const Dimension& dimension = axis.dimension;
+  if (dimension.facet == Facet::number) {
+    for_each_value(Facet::number, [](const EventView& event, Sighting at, Key& key) {
+      const std::uint64_t cell = event.cell(at.index);
+      return key = number_key(at.type == Type::real ? number_of(cell) : static_cast<std::int64_t>(cell)), true;
+    });
+  } else if (dimension.facet == Facet::text) {
+    for_each_value(Facet::text, [](const EventView& event, Sighting at, Key& key) {
+      key = event.cell(at.index);
+      if (key >> event_format::kTopByte >= event_format::kLongString) key = text_key(event.text(at.index));
+      return true;
+    });
+  } else {
+    for_each_value(dimension.facet, [&](const EventView& event, Sighting at, Key& key) {
+      // A string has many infixes, so this says only where it is. A column can but require that it is there.
+      if (dimension.facet == Facet::infix) return key = at.index, true;
+      const auto found = key_of(event.value(at.index, at.type), dimension.facet, dimension.length);
+      return key = found.value_or(0), found.has_value();
+    });
   }
-  if (sifts)
-    sift(axis, earlier_seeks);
-  else
-    axis.unsifted_groups -= keyed;
 }
 
-// For a key that is there the sieve is one more cache miss, so it is given a rest if most are.
+void Readout::place(Axis& axis, const Attribute& attribute) {
+  Positions& positions = lend_positions(axis);
+  const double origin = axis.origin;
+  for_each_key(axis, attribute, nullptr, [&](std::uint8_t event, Facet facet, Key key) {
+    positions.set(event, position_of(facet, key) - origin);
+  });
+}
+
+/// The events for which some key of the axis could have a row, if that is worth finding out. Alerts of one form tend to
+/// ask for something rare, whatever their keys.
+std::optional<EventSet> Readout::hopefuls(Axis& axis) {
+  if (axis.anchored.size() > kMostLayoutsTried || !axis.gates.is_up()) return std::nullopt;
+  EventSet open;
+  for (const Layout* layout : axis.anchored) open.admit(*layout, layout->gate, events_.size());
+  axis.gates.count(events_.size(), open.size());
+  return open;
+}
+
+void Readout::seek(Axis& axis, const Attribute& attribute) {
+  const std::optional<EventSet> open = hopefuls(axis);
+  const bool sifts = axis.dimension.facet != Facet::infix && axis.sieve.is_up();
+  const std::size_t earlier_seeks = seeks_.size();
+  for_each_key(axis, attribute, open ? &*open : nullptr, [&](std::uint8_t event, Facet facet, Key key) {
+    if (facet == Facet::infix) return read_infixes(axis, events_[event].text(key), event);
+    Seek* seek = seeks_.room(1);
+    *seek = {sifts ? axis.keyed.start_sifting(key) : axis.keyed.start(key), event};
+    seeks_.commit_to(seek + 1);
+  });
+  if (sifts) sift(axis, earlier_seeks);
+}
+
 void Readout::sift(Axis& axis, std::size_t earlier_seeks) {
   const std::span<Seek> seeks(seeks_.begin() + earlier_seeks, seeks_.end());
   std::size_t kept = 0;
   for (const Seek seek : seeks) seeks[kept] = seek, kept += seek.cursor.passes_sieve();
   for (const Seek& seek : seeks.first(kept)) prefetch_line_far(seek.cursor.slots + seek.cursor.home);
   seeks_.commit_to(seeks.data() + kept);
-  if (3 * kept > 2 * seeks.size()) axis.unsifted_groups = kUnsiftedGroups;
-}
-
-// The commonest facets get loops of their own.
-void Readout::read(Axis& axis, std::span<const Sighting> sightings) {
-  const Facet facet = axis.dimension.facet;
-  if (facet == Facet::number) {
-    read(axis, sightings, Facet::number, [](const EventView& event, Sighting at, Key& key) {
-      const std::uint64_t cell = event.cell(at.index);
-      return key = number_key(at.type == Type::real ? number_of(cell) : static_cast<std::int64_t>(cell)), true;
-    });
-  } else if (facet == Facet::text) {
-    read(axis, sightings, Facet::text, [](const EventView& event, Sighting at, Key& key) {
-      key = event.cell(at.index);
-      if (key >> event_format::kTopByte >= event_format::kLongString) key = text_key(event.text(at.index));
-      return true;
-    });
-  } else if (facet != Facet::infix) {
-    read(axis, sightings, facet, [&axis](const EventView& event, Sighting at, Key& key) {
-      const auto found = key_of(event.value(at.index, at.type), axis.dimension.facet, axis.dimension.length);
-      return key = found.value_or(0), found.has_value();
-    });
-  } else {
-    Positions* positions = axis.placing_layouts > 0 ? &lend_positions(axis) : nullptr;
-    for (const Sighting at : sightings)
-      for (std::size_t event = at.first; at.type == Type::string && event < at.end; ++event) {
-        if (positions) positions->set(event, 0);  // A column can only require that there is a string.
-        if (!axis.keyed.empty()) read_infixes(axis, events_[event].text(at.index), event);
-      }
-  }
+  axis.sieve.count(seeks.size(), kept);
 }
 
 // A run that recurs in the text is sought once, or a long and dull string would find the same rows without end.

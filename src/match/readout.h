@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "match/catalog.h"
+#include "match/event_set.h"
 #include "match/names.h"
 #include "match/scratch.h"
 
@@ -15,8 +16,9 @@ struct Seek {
   std::uint8_t event;
 };
 
-/// Reads a group of events, an axis at a time. Gives each axis the events' positions on it, and starts to load the hash
-/// slots of their keys. The order in which one event's seeks and axes are listed does not depend on the other events.
+/// Reads a group of events, an axis at a time. Gives each axis the events' positions on it, and then starts to load the
+/// hash slots of their keys. The order in which one event's seeks and axes are listed does not depend on the other
+/// events.
 class Readout {
  public:
   explicit Readout(const Catalog& catalog) : names_(catalog) {}
@@ -31,9 +33,11 @@ class Readout {
 
  private:
   void sight_attributes();
-  void read(Axis& axis, std::span<const Sighting> sightings);
-  template <class KeyOf>
-  void read(Axis& axis, std::span<const Sighting> sightings, Facet facet, KeyOf key_of);
+  template <class Visit>
+  void for_each_key(const Axis& axis, const Attribute& attribute, const EventSet* among, Visit visit);
+  void place(Axis& axis, const Attribute& attribute);
+  void seek(Axis& axis, const Attribute& attribute);
+  std::optional<EventSet> hopefuls(Axis& axis);
   void sift(Axis& axis, std::size_t earlier_seeks);
   void read_infixes(const Axis& axis, Bytes text, std::size_t event);
   Positions& lend_positions(Axis& axis);

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace weir::match {
+
+/// Keeps the score of a cheap test that is put before a dear one. While it stops too little to pay, it is left out of
+/// most groups of events.
+class Hurdle {
+ public:
+  /// Ask once for each group.
+  bool is_up() { return groups_down_ == 0 || (--groups_down_, false); }
+
+  void count(std::size_t tried, std::size_t passed) {
+    tried_ += tried, passed_ += passed;
+    if (tried_ < kSample) return;
+    if (3 * passed_ > 2 * tried_) groups_down_ = kGroupsDown;
+    tried_ = passed_ = 0;
+  }
+
+ private:
+  static constexpr std::uint16_t kSample = 64, kGroupsDown = 200;
+
+  std::uint32_t tried_ = 0, passed_ = 0, groups_down_ = 0;
+};
+
+}  // namespace weir::match
