@@ -131,10 +131,17 @@ void Reactor::wake_to_read(Actor& actor, int fd) {
 void Reactor::wake_alarmed() {
   for (const Instant time = now(); !alarms_.empty() && alarms_.begin()->alarm_ <= time;) {
     Actor& actor = *alarms_.begin();
-    actor.set_base_hook::unlink();
-    actor.alarm_ = kNever;
-    wake(actor);
+    const bool is_due = actor.due_ <= time;
+    if (is_due) actor.due_ = kNever;
+    set_alarm(actor);
+    if (is_due) wake(actor);
   }
+}
+
+void Reactor::set_alarm(Actor& actor) {
+  actor.set_base_hook::unlink();
+  actor.alarm_ = actor.due_;
+  if (actor.alarm_ != kNever) alarms_.insert(actor);
 }
 
 void Reactor::run_awake() {
@@ -154,13 +161,10 @@ void Reactor::run(Actor& actor) {
   actor.list_base_hook::unlink();
   if (actor.retired_) return;
   in_turn_ = true;
-  const Instant due = actor.turn(now(), std::exchange(actor.readable_fd_, -1));
+  actor.due_ = actor.turn(now(), std::exchange(actor.readable_fd_, -1));
   in_turn_ = false;
-  // An alarm that is too early costs one empty turn, which is cheaper than moving it after every frame.
-  if (due >= actor.alarm_) return;
-  actor.set_base_hook::unlink();
-  actor.alarm_ = due;
-  alarms_.insert(actor);
+  // An alarm that is too early is moved when it rings, which is cheaper than moving it after every frame.
+  if (actor.due_ < actor.alarm_) set_alarm(actor);
 }
 
 void Reactor::finish_turns() {

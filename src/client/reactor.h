@@ -37,7 +37,7 @@ class Reactor {
 
    private:
     friend Reactor;
-    Instant alarm_ = kNever;
+    Instant alarm_ = kNever, due_ = kNever;  ///< The alarm may be the earlier.
     int readable_fd_ = -1;
     bool retired_ = false;
   };
@@ -94,6 +94,7 @@ class Reactor {
   void run_awake();
   void run(Actor& actor);
   void wake_alarmed();
+  void set_alarm(Actor& actor);
   void ring();
   void finish_turns();
 
