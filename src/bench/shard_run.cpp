@@ -22,6 +22,8 @@ constexpr std::size_t kFewThreads = 4;  // With more, their writes and wake-ups 
 constexpr double kAuditedShare = 0.02;
 // A crowded machine shares itself out by the thread, so each must need less than a broker does, even in a burst.
 constexpr double kSessionsPerThread = 1'100, kEventsPerThread = 20'000;
+// But every thread's wake-ups cost the brokers too, so in a large crew each takes on more.
+constexpr double kPlentyOfThreads = 8, kWorthOfMoreThreads = 0.4;
 constexpr double kTestimonyBudgetBytes = 4e8, kBytesPerAckStep = 3;  // All that the reference has to send.
 
 double in_seconds(Micros time) { return static_cast<double>(time) / kSecond; }
@@ -107,8 +109,11 @@ std::size_t ShardRun::thread_count() const {
   if (options_.threads > 0) return options_.threads;
   const double event_rate =
       options_.recipe.trace.empty() ? options_.recipe.event_rate() : stage_.workload.events_per_second;
-  const double for_events = event_rate / kEventsPerThread * (options_.connection_each ? 1.5 : 1);
-  const double wanted = std::max(stage_.workload.subscribers.size() / kSessionsPerThread, for_events) / team_.count();
+  const double heaviness = std::max(options_.connection_each ? 1.5 : 1, options_.recipe.fanout / Recipe().fanout);
+  double wanted =
+      std::max(stage_.workload.subscribers.size() / kSessionsPerThread, heaviness * event_rate / kEventsPerThread) /
+      team_.count();
+  if (!options_.connection_each) wanted = std::min(wanted, std::lerp(kPlentyOfThreads, wanted, kWorthOfMoreThreads));
   // Even a light load costs a write for each publisher in nearly every turn, which is one thread's work.
   return std::min<std::size_t>(1 + static_cast<std::size_t>(std::ceil(wanted)), cores());
 }
