@@ -145,3 +145,9 @@ test with 1,500 connections. At first that applied to all the reactor's sockets,
 The bare acknowledgement of each packet costs the reader 1.5 cores. Turning `TCP_QUICKACK` off before each read removed
 only a third of them in that test, because the timer then sends most, and saved 0.1-0.4 µs without counting the timer.
 It was dropped.
+
+## Waiting longer for a Confirm
+
+With changes waiting up to 8 ms instead of 1.5, the whole machine sent 13% fewer packets at full load on 80 brokers, and a
+fifth fewer in bursts. Changes were answered 4 ms later. Waiting longer only on a link with over 500 changes a second kept the
+gain in bursts (`experiments/client-rush-of-changes.patch`; one run each, in `bench/results/last-hop-exploring.txt`).

@@ -1,7 +1,8 @@
 # The last hop
 
 **Decision.** Plain `send` under epoll, at most once for each connection in a turn. A busy broker's turns are paced
-(`turn_pace_us`), and after writing to clients it rests 50 µs for each, up to 4 ms (`client_pace_us`). io_uring is in
+(`turn_pace_us`), and after writing to clients it rests 50 µs for each, up to 12 ms (`client_pace_us`), or longer if the
+machine cannot keep up. io_uring is in
 `experiments/last-hop-io-uring.patch`.
 
 ## The problem
@@ -41,3 +42,35 @@ alternating runs, ranges in brackets, on a quiet 16-core machine that also ran t
 That a thousand system calls a turn were the cost, so that making them one would be a large gain. Removing nearly all of them
 saved under a tenth. The rest is presumably TCP's own work for each segment, which the ring does just the same. That is too
 little for a second way of sending, which would not cover TLS, and which container runtimes often forbid.
+
+## 30,000 connections on one machine
+
+A session gets so few events that nearly each is a packet, and a packet costs the two ends some 20 µs, three quarters of it in
+the kernel. At 24,000 events a second the machine is over half full, and a burst fills it. The rest after writing is not the
+floor: at that rate it is about 2 ms, and shorter than the edge's beat. The floor is the 19 to 22 ms that the hops before it take
+in any second. No way was found to make a packet much cheaper: see above, and [the client's side](client.md).
+
+At higher rates the couriers took every processor, and starved the matching and the readers. So a courier now asks the kernel
+how long it queued for a processor. Once that is longer than it ran, rounds of over 80 writes earn an extra rest, of up to two
+thirds of a heartbeat (`src/server/client_pace.h`). A broker with a processor to spare never takes it.
+
+Worst second in ms, single runs on a busy machine (`bench/results/last-hop-exploring.txt`):
+
+| The extra rest | 100,000 events/s | 500,000 | |
+|---|--:|--:|---|
+| None | 107 | | |
+| Set by hand, 80 ms in all | | 2,294 | |
+| In proportion to the queueing in the last four rounds | 121 | 541 | One unlucky round earned the whole rest, in any second |
+| Growing for as long as there is queueing | 121 | 242 | It crept up to the limit at both rates |
+| In proportion to the mean over 0.2 s | 82 | 270 | Seemed to do a little harm at 45,000 |
+| **The square of that** | | | Below |
+
+The losers differ by a line or two, and were not kept. On a quiet machine (`bench/results/connection-each.tsv`, single runs)
+the full rate's worst second went from 4,981 to 377, and its median from 344 to 90. 250,000 a second had 213, and 22,000 had 25.6.
+The host held up the runs at 30,000 and 100,000, which show nothing.
+
+## Encrypting on the courier
+
+The loop decrypts what a client sends while the courier may be encrypting for it, and OpenSSL's state is one object. Not
+reading such a client until the courier is back would hold up publishers and Confirms for a whole round. So the stream has a
+lock, which the courier holds while it encrypts into a buffer of its own, and not while it writes. Only this was built.

@@ -88,3 +88,28 @@ checks, and no other function but the library's delivery loop has more than abou
 **Wrong guess.** That an event which comes on many of a thread's connections should be kept and decoded once, and found again
 by its ID. The look-up was a cache miss, and user time rose to 4.2 cores. A transcript that is written and read straight
 through is cheaper, although it decodes every copy. That version was not kept.
+
+## Its share of a burst
+
+Measured with `experiments/generator-probes.patch` on 80 brokers (`bench/results/last-hop-exploring.txt`). An event is handed
+over 0.6 ms late at the median, and a delivery lies unread for as long; at p99 each is 2 to 4 ms. In a threefold burst the
+generator takes 5 cores and the brokers 16, and no thread of it is full. So of a burst's 30 to 50 ms, a few are its own.
+
+- **Stalls.** Publishers' lateness had a p99.9 of 10 to 18 ms. Each stall was the first touch of one huge page, which took 5
+  to 10 ms in these virtual machines. The generator now takes no new huge pages while the clock runs, and the p99.9 is 3 to 4.
+  Raising its priority had done nothing for it.
+- **Chores** came back at 5 cores as soon as a burst ended, while the brokers were still catching up. They now wait as long
+  again, and take an eighth of a thread unless they pile up. This was not measured alone.
+- **Threads.** 17 instead of 29 take a tenth less time. With 11, they fall behind in bursts.
+
+Three rounds of 13 s against the same brokers, on a quiet machine (`bench/results/generator.tsv`):
+
+| | Cores | p99, ms | Worst second |
+|---|---|---|---|
+| Before; the host held up the second run | 6.6, 6.8, 6.5 | 27, 51, 27 | 35, 68, 32 |
+| The first two changes | 6.8, 6.7, 6.8 | 34, 29, 26 | 46, 56, 32 |
+| **All three** | 6.3, 6.0, 6.1 | 26, 26, 24 | 45, 35, 29 |
+
+The worst second did not move beyond the noise, and the aim of a much cheaper generator was missed again. A third of its time
+is the kernel's, and the rest is cache misses spread over the checks and the library. A mean fan-out of 100 still fills the
+machine, with 17 cores for the brokers and over 9 for the generator.
