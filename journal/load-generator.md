@@ -95,7 +95,7 @@ Measured with `experiments/generator-probes.patch` on 80 brokers (`bench/results
 over 0.6 ms late at the median, and a delivery lies unread for as long; at p99 each is 2 to 4 ms. In a threefold burst the
 generator takes 5 cores and the brokers 16, and no thread of it is full. So of a burst's 30 to 50 ms, a few are its own.
 
-- **Stalls.** Publishers' lateness had a p99.9 of 10 to 18 ms. Each stall was the first touch of one huge page, which took 5
+- **Stalls.** Publishers' lateness had a p99.9 of 9 to 18 ms in most runs. Each stall was the first touch of one huge page, which took 5
   to 10 ms in these virtual machines. The generator now takes no new huge pages while the clock runs, and the p99.9 is 3 to 4.
   Raising its priority had done nothing for it.
 - **Chores** came back at 5 cores as soon as a burst ended, while the brokers were still catching up. They now wait as long
