@@ -7,7 +7,7 @@ namespace weir::match {
 namespace {
 
 void assign_columns(Layout& layout, GateSlots& slots, std::span<const Use> uses) {
-  static constexpr const Positions* kSpare = &Positions::kZero;
+  static constexpr const Positions *kSpare = &Positions::kZero, *kPassing = &Positions::kBeyondAll;
   layout.positions.fill(&kSpare), layout.signs.fill(1), slots.fill(0);
   Geometry& geometry = layout.geometry;
   for (const Role role : {Role::band, Role::floor, Role::ceiling, Role::required}) {
@@ -25,6 +25,11 @@ void assign_columns(Layout& layout, GateSlots& slots, std::span<const Use> uses)
       geometry.thresholds += role == Role::floor || role == Role::ceiling;
     }
   }
+  for (std::size_t i = 0; i < uses.size(); ++i) {
+    if (uses[i].role != Role::ticked) continue;
+    layout.positions[layout.first_columns[i] = geometry.columns++] = &kPassing;
+    layout.ballots.push_back(layout.axes[i]->ballot.get());
+  }
   // It is by their bounds that a search tells the lanes in use from the rest.
   geometry.columns = std::max<std::uint8_t>(geometry.columns, 1);
 }
@@ -37,6 +42,8 @@ void assign_anchor(Layout& layout, std::span<const Use> uses) {
   if (anchor != uses.end()) layout.anchor = layout.axes[anchor - uses.begin()];
   if (layout.keyed) layout.anchor->anchored.push_back(&layout);
 }
+
+bool is_placing(Role role) { return role != Role::key && role != Role::ticked; }
 
 bool serves(const Layout& layout, std::span<const Use> uses) {
   if (uses.size() != layout.axes.size()) return false;
@@ -56,9 +63,11 @@ constexpr Positions all_at(float position) {
 
 }  // namespace
 
-constinit const Positions Positions::kNowhere = all_at(kUnusedLane), Positions::kZero = all_at(0);
+constinit const Positions Positions::kNowhere = all_at(kUnusedLane), Positions::kZero = all_at(0),
+                          Positions::kBeyondAll = all_at(kInfinity);
 
 void Variety::observe(Key key) {
+  ++shown_;
   const std::uint64_t hash = scramble(key + 1);
   std::uint32_t& least = least_[hash % least_.size()];
   least = std::min<std::uint32_t>(least, hash >> 32);
@@ -100,7 +109,7 @@ Layout& Catalog::add_layout(std::span<const Use> uses) {
   by_signature_.emplace(layout.signature, &layout);
 
   for (const Use& use : uses) {
-    layout.axes.emplace_back(&acquire(use))->placing_layouts += use.role != Role::key;
+    layout.axes.push_back(&acquire(use));
     layout.roles.push_back(use.role);
   }
   layout.first_columns.resize(uses.size());
@@ -111,10 +120,7 @@ Layout& Catalog::add_layout(std::span<const Use> uses) {
 
 void Catalog::forget(Layout& layout) {
   if (layout.keyed) std::erase(layout.anchor->anchored, &layout);
-  for (std::size_t i = 0; i < layout.axes.size(); ++i) {
-    layout.axes[i]->placing_layouts -= layout.roles[i] != Role::key;
-    release(*layout.axes[i]);
-  }
+  for (std::size_t i = 0; i < layout.axes.size(); ++i) release(*layout.axes[i], layout.roles[i]);
   latest_ = nullptr;
   by_signature_.erase(layout.signature);
   layouts_[free_ids_.emplace_back(layout.id)].reset();
@@ -162,10 +168,17 @@ Axis& Catalog::acquire(const Use& use) {
       axis->slot = free_slots_.back(), free_slots_.pop_back();
   }
   ++axis->layouts;
+  axis->placing_layouts += is_placing(use.role);
+  if (use.role == Role::ticked) {
+    if (!axis->ballot) axis->ballot = std::make_unique<Ballot>(), balloted_.push_back(axis);
+    ++axis->ballot->layouts;
+  }
   return *axis;
 }
 
-void Catalog::release(Axis& axis) {
+void Catalog::release(Axis& axis, Role role) {
+  axis.placing_layouts -= is_placing(role);
+  if (role == Role::ticked && --axis.ballot->layouts == 0) axis.ballot.reset(), std::erase(balloted_, &axis);
   if (--axis.layouts > 0) return;
   if (axis.slot) free_slots_.push_back(axis.slot);
   const auto attribute = attributes_.find(axis.dimension.attribute);

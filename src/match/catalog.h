@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "filter/term.h"
+#include "match/ballot.h"
 #include "match/hurdle.h"
 #include "match/key_table.h"
 #include "match/matches.h"
@@ -20,9 +21,12 @@ class Variety {
   Variety() { least_.fill(UINT32_MAX); }
   void observe(Key key);
   double estimate() const;
+  /// Whether it has been shown keys often enough for a low estimate to mean that there are few.
+  bool is_settled() const { return shown_ >= 256; }
 
  private:
   std::array<std::uint32_t, 16> least_;
+  std::uint64_t shown_ = 0;
 };
 
 /// Where each of a group of events lies on an axis. NaN, which passes no bound, for one that has no value there.
@@ -32,7 +36,7 @@ struct alignas(64) Positions {
 
   void set(std::size_t event, double position) { rounded[event] = static_cast<float>(exact[event] = position); }
 
-  static const Positions kNowhere, kZero;
+  static const Positions kNowhere, kZero, kBeyondAll;
 };
 
 /// Where a Screen keeps an event's position on an axis, with its negation in the next. Slot zero passes every bound.
@@ -59,11 +63,12 @@ struct Axis {
   Hurdle gates, sieve;         ///< Before the look for a key: those of the layouts in `anchored`, and that of `keyed`.
   std::vector<const Layout*> anchored;
   std::size_t layouts = 0;
-  std::size_t placing_layouts = 0;  ///< Those that use it for anything but keys.
+  std::size_t placing_layouts = 0;  ///< Those that use it for bounds.
   Bucket unkeyed;                   ///< Rows that have no set to anchor them, but need some value on this axis.
   KeyTable keyed;                   ///< Rows anchored at one key of this axis.
   Dimension dimension;
   Variety variety;
+  std::unique_ptr<Ballot> ballot;  ///< While some layout has a column of its ticks.
 };
 
 /// Says that a run of the events being matched have an attribute, and where.
@@ -87,6 +92,7 @@ enum class Role : std::uint8_t {
   floor,     ///< One column.
   ceiling,   ///< One column, negated.
   required,  ///< One column that any value passes.
+  ticked,    ///< One column of Ticks, which only leaves heed.
   unheld,    ///< Left to the filter's own check.
 };
 
@@ -112,6 +118,7 @@ struct Layout {
   std::vector<Axis*> axes;                  ///< For each Use.
   std::vector<Role> roles;                  ///< Likewise.
   std::vector<std::uint8_t> first_columns;  ///< Likewise.
+  std::vector<const Ballot*> ballots;       ///< For the last columns.
   std::string signature;
 };
 
@@ -134,6 +141,9 @@ class Catalog {
   /// is measured from somewhere near them. For any other band this is zero.
   double origin_for(const Dimension& dimension, Interval band) const;
 
+  /// The axes that have ballots, in the order in which they got them.
+  std::span<Axis* const> balloted() const { return balloted_; }
+
   /// Rows that need no attribute to be present.
   Bucket& everywhere() { return everywhere_; }
 
@@ -152,7 +162,7 @@ class Catalog {
   Layout& find_or_add_layout(std::span<const Use> uses);
   Layout& add_layout(std::span<const Use> uses);
   Axis& acquire(const Use& use);
-  void release(Axis& axis);
+  void release(Axis& axis, Role role);
 
   Pool& pool_;
   ByName<std::unique_ptr<Attribute>> attributes_;
@@ -161,6 +171,7 @@ class Catalog {
   std::vector<GateSlots> gate_slots_;  ///< Apart from the layouts, so that they stay in the cache.
   std::vector<LayoutId> free_ids_;
   std::vector<Slot> free_slots_;
+  std::vector<Axis*> balloted_;
   Layout* latest_ = nullptr;
   Bucket everywhere_;
   Buffer signature_;

@@ -146,6 +146,33 @@ TEST(Index, AgreesWithALinearScanWhenOneKeyHasFiltersOfManyForms) {
       });
 }
 
+TEST(Index, AgreesWithALinearScanOnFiltersWithManySets) {
+  Twins twins(6);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
+  const std::size_t values[] = {2, 3, 5, 8, 30, 40, 100};  // Too many for ballots, and some too varied.
+  twins.run(
+      2500,
+      [&] {
+        std::string selector = fmt::format("x > {}", any(5));
+        for (std::size_t i = 0; i < std::size(values); ++i) {
+          if (any(2)) continue;
+          selector += fmt::format(" AND s{} IN (", i);
+          for (auto left = any(values[i] / 2 + 1); left >= 0; --left)
+            selector +=
+                fmt::format(fmt::runtime(i % 2 ? "{}{}" : "'a long one {}'{}"), any(values[i]), left ? "," : ")");
+        }
+        return selector;
+      },
+      [&] {
+        Event event;
+        for (std::size_t i = 0; i < std::size(values); ++i) {
+          const std::string name = fmt::format("s{}", i), text = fmt::format("a long one {}", any(values[i] + 1));
+          if (any(8)) event.set(name, i % 2 ? Value(any(values[i] + 1)) : Value(text));
+        }
+        return event.set("x", any(10));
+      });
+}
+
 TEST(Index, AgreesWithALinearScanOnHugeBoundsAndManyAttributes) {
   Twins twins(4);
   const double values[] = {-1.7e308, -1e39, -1e-320, 0, 1e-46, 16777217, 1e39, 1.7e308, INFINITY, -INFINITY};

@@ -53,6 +53,7 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches) {
   for (Axis* axis : readout_.axes()) probe_unkeyed(axis->unkeyed);
   probe_keyed();
   kernels_.search(pool_, search_);
+  if (!catalog_.balloted().empty()) heed_ticks();
   break_ties();
   collect(matches);
   settle_doubts(matches);
@@ -108,6 +109,21 @@ void Lookup::probe_keyed() {
       for (const Tree& tree : trees) probe(tree, seeks[i].event);
     else
       for (const Tree* tree : screen_.pass(trees, readout_.axes(), seeks[i].event)) probe(*tree, seeks[i].event);
+  }
+}
+
+void Lookup::heed_ticks() {
+  for (Hit& hit : search_.hits) {
+    const Probe& probe = search_.probes[hit.visit.probe];
+    const std::uint32_t* column = hit.links - probe.layout->ballots.size() * probe.capacity;
+    for (const Ballot* ballot : probe.layout->ballots) {
+      const __m128i tick = _mm_set1_epi32(ballot->of_events[hit.event]);
+      for (std::size_t first = 0; first < probe.capacity; first += 4, column += 4) {
+        const __m128i met = _mm_and_si128(_mm_loadu_si128(reinterpret_cast<const __m128i*>(column)), tick);
+        hit.lanes &= ~(_mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(met, _mm_setzero_si128()))) << first);
+      }
+    }
+    hit.tied &= hit.lanes;
   }
 }
 

@@ -13,7 +13,8 @@
 namespace weir::match {
 
 /// Matches events. A group goes through each stage together: the hash tables, the gates, the trees level by level,
-/// ties, and last the filters that must be checked. Each stage prefetches for the next, so their cache misses overlap.
+/// ticks, ties, and last the filters that must be checked. Each stage prefetches for the next, so their cache misses
+/// overlap.
 class Lookup {
  public:
   Lookup(const Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
@@ -25,6 +26,7 @@ class Lookup {
   void probe_unkeyed(Bucket& bucket);
   void probe_keyed();
   void probe(const Tree& tree, std::size_t event);
+  void heed_ticks();
   void break_ties();
   void collect(Matches& matches);
   void prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step);

@@ -20,11 +20,15 @@ struct Plan {
   void make(const Term& term, Catalog& catalog);
 
  private:
+  void choose_ticked(const Term& term, const Constraint* anchor, const Catalog& catalog);
   void assign_roles(const Term& term, const Constraint* anchor, const Catalog& catalog);
+  void add_ticked(const Catalog& catalog);
+  void fill_ticks(const Constraint* set, Ballot& ballot, std::size_t column);
   void fill_columns(const Constraint& constraint, const Use& use, std::size_t column);
 
+  std::vector<const Constraint*> ticked_;
   std::vector<Use> uses_;
-  std::vector<const Constraint*> used_;
+  std::vector<const Constraint*> used_;  ///< Null for a column of ticks that the term says nothing about.
 };
 
 }  // namespace weir::match

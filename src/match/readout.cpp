@@ -21,9 +21,13 @@ void Readout::read(std::span<const EventView> events) {
   events_ = events;
   sight_attributes();
   std::ranges::sort(attributes_, {}, &Attribute::serial);
+  for (const Axis* axis : catalog_.balloted())
+    std::fill_n(axis->ballot->of_events.begin(), events.size(), Ballot::kAbsent);
   for (const Attribute* attribute : attributes_)
-    for (const auto& axis : attribute->axes)
+    for (const auto& axis : attribute->axes) {
       if (axis->placing_layouts > 0) place(*axis, *attribute);
+      if (axis->ballot) tick(*axis, *attribute);
+    }
   for (Attribute* attribute : attributes_) {
     for (const auto& axis : attribute->axes)
       if (!axis->keyed.empty()) seek(*axis, *attribute);
@@ -101,6 +105,12 @@ void Readout::place(Axis& axis, const Attribute& attribute) {
   for_each_key(axis, attribute, nullptr, [&](std::uint8_t event, Facet facet, Key key) {
     positions.set(event, position_of(facet, key) - origin);
   });
+}
+
+void Readout::tick(const Axis& axis, const Attribute& attribute) {
+  Ballot& ballot = *axis.ballot;
+  for_each_key(axis, attribute, nullptr,
+               [&](std::uint8_t event, Facet, Key key) { ballot.of_events[event] = ballot.tick_for(key); });
 }
 
 /// The events for which some key of the axis could have a row, if that is worth finding out. Alerts of one form tend to

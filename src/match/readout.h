@@ -21,7 +21,7 @@ struct Seek {
 /// events.
 class Readout {
  public:
-  explicit Readout(const Catalog& catalog) : names_(catalog) {}
+  explicit Readout(const Catalog& catalog) : catalog_(catalog), names_(catalog) {}
 
   void read(std::span<const EventView> events);
   /// Must come before the catalog next changes.
@@ -36,12 +36,14 @@ class Readout {
   template <class Visit>
   void for_each_key(const Axis& axis, const Attribute& attribute, const EventSet* among, Visit visit);
   void place(Axis& axis, const Attribute& attribute);
+  void tick(const Axis& axis, const Attribute& attribute);
   void seek(Axis& axis, const Attribute& attribute);
   std::optional<EventSet> hopefuls(Axis& axis);
   void sift(Axis& axis, std::size_t earlier_seeks);
   void read_infixes(const Axis& axis, Bytes text, std::size_t event);
   Positions& lend_positions(Axis& axis);
 
+  const Catalog& catalog_;
   Names names_;
   std::span<const EventView> events_;
   Scratch<Seek> seeks_;
