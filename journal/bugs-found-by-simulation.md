@@ -109,6 +109,7 @@ Both are at `9b37bfd`. Neither checker has been changed, so seeds like them will
 | Just before `ad0ee93` | 2,000,001 to 2,100,000 | 4: seeds 2016186 and 2053642 above, and two clients that knew no living broker |
 | `7e81e8b` | 4,000,001 to 4,100,000 | 4: seeds 4088465, 4090036 and 4096830 above, and one such client |
 | `9b37bfd`, with swamped subscribers | 100,001 to 200,000 | 3: seed 122653 above, and two that are [the checkers' own](#two-seeds-that-the-checkers-get-wrong) |
+| `a221f98`, and `f110c57` | 200,001 to 300,000, and on to 320,000 | None ([output](../bench/results/simulation-swamped.txt)) |
 
 Those clients (seeds 2056306, 2084599, 4074215) knew only two founders, and both were down. Brokers that joined were named to a
 client only when it connected. A broker now says Welcome again whenever its neighbours change.
