@@ -213,10 +213,12 @@ void Peers::excuse(Duration lateness) {
 }
 
 void Peers::work() {
-  if (!context_.chores) return;
-  is_busy_ = std::exchange(frames_since_chores_, 0) > connections_.size();
+  if (!context_.chores && !context_.due(next_verdict_)) return;
+  if (context_.chores) is_busy_ = std::exchange(frames_since_chores_, 0) > connections_.size();
+  next_verdict_ = kNever;
   for (std::uint32_t id = 0; id < slots_.size(); ++id)
     if (BrokerId{id} != context_.self) tend(BrokerId{id}, slots_[id]);
+  context_.wake_at(next_verdict_);
 }
 
 void Peers::tend(BrokerId peer, Slot& state) {
@@ -229,7 +231,9 @@ void Peers::tend(BrokerId peer, Slot& state) {
   }
   const std::size_t partial_bytes = network_.partial_bytes(state.established);
   if (std::exchange(state.partial_bytes, partial_bytes) < partial_bytes) hear(state);
-  if (now - state.heard_at - state.excused > silence) return fail(peer, state.established, "silent");
+  const Instant verdict = state.heard_at + state.excused + silence;
+  if (now >= verdict) return fail(peer, state.established, "silent");
+  next_verdict_ = std::min(next_verdict_, verdict);
   if (now - std::max(state.wanted_at, state.wanted_by_peer_at) > kLinger) return hang_up(state.established);
   beat(state, /*is_answer=*/false);
 }

@@ -106,6 +106,7 @@ class Peers {
   boost::unordered_flat_map<ConnectionId, BrokerId> connections_;  ///< kNoBroker until a caller has said who it is.
   Buffer loopback_, discarded_;
   std::size_t frames_since_chores_ = 0;  ///< Other than heartbeats.
+  Instant next_verdict_ = kNever;  ///< When a peer will have been silent too long. Failover need not wait for chores.
   bool is_busy_ = true;
   Instant suspect_until_;  ///< After a stall of our own, peers may have given us up.
   Instant next_foreigner_notice_;

@@ -9,21 +9,33 @@ constexpr std::uint64_t kLogEntriesInShortRange = 64;
 constexpr std::size_t kBytesInAnEntry = 50;
 }  // namespace
 
+Description::Description(const Summary& summary) : entries(summary.entries()) {
+  Buffer changes;
+  summary.for_each_entry([&](Summary::EntryId entry, const Term& term) {
+    flow::write_put(changes, entry, term);
+    if (changes.size() < flow::kEntriesFrameBytes) return;
+    pieces.emplace_back(changes.view());
+    changes.clear();
+  });
+  pieces.emplace_back(changes.view());
+}
+
 Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until)
     : ChildEnd(board), stream_(stream), until_(until), received_(from) {}
 
 Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Parents& parents,
-               std::function<const Summary&()> summary, bool is_lone)
+               std::function<const Summary&()> summary)
     : ChildEnd(board),
       stream_(stream),
       until_(until),
       received_(from),
       parents_(&parents),
-      is_lone_(is_lone),
       summary_(std::move(summary)) {}
 
+Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Description& description)
+    : ChildEnd(board), stream_(stream), until_(until), received_(from), description_(&description) {}
+
 bool Replay::is_worth_describing() const {
-  if (is_lone_) return true;
   return summary_ && count_of(until_) > count_of(received_) + kLogEntriesInShortRange &&
          summary_().entries() * kBytesInAnEntry <= board_.context.settings.chunk_bytes;
 }
@@ -37,8 +49,9 @@ void Replay::start() {
       attach(standing->link(), flow::Rerun{0, standing->id(), parents_->tier(), stream_, received_, until_});
   } else if (const Link primary = find_primary(stream_)) {
     attach(primary, 0, stream_, received_, until_);
+    if (description_) return describe(*description_);
     // A short range is cheaper to take whole than to describe, so a large summary is sent only if the replay goes on.
-    is_described ? send_summary() : void(patience_ = summary_ ? kUnfilteredBatches : 0);
+    is_described ? describe(Description(summary_())) : void(patience_ = summary_ ? kUnfilteredBatches : 0);
   }
 }
 
@@ -48,20 +61,13 @@ void Replay::on(const flow::Batch& batch) {
   received_ = batch.to;
   arrived_.emplace_back(batch);
   if (received_ >= until_) return detach();
-  if (patience_ > 0 && --patience_ == 0) send_summary();
+  if (patience_ > 0 && --patience_ == 0) describe(Description(summary_()));
 }
 
-void Replay::send_summary() {
+void Replay::describe(const Description& description) {
   board_.context.notice("replay_filtered");
-  board_.context.counters.replay_entries_sent += summary_().entries();
-  Buffer changes;
-  summary_().for_each_entry([&](Summary::EntryId entry, const Term& term) {
-    flow::write_put(changes, entry, term);
-    if (changes.size() < flow::kEntriesFrameBytes) return;
-    send(flow::Entries{id(), changes.view()});
-    changes.clear();
-  });
-  send(flow::Entries{id(), changes.view()});
+  board_.context.counters.replay_entries_sent += description.entries;
+  for (const std::string& piece : description.pieces) send(flow::Entries{id(), piece});
   send(flow::Steered{id(), 0});
 }
 

@@ -18,6 +18,14 @@ class Parents {
   virtual const ChildEnd* relay_of(flow::Stream stream) const = 0;
 };
 
+/// A summary as it is sent with a replay. One serves for any number of streams.
+struct Description {
+  explicit Description(const Summary& summary);
+
+  std::size_t entries;
+  std::vector<std::string> pieces;  ///< Each for one flow::Entries.
+};
+
 /// Reads one stream's positions (from, until] again, from whoever can give them most cheaply, through any failure.
 ///
 /// That is usually the stream's relay, which has the summary already, and shares the work among its children. The
@@ -27,10 +35,11 @@ class Replay : public ChildEnd {
   /// Of every event.
   Replay(Switchboard& board, flow::Stream stream, Position from, Position until);
   /// Of at least the events that are covered both by `summary`, which is asked for only if it is needed, and by all
-  /// that `parents` have been fenced for. One that `is_lone` expects no other edge to want the range, so a relay has no
-  /// work to share, and a far larger summary is worth sending to the primary.
+  /// that `parents` have been fenced for.
   Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Parents& parents,
-         std::function<const Summary&()> summary, bool is_lone = false);
+         std::function<const Summary&()> summary);
+  /// Of at least the events described, straight from the primary. The description must outlive it.
+  Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Description& description);
 
   /// The next batch, if there is one and this turn has time for it.
   std::optional<flow::KeptBatch> next();
@@ -44,13 +53,13 @@ class Replay : public ChildEnd {
  private:
   void start();
   bool is_worth_describing() const;
-  void send_summary();
+  void describe(const Description& description);
 
   const flow::Stream stream_;
   const Position until_;
   Position received_;
   const Parents* const parents_ = nullptr;
-  const bool is_lone_ = false;
+  const Description* const description_ = nullptr;
   const std::function<const Summary&()> summary_;
   std::deque<flow::KeptBatch> arrived_;
   /// How many more batches may come unfiltered before the summary is sent after all. Zero if it will not be.

@@ -37,6 +37,13 @@ void CatchUp::record(const flow::Batch& batch) {
   newly_recorded_bytes_ += batch.events.size();
 }
 
+/// An edge has no links to the primaries as a rule, and one to a far site takes two round trips to make.
+void CatchUp::expect(const Session& session) {
+  if (!is_orphan(session)) return;
+  for (flow::Stream stream = 0; stream < board_.context.roster.shape.streams; ++stream)
+    board_.peers.reach(board_.placements.of(LogId{stream}).primary);
+}
+
 void CatchUp::fall_behind(Session& session, Cut sent) {
   dispatcher_.discard_held(session);
   session.sent = std::move(sent);
@@ -77,36 +84,52 @@ void CatchUp::start(const Cut& now, bool far) {
     member->state = State::catching_up;
     member->replayed = &cohort.cursor;
   }
-  cohort.is_lone = is_lone(cohort, *now);
+  if (is_lone(cohort, *now)) cohort.description.emplace(*cohort.summarise(board_.context.settings));
   board_.context.notice("catch_up_started", std::to_string(cohort.members.size()) + " sessions");
   board_.context.wake_at(board_.context.now);
 }
 
-/// Sessions that have come from a broker that fell silent, to one that stayed up. Only its few heirs want that range,
-/// and it is long.
+bool CatchUp::is_orphan(const Session& session) const {
+  return board_.peers.is_silent(board_.context.layout.home_of(session.group->id()));
+}
+
+/// Sessions that have come from a broker that fell silent, to one that stayed up. Their range is long, and only its few
+/// heirs want it, so relays would fetch the whole feed with nobody to share it.
 bool CatchUp::is_lone(const Cohort& cohort, const Positions& now) const {
   const Context& context = board_.context;
-  std::size_t filters = 0;
-  for (const SessionRef& member : cohort.members) {
-    if (!board_.peers.is_silent(context.layout.home_of(member->group->id()))) return false;
-    filters += member->record().selectors.size();
+  return context.now - context.started > context.settings.settle &&
+         std::ranges::all_of(cohort.members, [&](const SessionRef& member) { return is_orphan(*member); }) &&
+         cohort.filters() <= kMostLoneFilters && is_behind_by(kLeastLoneEntries, cohort.cursor, now);
+}
+
+std::size_t CatchUp::Cohort::filters() const {
+  std::size_t count = 0;
+  for (const SessionRef& member : members)
+    if (has(member)) count += member->record().selectors.size();
+  return count;
+}
+
+std::unique_ptr<Summary> CatchUp::Cohort::summarise(const Settings& settings) const {
+  std::unique_ptr<Summary> made = make_summary(settings.summary_policy);
+  for (const SessionRef& member : members) {
+    if (!has(member)) continue;
+    for (const auto& [id, selector] : member->record().selectors)
+      if (const auto filter = Filter::parse(selector)) made->add(*filter);
   }
-  return context.now - context.started > context.settings.settle && filters <= kMostLoneFilters &&
-         is_behind_by(kLeastLoneEntries, cohort.cursor, now);
+  return made;
 }
 
 const Summary& CatchUp::summary_of(Cohort& cohort) {
-  if (cohort.summary) return *cohort.summary;
-  std::vector<const Registry::Session*> records;
-  std::size_t filters = 0;
-  for (const SessionRef& member : cohort.members)
-    if (cohort.has(member)) filters += records.emplace_back(&member->record())->selectors.size();
-  if (!cohort.is_lone && filters > kMostFiltersToSummarise) return intake_.summary();
-  cohort.summary = make_summary(board_.context.settings.summary_policy);
-  for (const Registry::Session* record : records)
-    for (const auto& [id, selector] : record->selectors)
-      if (const auto filter = Filter::parse(selector)) cohort.summary->add(*filter);
-  return *cohort.summary;
+  if (!cohort.summary && cohort.filters() <= kMostFiltersToSummarise)
+    cohort.summary = cohort.summarise(board_.context.settings);
+  return cohort.summary ? *cohort.summary : intake_.summary();
+}
+
+std::unique_ptr<Replay> CatchUp::replay_for(Cohort& cohort, flow::Stream stream, Position until) {
+  const Position from = cohort.cursor[stream];
+  if (cohort.description) return std::make_unique<Replay>(board_, stream, from, until, *cohort.description);
+  return std::make_unique<Replay>(board_, stream, from, until, intake_.uplinks(),
+                                  [this, &cohort]() -> const Summary& { return summary_of(cohort); });
 }
 
 void CatchUp::deliver(Cohort& cohort, const flow::Batch& batch) {
@@ -126,9 +149,7 @@ bool CatchUp::read_log(Cohort& cohort, flow::Stream stream) {
       // This comes round again if the recording has had to let go of its beginning meanwhile.
       const Position until = std::max(cohort.joined[stream], recording_.start(stream, intake_.cursor(stream)));
       if (cohort.cursor[stream] >= until) return true;
-      replay = std::make_unique<Replay>(
-          board_, stream, cohort.cursor[stream], until, intake_.uplinks(),
-          [this, &cohort]() -> const Summary& { return summary_of(cohort); }, cohort.is_lone);
+      replay = replay_for(cohort, stream, until);
     }
     while (const auto batch = replay->next()) deliver(cohort, batch->get());
     if (!replay->is_done()) return false;

@@ -21,6 +21,8 @@ class CatchUp {
 
   CatchUp(Switchboard& board, Dispatcher& dispatcher, const Intake& intake, Listener& listener);
 
+  /// The session will be behind once it has been through its fence.
+  void expect(const Session& session);
   /// The session has everything up to `sent`, and nothing after it until it has been replayed. Its filters must have
   /// been through a fence.
   void fall_behind(Session& session, Cut sent);
@@ -43,20 +45,24 @@ class CatchUp {
     Positions joined;
     std::vector<SessionRef> members;
     std::unique_ptr<Summary> summary;
+    std::optional<Description> description;        ///< Only if it is lone.
     std::vector<std::unique_ptr<Replay>> replays;  ///< By stream. Null while it is not reading that log.
     /// The first landmark that a member's change or close is waiting for. No stream goes beyond it until all are there,
     /// or else the streams that are quickest to hand could fill a slow reader for ever.
     Cut landmark;
     Instant last_delivery;
-    bool is_lone = false;
 
+    std::size_t filters() const;
+    std::unique_ptr<Summary> summarise(const Settings& settings) const;
     bool waits_on(flow::Stream stream) const { return landmark && cursor[stream] >= (*landmark)[stream]; }
     bool has(const SessionRef& session) const { return session->replayed == &cursor; }
   };
 
   void start(const Cut& now, bool far);
+  bool is_orphan(const Session& session) const;
   bool is_lone(const Cohort& cohort, const Positions& now) const;
   const Summary& summary_of(Cohort& cohort);
+  std::unique_ptr<Replay> replay_for(Cohort& cohort, flow::Stream stream, Position until);
   /// Returns true when the cohort is finished with.
   bool advance(Cohort& cohort);
   /// Returns true if it has no more to read of that log, for now.

@@ -97,6 +97,7 @@ void Edge::finish_opening(Session& session) {
   session.sent = session.logged = session.record().cursor;
   session.state = State::joining;
   to_install_.push_back(&session);
+  catch_up_.expect(session);
 }
 
 void Edge::join(int& budget) {
