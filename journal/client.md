@@ -150,4 +150,5 @@ It was dropped.
 
 With changes waiting up to 8 ms instead of 1.5, the whole machine sent 13% fewer packets at full load on 80 brokers, and a
 fifth fewer in bursts. Changes were answered 4 ms later. Waiting longer only on a link with over 500 changes a second kept the
-gain in bursts (`experiments/client-rush-of-changes.patch`; one run each, in `bench/results/last-hop-exploring.txt`).
+gain in bursts (one run each, in `bench/results/last-hop-exploring.txt`). The client now waits up to 6 ms on any busy link:
+with [the rest of that round](hops.md), changes were answered sooner than before, not later.

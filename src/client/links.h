@@ -59,7 +59,8 @@ struct Link {
   Buffer waiting;  ///< Requests that go with whatever is next written, or else at `waiting_until`.
   Instant waiting_until = kNever;
   wire::Channel last_to_request = 0;
-  Pace events{200us, 200us}, changes{8ms, 1500us};
+  /// A busy link's changes mostly leave with its next confirmation, which it has to send anyway.
+  Pace events{200us, 200us}, changes{8ms, 6ms};
 
   std::string address, broker;
 };

@@ -23,7 +23,7 @@ TEST_F(Pacing, ChangesOnABusyLinkWaitAMomentAndGoTogether) {
   make_busy();
   stage.pass(1ms);
   EXPECT_FALSE(change());
-  stage.pass(1ms);
+  stage.pass(5ms);
   EXPECT_EQ(stage.heard("a").size(), 2);
 }
 
