@@ -18,7 +18,7 @@ class BrokerProcess final : public Process {
   /// By its own clock, every broker is short of time for a fifth of each second, and crowded for one second in three.
   /// Neither must make any difference to what is delivered.
   void begin_turn(Instant now) override {
-    broker_->begin_turn(now, now.time_since_epoch() % 1s < 200ms, now.time_since_epoch() % 3s < 1s);
+    broker_->begin_turn(now, {now.time_since_epoch() % 1s < 200ms, now.time_since_epoch() % 3s < 1s ? 2.25 : 1});
   }
   Instant end_turn() override { return broker_->end_turn(); }
   void on_accepted(ConnectionId connection, std::string_view address) override;

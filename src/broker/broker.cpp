@@ -59,11 +59,10 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Directory& d
 
 Broker::~Broker() = default;
 
-void Broker::begin_turn(Instant now, bool is_strained, bool is_crowded) {
+void Broker::begin_turn(Instant now, Pressure pressure) {
   Context& context = parts_->context;
   if (context.priority.events_first()) context.counters.events_first_us += (now - context.now) / 1us;
-  context.priority.set_crowded(is_crowded);
-  context.priority.on_turn(now, is_strained, context.settings.events_first);
+  context.priority.on_turn(now, pressure, context.settings.events_first);
   context.now = now;
   if (now > parts_->next_chores) parts_->peers.excuse(now - parts_->next_chores);
   context.next_turn = kNever;
@@ -109,6 +108,8 @@ bool Broker::holds_a_stream() const {
   const auto& replicas = parts_->roles->logs.replicas();
   return !replicas.empty() && parts_->context.roster.is_stream(replicas.begin()->first);
 }
+
+bool Broker::awaits_the_disk() const { return parts_->journal.is_hurrying(); }
 
 void Broker::on_accepted(ConnectionId connection, Port port) {
   if (parts_->roles)

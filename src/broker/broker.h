@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/membership.h"
+#include "cluster/priority.h"
 #include "firm/firm.h"
 #include "ports/directory.h"
 #include "ports/disk.h"
@@ -40,13 +41,13 @@ class Broker {
   Broker(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now);
   ~Broker();
 
-  /// `is_strained` says that the broker has been short of processor time lately, and `is_crowded` that it often
-  /// has to queue for a processor.
-  void begin_turn(Instant now, bool is_strained, bool is_crowded = false);
+  void begin_turn(Instant now, Pressure pressure = {});
   /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
   Instant end_turn();
   /// If not, events that arrive only wait for a beat, so it can do with fewer turns.
   bool holds_a_stream() const;
+  /// Whether events are waiting for a flush, whose end should then cut any rest short.
+  bool awaits_the_disk() const;
 
   void on_accepted(ConnectionId connection, Port port);
   /// One frame without its length (wire/frame.h). The bytes need only last for the call.

@@ -76,6 +76,10 @@ Buffer& Peers::output(Link link) {
   return link.connection == kLoopback ? loopback_ : network_.output(link.connection);
 }
 
+void Peers::expedite(Link link) {
+  if (is_alive(link) && link.connection != kLoopback) network_.expedite(link.connection);
+}
+
 std::size_t Peers::backlog(Link link) const {
   return is_alive(link) && link.connection != kLoopback ? network_.backlog(link.connection) : 0;
 }

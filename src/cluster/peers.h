@@ -50,6 +50,7 @@ class Peers {
 
   Buffer& output(Link link);
   std::size_t backlog(Link link) const;
+  void expedite(Link link);
   template <class Message>
   void send(Link link, const Message& message) {
     wire::write(output(link), message);

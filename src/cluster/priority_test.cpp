@@ -15,7 +15,7 @@ class PriorityTest : public testing::Test {
   PutOff run(Duration time, bool is_strained) {
     PutOff put_off;
     for (Duration stretch{}; time > 0s; time -= 1ms) {
-      priority.on_turn(now += 1ms, is_strained, patience);
+      priority.on_turn(now += 1ms, {is_strained}, patience);
       stretch = priority.events_first() ? stretch + 1ms : 0ms;
       put_off.in_all += priority.events_first() * 1ms;
       put_off.longest = std::max(put_off.longest, stretch);
@@ -33,17 +33,22 @@ TEST_F(PriorityTest, NothingWaitsWithoutStrain) {
   EXPECT_EQ(priority.stretched(4ms), 4ms);
 }
 
+TEST_F(PriorityTest, LongerRestsPutNothingOff) {
+  priority.on_turn(now, {.stretch = 2.5}, patience);
+  EXPECT_EQ(priority.stretched(4ms), 10ms);
+  EXPECT_FALSE(priority.events_first());
+}
+
 TEST_F(PriorityTest, EventsGoFirstThroughEachShortBurstAndNoLonger) {
   for (int burst = 0; burst < 10; ++burst) {
     EXPECT_EQ(run(900ms, false).in_all, 0ms);
     EXPECT_EQ(run(100ms, true).longest, 100ms);
-    EXPECT_GT(priority.stretched(4ms), 4ms);
   }
 }
 
 TEST_F(PriorityTest, NoRestEarnsMoreThanThePatience) {
   run(1min, false);
-  priority.on_turn(now += 24h, false, patience);
+  priority.on_turn(now += 24h, {}, patience);
   EXPECT_EQ(run(10s, true).longest, patience);
 }
 
@@ -56,7 +61,7 @@ TEST_F(PriorityTest, UnderLastingOverloadOtherWorkHasMostOfTheTime) {
 TEST_F(PriorityTest, OneLongTurnUsesUpThePatience) {
   run(1ms, true);
   ASSERT_TRUE(priority.events_first());
-  priority.on_turn(now += 1s, true, patience);
+  priority.on_turn(now += 1s, {true}, patience);
   EXPECT_FALSE(priority.events_first());
 }
 

@@ -21,9 +21,9 @@ struct Settings {
   Duration heartbeat = 150ms;
   Duration silence = 700ms;       ///< A peer that says nothing for this long is taken for dead.
   Duration settle = 3s;           ///< A peer must be up this long before roles move back to it.
-  Duration edge_tick = 4ms;       ///< Least time between a busy edge's rounds of deliveries, and its fences.
-  Duration relay_tick = 2ms;      ///< Least time between a relay's fences.
-  Duration relay_pace = 3ms;      ///< Least time between a relay's rounds of its children, if it has many.
+  Duration edge_tick = 2ms;       ///< Least time between a busy edge's rounds of deliveries.
+  Duration relay_tick = 1500us;   ///< Least time between a relay's fences.
+  Duration relay_pace = 1500us;   ///< Least time between a relay's rounds of its children, if it has many.
   Duration flush_tick = 2ms;      ///< Least time between flushes of the disk.
   Duration events_first = 150ms;  ///< How long changes and housekeeping may wait while a broker is short of time.
   Duration checkpoint = 250ms;    ///< Least time between a connection's routine checkpoints.

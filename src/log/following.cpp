@@ -38,6 +38,7 @@ bool Following::is_in_step() const {
 void Following::work() {
   if (!is_in_step()) return;
   const Host& host = copy_.host();
+  if (host.context.roster.is_stream(copy_.id())) host.peers.expedite(link_);
   if (!in_step_at_) in_step_at_ = host.journal.written();
 
   // Older entries are written after the head, so the head's being on disk says nothing about them.

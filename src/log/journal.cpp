@@ -115,8 +115,9 @@ void Journal::work() {
   // One flush at a time: whatever is written meanwhile shares the next.
   if (requested_ == written_ || flushed_ < requested_) return;
   const Duration tick = context_.settings.flush_tick;
-  if (!context_.due(flush_began_ + context_.priority.stretched(is_awaited_ ? tick / 2 : tick))) return;
-  is_awaited_ = false;
+  // A stream's entries are made only once a turn, and turns are paced already.
+  if (!context_.due(flush_began_ + (is_awaited_ ? tick / 4 : context_.priority.stretched(tick)))) return;
+  is_flush_awaited_ = std::exchange(is_awaited_, false);
   hand_over();
   disk_.flush(requested_ = written_);
   bytes_requested_ = bytes_written_;

@@ -62,6 +62,8 @@ class Journal {
   /// Subscribers are waiting for what has been written, so the next flush should come sooner.
   void hurry() { is_awaited_ = true; }
   void on_flushed(Mark mark);
+  /// Whether events are waiting for the flush that is under way, or for the next.
+  bool is_hurrying() const { return flushed_ < requested_ && (is_flush_awaited_ || is_awaited_); }
   void work();
 
  private:
@@ -77,6 +79,7 @@ class Journal {
   Mark written_ = 0, requested_ = 0, flushed_ = 0;
   std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0;
   Instant flush_began_;
+  bool is_flush_awaited_ = false;
   bool is_awaited_ = false;
   std::map<std::uint64_t, std::uint64_t> live_records_;  ///< By segment.
   std::deque<std::pair<std::uint64_t, Mark>> doomed_;

@@ -58,6 +58,8 @@ void Replica::lead() {
   if (recruit_) recruit_->probe(round_);
   if (!backup_) return;
   backup_->probe(round_);
+  const bool only_backup_is_missing = backup_->progress().head < durable_enough({});
+  if (only_backup_is_missing && context_.roster.is_stream(id())) peers_.expedite(backup_->link());
   if (handing_over_) return hand_over();
   if (context_.chores && !recruit_ && !proposal_ && backup_->progress().complete) rebalance();
 }

@@ -26,6 +26,9 @@ class Network {
   /// Stops or resumes reporting the connection's frames, from the next one on. This is how overload pushes back.
   virtual void pause_input(ConnectionId connection, bool paused) = 0;
 
+  /// Events are waiting for what comes next on this connection, so it should cut short the rest after this turn.
+  virtual void expedite(ConnectionId) {}
+
   /// Sends what it can without waiting, and closes. Nothing more is reported of the connection, not even the close.
   virtual void close(ConnectionId connection) = 0;
 };

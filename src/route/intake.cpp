@@ -77,8 +77,9 @@ void Intake::push(std::uint64_t pulled, std::uint64_t wanted) {
     note_roster_size(context.roster.members.size());
     uplinks_.for_each([&](Uplink& uplink) { uplink.fence(requested_, roster_size_); });
     sent_ = requested_;
-    next_fence_ = context.now +
-                  (is_edge() ? context.settings.edge_tick : context.priority.stretched(context.settings.relay_tick));
+    // Every step of a change follows the fence's rhythm, so fencing on every other beat halves all their packets.
+    next_fence_ = context.now + context.priority.stretched(is_edge() ? context.settings.edge_tick * 3 / 2
+                                                                     : context.settings.relay_tick);
     context.counters.fences += is_edge();
     if (is_edge() && timed_.size() < kMostTimedFences) timed_.emplace_back(sent_, context.now);
   }

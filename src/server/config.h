@@ -32,9 +32,9 @@ struct Place {
 
 /// The protocol's settings, and those that only the shell has.
 struct Tuning : Settings {
-  std::uint32_t turn_pace_us = 1000;      ///< Least time between the turns of a busy event loop.
-  std::uint32_t courier_writes = 12;      ///< A turn with this many clients to write to leaves that to another thread.
-  std::uint32_t strain_percent = 75;      ///< A loop that wants a processor for more of the time is short of it.
+  std::uint32_t turn_pace_us = 1000;  ///< Least time between the turns of a busy event loop.
+  std::uint32_t courier_writes = 12;  ///< A turn with this many clients or peers to write to leaves that to a thread.
+  std::uint32_t strain_percent = 70;  ///< A loop that works for more of the time lets events go first.
   std::uint32_t client_pace_us = 12'000;  ///< Least time between writes to clients, when there are many to write to.
   bool flush_on_thread = false;           ///< Every flush goes through the disk's thread.
 };

@@ -13,7 +13,7 @@
 namespace weir::server {
 
 /// A thread that makes one round of socket writes at a time, while the event loop goes on. Writing to dozens of clients
-/// is a quarter of a busy edge's work, and the only part that shares nothing with the rest.
+/// or children is a quarter of a busy edge's or relay's work, and the only part that shares nothing with the rest.
 class Courier {
  public:
   struct Parcel {
@@ -31,6 +31,8 @@ class Courier {
   // These three only while the courier is not out.
   std::vector<Parcel>& parcels() { return parcels_; }
   os::ThreadMeter::Reading last_round() const { return last_round_; }
+  /// From when it is given some until they have been collected.
+  bool has_parcels() const { return !parcels_.empty(); }
   void set_out();
 
   bool is_out() const { return is_out_; }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
 #include <thread>
 
 #include "os/process.h"
@@ -14,6 +15,9 @@ static_assert(kInboxTag < TcpNetwork::kFirstTag);
 
 /// Long enough that peers may come to doubt this broker, so the log should say why.
 constexpr Duration kStall = 200ms;
+
+/// An event waits for several turns but only two beats, so turns slow down less than beats do.
+constexpr double kStretchOfTurns = 0.7;
 
 }  // namespace
 
@@ -31,13 +35,26 @@ void EventLoop::run(Protocol& protocol) {
   for (Instant due; !stopping_;) due = turn(protocol, due);
 }
 
+bool EventLoop::rest_until(Instant end, const Protocol& protocol) {
+  awaited_.clear();
+  if (strain_.has_time_to_spare()) {
+    for (const int socket : network_.expedited_sockets()) awaited_.push_back({socket, POLLIN});
+    if (protocol.awaits_the_disk()) awaited_.push_back({inbox_.bell(), POLLIN});
+  }
+  if (awaited_.empty()) return std::this_thread::sleep_until(end), true;
+  const Duration left = end - Instant::clock::now();
+  const timespec timeout{left / 1s, left % 1s / 1ns};
+  return left <= 0s || ppoll(awaited_.data(), awaited_.size(), &timeout, nullptr) <= 0 || Instant::clock::now() >= end;
+}
+
 Instant EventLoop::turn(Protocol& protocol, Instant due) {
-  due = std::min(due, network_.due());
+  due = std::min(due, network_.due(is_early_ ? pacer_.next_turn() : Instant()));
+  is_early_ = false;
   // Work that is already waiting, such as the next slice of a long job, gains nothing from a pause.
   Duration late{};
   if (due > last_turn_ended_ && pacer_.next_turn() > last_turn_ended_) {
     const Instant wake = protocol.holds_a_stream() ? pacer_.next_turn() : pacer_.next_leisurely_turn(due);
-    std::this_thread::sleep_until(wake);
+    is_early_ = !rest_until(wake, protocol);
     late = Instant::clock::now() - wake;
   }
 
@@ -45,10 +62,12 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   for (const epoll_event& event : poller_.wait(due)) {
     event.data.u64 == kInboxTag ? void(has_mail = true) : network_.note(event);
   }
+  if (has_mail) inbox_.hush();
   const Instant start = Instant::clock::now();
   protocol.begin_turn(start);
   if (has_mail) inbox_.run_all();
-  network_.report_input(protocol, start);
+  // Clients wait for a regular turn, or there would be no pace at all: each answer would start the next round.
+  network_.report_input(protocol, start, /*from_clients=*/!is_early_);
   const Instant read = Instant::clock::now();
   const Instant next = protocol.end_turn();
   const Instant worked = Instant::clock::now();
@@ -56,7 +75,7 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   const Instant end = Instant::clock::now();
   const Duration taken = end - start;
   strain_.on_turn(end - std::exchange(last_turn_ended_, end), taken, late);
-  pacer_.on_turn(start, (strain_.is_crowded() ? 1.5 : 1) * (strain_.is_high() ? 1.75 : 1));
+  if (!is_early_) pacer_.on_turn(start, std::pow(strain_.pressure().stretch, kStretchOfTurns));
   turns_.record(taken);
   if (taken > kStall) {
     os::log("long_turn", fmt::format("{} ms: {} on input, {} on work, the rest on output", taken / 1ms,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <atomic>
 
 #include "base/durations.h"
@@ -15,6 +17,7 @@ class Protocol : public Receiver {
   virtual void begin_turn(Instant now) = 0;
   virtual Instant end_turn() = 0;
   virtual bool holds_a_stream() const { return true; }
+  virtual bool awaits_the_disk() const { return false; }
 };
 
 /// The one thread that owns a broker's state: wait, take in all that has happened, write once to each connection.
@@ -39,12 +42,17 @@ class EventLoop {
   Instant turn(Protocol& protocol, Instant due);
 
  private:
+  /// Returns false if it was cut short by something that events are waiting for.
+  bool rest_until(Instant end, const Protocol& protocol);
+
   Poller poller_;
   Inbox inbox_;
   TcpNetwork network_;
   Pacer pacer_;
   Strain strain_;
   Instant last_turn_ended_ = Instant::clock::now();
+  std::vector<pollfd> awaited_;
+  bool is_early_ = false;  ///< The latest turn came before its time, for the sake of events that were waiting.
   Durations turns_;
   std::atomic<bool> stopping_ = false;
 };

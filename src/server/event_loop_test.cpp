@@ -40,8 +40,8 @@ Tls make_tls() {
 /// One loop that dials itself, and notes all that it is told.
 class EventLoopTest : public testing::Test, public Protocol {
  protected:
-  void start(TcpNetwork::Options options = {}) {
-    loop.emplace(options, 0us);
+  void start(TcpNetwork::Options options = {}, Duration pace = 0us) {
+    loop.emplace(options, pace);
     auto listener = os::listen_on({"127.0.0.1", 0});
     address = os::local_address(*listener);
     network().listen(std::move(*listener), Port::client);
@@ -67,7 +67,7 @@ class EventLoopTest : public testing::Test, public Protocol {
   }
 
   void begin_turn(Instant) override {}
-  Instant end_turn() override { return kNever; }
+  Instant end_turn() override { return work ? work() : void(), kNever; }
   void on_accepted(ConnectionId id, Port) override { accepted.push_back(id); }
   void on_closed(ConnectionId id) override { EXPECT_TRUE(closed.insert(id).second); }
   void on_frame(ConnectionId id, Bytes frame) override {
@@ -78,6 +78,7 @@ class EventLoopTest : public testing::Test, public Protocol {
   std::optional<EventLoop> loop;
   os::Address address;
   std::function<void(ConnectionId, Bytes)> react;
+  std::function<void()> work;
   std::vector<ConnectionId> accepted;
   std::set<ConnectionId> closed;
   std::map<ConnectionId, std::vector<std::string>> frames;
@@ -102,6 +103,44 @@ TEST_F(EventLoopTest, TheCourierKeepsOrderWhenSocketsFillAndClose) {
     EXPECT_TRUE(frames[pairs[kept].first] == sent);
   }
   EXPECT_TRUE(run_until([&] { return closed.contains(pairs[3].first) && closed.contains(pairs[2].second); }));
+}
+
+TEST_F(EventLoopTest, PeersHaveACourierToo) {
+  start({.courier_writes = 1});
+  const auto [kept, kept_reader] = connect();
+  const auto [ended, ended_reader] = connect();
+  std::vector<std::string> sent;
+  for (int round = 0; round < 300; ++round) {
+    sent.emplace_back(1 + round * 997 % 200'000, 'a' + round % 26);
+    for (const ConnectionId peer : {kept, ended}) network().output(peer).append(framed(sent.back()));
+    network().pause_input(kept_reader, round % 100 < 80);
+    if (round == 150) network().close(ended);
+    turn();
+  }
+  ASSERT_TRUE(run_until([&, kept_reader = kept_reader, ended_reader = ended_reader] {
+    return frames[kept_reader].size() == sent.size() && closed.contains(ended_reader);
+  }));
+  EXPECT_TRUE(frames[kept_reader] == sent);
+  EXPECT_TRUE(std::ranges::equal(frames[ended_reader], std::span(sent).first(frames[ended_reader].size())));
+}
+
+TEST_F(EventLoopTest, AnExpeditedPeerCutsARestShortButClientsWaitForTheirTurn) {
+  start({.client_pace = 0us}, 1500ms);
+  const auto ends = connect();
+  const ConnectionId peer = ends.first, client = ends.second;
+  for (int n = 0; n < 8; ++n) loop->turn(*this, Instant::clock::now() + 100ms);  // It has no turns in hand after these.
+  work = [&] {
+    network().output(client).append(framed("to the peer"));
+    network().output(peer).append(framed("from the client"));
+    network().expedite(peer);
+  };
+  loop->turn(*this, Instant::clock::now() + 100ms);
+  work = nullptr;
+  loop->turn(*this, Instant::clock::now() + 100ms);
+  EXPECT_EQ(frames[peer].size(), 1);
+  EXPECT_EQ(frames[client].size(), 0);
+  loop->turn(*this, Instant::clock::now() + 100ms);
+  EXPECT_EQ(frames[client].size(), 1);
 }
 
 TEST_F(EventLoopTest, TheCourierEncryptsInOrderWhileTheLoopDecryptsAndSocketsFill) {

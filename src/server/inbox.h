@@ -18,11 +18,16 @@ class Inbox {
 
   Inbox() : bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) { WEIR_CHECK(bell_); }
 
-  /// For an edge-triggered poller, to which every ring is a new edge. It therefore never has to be read.
+  /// Readable from when it is rung until it is hushed.
   int bell() const { return *bell_; }
 
   /// Safe in a signal handler.
   void ring() { eventfd_write(*bell_, 1); }
+
+  void hush() {
+    eventfd_t rings;
+    eventfd_read(*bell_, &rings);
+  }
 
   void post(Task task) {
     std::unique_lock lock(mutex_);

@@ -14,7 +14,7 @@ class Pacer {
 
   /// A loop that is told to stretch its pace has no turns in hand.
   void on_turn(Instant start, double stretch = 1) {
-    if (stretch > 1)
+    if (stretch > kNoticeableStretch)
       next_ = start + std::chrono::duration_cast<Duration>(stretch * pace_);
     else
       next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) + pace_;
@@ -25,6 +25,7 @@ class Pacer {
 
  private:
   static constexpr int kTurnsInHand = 6;
+  static constexpr double kNoticeableStretch = 1.1;
 
   Duration pace_;
   Instant next_;

@@ -114,11 +114,12 @@ class Shell final : public Protocol {
   const std::optional<Error>& failure() const { return failure_; }
 
   void begin_turn(Instant now) override {
-    broker_.begin_turn(now, loop_.strain().is_high(), loop_.strain().is_crowded());
+    broker_.begin_turn(now, loop_.strain().pressure());
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
   }
   Instant end_turn() override { return broker_.end_turn(); }
   bool holds_a_stream() const override { return broker_.holds_a_stream(); }
+  bool awaits_the_disk() const override { return broker_.awaits_the_disk(); }
   void on_accepted(ConnectionId connection, Port port) override { broker_.on_accepted(connection, port); }
   void on_frame(ConnectionId connection, Bytes frame) override { broker_.on_frame(connection, frame); }
   void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }

@@ -152,12 +152,20 @@ void TcpNetwork::note(const epoll_event& event) {
   }
 }
 
-Instant TcpNetwork::due() const {
-  if (!to_read_[0].empty() || !to_read_[1].empty()) return Instant();
+Instant TcpNetwork::due(Instant clients_turn) const {
+  if (!to_read_[raw(Port::peer)].empty()) return Instant();
   Instant due = newcomers_.empty() ? kNever : newcomers_.front().deadline;
-  if (courier_has_parcels_ || !to_write_[raw(Port::client)].empty()) due = std::min(due, next_client_writes_);
+  if (!to_read_[raw(Port::client)].empty()) due = std::min(due, clients_turn);
+  due = std::min(due, next_collection_);
+  if (couriers_[raw(Port::client)].has_parcels() || !to_write_[raw(Port::client)].empty())
+    due = std::min(due, next_client_writes_);
   for (const Listener& listener : listeners_) due = std::min(due, listener.due);
   return due;
+}
+
+void TcpNetwork::expedite(ConnectionId id) {
+  if (const Connection* connection = find(id); connection && connection->socket)
+    expedited_sockets_.push_back(*connection->socket);
 }
 
 void TcpNetwork::pause_input(ConnectionId id, bool paused) {
@@ -179,11 +187,13 @@ void TcpNetwork::queue_to_read(Connection& connection) {
   }
 }
 
-void TcpNetwork::report_input(Receiver& receiver, Instant now) {
+void TcpNetwork::report_input(Receiver& receiver, Instant now, bool from_clients) {
+  expedited_sockets_.clear();
   for (Listener& listener : listeners_) {
     if (listener.due <= now) accept_from(listener, receiver, now);
   }
   read_queued(Port::peer, receiver, kNever);
+  if (!from_clients) return;
   read_queued(Port::client, receiver, Instant::clock::now() + options_.client_read_budget);
   drop_silent(receiver, now);
 }

@@ -56,12 +56,15 @@ class TcpNetwork final : public Network {
 
   // A turn calls these three in this order.
   void note(const epoll_event& event);
-  void report_input(Receiver& receiver, Instant now);
+  void report_input(Receiver& receiver, Instant now, bool from_clients = true);
   /// Clients may be left for a later turn.
   void send_output(Instant now);
 
   /// When a turn is needed even if the poller says nothing. In the past if there is input left over.
-  Instant due() const;
+  /// Clients' input does not count before `clients_turn`.
+  Instant due(Instant clients_turn = {}) const;
+  /// Those that the last turn asked to hear from at once.
+  const std::vector<int>& expedited_sockets() const { return expedited_sockets_; }
 
   const Counters& counters() const { return counters_; }
   std::size_t connections() const { return slots_.size() - free_slots_.size(); }
@@ -71,6 +74,7 @@ class TcpNetwork final : public Network {
   std::size_t backlog(ConnectionId connection) const override;
   std::size_t partial_bytes(ConnectionId connection) const override;
   void pause_input(ConnectionId connection, bool paused) override;
+  void expedite(ConnectionId connection) override;
   void close(ConnectionId connection) override;
 
  private:
@@ -110,7 +114,8 @@ class TcpNetwork final : public Network {
   void write(Connection& connection);
   /// Returns false if it had better be written here.
   bool hand_to_courier(Connection& connection);
-  void collect_from_courier(Instant now);
+  /// Returns false if it is still out.
+  bool collect_from_courier(Port port, Instant now);
 
   Poller& poller_;
   Inbox& inbox_;
@@ -126,14 +131,14 @@ class TcpNetwork final : public Network {
   std::array<std::deque<ConnectionId>, 2> to_read_;   ///< By port.
   std::array<std::vector<Connection*>, 2> to_write_;  ///< By port.
   std::deque<Newcomer> newcomers_;
+  std::vector<int> expedited_sockets_;
   Buffer shared_input_, discarded_;
   BufferPool pool_;
   ClientPace client_pace_{options_.client_pace, options_.most_extra_client_rest};
-  Instant next_client_writes_;
+  Instant next_client_writes_, next_collection_ = kNever;
   Counters counters_;
   Instant next_tls_complaint_;
-  Courier courier_;  ///< Last, so that it is back before any socket closes.
-  bool courier_has_parcels_ = false;
+  std::array<Courier, 2> couriers_;  ///< By port. Last, so that they are back before any socket closes.
 };
 
 }  // namespace weir::server

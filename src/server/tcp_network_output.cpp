@@ -42,21 +42,20 @@ void TcpNetwork::queue_to_write(Connection& connection) {
 }
 
 void TcpNetwork::send_output(Instant now) {
-  write_queued(Port::peer);
   discarded_.release();
-  if (courier_.is_out()) return void(next_client_writes_ = std::max(next_client_writes_, now + kCourierPoll));
-  collect_from_courier(now);
+  collect_from_courier(Port::peer, now);
+  write_queued(Port::peer);
+  next_collection_ = couriers_[raw(Port::peer)].has_parcels() ? now + kCourierPoll : kNever;
+  if (!collect_from_courier(Port::client, now))
+    return void(next_client_writes_ = std::max(next_client_writes_, now + kCourierPoll));
   if (now < next_client_writes_) return;
 
-  auto& queue = to_write_[raw(Port::client)];
-  next_client_writes_ = now + client_pace_.rest_after(queue.size());
-  if (queue.size() >= options_.courier_writes)
-    std::erase_if(queue, [this](Connection* next) { return hand_to_courier(*next); });
-  if ((courier_has_parcels_ = !courier_.parcels().empty())) courier_.set_out();
+  next_client_writes_ = now + client_pace_.rest_after(to_write_[raw(Port::client)].size());
   write_queued(Port::client);
 }
 
 bool TcpNetwork::hand_to_courier(Connection& connection) {
+  Courier& courier = couriers_[raw(connection.port)];
   // One that is far behind is left to this thread, so that its backlog is never copied.
   if (connection.closed || connection.broken || !connection.writable || connection.output.empty() ||
       connection.output.size() > kMostParcelBytes || (connection.tls && !connection.tls->outgoing().empty()))
@@ -64,15 +63,16 @@ bool TcpNetwork::hand_to_courier(Connection& connection) {
   // Cleared now and not afterwards, or the kernel's word that there is room again could be overwritten.
   connection.queued_to_write = connection.writable = false;
   connection.with_courier = connection.output.size();
-  courier_.parcels().push_back(
+  courier.parcels().push_back(
       {connection.id, *connection.socket, connection.tls.get(), std::exchange(connection.output, {})});
   return true;
 }
 
-void TcpNetwork::collect_from_courier(Instant now) {
-  if (!std::exchange(courier_has_parcels_, false)) return;
-  client_pace_.on_round(courier_.last_round(), now);
-  for (Courier::Parcel& parcel : courier_.parcels()) {
+bool TcpNetwork::collect_from_courier(Port port, Instant now) {
+  Courier& courier = couriers_[raw(port)];
+  if (courier.is_out()) return false;
+  if (port == Port::client && courier.has_parcels()) client_pace_.on_round(courier.last_round(), now);
+  for (Courier::Parcel& parcel : courier.parcels()) {
     Connection& connection = *slots_[slot_of(parcel.connection)];
     counters_.writes += parcel.sent > 0;
     counters_.bytes_written += parcel.sent;
@@ -85,13 +85,24 @@ void TcpNetwork::collect_from_courier(Instant now) {
     pool_.give(std::move(parcel.bytes));
     if (!connection.closed) queue_to_read(connection);
   }
-  courier_.parcels().clear();
+  courier.parcels().clear();
+  return true;
 }
 
 void TcpNetwork::write_queued(Port port) {
   auto& queue = to_write_[raw(port)];
-  for (Connection* connection : queue) write(*connection);
-  queue.clear();
+  Courier& courier = couriers_[raw(port)];
+
+  if (queue.size() >= options_.courier_writes && !courier.has_parcels()) {
+    std::erase_if(queue, [this](Connection* next) { return hand_to_courier(*next); });
+    if (courier.has_parcels()) courier.set_out();
+  }
+  // One that is with the courier keeps its place in the queue, and its socket, until the courier is back.
+  std::erase_if(queue, [this](Connection* next) {
+    const bool is_here = !next->with_courier;
+    if (is_here) write(*next);
+    return is_here;
+  });
 }
 
 void TcpNetwork::write(Connection& connection) {

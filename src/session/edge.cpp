@@ -82,8 +82,6 @@ void Edge::work() {
   intake_.pull();
   if (context_.chores || context_.due(next_beat_)) return beat();
   if (int budget = kFiltersPerTurn; !to_admit_.empty()) admit_changes(budget);
-  // Clients confirm just after a beat. Logged at once, their windows are usually saved by the next.
-  for (auto& [id, group] : groups_) group.flush();
 }
 
 void Edge::beat() {
