@@ -5,6 +5,15 @@
 #include <cmath>
 
 namespace weir::summary {
+namespace {
+
+/// A set that grew a value at a time would cost an update for each, and its receiver a row for each at every update.
+bool are_too_many_together(std::uint64_t a, std::uint64_t b) {
+  constexpr int kMostMerged = 6;
+  return (a | b) != a && (a | b) != b && std::popcount(a | b) > kMostMerged;
+}
+
+}  // namespace
 
 Interval range_of(const Constraint& constraint) {
   if (!constraint.is_set()) return constraint.interval;
@@ -40,6 +49,7 @@ Box hull(const Box& a, const Box& b) {
     const int j = b.find(a.axes[i]);
     if (j < 0) continue;
     const Side &x = a.sides[i], &y = b.sides[j];
+    if (has_choices(a.axes[i]) && are_too_many_together(x.choices, y.choices)) continue;
     both.axes[count] = a.axes[i];
     both.sides[count++] = has_choices(a.axes[i])
                               ? Side{.choices = x.choices | y.choices}
@@ -81,6 +91,7 @@ std::optional<Key> tile_of(const Box& box, double widths) {
 
 Box clipped(Box box, const Box& limit) {
   for (int j = 0; limit.has_side(j); ++j) {
+    if (box.find(limit.axes[j]) < 0) box.insert(limit.axes[j], limit.sides[j]);
     Side& side = box.sides[box.find(limit.axes[j])];
     const Side& bound = limit.sides[j];
     if (has_choices(limit.axes[j])) {

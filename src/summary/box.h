@@ -67,7 +67,7 @@ struct Box {
 /// The smallest range around a constraint on numbers.
 Interval range_of(const Constraint& constraint);
 
-/// The smallest box that covers both.
+/// The smallest box that covers both, except that it gives up a side whose choices would grow too many.
 Box hull(const Box& a, const Box& b);
 
 Box padded(Box box, Slack slack);
@@ -76,7 +76,7 @@ Box padded(Box box, Slack slack);
 /// about the same widths that lie within about `widths` of each other tend to get the same name.
 std::optional<Key> tile_of(const Box& box, double widths);
 
-/// The part of `box` inside `limit`. It must have a side wherever `limit` has one.
+/// The part of `box` inside `limit`. It must have room for any side that only `limit` has.
 Box clipped(Box box, const Box& limit);
 
 }  // namespace weir::summary

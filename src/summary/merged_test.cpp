@@ -30,6 +30,29 @@ TEST(MergedSummary, KeepsSmallMovesOfABoundToItself) {
   EXPECT_FALSE(link.admits(reading("hall", 1002)));
 }
 
+TEST(MergedSummary, KeepsFiltersOnDifferentAttributesApartUnderOneKey) {
+  Link link;
+  for (int room = 0; room < 5000; ++room) link.add(fmt::format("room = 'r{}'", room));
+  for (int gauge = 0; gauge < 30; ++gauge) link.add(fmt::format("room = 'lab' AND g{} > 10", gauge));
+  link.send();
+  EXPECT_TRUE(link.admits(Event().set("room", "lab").set("g7", 11)));
+  EXPECT_FALSE(link.admits(Event().set("room", "lab").set("g7", 5)));
+}
+
+TEST(MergedSummary, GivesUpASetThatWouldGrowAValueAtATime) {
+  Link link(std::make_unique<MergedSummary>(Tuning{.max_boxes = 1}));
+  Instant now;
+  for (int room = 0; room < 5000; ++room) link.add(fmt::format("room = 'r{}'", room));
+  link.settle(now);
+  std::size_t updates = 0;
+  for (int shelf = 0; shelf < 30; ++shelf) {
+    link.add(fmt::format("room = 'lab' AND shelf = 's{}'", shelf));
+    updates += link.send();
+    EXPECT_TRUE(link.admits(Event().set("room", "lab").set("shelf", fmt::format("s{}", shelf))));
+  }
+  EXPECT_EQ(updates, 7u);
+}
+
 TEST(MergedSummary, NarrowsInPlaceAndOnlyWhenAskedToWork) {
   Link link;
   Instant now;
