@@ -16,6 +16,8 @@ third as frequent as events and no pause of a millisecond.
 - The hash slot holds the tree's least bounds, so an event that no row could accept costs one cache miss.
 - Up to 128 events go through each stage together, an attribute at a time, and so do the cache misses of a few changes.
 
+More was added for [loads of other shapes](shapes.md).
+
 ## What was tried, with bounds as doubles
 
 **Choosing a child.** The cost of putting a row in a child is the chance of entering it, plus *w* times what stretching

@@ -145,7 +145,8 @@ the benchmark gives it one slice a millisecond where it asks for three.
 - Filters with no key and no narrow range share 64 boxes.
 - A filter that hid others goes unnoticed until the next routine sweep if it had little traffic and did not take a whole
   key. That is half a minute at an edge of 25,000 filters, and longer in a larger summary.
-- Past 100,000 values a dimension stops being a key, which is what bounds a link at 262,272 entries. Numbers then merge
+- Past 100,000 values a dimension stops being a key, which is what bounds a link at 262,272 entries. An edge may have
+  [four times as many](shapes.md). Numbers then merge
   into ranges. Strings are left out, so a link with more distinct string keys than that, and nothing else to go on, floods.
 - When each change moves to a key value that nobody else has, it costs two updates under any policy but flooding.
 - A box keeps the four most selective constraints beside its key, and a second set only if its values are among the first
