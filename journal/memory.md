@@ -50,6 +50,34 @@ whether it looks for 16 MiB or for 8 ([raw](../bench/results/load/heap-giving-ba
 An [overloaded run](../bench/results/load/soak-overloaded.jsonl) shows the steps. An index also keeps the size that it had
 when it held most.
 
+## The result
+
+Full load on 9 brokers for 30 minutes at b7caf4b, at raised priority on a machine whose load average was 16 to 64
+(`bench/load/run soak --brokers 9`; the last run in [soak.jsonl](../bench/results/load/soak.jsonl)). Nothing was wrong; 600 sessions
+were audited for missing events.
+
+![Memory, disk, summaries and latency over 30 minutes](../docs/plots/soak.svg)
+
+| After | 1 minute | 10 | 20 | 30 |
+|---|--:|--:|--:|--:|
+| Resident, MiB | 3,241 | 3,345 | 3,377 | 3,421 |
+| Allocated, MiB | 2,449 | 2,496 | 2,516 | 2,521 |
+
+96% stayed in huge pages. The nine loops had 392 faults in the first minute and 47 in the other 29. The last step up, 40 MiB
+in minute 21, came with the run's worst second. What is allocated was still creeping up, by about 1 MiB a minute in all; no run
+has been long enough to show whether that stops.
+
+**For each copy.** `bench/load/footprint` draws a line through this run's first minute and a minute with the same sessions and
+rates but 200,000 filters, counting two copies of each filter. All later growth is charged to the copies.
+
+| | Fixed, MiB a broker | Bytes a copy, after 1 minute | After 30 |
+|---|--:|--:|--:|
+| Resident | 173 | 440 | 487 |
+| Allocated | 115 | 370 | 389 |
+
+"Fixed" is whatever does not grow with the filters: the journal's last 32 MiB, the warm 24, the program, links' buffers, but also
+sessions and most of the summaries. With no allowance for it, a copy costs 897 bytes.
+
 ## Wrong guesses
 
 - **That it was enough to touch the journal's pages ahead.** It removed three quarters of the time spent in faults, and not the stalls.
