@@ -43,7 +43,8 @@ throughout, and each stalled with the machine at second 384.
 | **The reserve, and one list** | 536, 608, 668 | 95% | 16 |
 
 The last two rise only in steps, to a new peak of use. One list does better, probably because it joins small free neighbours
-at once. The index had a warming thread of its own, and its slowest change is as short without (0.24 and 0.36 ms).
+at once. The index had a warming thread of its own, and its slowest change is as short without (0.24 and 0.36 ms;
+the raw output was not kept).
 
 **Giving back** finds only long stretches. After a backlog of many seconds a heap stays at 1.5 to 1.8 times what is allocated,
 whether it looks for 16 MiB or for 8 ([raw](../bench/results/load/heap-giving-back.tsv)); that memory serves the next backlog.
