@@ -59,6 +59,11 @@ void Roles::work() {
   logs.work();
   for (auto& [tier, relay] : relays) relay.work();
   if (host.context.chores) std::erase_if(relays, [](auto& relay) { return relay.second.is_idle(); });
+  // Events that are only passing through need not wait for our own subscribers to be served.
+  if ((!relays.empty() || !logs.streams().empty()) && edge.has_much_to_deliver()) {
+    host.journal.work();
+    host.peers.send_now();
+  }
   edge.work();
   door.work();
   tally.work();

@@ -29,6 +29,10 @@ class Network {
   /// Events are waiting for what comes next on this connection, so it should cut short the rest after this turn.
   virtual void expedite(ConnectionId) {}
 
+  /// The rest of this turn will be long, so what has been written to peers should leave now. References to their output
+  /// are no longer good.
+  virtual void send_to_peers() {}
+
   /// Sends what it can without waiting, and closes. Nothing more is reported of the connection, not even the close.
   virtual void close(ConnectionId connection) = 0;
 };

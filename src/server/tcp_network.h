@@ -75,6 +75,7 @@ class TcpNetwork final : public Network {
   std::size_t partial_bytes(ConnectionId connection) const override;
   void pause_input(ConnectionId connection, bool paused) override;
   void expedite(ConnectionId connection) override;
+  void send_to_peers() override { write_queued(Port::peer); }
   void close(ConnectionId connection) override;
 
  private:

@@ -76,6 +76,10 @@ void Edge::deliver() {
   }
 }
 
+bool Edge::has_much_to_deliver() const {
+  return context_.now >= next_beat_ && dispatcher_.gathered_bytes() > context_.settings.chunk_bytes / 16;
+}
+
 /// All that makes a packet is done together, so that each client, relay and backup gets one for each beat. An edge that
 /// has delivered nothing lately does not wait.
 void Edge::work() {

@@ -33,6 +33,8 @@ class Edge : private Consumer, private CatchUp::Listener {
   void disconnect(ConnectionId connection);
   void change(Seat seat, const wire::Change& change);
   void confirm(ConnectionId connection, std::uint64_t checkpoint);
+  /// Whether work() would take long enough for others to notice.
+  bool has_much_to_deliver() const;
   void work();
   void end_turn() { dispatcher_.end_turn(); }
 
