@@ -72,9 +72,15 @@ class Judge:
             if (outcomes := self.check_exactness(lineage)) is not None:
                 self.check_no_loss(lineage, outcomes, arrivals)
         self.check_ids()
-        for _, bench in self.history.notes["bench"]:
-            self.require(bench["status"] == 0, "bench", None, bench["report"])
-            self.seen["deliveries checked by weir bench"] += json.loads(bench["report"] or "{}").get("deliveries", 0)
+        for note, where in (("bench", "by weir bench"), ("large_bench", "among many filters")):
+            for _, bench in self.history.notes[note]:
+                self.require(bench["status"] == 0, "bench", None, bench["report"])
+                self.seen[f"deliveries checked {where}"] += json.loads(bench["report"] or "{}").get("deliveries", 0)
+        for _, refusal in self.history.notes["refused_folder"]:
+            self.require(refusal == {"status": 1, "said_why": True, "untouched": True}, "folders", None, refusal)
+            self.seen["foreign folders refused"] += 1
+        for _, quota in self.history.notes["publishing_quota"]:
+            self.check_rate(**quota)
         for _, crowded in self.history.notes["crowded"]:
             self.seen["connections to the crowded edge"] += crowded["connections"]
         return self
@@ -133,6 +139,13 @@ class Judge:
                     self.require(not process.secure or process.name not in answer["id"], "firms", process, answer)
                 event.is_void |= answer["type"] == "error"
                 self.seen["events acknowledged" if answer["type"] == "ack" else "events refused"] += 1
+
+    def check_rate(self, firm, per_second, slack):
+        events = [event for event in self.events.values() if event.publisher[0] == firm]
+        began = min((event.sent for event in events), default=0)
+        for count, at in enumerate(sorted(event.acknowledged for event in events if event.acknowledged < math.inf), 1):
+            self.require(count <= per_second * (at - began) + slack, "quota", None, firm, count, "in", at - began)
+            self.seen["events acknowledged under a quota"] += 1
 
     @staticmethod
     def entitles(process, attributes):

@@ -114,6 +114,26 @@ class Cluster:
         shutil.rmtree(self.disk(name))
         shutil.copytree(self.folder / "old-disk", self.disk(name)) if old else self.disk(name).mkdir()
 
+    def live_an_earlier_life(self):
+        """Leaves the folders of another cluster, whose brokers had the same names."""
+        self.start(*self.nodes)
+        self.await_health()
+        self.kill(*self.nodes)
+        (self.folder / "data").rename(self.folder / "earlier-life")
+
+    def start_on(self, name, folder):
+        """For as long as it runs, which must not be long, the broker has that folder for its own."""
+        self.record.note("foreign_disk", node=name, folder=str(folder))
+        own = self.disk(name).rename(self.folder / "own-disk")
+        folder.rename(self.disk(name))
+        self.start(name)
+        process = self.running[name]
+        wait_until(lambda: process.poll() is not None, f"{name} to refuse {folder}")
+        del self.running[name]
+        self.disk(name).rename(folder)
+        own.rename(self.disk(name))
+        return process.returncode
+
     # ---- The network ----
 
     def cut(self, these, those, one_way=False):

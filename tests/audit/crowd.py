@@ -75,19 +75,19 @@ class Crowd:
         for client in clients:
             client.busy = True
 
-    def start_bench(self):
-        with open(self.cluster.folder / "logs" / "bench.log", "w") as log:
+    def start_bench(self, load=("--scale", "0.004")):
+        with open(self.cluster.folder / "logs" / "bench.log", "a") as log:
             self.bench = subprocess.Popen(
                 [self.cluster.program, "bench", "--cluster", self.cluster.plan_folder / "cluster.json", "--json",
-                 "--scale", "0.004", "--seconds", "0", "--seed", str(self.dice.randint(1, 10**9)), "--check-all",
+                 *load, "--seconds", "0", "--seed", str(self.dice.randint(1, 10**9)), "--check-all",
                  "--threads", "1", "--patience", str(PATIENCE)], stdout=subprocess.PIPE, stderr=log, text=True)
 
-    def finish_bench(self):
+    def finish_bench(self, noted_as="bench"):
         if self.bench.poll() is not None:
             raise Stuck("weir bench ended early")
         self.bench.send_signal(signal.SIGINT)
         report = self.bench.communicate(timeout=2 * PATIENCE)[0].splitlines()
-        self.record.note("bench", status=self.bench.returncode, report=report[-1] if report else "")
+        self.record.note(noted_as, status=self.bench.returncode, report=report[-1] if report else "")
 
     def close(self):
         for client in self.stomp + self.everyone:

@@ -5,6 +5,7 @@ import re
 import signal
 import time
 
+import disks
 import filters
 from clients import Name, Publisher, Subscriber
 from cluster import holders
@@ -210,8 +211,7 @@ def crowded_edge(cluster, crowd, dice):
     throng = [crowd.add(Subscriber, name, edge, standing=filters.EVERYTHING) for name in names]
     crowd.await_progress(throng)
     crowd.record.note("crowded", connections=sum(client.broker == edge for client in throng))
-    if not cluster.secure:  # TLS keeps writes on the first thread.
-        wait_until(lambda: "weir-courier" in cluster.threads(edge), f"{edge} to start its courier")
+    wait_until(lambda: "weir-courier" in cluster.threads(edge), f"{edge} to start its courier")
     slow, doomed = throng[:4], throng[4:7]
     for client in slow:
         client.send(signal.SIGSTOP)
@@ -267,6 +267,76 @@ def rolling_restart(cluster, crowd, dice):
         if is_drained:
             cluster.order("drain", broker, "--undo")
         cluster.await_health()
+
+
+def foreign_folders(cluster, crowd, dice):
+    """A stream's primary dies and is started on its namesake's folder from another cluster, then on its backup's."""
+    _, primary, backup = any_stream(cluster, dice)
+
+    def offer(folder, words):
+        contents = lambda: {path.name: path.read_bytes() for path in folder.iterdir() if path.suffix != ".spare"}
+        before, complaints = contents(), cluster.logged("the data folder", words)
+        status = cluster.start_on(primary, folder)
+        crowd.record.note("refused_folder", status=status, untouched=before.items() <= contents().items(),
+                          said_why=cluster.logged("the data folder", words) > complaints)
+
+    cluster.kill(primary)
+    offer(cluster.folder / "earlier-life" / primary, "belongs to a cluster that this etcd does not hold")
+    cluster.await_two_copies()
+    cluster.kill(backup)
+    offer(cluster.disk(backup), f"belongs to the broker {backup}")
+    cluster.start(primary, backup)
+
+
+def publishing_quota_through_faults(cluster, crowd, dice):
+    """Two publishers of a firm, in two sites, are being slowed. One's broker dies and the other's pauses."""
+    if not cluster.secure:
+        return
+    rate, events_in_a_frame = 300, (64 << 10) // 250
+    credential = cluster.order("firm", "add", "trickle", "--rights", "publish", "--max-events", str(rate))
+    feeds = [crowd.add(Publisher, Name("trickle", f"feed{site}", credential), dice.choice(cluster.brokers(site)))
+             for site in dice.sample(range(3), 2)]
+    crowd.await_progress(feeds)
+    # By docs/security.md: a second's worth at each broker, and a frame on each connection. Each feed has three of both.
+    crowd.record.note("publishing_quota", firm="trickle", per_second=rate, slack=2 * 3 * (rate + events_in_a_frame))
+    for feed in feeds:
+        feed.busy, feed.extra = False, 3000
+    slowing = lambda status: [b["name"] for b in status["brokers"]
+                              if b["up"] and b["report"]["counters"]["publishers_slowed"]]
+    dead, paused = dice.sample(slowing(cluster.await_status(lambda now: len(slowing(now)) > 1, "both to be slowed")), 2)
+    linger(dice, 0, 2)
+    cluster.kill(dead)
+    linger(dice, 1, 3)
+    cluster.send(signal.SIGSTOP, paused)
+    linger(dice, 1, 2)
+    cluster.send(signal.SIGCONT, paused)
+    cluster.start(dead)
+    crowd.await_progress([client for client in crowd.live() if client not in feeds])
+    for feed in feeds:
+        wait_until(lambda: feed.answered == feed.sent > 3000, f"the last answer for {feed.actor}")
+        feed.stop()
+
+
+def blackouts_among_many_filters(cluster, crowd, dice):
+    """Each session group is as large as at full load on 80 brokers, so its snapshot is written in many parts. With
+    every broker killed, those are all that is left of its subscriptions. Then one more disk is lost."""
+    def drafted():
+        return sum(parts >= 8 for name in cluster.brokers()
+                   for parts in disks.parts_of_snapshots(cluster.disk(name)).values())
+
+    crowd.start_bench(("--scale", "0.1", "--events", "2000", "--changes", "3000"))
+    wait_until(lambda: time.sleep(1) or drafted() >= 24, "snapshots in many parts")
+    for _ in range(2):
+        cluster.kill(*(brokers := cluster.brokers()))
+        cluster.start(*dice.sample(brokers, len(brokers)))
+        cluster.await_health()
+        linger(dice, 2, 4)
+    cluster.kill(victim := dice.choice(brokers))
+    cluster.replace_disk(victim)
+    cluster.start(victim)
+    cluster.await_health()
+    linger(dice, 2, 4)
+    crowd.finish_bench("large_bench")
 
 
 def start_afresh(cluster, crowd, name):
@@ -363,9 +433,10 @@ def both_copies_gone(cluster, crowd, dice):
     crowd.gather("-later")
 
 
+WITH_A_LOAD_OF_THEIR_OWN = [blackouts_among_many_filters]
 IN_ANY_ORDER = [two_deaths, overlapping_faults, blackout, old_disk_first, etcd_without_quorum, site_cut_off,
                 subscribers_die_with_their_edge, clients_restart, second_processes, stopped_subscriber,
                 stopped_while_its_group_moves, join_and_retire]
-ONCE = [crowded_edge, sole_contact_dies, rolling_restart]
+ONCE = [crowded_edge, sole_contact_dies, foreign_folders, publishing_quota_through_faults, rolling_restart]
 # These end sessions on purpose, so `weir bench` has finished by then.
 WITH_LOSSES = [expiry_and_deletion, temporary_session_expires, quota_through_a_failover, both_copies_gone]
