@@ -39,6 +39,9 @@ Checks are named as a failure prints them. Scenarios are in `tests/audit/scenari
 | A client that was given one broker outlives it | `progress` | `sole_contact_dies` |
 | A temporary session is deleted when it expires. Its process is told, and a later one starts afresh | `no needless end`, `exact` | `temporary_session_expires` |
 | A quota holds across the cluster, and a failover takes nothing away | `no needless end`, with `--secure` | `quota_through_a_failover` |
+| A firm publishes no faster than its quota and the slack, through a crash and a pause, and nothing is refused or lost | `quota`, `answers`, `no loss`, with `--secure` | `publishing_quota_through_faults` |
+| A broker refuses the folder of another broker or cluster, says why, and alters none of its files | `folders` | `foreign_folders` |
+| Subscriptions come back from snapshots that were written in many parts | `bench`, with 200,000 filters | `blackouts_among_many_filters` |
 | A durable STOMP subscriber that acknowledges loses nothing | `no loss`, `order`, `once` | all |
 
 These are promised too, and left to other tests:
@@ -49,6 +52,7 @@ These are promised too, and left to other tests:
 | An event is on one disk before it is delivered, or on two if so set; a move goes on without etcd | The simulator |
 | A flush that has returned survives a power cut, on real file systems | `src/server/power_cut_test.cpp` |
 | Damaged files; leaving a full disk; trimming; summaries draining; no deposing in a loop; a site lost for good | The simulator |
+| A malformed batch costs its link and no event | `sim/stories/malformed_batches_test.cpp` |
 | Brokers refuse the peers and the roster of another cluster | `sim/stories/identity_test.cpp` |
 | A reader that is always behind has its changes answered, and a stream that is out of reach holds up no other | `sim/stories/catching_up_test.cpp` |
 | Overload pushes back on publishers, and everyone reconnecting at once converges | `src/client/requests_test.cpp`, `Session.OfAWholeFirm...`, `bench/load/recovery` |
@@ -64,7 +68,7 @@ What no test checks under faults is listed in [the final check](final-check.md#s
 
 Each run forges its own record in twelve ways, and fails unless each forgery breaks the promise named for it. It also fails
 if it saw too little: too few owed deliveries, races, deaths with requests in flight or endings of each kind, or a cut that
-dropped no packet.
+dropped no packet. The checks `quota` and `folders` have no forgery.
 
 Three of the simulator's planted bugs were built into real brokers, for one run each of five scenarios. `narrow_before_swap`
 and `acknowledge_with_one_copy` were caught as losses. `acknowledge_covered_change_locally` was **not**: its race is too
