@@ -4,6 +4,8 @@
 matches, writes to its clients, opens and closes windows and sends its fence together, and then rests (`edge_tick`, 4 ms).
 Neither rests unless it has just sent events. The few hops before them, to the backup and to the relays, stay at one turn.
 
+The rests have [since been halved](hops.md) for a broker that has a processor to itself.
+
 ## The problem
 
 At full load 80 brokers and their clients sent 805,000 packets a second, and 180,000 bare acknowledgements, at about 12 µs

@@ -5,6 +5,8 @@ and all its rests are half as long again. If it has been short of time in the la
 grow by half once more, and for up to 150 ms **events go first**, while changes of filter, summary sweeps, snapshots and the
 removal of old filters wait. It earns that right at half the speed of the clock, so under lasting overload nothing starves.
 
+[Later](hops.md), crowding became a matter of degree, and only a broker's own work makes it put things off.
+
 ## The problem
 
 The worst second is always one with the 100 ms burst at three times the rate. The one run that showed the way had the changes
@@ -46,4 +48,4 @@ Slower defaults for everyone would have cost a broker with a processor to itself
 
 Changes wait about 100 ms in a burst, against a limit of 50. Ordinary seconds are at 17 ms on 9 brokers and 22 on 80, most
 of it rests, so a burst has little room. The next things to try are matching and dispatch on several threads of one edge, and
-relays whose beats are in step, so that an edge need not wait again.
+relays whose beats are in step, so that an edge need not wait again. [Neither was the answer](hops.md#wrong-guesses).
