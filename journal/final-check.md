@@ -2,7 +2,8 @@
 
 The promises were checked once more after the last fixes, by someone who had written neither the code nor its tests. Raw
 lines are in `bench/results/final-check/`. The machine had about twice as much work as cores throughout. There was a
-[second round](#the-second-round) after the work on speed and a [third](#the-third-round) after its fixes, and [what is still open](#still-open) comes last.
+[second round](#the-second-round) after the work on speed, a [third](#the-third-round) after its fixes, and a
+[fourth](#the-fourth-round) on the last code. [What is still open](#still-open) comes last.
 
 ## What ran
 
@@ -165,15 +166,58 @@ with no window opened behind: one run each on a busy machine, which shows only t
 | `e33261c`: a repeat after a clean close | Stricter, since it only adds a condition. Any damaged disk counts, though, and not just one that had the event |
 | `2c3650f`: the chain's fixture calls `end_restoring` | The same. The broker does so too, and no expectation changed |
 
+## The fourth round
+
+After `7a50566` came snapshots in parts, early turns, a courier for peers and for TLS, strands, new short cuts in the index,
+labels on data folders, a quota on publishing and a new heap. Someone who had written none of it read those changes, found no
+fault, and [added three scenarios](audit.md) to the audit. The machine had somewhat more work than cores.
+
+| Commit | Check | Result |
+|---|---|---|
+| `3ae14e6` | Audit, secure: as it was (seed 507005), and with the new scenarios and `courier_writes=1` | Passed |
+| `752ddd2` | Audit, secure (572593) and plain (593) | Passed: 172,000 acknowledged events, 31,000 changes, 1.8 million deliveries owed |
+| | Referee, unchanged, with every fault: 10 fresh seeds, half under load | Passed: 5.3 million deliveries owed |
+| | Simulator, seeds 9,300,001 to 9,360,000 | Passed |
+| | The README, from a clean clone: the example, `a1` killed, `make test` | Passed |
+| | `make demo`, stopped with Ctrl-C | **Failed**: it ended with `WRONG` |
+
+Each was run once. No run lost, repeated, reordered or misdelivered an event.
+
+**Fixed.** Ctrl-C stopped the demo's cluster along with its load, which waited 15 s and then reported 1,881 answers as missing.
+The cluster now has a session of its own. Interrupted or left to finish, the demo finds nothing wrong and leaves nothing
+running. Only `scripts/demo` changed. `docs/disk.md` also lacked the records of a snapshot in parts.
+
+The index's tests compare it with `Filter::accepts`, which now shares its short cuts. So a program that was not kept compared it
+with the unexpanded selector instead, on 1,300 random populations of up to 3,000 changing filters, a third of them under an
+entitlement. They agreed on 106 million matches, and the summaries covered every one.
+
+| Change | As strict? |
+|---|---|
+| `a8a5f31`: the simulator swamps a subscriber, and crowds its brokers | Stricter. No check or limit changed, though every seed is reshuffled |
+| `426aebc`: crowding is a factor in the simulator; the tests of strain | The same rounds and checks. Rests are stretched 2.25 times for one second in three, but a real broker's may be 4.5 times. The unit tests follow a change that was meant: queueing no longer puts changes off |
+| `6fc9964`: two stories share their slow reader | The same rounds, limits and expectations |
+| `ddeff62`: a batch that is cut short | Stricter. Every length must be judged rightly, where any sound beginning used to do |
+| `c4077e9`: the tests of firms are split | The same lines, moved |
+| `f0edf7d`: a busy link's changes may wait 6 ms, from 2 | It follows the wait, which was raised on purpose. They must still wait, and still go together |
+| `17b7a23`: more selectors count as plain | Stricter. The remainder must match the long way's too |
+| `efa825a`, `7f203db`, `3505dd7`: the generator | Only when it checks, not what |
+| `5246715`, `d97a940`; `61f43e0` | They follow a new interface; the last removes a test along with its code |
+
+**[The two seeds](bugs-found-by-simulation.md#two-seeds-that-the-checkers-get-wrong) are the checkers' faults.** Both were run again at
+`9b37bfd`. In 124733 the primary's disk is damaged 5 ms after the delivery and the backup then crashes, three seconds before the
+event is acknowledged. The promises allow a repeat to a restarted subscriber there, so the checker asks more than they do. It
+is a real repeat all the same. 158478 gave no verdict in 200 s, and passes every check if the first look is two seconds later.
+
 ## Still open
 
-No audit, referee or simulator seed was known to fail. A later run [found three](bugs-found-by-simulation.md#long-runs). Also:
+No audit, referee or simulator seed is known to fail on the last code, but seeds like those two will come again. Also:
 
-- **The last fix, `842499a`, was written by the one who checked it**. One other person has since read it.
-- Recovery at full load was measured before windows were opened for sessions that are behind. Their budget, their
-  closes and their place in random runs [came after this check](catching-up.md#a-reader-that-never-catches-up).
+- The fixes `842499a` and that of the demo were written by those who checked them. One other person has read the first.
+- Recovery at full load was measured before [windows were opened](catching-up.md#a-reader-that-never-catches-up) for sessions that are behind.
+- Strands changed what one message between brokers means, and the protocol's version was left at 1, since no build had been
+  released. Builds from before `5246715` must not share a cluster with later ones.
 - `crowded_edge` allows 60 s for an answer, and a recorder that is slow enough would still need more.
-- Earlier rounds found a fault about once in 50,000 seeds, and the last code has had 100,000.
+- Earlier rounds found a fault about once in 50,000 seeds, and the last code has had 60,000.
 - No recorded run has faults at full load. There, only the generator's own checks apply.
 - A real power cut is tried only on one broker's files. For a cluster it is simulated.
 - There is still no check under faults of renewing certificates, replacing an etcd member, restoring etcd, an upgrade between two
