@@ -18,6 +18,12 @@ constexpr std::size_t kMaxConstraints = 16'384;
 
 bool has_length(Facet facet) { return facet >= Facet::prefix; }
 
+/// The index places a short string by its bytes alone, so a key with anything after them would pass for that string.
+bool is_key_of_some_text(Key key) {
+  const auto text = text_of(key);
+  return !text || text_key(*text) == key;
+}
+
 bool is_sound(const Constraint& constraint) {
   const auto& [attribute, facet, length] = constraint.dimension;
   const Keys& keys = constraint.keys;
@@ -33,7 +39,8 @@ bool is_sound(const Constraint& constraint) {
     case Facet::presence:
       return keys.back() <= 1;
     default:
-      return facet != Facet::order && (facet == Facet::text || length > 0);
+      return facet != Facet::order && (facet == Facet::text || length > 0) &&
+             std::ranges::all_of(keys, is_key_of_some_text);
   }
 }
 

@@ -63,6 +63,8 @@ TEST(Term, RefusesUnsoundBytes) {
   EXPECT_FALSE(decodes({{{x, {2, 1}}}}));
   EXPECT_FALSE(decodes({{{x, {}, {2, 1}}}}));
   EXPECT_FALSE(decodes({{{x, {number_key(NAN)}}}}));
+  EXPECT_TRUE(decodes({{{{"x", Facet::text}, {text_key("a")}}}}));
+  EXPECT_FALSE(decodes({{{{"x", Facet::text}, {text_key("a") | Key{1} << 32}}}}));
   EXPECT_FALSE(decodes({{{{"x", Facet::text}}}}));
 
   Buffer out;
