@@ -47,6 +47,14 @@ Worst second and change p99 in ms, from single runs in one sitting for each row.
 Rests are now `1 + 2c` times their setting, where `c` goes from 0 to 1 as a broker comes to spend 4% of its time queueing, and up to half
 as long again in a surge. One value replaced two flags. A broker with a processor to itself beats twice as often as it did.
 
+## What only a longer run showed
+
+All those runs were 25 s or less. In runs of 60 s on 9 brokers the bursts were at 17 to 20 ms, and yet the worst seconds were 31 to 53, at odd
+moments from the 17th second on. No turn was long. The time was all in committing, on every broker at once, so it was the disk; and its counters
+showed 100 to 350 MB being discarded in each such tenth of a second. A snapshot frees some 25 segments together, and all but six were deleted
+there and then. Now up to 64 are kept to be written over, and those that are not go one at a time. On another machine the worst second fell from
+46 ms to 20, in one run each. The folder stays at its greatest size instead of rising and falling.
+
 ## Wrong guesses
 
 - **That a second thread for matching was the next big step.** We had written so twice. It was built (`experiments/deputy-thread.patch`):

@@ -82,6 +82,24 @@ class FileDiskTest : public testing::Test {
   std::optional<FileDisk> disk;
 };
 
+TEST(SegmentWriter, KeepsManySegmentsThatAreFreedTogetherAndLetsThemGoOneAtATime) {
+  const os::ScratchFolder folder;
+  SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 4096);
+  const auto spares = [&] {
+    return std::count_if(std::filesystem::directory_iterator(folder.path()), {},
+                         [](const auto& file) { return file.path().extension() == ".spare"; });
+  };
+  writer.tend(Instant::clock::now());
+  for (std::uint64_t segment = 1; segment <= 30; ++segment) {
+    std::ofstream(folder / segment_file_name(segment)) << "records";
+    writer.remove(segment);
+  }
+  writer.tend(Instant::clock::now());
+  EXPECT_EQ(spares(), 30);
+  writer.tend(Instant::clock::now() + 1h);
+  EXPECT_EQ(spares(), 29);
+}
+
 TEST_F(FileDiskTest, TheNextProcessFindsWhatWasAppendedAndNotWhatWasRemoved) {
   open();
   append(9, "gone");

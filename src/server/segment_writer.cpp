@@ -12,7 +12,9 @@
 namespace weir::server {
 namespace {
 
-constexpr std::size_t kMostSpares = 6;
+/// A snapshot frees dozens of segments at once. A disk that is told to discard them all does nothing else meanwhile,
+/// for anyone, so they are kept to be written over.
+constexpr std::size_t kMostSpares = 64;
 constexpr Duration kSpareLife = 1min;
 constexpr std::uint64_t kLeastAllocation = 256 << 10, kMostAllocation = 1 << 20;
 constexpr std::uint64_t kBallastBytes = 4 << 20;
@@ -137,12 +139,18 @@ void SegmentWriter::shed() {
   while (!spares_.empty()) delete_oldest_spare();
 }
 
-std::uint64_t SegmentWriter::tend(Instant now) {
-  while (!spares_.empty() && now - spares_.front().since > kSpareLife) delete_oldest_spare();
-  sync_folder();
+std::uint64_t SegmentWriter::free_bytes() const {
   struct statvfs space {};
   must(fstatvfs(*folder_, &space) == 0, "cannot measure the disk");
-  const std::uint64_t free = std::uint64_t{space.f_bavail} * space.f_frsize;
+  return std::uint64_t{space.f_bavail} * space.f_frsize;
+}
+
+std::uint64_t SegmentWriter::tend(Instant now) {
+  if (!spares_.empty() && now - spares_.front().since > kSpareLife) delete_oldest_spare();
+  // Spares must never be the reason that space is short.
+  std::uint64_t free = free_bytes();
+  for (; spares_.size() * segment_bytes_ > free / 4; free = free_bytes()) delete_oldest_spare();
+  sync_folder();
   if (!ballast_ && free > 4 * kBallastBytes) {
     ballast_ = os::Descriptor(openat(*folder_, "ballast", O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
     unlinkat(*folder_, "ballast", 0);

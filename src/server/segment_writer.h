@@ -55,6 +55,7 @@ class SegmentWriter {
   void allocate(std::uint64_t bytes, bool is_busy);
   void sync_folder();
   void delete_oldest_spare();
+  std::uint64_t free_bytes() const;
 
   os::Descriptor folder_;
   const std::uint64_t segment_bytes_;
