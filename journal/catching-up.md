@@ -47,7 +47,7 @@ after the loss.
 | Before | 1,556 and 957 | 198, 153 | 548, 418 | | 998,000 and 843,000 |
 | After | 608 and 572 | 114, 119 | 423, 398 | 630, 563 | 133,000 and 116,000 |
 
-**The target of 500 ms is still missed.** The victim was a relay each time. About 120 ms goes on the takeover, 300 on
+**That missed the target of 500 ms**, which was [met later](failover.md). The victim was a relay each time. About 120 ms goes on the takeover, 300 on
 clients returning and on indexing and fencing some 15,000 filters, and 200 on the replay. Both heirs finish together, which
 points at the relay that has just borrowed a second lane. Nine brokers at full load, whose heirs get seven times the
 filters, were not measured.

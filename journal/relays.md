@@ -28,7 +28,7 @@ back to their rightful relays after start-up.
 | Forward everything until each summary is in | About 380 MB/s out of one machine, just when it is busiest |
 | Send one coarse box for each key first | Still 250,000 entries |
 | Keep a warm standby | Doubles relays' memory and summary traffic all the time |
-| **Borrow the next lane's relay, which has the same summaries** | Chosen. That relay carries two lanes for about ten seconds |
+| **Borrow the next lane's relay, which has the same summaries** | Chosen. That relay carried two lanes for about ten seconds. Now [two share the lane](failover.md) |
 
 The successor is then sent the summary at 200 KB/s a child, and both relays carry the lane for a moment at the change.
 Killing a relay of 80 brokers with 2M filters and a tenth of the event rate then gave a worst second of 125 ms, on a machine
