@@ -1,8 +1,9 @@
 # Real machines
 
-There were two rounds. The runs of the first are in [first-round](../bench/results/field/first-round/README.md), and those
-of [the second](#the-second-round) in [bench/results/field](../bench/results/field/README.md), with their figures in
-[performance-field.md](../docs/performance-field.md). One run of each: like runs differ by tens of percent.
+There were three rounds. The runs of the first are in [first-round](../bench/results/field/first-round/README.md), those of
+[the second](#the-second-round) in [second-round](../bench/results/field/second-round/README.md), and those of
+[the third](#the-third-round) in [bench/results/field](../bench/results/field/README.md), with their figures in
+[performance-field.md](../docs/performance-field.md). Mostly one run of each: like runs differ by tens of percent.
 
 ## 9 brokers: the machines are the floor
 
@@ -114,3 +115,23 @@ about 2 ms on the median. No default was changed.
   for several of them from then on, one of these relays among them, but we cannot show that it was the cause for both. The
   next cluster, for 30,000 connections, never formed on it and ran no load. Later runs leave out two machines.
   After the one-way cut the network was again reported broken for a few machines, yet all were level in 20 s.
+
+## The third round
+
+Every row at 80 brokers was run at its full length, and each fault on a fresh cluster. p99 at full load fell from 65 to
+32-35 ms and cores from 14.9 to 10.6. **Part of that is the machines**: their floor was 15 ms this time, against 27. On the
+set whose floor was 22 ms, p99 was 43. Four times the load is now carried for a minute, and a power loss everywhere is made
+good in 24 s rather than 48.
+
+- **Both open questions above** are in [failover.md](failover.md). The relay's loss was ours, and is mended. The slow links
+  seem to have been the network's, and did not come again.
+- **Faults are harsher than before.** A machine is now cut off before it loses power. Earlier, it answered with resets.
+- **After a cut, catching up takes about 35 s**, though links return in one. The streams that were cut run at a little
+  under three times their live rate meanwhile. We did not find what holds it to that.
+- **During a cut, a few links inside the far site closed**, and were made again when next wanted. They look like idle links
+  being let go. We did not follow that up.
+- **The bursts do not explain the miss.** The median second's p99 is 31 ms, twice the floor, and no second is under 25. The
+  rest of a machine, mostly its tunnels, uses three to four times the broker's own processor time.
+
+Two tries on 16 brokers ran no load, both through mistakes in starting them: one began while the last cluster's etcd was still
+up, and the other had a malformed inventory. Every run at 80 brokers finished. 1,000 machines were not asked for again.

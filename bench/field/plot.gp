@@ -9,36 +9,30 @@ set xlabel "Second in which the event was due"
 set ylabel "Delivery, ms"
 
 set output "docs/plots/field-full.svg"
-set title "Full load on 80 two-core virtual machines"
-set yrange [10:1000]
-plot series("full-1", "p99") with lines title "p99", \
-     series("first-round/full-1", "p99") with lines linecolor "gray70" title "p99 in the earlier round", \
-     series("floor", "p99") with lines title "p99 at a five-hundredth of the load", \
+set title "Each second's p99 at full load, on 80 two-core virtual machines"
+set yrange [10:200]
+set ytics (10, 15, 25, 50, 100, 200)
+plot for [run = 1:3] series(sprintf("full-%d", run), "p99") with lines title sprintf("Run %d", run), \
+     series("floor-2", "p99") with lines linecolor "gray60" title "Nearly idle", \
      25 dashtype 2 linecolor "gray30" title "Target"
-
-set output "docs/plots/field-faults.svg"
-set title "One fault after another, at full load"
-set yrange [30:10000]
-array at[6] = [7, 27, 45, 65, 83, 105]
-array fault[6] = ["primary", "backup", "relay", "edge", "pause", "etcd"]
-do for [i = 1:6] {
-  set arrow from at[i], graph 0 to at[i], graph 1 nohead dashtype 3 linecolor "gray40"
-  set label fault[i] at at[i] + 0.5, graph 0.95 font ",10"
-}
-plot series("faults-1", "max") with lines title "Longest", series("faults-1", "p99") with lines title "p99", \
-     1500 dashtype 2 linecolor "gray30" title "Target for the longest"
-unset arrow
-unset label
+set ytics autofreq
 
 set output "docs/plots/field-power.svg"
 set title "Power loss on every broker and etcd member at 10 s, with the load running throughout"
-set yrange [30:100000]
+set yrange [10:100000]
 plot series("power-everywhere", "max") with lines title "Longest", series("power-everywhere", "p99") with lines title "p99"
 
 set output "docs/plots/field-headroom.svg"
-set title "More events and changes over the same subscriptions"
-set xrange [0:9]
-set yrange [10:10000]
-plot series("full-1", "p99") with lines title "1x", \
+set title "Each second's p99, with more events and changes over the same subscriptions"
+set yrange [10:1000]
+plot series("growth-80", "p99") with lines title "1x", \
      for [times = 2:4] series(sprintf("headroom-%dx", times), "p99") with lines title sprintf("%dx", times), \
      25 dashtype 2 linecolor "gray30" title "Target"
+
+set output "docs/plots/field-faults.svg"
+set title "Each second's longest delivery, when a broker loses power at 11 s and returns at 32 s"
+set yrange [30:3000]
+runs = "power-primary-2 power-backup power-relay-2 power-edge"
+roles = "Primary Backup Relay Edge"
+plot for [i = 1:4] series(word(runs, i), "max") with lines title word(roles, i), \
+     1500 dashtype 2 linecolor "gray30" title "Target"
