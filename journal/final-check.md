@@ -2,8 +2,9 @@
 
 The promises were checked once more after the last fixes, by someone who had written neither the code nor its tests. Raw
 lines are in `bench/results/final-check/`. The machine had about twice as much work as cores throughout. There was a
-[second round](#the-second-round) after the work on speed, a [third](#the-third-round) after its fixes, and a
-[fourth](#the-fourth-round) on the last code. [What is still open](#still-open) comes last.
+[second round](#the-second-round) after the work on speed, a [third](#the-third-round) after its fixes, a
+[fourth](#the-fourth-round) after more work on speed, and a [fifth](#the-fifth-round) on the last code.
+[What is still open](#still-open) comes last.
 
 ## What ran
 
@@ -208,16 +209,42 @@ entitlement. They agreed on 106 million matches, and the summaries covered every
 event is acknowledged. The promises allow a repeat to a restarted subscriber there, so the checker asks more than they do. It
 is a real repeat all the same. 158478 gave no verdict in 200 s, and passes every check if the first look is two seconds later.
 
+## The fifth round
+
+The fourth round did not run the fuzz stage of `.ci/run`, and that stage then found a malformed term that the index took for a
+short string. `45efea0` refuses it. `b399aeb` keeps [more spare segment files](hops.md#what-only-a-longer-run-showed). Someone who
+had written neither checked again at `b399aeb`, with nearly twice as much work as cores.
+
+| Check | Result |
+|---|---|
+| Audit: secure (36525), plain (751510), and plain with `segment_bytes=32KiB` (822969) | Passed: 269,000 acknowledged events, 51,000 changes, 2.9 million deliveries owed |
+| Referee, unchanged, with every fault: 10 fresh seeds, half under load | Passed: 5.3 million deliveries owed |
+| Simulator, seeds 11,400,001 to 11,430,000 | Passed |
+| The six fuzzers, 10 s each; the unit tests of `filter` and `server` | Passed. The broker's fuzzer managed only 72 inputs |
+| The README, from a clean clone: the example, `a1` killed, `make demo` stopped with Ctrl-C | Passed, and nothing was left running. Nor was it after a hang-up, or Ctrl-C during the start |
+
+Each was run once. No run lost, repeated, reordered or misdelivered an event. The two fixes only add to the tests.
+
+**Spare files.** The simulator has no real files, and the usual audit and the referee were never seen with more than five spares,
+which the old limit allowed too. Hence the third audit, where one broker had 63. Three brokers that fell idle gave up their 167
+spares within two minutes. When their disk was filled under load they gave up spares, refused events with `disk_full`, and went on
+once there was room. The generator reported those refusals and nothing else. Spares count as used space, so refusals can begin
+early, by at most a quarter of the reserve.
+
+**Terms.** Every key of a string comes from `text_key`, which the new check accepts. A program that was not kept summarised 720,000
+random selectors, with whole strings, prefixes, suffixes, infixes and ranges made of 0 to 23 characters, NUL among them. All 359,250
+entries of the edges' and relays' summaries were decoded unchanged.
+
 ## Still open
 
 No audit, referee or simulator seed is known to fail on the last code, but seeds like those two will come again. Also:
 
-- The fixes `842499a` and that of the demo were written by those who checked them. One other person has read the first.
+- The fixes `842499a` and that of the demo were written by those who checked them. One other person has read each.
 - Recovery at full load was measured before [windows were opened](catching-up.md#a-reader-that-never-catches-up) for sessions that are behind.
 - Strands changed what one message between brokers means, and the protocol's version was left at 1, since no build had been
   released. Builds from before `5246715` must not share a cluster with later ones.
 - `crowded_edge` allows 60 s for an answer, and a recorder that is slow enough would still need more.
-- Earlier rounds found a fault about once in 50,000 seeds, and the last code has had 60,000.
+- Earlier rounds found a fault about once in 50,000 seeds, and the last code has had 30,000, after 60,000 just before its two fixes.
 - No recorded run has faults at full load. There, only the generator's own checks apply.
 - A real power cut is tried only on one broker's files. For a cluster it is simulated.
 - There is still no check under faults of renewing certificates, replacing an etcd member, restoring etcd, an upgrade between two
