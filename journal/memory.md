@@ -54,10 +54,8 @@ when it held most.
 ## The result
 
 Full load on 9 brokers for 30 minutes at b7caf4b, at raised priority on a machine whose load average was 16 to 64
-(`bench/load/run soak --brokers 9`; the last run in [soak.jsonl](../bench/results/load/soak.jsonl)). Nothing was wrong; 600 sessions
+(`bench/load/run soak --brokers 9`; the last run but one in [soak.jsonl](../bench/results/load/soak.jsonl)). Nothing was wrong; 600 sessions
 were audited for missing events.
-
-![Memory, disk, summaries and latency over 30 minutes](../docs/plots/soak.svg)
 
 | After | 1 minute | 10 | 20 | 30 |
 |---|--:|--:|--:|--:|
@@ -67,6 +65,11 @@ were audited for missing events.
 96% stayed in huge pages. The nine loops had 392 faults in the first minute and 47 in the other 29. The last step up, 40 MiB
 in minute 21, came with the run's worst second. What is allocated was still creeping up, by about 1 MiB a minute in all; no run
 has been long enough to show whether that stops.
+
+The same run at b399aeb, on a machine that was quiet from its sixth minute, went from 3,148 MiB to 3,320. What was allocated stood still
+for its last ten minutes, at about 2,495, though what was resident rose by 38.
+
+![Memory, disk, summaries and latency over 30 minutes, at b399aeb](../docs/plots/soak.svg)
 
 **For each copy.** `bench/load/footprint` draws a line through this run's first minute and a minute with the same sessions and
 rates but 200,000 filters, counting two copies of each filter. All later growth is charged to the copies.
