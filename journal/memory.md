@@ -76,11 +76,12 @@ rates but 200,000 filters, counting two copies of each filter. All later growth 
 
 | | Fixed, MiB a broker | Bytes a copy, after 1 minute | After 30 |
 |---|--:|--:|--:|
-| Resident | 173 | 440 | 487 |
-| Allocated | 115 | 370 | 389 |
+| Resident | 167 | 430 | 477 |
+| Allocated | 113 | 368 | 385 |
+| Resident, at b7caf4b | 173 | 440 | 487 |
 
 "Fixed" is whatever does not grow with the filters: the journal's last 32 MiB, the warm 24, the program, links' buffers, but also
-sessions and most of the summaries. With no allowance for it, a copy costs 897 bytes.
+sessions and most of the summaries. With no allowance for it, a copy costs 870 bytes.
 
 ## Wrong guesses
 
