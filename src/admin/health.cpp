@@ -16,6 +16,13 @@ struct Claim {
   const LogCopy* copy;
 };
 
+std::vector<std::string> sentences(const json::value& report, std::string_view key) {
+  std::vector<std::string> all;
+  for (const json::value& sentence : list(report, key))
+    if (sentence.is_string()) all.emplace_back(sentence.get_string());
+  return all;
+}
+
 std::string flaw_in(const Claim& claim, const Claim& other) {
   const LogCopy& copy = *claim.copy;
   const std::string who = fmt::format("its {} {}", copy.role, claim.broker->name);
@@ -102,6 +109,10 @@ void Health::judge() {
       const std::string why = broker.up ? " is not ready" : " is down: " + broker.trouble;
       problems.push_back({Problem::About::broker, broker.name, broker.name + why});
     }
+    for (const std::string& sentence : sentences(broker.report, "problems"))
+      problems.push_back({Problem::About::finding, broker.name, broker.name + ": " + sentence});
+    for (const std::string& sentence : sentences(broker.report, "warnings"))
+      warnings.push_back(broker.name + ": " + sentence);
     for (const LogCopy& copy : broker.copies) claims[copy.log].push_back({&broker, &copy});
   }
   for (const auto& [log, its_claims] : claims) {
@@ -141,6 +152,7 @@ json::value Health::to_json() const {
           {"logs", logs},
           {"sound_logs", sound_logs},
           {"problems", std::move(problem_list)},
+          {"warnings", json::array(warnings.begin(), warnings.end())},
           {"brokers", std::move(broker_list)}};
 }
 

@@ -36,7 +36,8 @@ struct BrokerHealth {
 };
 
 struct Problem {
-  enum class About { roster, broker, log } about;
+  /// `broker` means that it is down or not ready, and `finding` that it is up and reports a problem itself.
+  enum class About { roster, broker, log, finding } about;
   std::string subject;  ///< The broker or log, if it has a name.
   std::string text;
 };
@@ -47,6 +48,7 @@ struct Health {
   std::uint64_t sound_logs = 0;
   std::vector<BrokerHealth> brokers;
   std::vector<Problem> problems;
+  std::vector<std::string> warnings;  ///< These do not make the cluster unhealthy.
 
   /// Every broker is up and every log has two complete copies, so any one broker may now be killed.
   bool healthy() const { return problems.empty(); }

@@ -2,6 +2,8 @@
 
 #include <boost/json.hpp>
 
+#include "cluster/findings.h"
+
 namespace weir {
 namespace {
 
@@ -144,6 +146,12 @@ json::array news_of(const Context& context) {
   return news;
 }
 
+Findings findings_of(Roles& roles) {
+  Findings findings;
+  if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  return findings;
+}
+
 }  // namespace
 
 std::string_view state_of(const Session* session) {
@@ -166,12 +174,15 @@ json::object report_of(Roles& roles) {
     const Replica::Standing standing = held.second->standing();
     return standing.settled || (standing.role == "spare" && held.second->placement().revision != 0);
   });
+  const Findings findings = findings_of(roles);
   return {{"broker", self.name},
           {"site", self.site},
           {"ready", logs_are_settled && roles.edge.intake().is_attached()},
           {"draining", self.draining},
           {"incarnation", std::to_string(roles.host.peers.incarnation())},
           {"uptime_ms", (context.now - context.started) / 1ms},
+          {"problems", json::value_from(findings.problems)},
+          {"warnings", json::value_from(findings.warnings)},
           {"logs", logs_of(roles)},
           {"links", links_of(roles)},
           {"counters", counters_of(context)},

@@ -36,6 +36,7 @@ void print_for_people(const admin::Health& health) {
   for (const std::string& table :
        {stream_table(pulse, pulse.streams.size()), slow_session_table(pulse, pulse.slowest.size())})
     if (!table.empty()) fmt::print("{}\n", table);
+  for (const std::string& warning : health.warnings) fmt::print("Warning: {}\n", warning);
   if (health.healthy()) {
     return fmt::print("Healthy: {} brokers are up, and all {} logs have two complete copies.\n", serving, health.logs);
   }

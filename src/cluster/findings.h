@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace weir {
+
+/// What one broker has to tell an operator about its present state. Each entry is a plain sentence that names a cause.
+/// `weir status` prints them after the broker's name.
+struct Findings {
+  /// Something is not making progress, or one more failure would not be safe. `weir status` exits 1.
+  std::vector<std::string> problems;
+  /// Nothing is wrong yet, but an operator should know. `weir status` still exits 0.
+  std::vector<std::string> warnings;
+};
+
+}  // namespace weir
