@@ -8,7 +8,7 @@
 
 #include "deploy/children.h"
 #include "deploy/plan.h"
-#include "etcd/etcd_directory.h"
+#include "etcd/etcd_store.h"
 #include "os/process.h"
 #include "os/scratch_folder.h"
 
@@ -18,21 +18,20 @@ namespace {
 constexpr int kNames = 30'000;
 constexpr std::uint16_t kPort = 7700;
 
-std::unique_ptr<Directory> connect(const deploy::Inventory& inventory, std::size_t site) {
+std::unique_ptr<Store> connect(const deploy::Inventory& inventory, std::size_t site) {
   std::vector<os::Address> members;
   for (std::size_t n = 0; n < 3; ++n) members.push_back(inventory.etcd[(site + n) % 3].client);
-  return std::make_unique<etcd::EtcdDirectory>(
-      etcd::EtcdDirectory::Options{members, "/bench/", std::nullopt, [](auto task) { task(); }, [](auto, auto) {}});
+  return std::make_unique<etcd::EtcdStore>(
+      etcd::EtcdStore::Options{members, "/bench/", std::nullopt, [](auto task) { task(); }, [](auto, auto) {}});
 }
 
-void claim(Directory& directory, const std::string& name, std::latch& left) {
-  directory.swap(name, 0, "mine", [&, name](const Directory::Answer& answer) {
-    answer.reached ? left.count_down() : claim(directory, name, left);
-  });
+void claim(Store& store, const std::string& name, std::latch& left) {
+  store.swap(name, 0, "mine", {},
+             [&, name](const Store::Answer& answer) { answer.reached ? left.count_down() : claim(store, name, left); });
 }
 
 /// Milliseconds until the clients have claimed this many new names between them.
-double time_claims(const std::vector<std::unique_ptr<Directory>>& clients, int count) {
+double time_claims(const std::vector<std::unique_ptr<Store>>& clients, int count) {
   static int serial = 0;
   std::latch left(count);
   const Instant start = Instant::clock::now();
@@ -50,7 +49,7 @@ void run(int client_count) {
   deploy::Children children;
   for (int n = 0; n < 3; ++n) WEIR_CHECK(!children.start(jobs[n].name, jobs[n].command, "/dev/null"));
 
-  std::vector<std::unique_ptr<Directory>> clients;
+  std::vector<std::unique_ptr<Store>> clients;
   for (int n = 0; n < 3; ++n) {
     clients.clear();
     clients.push_back(connect(inventory, n));

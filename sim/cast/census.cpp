@@ -20,6 +20,11 @@ void Census::add(const std::string& broker, std::string_view report) {
   }
   for (const char* kind : {"counters", "gauges"})
     for (const auto& [name, value] : said.at(kind).as_object()) totals[name] += value.to_number<std::uint64_t>();
+  const json::object& gauges = said.at("gauges").as_object();
+  if (const json::value* bytes = gauges.if_contains("directory_copy_bytes"))
+    largest_directory_copy = std::max(largest_directory_copy, bytes->to_number<std::uint64_t>());
+  if (const json::value* flag = gauges.if_contains("etcd_rebuilding"); flag && *flag == 1)
+    rebuilding[broker] = gauges.at("etcd_generation").to_number<std::uint64_t>();
 }
 
 const Census::Copy* Census::find(const std::string& log, std::string_view role) const {
@@ -38,6 +43,7 @@ std::size_t Census::roles_of(std::string_view broker) const {
 
 std::string Census::why_not_whole() const {
   if (!unready.empty()) return unready.front() + " is not ready";
+  if (!rebuilding.empty()) return rebuilding.begin()->first + " is waiting for etcd to be rebuilt";
   if (logs.size() != expected_logs) return fmt::format("{} of {} logs are held", logs.size(), expected_logs);
   for (const auto& [log, copies] : logs) {
     const Copy *primary = find(log, "primary"), *backup = find(log, "backup");

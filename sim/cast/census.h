@@ -21,6 +21,9 @@ struct Census {
   std::set<std::string> draining;
   std::map<std::string, std::uint64_t> totals;  ///< Of each counter and gauge.
   std::size_t expected_logs = 0;
+  std::uint64_t largest_directory_copy = 0;  ///< In bytes. The journal compacts it as it does a log.
+  /// The brokers that are waiting for etcd to be rebuilt, each with the generation that it has left.
+  std::map<std::string, std::uint64_t> rebuilding;
 
   void add(const std::string& broker, std::string_view report);
 

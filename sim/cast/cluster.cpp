@@ -44,6 +44,13 @@ std::vector<Machine*> Cluster::machines() {
   return present;
 }
 
+std::vector<std::string> Cluster::dead_for_good() const {
+  std::vector<std::string> names;
+  for (const Machine& machine : machines_)
+    if (machine.gone) names.push_back(machine.name());
+  return names;
+}
+
 Machine& Cluster::machine(std::string_view name) {
   const auto found = std::ranges::find(machines_, name, &Machine::name);
   WEIR_CHECK(found != machines_.end());

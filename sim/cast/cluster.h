@@ -27,6 +27,8 @@ class Cluster {
 
   /// Those that are not gone.
   std::vector<Machine*> machines();
+  /// The names of the others.
+  std::vector<std::string> dead_for_good() const;
   Machine& machine(std::string_view name);
   /// Starts a broker that the roster does not have yet.
   Machine& join(std::uint32_t site);

@@ -34,6 +34,13 @@ void Machine::start() {
   fabric_.world().note(name(), "STARTS");
   fabric_.set_power(host_, true);
   options_.seed = fabric_.world().random().next();
+  options_.shell.on_must_restart = [this, life = processes_.size() + 1] {
+    fabric_.world().after(1ms, [this, life] {
+      if (life != processes_.size() || !up()) return;
+      crash();
+      start();
+    });
+  };
   processes_.push_back(std::make_unique<BrokerProcess>(fabric_, host_, drive_, etcd_, options_));
 }
 

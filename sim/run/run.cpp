@@ -49,6 +49,11 @@ class Run {
   void play_round() {
     for (Machine* machine : cluster_.machines())
       if (random_.percent(40)) machine->drive().back_up();
+    if (random_.percent(40)) cluster_.etcd().back_up();
+    if (random_.percent(10)) {
+      begin("etcd_goes_back");
+      return etcd_goes_back();
+    }
     const bool spare_broker = cluster_.machines().size() >= 3;
     const auto draw = random_.below(100);
     if (draw < 20) return begin("damaged_disk"), damage_disk();
@@ -120,6 +125,50 @@ class Run {
     cluster_.etcd().set_down(false);
   }
 
+  /// etcd loses its latest writes, or all of them, in the middle of a storm. Some brokers may have missed those writes,
+  /// and they come back at the same moment.
+  void etcd_goes_back() {
+    Etcd& etcd = cluster_.etcd();
+    std::vector<Host*> absent;
+    for (Machine* machine : cluster_.machines())
+      if (2 * (absent.size() + 1) < cluster_.machines().size() && random_.percent(30))
+        absent.push_back(&machine->host());
+    std::vector<Host*> present = cluster_.hosts_other_than(etcd.host());
+    std::erase_if(present, [&](Host* host) { return std::ranges::count(absent, host) > 0; });
+    present.push_back(&etcd.host());
+    cluster_.cut(absent, present);
+    if (random_.percent(50)) etcd.back_up();
+    nemesis_.storm(true);
+
+    for (auto losses = random_.one_of({1, 1, 1, 2}); losses > 0; --losses) {
+      const bool is_wiped = random_.percent(30);
+      world_.note("nemesis", "etcd {}", is_wiped ? "IS WIPED" : "IS RESTORED");
+      if (is_wiped)
+        etcd.lose_data();
+      else
+        etcd.restore();
+      if (absent.empty() || random_.percent(50)) {
+        world_.run_for(random_.scaled(1ms, 4 * silence_));
+        continue;
+      }
+      // Those that know least reach etcd well before they reach the others.
+      cluster_.mend(absent, {&etcd.host()});
+      world_.run_for(random_.scaled(1ms, 4 * silence_));
+      cluster_.cut(absent, {&etcd.host()});
+    }
+    cluster_.mend(absent, present);
+    nemesis_.storm(true);
+  }
+
+  /// A rebuild of etcd waits for every broker, until an operator names those that are dead for good.
+  void give_up_dead_brokers(const Census& census) {
+    const std::vector<std::string> dead = cluster_.dead_for_good();
+    if (census.rebuilding.empty() || dead.empty()) return;
+    const auto& [broker, generation] = *census.rebuilding.begin();
+    cluster_.ask(cluster_.machine(broker), fmt::format(R"({{"op":"rebuild","replace":{},"without":["{}"]}})",
+                                                       generation, fmt::join(dead, R"(",")")));
+  }
+
   /// Logs begin to move, and etcd goes while one broker's swaps are on their way. That broker may not live to hear.
   void stalled_move() {
     // A silence left over from the last round may yet start a failover, which is not promised to finish without etcd.
@@ -185,7 +234,9 @@ class Run {
   bool recover() {
     return await("recovery", [this] {
       workload_.revive();
-      const std::string why = cluster_.census().why_not_whole();
+      const Census census = cluster_.census();
+      give_up_dead_brokers(census);
+      const std::string why = census.why_not_whole();
       return why.empty() && !workload_.all_present() ? "a client has not found its broker" : why;
     });
   }
@@ -212,7 +263,7 @@ class Run {
 
   std::string untrimmed() {
     const Census census = cluster_.census();
-    std::uint64_t largest_snapshot = 0;
+    std::uint64_t largest_snapshot = census.largest_directory_copy;
     for (const auto& [log, copies] : census.logs)
       for (const Census::Copy& copy : copies) {
         if (copy.entries_kept) return fmt::format("{} keeps {} entries of {}", copy.broker, copy.entries_kept, log);

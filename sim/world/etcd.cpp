@@ -2,20 +2,28 @@
 
 namespace weir::sim {
 
-void Etcd::Client::get(std::string key, Done done) {
-  etcd_.request(
-      process_,
-      [&etcd = etcd_, key] {
-        return Answer{true, false, etcd.value_of(key)};
-      },
-      std::move(done));
+namespace {
+const Store::Answer kLacksRequired{.reached = true, .lacks_required = true};
 }
 
-void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, Done done) {
-  const auto operation = [&etcd = etcd_, key, expected, bytes] {
+void Etcd::Client::get(std::string key, WriteId required, Done done) {
+  const auto operation = [&etcd = etcd_, key, required] {
+    return etcd.has(required) ? etcd.answer(key, false) : kLacksRequired;
+  };
+  etcd_.request(process_, operation, std::move(done));
+}
+
+void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) {
+  const std::uint64_t writer = std::hash<std::string>{}(process_.host().name);
+  const auto operation = [=, &etcd = etcd_] {
+    if (!etcd.has(required)) return kLacksRequired;
+    // As in the real client, a swap leaves its writer's record even if it fails.
+    Contents& contents = etcd.contents_;
+    contents.writers[writer] = ++contents.revision;
+    contents.newest = {contents.revision, writer};
     const bool matches = etcd.value_of(key).revision == expected;
     if (matches) etcd.write(key, bytes);
-    return Answer{true, matches, etcd.value_of(key)};
+    return etcd.answer(key, matches);
   };
   if (&process_.host() != etcd_.waylaid_host_) return etcd_.request(process_, operation, std::move(done));
   etcd_.waylaid_.push_back(operation);
@@ -24,6 +32,28 @@ void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, D
 
 void Etcd::Client::watch(std::string prefix, Changed changed) {
   etcd_.schedule(etcd_.watches_.emplace_back(Watch{&process_, std::move(prefix), std::move(changed)}));
+}
+
+void Etcd::set_down(bool down) {
+  if (std::exchange(down_, down) != down) ++interruptions_;
+}
+
+void Etcd::go_back_to(Contents contents) {
+  contents_ = std::move(contents);
+  ++interruptions_;
+  for (Watch& watch : watches_) {
+    watch.told = 0;
+    schedule(watch);
+  }
+}
+
+Store::Answer Etcd::answer(const std::string& key, bool swapped) const {
+  return {.reached = true, .swapped = swapped, .value = value_of(key), .newest = contents_.newest};
+}
+
+bool Etcd::has(Store::WriteId write) const {
+  const auto latest = contents_.writers.find(write.writer);
+  return write.revision == 0 || (latest != contents_.writers.end() && latest->second >= write.revision);
 }
 
 void Etcd::let_swaps_through() {
@@ -35,9 +65,12 @@ bool Etcd::reachable(Process& process) const {
   return !down_ && fabric_.passes(process.host(), host_) && fabric_.passes(host_, process.host());
 }
 
-void Etcd::request(Process& process, Operation operation, Directory::Done done) {
+void Etcd::request(Process& process, Operation operation, Store::Done done) {
   World& world = fabric_.world();
-  const auto reply = [&world, &process, done](Duration delay, Directory::Answer answer) {
+  const auto reply = [this, &world, &process, done](Duration delay, Store::Answer answer) {
+    // A process whose request fails cannot tell that from a restart of etcd.
+    if (!answer.reached) ++failures_[&process];
+    answer.interruptions = interruptions_ + failures_[&process];
     world.after(delay, [&process, done, answer] { process.post([done, answer] { done(answer); }); });
   };
   world.after(fabric_.latency(process.host(), host_), [=, this, &world, &process] {
@@ -50,15 +83,14 @@ void Etcd::request(Process& process, Operation operation, Directory::Done done) 
   });
 }
 
-Directory::Value Etcd::value_of(const std::string& key) const {
-  const auto found = keys_.find(key);
-  return found == keys_.end() ? Directory::Value{} : found->second;
+Store::Value Etcd::value_of(const std::string& key) const {
+  const auto found = contents_.keys.find(key);
+  return found == contents_.keys.end() ? Store::Value{} : found->second;
 }
 
 void Etcd::write(const std::string& key, const std::string& bytes) {
-  ++revision_;
-  if (bytes.empty()) return void(keys_.erase(key));
-  keys_[key] = {bytes, revision_};
+  if (bytes.empty()) return void(contents_.keys.erase(key));
+  contents_.keys[key] = {bytes, contents_.revision};
   for (Watch& watch : watches_)
     if (key.starts_with(watch.prefix)) schedule(watch);
 }
@@ -73,17 +105,18 @@ void Etcd::tell(Watch& watch) {
   World& world = fabric_.world();
   if (!reachable(*watch.process)) return watch.scheduled = false, schedule(watch, 100ms);
   if (world.random().percent(2)) watch.told = 0;  // As after a broken stream: it starts again with all the keys.
-  std::vector<std::pair<std::string, Directory::Value>> news;
-  for (auto key = keys_.lower_bound(watch.prefix); key != keys_.end() && key->first.starts_with(watch.prefix); ++key)
+  std::vector<std::pair<std::string, Store::Value>> news;
+  for (auto key = contents_.keys.lower_bound(watch.prefix);
+       key != contents_.keys.end() && key->first.starts_with(watch.prefix); ++key)
     if (key->second.revision > watch.told) news.emplace_back(*key);
-  watch.told = revision_;
+  watch.told = contents_.revision;
   world.after(fabric_.latency(host_, watch.process->host()), [this, &watch, news = std::move(news)] {
     if (!news.empty())
       watch.process->post([&watch, news] {
         for (const auto& [key, value] : news) watch.changed(key, value);
       });
     watch.scheduled = false;
-    if (watch.told != revision_) schedule(watch);
+    if (watch.told != contents_.revision) schedule(watch);
   });
 }
 

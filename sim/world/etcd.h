@@ -1,21 +1,23 @@
 #pragma once
 
-#include "ports/directory.h"
+#include "ports/store.h"
 #include "sim/world/process.h"
 
 namespace weir::sim {
 
-/// The directory: a linearizable map on a host of its own, which can be cut off or slowed like any other.
+/// etcd: a map on a host of its own, which can be cut off or slowed like any other. It is linearizable until it is made
+/// to go back in time.
 class Etcd {
  public:
   explicit Etcd(Fabric& fabric) : fabric_(fabric), host_(fabric.add_host("etcd", 0)) {}
 
   Host& host() { return host_; }
-  const std::map<std::string, Directory::Value>& keys() const { return keys_; }
+  const std::map<std::string, Store::Value>& keys() const { return contents_.keys; }
 
   // ---- Faults ----
 
-  void set_down(bool down) { down_ = down; }
+  /// Its clients count an interruption when it is back.
+  void set_down(bool down);
   /// So many operations in a hundred time out. Such a swap may have happened, may happen later, or may never.
   void set_flaky(unsigned percent) { flaky_percent_ = percent; }
   /// Swaps from that host time out, and wait somewhere on the way until they are let through.
@@ -23,22 +25,31 @@ class Etcd {
   void stop_waylaying() { waylaid_host_ = nullptr; }
   std::size_t waylaid() const { return waylaid_.size(); }
   void let_swaps_through();
-  /// Revisions go on from where they were, so whatever is written next looks like news to those who knew the old keys.
-  void lose_data() { keys_.clear(); }
+  void back_up() { backup_ = contents_; }
+  /// Goes back to the last backup, or to nothing if there is none. Revisions go back too, and are handed out again.
+  void restore() { go_back_to(backup_); }
+  void lose_data() { go_back_to({}); }
   void set_watch_lag(Duration lag) { watch_lag_ = lag; }
 
   /// What one process sees of it. It lasts until the run ends.
-  Directory& connect(Process& process) { return clients_.emplace_back(*this, process); }
+  Store& connect(Process& process) { return clients_.emplace_back(*this, process); }
 
  private:
-  using Changed = std::function<void(const std::string& key, const Directory::Value&)>;
-  using Operation = std::function<Directory::Answer()>;
+  struct Contents {
+    std::map<std::string, Store::Value> keys;
+    Store::Revision revision = 1;
+    std::map<std::uint64_t, Store::Revision> writers;  ///< The revision of each one's latest write.
+    Store::WriteId newest;
+  };
 
-  class Client : public Directory {
+  using Changed = std::function<void(const std::string& key, const Store::Value&)>;
+  using Operation = std::function<Store::Answer()>;
+
+  class Client : public Store {
    public:
     Client(Etcd& etcd, Process& process) : etcd_(etcd), process_(process) {}
-    void get(std::string key, Done done) override;
-    void swap(std::string key, Revision expected, std::string bytes, Done done) override;
+    void get(std::string key, WriteId required, Done done) override;
+    void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) override;
     void watch(std::string prefix, Changed changed) override;
 
    private:
@@ -50,21 +61,25 @@ class Etcd {
     Process* process;
     std::string prefix;
     Changed changed;
-    Directory::Revision told = 0;
+    Store::Revision told = 0;
     bool scheduled = false;
   };
 
   bool reachable(Process& process) const;
-  void request(Process& process, Operation operation, Directory::Done done);
-  Directory::Value value_of(const std::string& key) const;
+  void request(Process& process, Operation operation, Store::Done done);
+  Store::Value value_of(const std::string& key) const;
+  Store::Answer answer(const std::string& key, bool swapped) const;
+  bool has(Store::WriteId write) const;
   void write(const std::string& key, const std::string& bytes);
+  void go_back_to(Contents contents);
   void schedule(Watch& watch, Duration at_least = {});
   void tell(Watch& watch);
 
   Fabric& fabric_;
   Host& host_;
-  std::map<std::string, Directory::Value> keys_;
-  Directory::Revision revision_ = 1;
+  Contents contents_, backup_;
+  std::uint64_t interruptions_ = 1;  ///< Those that every client counts.
+  std::map<const Process*, std::uint64_t> failures_;
   std::deque<Client> clients_;
   std::deque<Watch> watches_;
   const Host* waylaid_host_ = nullptr;

@@ -90,10 +90,9 @@ TEST_F(Wires, APowerCutIsHeardOnlyOnceTheHostIsBack) {
 TEST_F(Wires, ASwapThatTimedOutMayOrMayNotHappen) {
   Etcd etcd(fabric);
   etcd.set_flaky(100);
-  Directory& directory = etcd.connect(client);
+  Store& store = etcd.connect(client);
   for (int key = 0; key < 50; ++key)
-    directory.swap(std::to_string(key), 0, "mine",
-                   [](const Directory::Answer& answer) { EXPECT_FALSE(answer.reached); });
+    store.swap(std::to_string(key), 0, "mine", {}, [](const Store::Answer& answer) { EXPECT_FALSE(answer.reached); });
   world.run_for(5s);
   EXPECT_THAT(etcd.keys().size(), testing::AllOf(testing::Gt(0), testing::Lt(50)));
 }

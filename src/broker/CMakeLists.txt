@@ -1,2 +1,2 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
-weir_library(broker USES weir_stream weir_session Boost::json)
+weir_library(broker USES weir_directory weir_stream weir_session Boost::json)

@@ -25,7 +25,7 @@ std::string text(const json::object& request, std::string_view field) {
   return value && value->is_string() ? std::string(value->get_string()) : "";
 }
 
-std::string describe(const Roster& roster) {
+json::object describe(const Roster& roster) {
   json::array members;
   for (const Member& member : roster.members) {
     members.push_back({{"name", member.name},
@@ -35,7 +35,7 @@ std::string describe(const Roster& roster) {
                        {"draining", member.draining},
                        {"retired", member.retired}});
   }
-  return json::serialize(json::object{{"logs", roster.log_count()}, {"members", std::move(members)}});
+  return {{"logs", roster.log_count()}, {"members", std::move(members)}};
 }
 
 void drain(const json::object& request, Membership& membership, Reply reply) {
@@ -76,6 +76,23 @@ std::uint64_t number(const json::object& request, std::string_view field) {
   return value ? value->to_number<std::uint64_t>(ignored) : 0;
 }
 
+/// Without "replace" it only reports. With it, it has that generation of etcd's contents replaced, if it has not been.
+std::string rebuild(const json::object& request, Roles& roles) {
+  directory::Guard& directory = roles.directory;
+  if (request.contains("replace") && number(request, "replace") == directory.generation()) {
+    std::set<std::string> without;
+    if (const json::value* names = request.if_contains("without"); names && names->is_array())
+      for (const json::value& name : names->get_array())
+        if (name.is_string()) without.emplace(name.get_string());
+    directory.order_rebuild(std::move(without));
+  }
+  json::object state = describe(roles.host.context.roster);
+  state["generation"] = directory.generation();
+  state["rebuilding"] = directory.rebuild() != nullptr;
+  state["trouble"] = directory.trouble();
+  return json::serialize(state);
+}
+
 Result<json::object> explain(const json::object& request, Roles& roles) {
   const std::string hex = text(request, "event"), session = text(request, "session");
   if (hex.size() % 2 || hex.find_first_not_of("0123456789ABCDEFabcdef") != hex.npos)
@@ -99,8 +116,8 @@ std::string report(Roles* roles, const AddToReport& add_to_report) {
 
 }  // namespace
 
-void answer_operator(std::string_view question, Membership& membership, Roles* roles, const AddToReport& add_to_report,
-                     Reply reply) {
+void answer_operator(std::string_view question, directory::Guard& directory, Membership& membership, Roles* roles,
+                     const AddToReport& add_to_report, Reply reply) {
   json::error_code malformed;
   const json::value parsed = json::parse(question, malformed);
   if (!parsed.is_object()) return reply(outcome({Code::invalid_request, "expected a JSON object"}));
@@ -108,7 +125,11 @@ void answer_operator(std::string_view question, Membership& membership, Roles* r
   const std::string op = text(request, "op");
 
   if (op == "report") return reply(report(roles, add_to_report));
-  if (!roles) return reply(outcome({Code::unavailable, "this broker has not reached etcd yet"}));
+  const auto unavailable = [&directory](std::string usual_reason) {
+    return outcome({Code::unavailable, directory.trouble().empty() ? usual_reason : directory.trouble()});
+  };
+  if (!roles) return reply(unavailable("this broker has not reached etcd yet"));
+  if (op == "rebuild") return reply(rebuild(request, *roles));
   if (op == "firm") return firms(request, *roles, std::move(reply));
   if (op == "explain") {
     const Result<json::object> hop = explain(request, *roles);
@@ -117,8 +138,8 @@ void answer_operator(std::string_view question, Membership& membership, Roles* r
   if (op == "drain") return drain(request, membership, std::move(reply));
   if (op == "recover") return recover(request, *roles, std::move(reply));
   if (op != "roster") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
-  membership.refresh([roles, reply = std::move(reply)](bool reached) {
-    reply(reached ? describe(roles->host.context.roster) : outcome({Code::unavailable, "etcd did not answer"}));
+  membership.refresh([roles, unavailable, reply = std::move(reply)](bool reached) {
+    reply(reached ? json::serialize(describe(roles->host.context.roster)) : unavailable("etcd did not answer"));
   });
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "broker/admin.h"
+#include "broker/ties.h"
 
 namespace weir {
 namespace {
@@ -12,7 +13,7 @@ const Error kNotEnrolled{Code::unavailable, "this broker has not reached etcd ye
 }  // namespace
 
 struct Broker::Parts {
-  Parts(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now)
+  Parts(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now)
       : context{.settings = options.settings,
                 .operator_hash = std::move(options.operator_hash),
                 .started = now,
@@ -20,22 +21,28 @@ struct Broker::Parts {
                 .random = std::mt19937_64(options.seed),
                 .listener = std::move(options.notice)},
         network(network),
-        directory(directory),
-        membership(context, directory, std::move(options.self), std::move(options.founders),
-                   std::move(options.allegiance)),
         peers(context, network),
-        placements(context, directory),
         journal(context, disk),
+        directory(context, store, peers, journal, options.self.name, std::move(options.shell),
+                  [this] { return names(); }),
+        membership(context, directory, std::move(options.self), std::move(options.founders)),
+        placements(context, directory),
         add_to_report(std::move(options.add_to_report)),
         next_chores(now) {}
 
+  /// The directory's entries for the names in this broker's logs, once all of those have been read.
+  std::optional<directory::Entries> names() {
+    if (roles) return ties_in(roles->logs, context.roster, directory.local_copy());
+    return found.empty() ? std::optional(directory::Entries{}) : std::nullopt;
+  }
+
   Context context;
   Network& network;
-  Directory& directory;
-  Membership membership;
   Peers peers;
-  Placements placements;
   Journal journal;
+  directory::Guard directory;
+  Membership membership;
+  Placements placements;
   Host host{context, peers, placements, journal};
   AddToReport add_to_report;
 
@@ -47,9 +54,10 @@ struct Broker::Parts {
   Buffer loopback;
 };
 
-Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now)
-    : parts_(std::make_unique<Parts>(std::move(options), network, disk, directory, now)) {
+Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now)
+    : parts_(std::make_unique<Parts>(std::move(options), network, disk, store, now)) {
   parts_->journal.load([&](const Record& record, Location location) {
+    if (record.log == directory::LocalCopy::kLog) return parts_->directory.local_copy().restore(record, location);
     std::unique_ptr<Chain>& chain = parts_->found[record.log];
     if (!chain) chain = std::make_unique<Chain>(parts_->journal, record.log);
     chain->restore(record, location);
@@ -72,12 +80,14 @@ void Broker::begin_turn(Instant now, Pressure pressure) {
 Instant Broker::end_turn() {
   Parts& parts = *parts_;
   Context& context = parts.context;
+  if (parts.directory.must_restart()) return kNever;
   if (!parts.roles && parts.membership.enrolled()) {
     parts.roles.emplace(parts.host, parts.network, parts.directory, parts.membership, std::move(parts.found),
                         [this](std::string_view json, auto reply) { ask(json, std::move(reply)); });
   }
   context.chores = context.now >= parts.next_chores;
   if (context.chores) parts.next_chores = context.now + context.settings.heartbeat;
+  parts.directory.work();
   parts.membership.work();
   if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
   parts.peers.work();
@@ -125,7 +135,7 @@ void Broker::on_frame(ConnectionId connection, Bytes frame) {
     wire::write(parts_->network.output(connection), wire::Ended{0, kNotEnrolled.code, kNotEnrolled.message});
     return parts_->network.close(connection);
   }
-  if (!parts_->roles) return;
+  if (!parts_->roles || parts_->directory.must_restart()) return;
   if (!parts_->peers.owns(connection)) return parts_->roles->door.on_frame(connection, frame);
   if (const Link link = parts_->peers.on_frame(connection, frame)) parts_->roles->on_peer_frame(link, frame);
 }
@@ -138,8 +148,8 @@ void Broker::on_closed(ConnectionId connection) {
 void Broker::on_flushed(std::uint64_t token) { parts_->journal.on_flushed(token); }
 
 void Broker::ask(std::string_view json, std::function<void(std::string)> reply) {
-  answer_operator(json, parts_->membership, parts_->roles ? &*parts_->roles : nullptr, parts_->add_to_report,
-                  std::move(reply));
+  answer_operator(json, parts_->directory, parts_->membership, parts_->roles ? &*parts_->roles : nullptr,
+                  parts_->add_to_report, std::move(reply));
 }
 
 void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> verdict) {

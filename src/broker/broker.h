@@ -4,12 +4,12 @@
 #include <functional>
 #include <memory>
 
-#include "cluster/membership.h"
 #include "cluster/priority.h"
+#include "directory/guard.h"
 #include "firm/firm.h"
-#include "ports/directory.h"
 #include "ports/disk.h"
 #include "ports/network.h"
+#include "ports/store.h"
 #include "weir/error.h"
 
 namespace weir {
@@ -26,7 +26,7 @@ struct BrokerOptions {
   std::string operator_hash;
   /// Adds what only the shell knows, such as processor time, to each report.
   std::function<void(boost::json::object& report)> add_to_report;
-  Allegiance allegiance;
+  directory::Shell shell;
 };
 
 enum class Port { peer, client };
@@ -34,11 +34,11 @@ enum class Port { peer, client };
 /// One broker, with every role it holds. It has no sockets, clock or threads: a shell tells it what happened, and it
 /// acts through the three ports. One thread calls it, in turns:
 ///
-///     begin_turn(now);  any number of on_...() calls and Directory callbacks;  end_turn();  send all output
+///     begin_turn(now);  any number of on_...() calls and Store callbacks;  end_turn();  send all output
 class Broker {
  public:
   /// Reads what the disk holds.
-  Broker(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now);
+  Broker(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now);
   ~Broker();
 
   void begin_turn(Instant now, Pressure pressure = {});

@@ -5,10 +5,6 @@ namespace {
 
 constexpr std::size_t kMostResolving = 65'536, kMostQuestions = 64;
 
-std::string key_of(wire::Role role, std::string_view name) {
-  return (role == wire::Role::publisher ? "publishers/" : "sessions/") + std::string(name);
-}
-
 bool is_valid_name(std::string_view name) {
   const auto is_printable = [](char letter) { return letter > ' ' && letter < 0x7f; };
   return !name.empty() && name.size() <= wire::kMaxNameBytes && std::ranges::all_of(name, is_printable);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "broker/logs.h"
+#include "broker/ties.h"
 #include "firm/register.h"
 
 namespace weir {
@@ -43,11 +44,6 @@ class Door {
     Error no_room;  ///< Why no tie was offered for it, if none was.
     wire::Open get() const;
     std::size_t bytes() const;
-  };
-  /// The directory's record of where a name lives.
-  struct Tie {
-    LogId log;
-    std::uint32_t era;
   };
 
   void on(ConnectionId connection, Visitor& visitor, const wire::Hello& hello);

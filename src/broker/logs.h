@@ -23,6 +23,8 @@ class Logs {
   /// Takes up the log if need be. Null if there is no such log.
   Replica* replica(LogId log);
   const std::map<LogId, std::unique_ptr<Replica>>& replicas() const { return replicas_; }
+  /// Whether every log that was found on the disk is among replicas().
+  bool has_taken_up_all() const { return found_.empty(); }
   /// The streams that this broker leads.
   std::map<LogId, Stream>& streams() { return streams_; }
   void work();

@@ -96,6 +96,9 @@ json::object gauges_of(Roles& roles) {
           {"client_connections", roles.door.connections()},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"recording_bytes", roles.edge.recorded_bytes()},
+          {"etcd_generation", roles.directory.generation()},
+          {"etcd_rebuilding", roles.directory.rebuild() ? 1 : 0},
+          {"directory_copy_bytes", roles.directory.local_copy().snapshot_bytes()},
           {"peer_links", roles.host.peers.count()},
           {"journal_segments", roles.host.journal.segment_count()},
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
@@ -149,6 +152,8 @@ json::array news_of(const Context& context) {
 Findings findings_of(Roles& roles) {
   Findings findings;
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  if (std::string trouble = roles.directory.trouble(); !trouble.empty())
+    findings.problems.push_back(std::move(trouble));
   return findings;
 }
 

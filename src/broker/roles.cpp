@@ -2,9 +2,10 @@
 
 namespace weir {
 
-Roles::Roles(Host& host, Network& network, Directory& directory, Membership& membership, Logs::Found found,
+Roles::Roles(Host& host, Network& network, directory::Guard& directory, Membership& membership, Logs::Found found,
              Door::Ask ask)
     : host(host),
+      directory(directory),
       board{host.context, host.peers, host.placements},
       edge(board, network,
            [&directory](const std::string& name, std::uint64_t tie) { Door::untie(directory, name, tie); }),
@@ -26,7 +27,8 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
       wire::dispatch<Fence, Entries, Steered, More, Floors, Strands, Pause, Detach>(frame, to_parent) ||
       replication::dispatch(frame, to_replica) ||
       wire::dispatch<Attach, Rerun>(frame, [&](const auto& message) { attach(from, message); }) ||
-      wire::dispatch<Tally::Statement>(frame, [&](const auto& message) { tally.receive(from, message); });
+      wire::dispatch<Tally::Statement>(frame, [&](const auto& message) { tally.receive(from, message); }) ||
+      directory.on_peer_frame(from, frame);
   if (!understood) host.peers.cut(from, "it sent a malformed frame");
 }
 

@@ -2,18 +2,21 @@
 
 #include "broker/door.h"
 #include "broker/tally.h"
+#include "directory/guard.h"
 #include "route/relay.h"
 
 namespace weir {
 
 /// Everything that a broker does once it knows the roster, and the routing of peers' messages to it.
 struct Roles {
-  Roles(Host& host, Network& network, Directory& directory, Membership& membership, Logs::Found found, Door::Ask ask);
+  Roles(Host& host, Network& network, directory::Guard& directory, Membership& membership, Logs::Found found,
+        Door::Ask ask);
 
   void on_peer_frame(Link from, Bytes frame);
   void work();
 
   Host& host;
+  directory::Guard& directory;
   Switchboard board;
   std::map<std::uint32_t, Relay> relays;  ///< By tier.
   Edge edge;

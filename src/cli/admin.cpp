@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <boost/json/serialize.hpp>
 #include <thread>
 
 #include "admin/survey.h"
 #include "base/time.h"
 #include "cli/client_flags.h"
+#include "cli/outcome.h"
 #include "cli/terminal.h"
 
 namespace weir::cli {
@@ -17,19 +17,6 @@ namespace json = boost::json;
 
 constexpr Duration kCommandTimeout = 10s, kRecoverySurveyTimeout = 5s;
 constexpr Duration kBetweenSurveys = 250ms;
-
-/// Prints how the command went, and returns its exit status.
-int conclude(const ClientFlags& flags, const Result<std::string>& outcome) {
-  if (flags.json) {
-    json::object line{{"type", outcome ? "ack" : "error"}, {"message", outcome ? *outcome : outcome.error().message}};
-    if (!outcome) line["code"] = name_of(outcome.error().code);
-    fmt::print("{}\n", json::serialize(line));
-    return outcome ? 0 : 1;
-  }
-  if (!outcome) return fail(outcome.error());
-  fmt::print("{}\n", *outcome);
-  return 0;
-}
 
 Error no_such_broker(const admin::Health& health, std::string_view name) {
   if (health.brokers.empty()) return {Code::unavailable, health.problems.front().text};

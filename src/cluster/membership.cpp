@@ -5,8 +5,6 @@
 namespace weir {
 namespace {
 
-const std::string kKey = "roster";
-
 bool is_listed(const Roster& roster, const Member& self) {
   const BrokerId id = roster.find(self.name);
   return id != kNoBroker && roster[id].peer_address == self.peer_address &&
@@ -15,19 +13,15 @@ bool is_listed(const Roster& roster, const Member& self) {
 
 }  // namespace
 
-Membership::Membership(Context& context, Directory& directory, Member self, Roster founders, Allegiance allegiance)
-    : context_(context),
-      directory_(directory),
-      self_(std::move(self)),
-      founders_(std::move(founders)),
-      allegiance_(std::move(allegiance)) {
-  directory_.watch(kKey, [this](const std::string&, const Directory::Value& value) { adopt(value); });
+Membership::Membership(Context& context, Directory& directory, Member self, Roster founders)
+    : context_(context), directory_(directory), self_(std::move(self)), founders_(std::move(founders)) {
+  directory_.watch(Roster::kKey, [this](const std::string&, const Directory::Value& value) { adopt(value); });
 }
 
 void Membership::work() {
   if (enrolled() || enrolling_ || !context_.chores) return;
   enrolling_ = true;
-  directory_.get(kKey, [this](const Directory::Answer& answer) {
+  directory_.get(Roster::kKey, [this](const Directory::Answer& answer) {
     enrolling_ = false;
     if (!answer.reached) return;
     adopt(answer.value);
@@ -37,8 +31,6 @@ void Membership::work() {
 
 void Membership::enrol(const Directory::Value& current) {
   auto roster = current.revision ? decoded<Roster>(current.bytes) : founders_;
-  if (allegiance_.cluster && (!current.revision || (roster && roster->identity != *allegiance_.cluster)))
-    return allegiance_.on_estranged();
   if (!roster || roster->members.empty()) return;  // A joiner, and the founders have not started yet.
   if (!current.revision) roster->identity = context_.random();
   if (const BrokerId id = roster->find(self_.name); id == kNoBroker) {
@@ -50,7 +42,7 @@ void Membership::enrol(const Directory::Value& current) {
     listed.http_address = self_.http_address;
   }
   enrolling_ = true;
-  directory_.swap(kKey, current.revision, encoded(*roster), [this](const Directory::Answer& answer) {
+  directory_.swap(Roster::kKey, current.revision, encoded(*roster), [this](const Directory::Answer& answer) {
     enrolling_ = false;
     if (answer.reached) adopt(answer.value);
   });
@@ -58,13 +50,9 @@ void Membership::enrol(const Directory::Value& current) {
 
 void Membership::adopt(const Directory::Value& value) {
   auto roster = decoded<Roster>(value.bytes);
-  if (!roster || (!enrolled() && allegiance_.cluster && roster->identity != *allegiance_.cluster)) return;
+  if (!roster || value.revision <= context_.roster_revision) return;
   // A running broker never changes clusters: it would bring the old one's logs into the new one.
-  const bool is_foreign = enrolled() && roster->identity != context_.roster.identity;
-  if (is_foreign && !directory_is_foreign_) context_.notice("foreign_roster", "etcd now holds another cluster");
-  directory_is_foreign_ = is_foreign;
-  if (is_foreign || value.revision <= context_.roster_revision || (!enrolled() && !is_listed(*roster, self_))) return;
-  if (!enrolled()) allegiance_.on_enrolled(roster->identity);
+  if (enrolled() ? roster->identity != context_.roster.identity : !is_listed(*roster, self_)) return;
   context_.self = roster->find(self_.name);
   context_.roster = std::move(*roster);
   context_.roster_revision = value.revision;
@@ -72,9 +60,9 @@ void Membership::adopt(const Directory::Value& value) {
 }
 
 void Membership::refresh(std::function<void(bool)> done) {
-  directory_.get(kKey, [this, done = std::move(done)](const Directory::Answer& answer) {
+  directory_.get(Roster::kKey, [this, done = std::move(done)](const Directory::Answer& answer) {
     if (answer.reached) adopt(answer.value);
-    done(answer.reached && !directory_is_foreign_);
+    done(answer.reached);
   });
 }
 
@@ -86,11 +74,12 @@ void Membership::amend(std::string name, std::function<void(Member&)> change, st
     const BrokerId id = roster.find(name);
     if (id == kNoBroker) return done({Code::invalid_request, "there is no broker named " + name});
     change(roster.members[raw(id)]);
-    directory_.swap(kKey, context_.roster_revision, encoded(roster), [=, this](const Directory::Answer& answer) {
-      if (!answer.reached) return done(unreachable);
-      adopt(answer.value);
-      answer.swapped ? done({}) : amend(name, change, done);
-    });
+    directory_.swap(Roster::kKey, context_.roster_revision, encoded(roster),
+                    [=, this](const Directory::Answer& answer) {
+                      if (!answer.reached) return done(unreachable);
+                      adopt(answer.value);
+                      answer.swapped ? done({}) : amend(name, change, done);
+                    });
   });
 }
 

@@ -6,26 +6,17 @@
 
 namespace weir {
 
-/// Ties a broker's disk to one cluster.
-struct Allegiance {
-  std::optional<std::uint64_t> cluster;  ///< The identity of the one that the disk has served, if any.
-  /// Hears the cluster's identity before the broker writes anything for it.
-  std::function<void(std::uint64_t cluster)> on_enrolled = [](std::uint64_t) {};
-  /// The directory holds another cluster, or none. The broker neither joins that nor founds one.
-  std::function<void()> on_estranged = [] {};
-};
-
 /// Keeps the context's roster in step with the directory's, and enrols this broker in it. The roster is one key, so
 /// that a thousand brokers starting together cost one write and one watch each.
 class Membership {
  public:
-  Membership(Context& context, Directory& directory, Member self, Roster founders, Allegiance allegiance);
+  Membership(Context& context, Directory& directory, Member self, Roster founders);
 
   /// Until then the context has no roster, and the broker can do nothing.
   bool enrolled() const { return context_.self != kNoBroker; }
   void work();
 
-  /// Reads the roster afresh, and says whether the directory answered, and is still this cluster's.
+  /// Reads the roster afresh, and says whether the directory answered.
   void refresh(std::function<void(bool reached)> done);
   /// Changes one member's entry.
   void amend(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done);
@@ -38,9 +29,7 @@ class Membership {
   Directory& directory_;
   const Member self_;
   const Roster founders_;
-  const Allegiance allegiance_;
   bool enrolling_ = false;
-  bool directory_is_foreign_ = false;
 };
 
 }  // namespace weir

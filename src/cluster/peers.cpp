@@ -14,6 +14,11 @@ struct Heartbeat {
   std::uint64_t spare_bytes = 0;
 };
 
+struct NewKnownWrite {
+  static constexpr auto kType = wire::PeerType::known_write;
+  KnownWrite write;
+};
+
 }  // namespace
 
 struct Peers::Greeting {
@@ -22,6 +27,7 @@ struct Peers::Greeting {
   std::uint32_t version = 0;
   BrokerId from = kNoBroker, to = kNoBroker;
   std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
+  KnownWrite known_write;
 };
 
 Peers::Peers(Context& context, Network& network)
@@ -73,7 +79,21 @@ std::size_t Peers::count() const { return connections_.size(); }
 
 Buffer& Peers::output(Link link) {
   if (!is_alive(link)) return discarded_.clear(), discarded_;
-  return link.connection == kLoopback ? loopback_ : network_.output(link.connection);
+  return link.connection == kLoopback ? loopback_ : output(slots_[raw(link.peer)]);
+}
+
+Buffer& Peers::output(Slot& state) {
+  Buffer& out = network_.output(state.established);
+  if (state.known_write_told != known_write_changes_) {
+    state.known_write_told = known_write_changes_;
+    wire::write(out, NewKnownWrite{known_write_});
+  }
+  return out;
+}
+
+void Peers::set_known_write(const KnownWrite& write) {
+  known_write_ = write;
+  ++known_write_changes_;
 }
 
 void Peers::expedite(Link link) {
@@ -96,8 +116,9 @@ void Peers::dial(BrokerId peer, Slot& state) {
 }
 
 void Peers::greet(ConnectionId connection, BrokerId peer) {
-  wire::write(network_.output(connection), Greeting{kMagic, wire::kVersion, context_.self, peer, incarnation_,
-                                                    slot(context_.self).spare_bytes, context_.roster.identity});
+  wire::write(network_.output(connection),
+              Greeting{kMagic, wire::kVersion, context_.self, peer, incarnation_, slot(context_.self).spare_bytes,
+                       context_.roster.identity, known_write_});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = kNoBroker; }
@@ -113,6 +134,8 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   hear(state);
   if (context_.roster[peer].site != context_.roster[context_.self].site)
     context_.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
+  if (wire::dispatch<NewKnownWrite>(frame, [this](const NewKnownWrite& news) { on_known_write(news.write); }))
+    return {};
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
     note_spare_bytes(state, heartbeat.spare_bytes);
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.now;
@@ -154,6 +177,7 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
            .wanted_at = state.wanted_at,
            .wanted_by_peer_at = context_.now};
   note_spare_bytes(state, greeting.spare_bytes);
+  on_known_write(greeting.known_write);
 }
 
 void Peers::refuse_foreigner(ConnectionId connection, const Greeting& greeting) {
@@ -249,7 +273,7 @@ void Peers::beat(Slot& state, bool is_answer) {
       context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
   if (context_.now - state.beat_at < (is_answer ? period / 2 : period)) return;
   state.beat_at = context_.now;
-  wire::write(network_.output(state.established),
+  wire::write(output(state),
               Heartbeat{context_.now - state.wanted_at < kLinger / 2, is_answer, spare_bytes(context_.self)});
 }
 

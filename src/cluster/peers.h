@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cluster/context.h"
+#include "cluster/known_write.h"
 #include "ports/network.h"
 #include "wire/frame.h"
 
@@ -48,6 +49,11 @@ class Peers {
   /// Whether it is linked, and has lately had nothing to spare.
   bool is_full(BrokerId peer) const;
 
+  /// Sets the newest write to etcd that this broker knows of. A peer is told of it before it is sent anything else, so
+  /// no broker hears of what a write led to without hearing of the write.
+  void set_known_write(const KnownWrite& write);
+  std::function<void(const KnownWrite& theirs)> on_known_write = [](const KnownWrite&) {};
+
   Buffer& output(Link link);
   std::size_t backlog(Link link) const;
   void expedite(Link link);
@@ -86,6 +92,7 @@ class Peers {
     Instant full_until;
     std::size_t partial_bytes = 0;
     int failures = 0;
+    std::uint64_t known_write_told = 0;  ///< The value of known_write_changes_ when the peer was last told.
   };
   struct Greeting;
 
@@ -94,6 +101,7 @@ class Peers {
   void greet(ConnectionId connection, BrokerId peer);
   void on_greeting(ConnectionId connection, const Greeting& greeting);
   void refuse_foreigner(ConnectionId connection, const Greeting& greeting);
+  Buffer& output(Slot& slot);
   void hear(Slot& slot);
   void note_spare_bytes(Slot& slot, std::uint64_t bytes);
   void tend(BrokerId peer, Slot& slot);
@@ -112,6 +120,8 @@ class Peers {
   bool is_busy_ = true;
   Instant suspect_until_;  ///< After a stall of our own, peers may have given us up.
   Instant next_foreigner_notice_;
+  KnownWrite known_write_;
+  std::uint64_t known_write_changes_ = 0;
 };
 
 }  // namespace weir

@@ -10,8 +10,8 @@ constexpr std::string_view kStreams = "streams/", kGroups = "groups/";
 constexpr Duration kLeastSpacing = 10ms, kMostSpacing = 200ms;
 }  // namespace
 
-std::string Placements::key_of(LogId log) const {
-  return std::string(context_.roster.is_stream(log) ? kStreams : kGroups) + std::to_string(raw(log));
+std::string Placements::key_of(const Roster& roster, LogId log) {
+  return std::string(roster.is_stream(log) ? kStreams : kGroups) + std::to_string(raw(log));
 }
 
 void Placements::watch_streams() {
@@ -26,6 +26,7 @@ void Placements::learn(LogId log, const Placement& placement) {
   Known& known = known_[log];
   if (placement.revision <= known.placement.revision) return;
   known.placement = placement;
+  directory_.remember(key_of(log), {encoded(placement), placement.revision});
   known.spacing = {};
   known.next_read = known.next_swap = {};
 }

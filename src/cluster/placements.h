@@ -31,6 +31,9 @@ class Placements {
  public:
   Placements(Context& context, Directory& directory) : context_(context), directory_(directory) {}
 
+  /// Where the directory keeps the log's placement.
+  static std::string key_of(const Roster& roster, LogId log);
+
   void watch_streams();
   const Placement& of(LogId log) { return known_[log].placement; }
   void learn(LogId log, const Placement& placement);
@@ -55,7 +58,7 @@ class Placements {
     bool reading = false, swapping = false;
   };
 
-  std::string key_of(LogId log) const;
+  std::string key_of(LogId log) const { return key_of(context_.roster, log); }
   void learn(LogId log, const Directory::Value& value);
 
   Context& context_;

@@ -35,6 +35,8 @@ struct Shape {
 
 /// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
 struct Roster {
+  static constexpr const char* kKey = "roster";  ///< In the directory.
+
   Shape shape;
   std::vector<Member> members;
   /// Drawn when the roster is first written. Names, ids and addresses may all be those of another cluster too.

@@ -20,6 +20,7 @@ void Delivery::send(std::size_t member) {
   recall_scouts();
   const auto on_response = [self = shared_from_this(), member, copy = copies_.size() + 1](int status, auto body) {
     if (status == 200 && self->take_(member, body)) return self->stop();
+    self->members_.interruptions().note_failure(member);
     if (copy == 1 && copy == self->copies_.size()) self->suspect();
   };
   copies_.push_back(http_.send({members_[member], "/v3/kv/txn", request_}, on_response));
@@ -34,12 +35,15 @@ void Delivery::suspect() {
 
 void Delivery::scout(std::size_t member) {
   const auto on_response = [self = shared_from_this(), member, sent = Instant::clock::now()](int status, auto) {
-    if (status != 200) return self->later(kScoutRetry, [self, member] { self->scout(member); });
+    if (status != 200) {
+      self->members_.interruptions().note_failure(member);
+      return self->later(kScoutRetry, [self, member] { self->scout(member); });
+    }
     // The transaction's own answer may be just behind, the more so the busier etcd is.
     const Duration grace = std::min<Duration>(Instant::clock::now() - sent, 100ms);
     self->later(grace, [self, member] { self->send(member); });
   };
-  scouts_[member] = http_.send({members_[member], "/v3/kv/range", range_request("/weir-scout/", 0), 2s}, on_response);
+  scouts_[member] = http_.send({members_[member], "/v3/kv/range", range_request("/weir-scout/"), 2s}, on_response);
 }
 
 void Delivery::later(Duration delay, std::function<void()> step) {

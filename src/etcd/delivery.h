@@ -15,7 +15,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   /// Returns whether the response was good, which ends the delivery.
   using Take = std::function<bool(std::size_t member, std::string_view response)>;
 
-  Delivery(http::Client& http, const Members& members, std::string request, Take take)
+  Delivery(http::Client& http, Members& members, std::string request, Take take)
       : http_(http), members_(members), request_(std::move(request)), take_(std::move(take)) {}
 
   void send(std::size_t member);
@@ -29,7 +29,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   void recall_scouts();
 
   http::Client& http_;
-  const Members& members_;
+  Members& members_;
   const std::string request_;
   const Take take_;
   std::vector<http::Client::Cancel> copies_, scouts_;

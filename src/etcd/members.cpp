@@ -31,7 +31,11 @@ void Members::check() {
 void Members::probe(std::size_t index, std::function<void(bool works)> done) {
   // This does not queue behind writes, so a busy member is not taken for a dead one.
   http_.send({addresses_[index], "/v3/maintenance/status", "{}", kProbePatience},
-             [done = std::move(done)](int status, std::string_view body) { done(status == 200 && has_leader(body)); });
+             [this, index, done = std::move(done)](int status, std::string_view body) {
+               const bool works = status == 200 && has_leader(body);
+               if (!works) interruptions_.note_failure(index);
+               done(works);
+             });
 }
 
 void Members::on_checked(bool works) {

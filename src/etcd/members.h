@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "etcd/interruptions.h"
 #include "http/client.h"
 
 namespace weir::etcd {
@@ -19,6 +20,8 @@ class Members {
   std::size_t size() const { return addresses_.size(); }
   const os::Address& operator[](std::size_t index) const { return addresses_[index % size()]; }
   std::size_t current() const { return current_; }
+  /// Whoever sends a request to a member tells this how it went.
+  Interruptions& interruptions() { return interruptions_; }
 
   /// Starts the regular checks.
   void keep_checking();
@@ -37,6 +40,7 @@ class Members {
   std::function<void()> moved_;
   std::size_t current_ = 0, failures_in_a_row_ = 0, rounds_ = 0;
   bool checking_ = false;
+  Interruptions interruptions_;
 };
 
 }  // namespace weir::etcd

@@ -1,9 +1,10 @@
 #include "etcd/messages.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <boost/beast/core/detail/base64.hpp>
 #include <boost/json.hpp>
+#include <map>
 
 namespace weir::etcd {
 namespace {
@@ -47,11 +48,11 @@ json::value parse(std::string_view response) {
   return json::parse(response, failure);
 }
 
-Directory::Revision revision_of(const json::value& response) {
+Store::Revision revision_of(const json::value& response) {
   return number(field(field(response, "header"), "revision"));
 }
 
-Directory::Value value_of(const json::value& pair) {
+Store::Value value_of(const json::value& pair) {
   return {from_base64(text(field(pair, "value"))), number(field(pair, "mod_revision"))};
 }
 
@@ -66,65 +67,102 @@ std::string keys_under(const std::string& prefix) {
   return fmt::format(R"("key":"{}","range_end":"{}")", to_base64(prefix), to_base64(end));
 }
 
+std::string get_request(std::string_view key) {
+  return fmt::format(R"({{"request_range":{{"key":"{}"}}}})", to_base64(key));
+}
+
+std::string put_request(std::string_view key, std::string_view bytes) {
+  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key), to_base64(bytes));
+}
+
 std::string request_for(const Operation& operation) {
   const std::string key = fmt::format(R"("key":"{}")", to_base64(operation.key));
-  const std::string get = fmt::format(R"({{"request_range":{{{}}}}})", key);
+  const std::string get = get_request(operation.key);
   if (!operation.is_swap) return get;
   const std::string write = operation.bytes.empty() ? fmt::format(R"({{"request_delete_range":{{{}}}}})", key)
-                                                    : fmt::format(R"({{"request_put":{{{},"value":"{}"}}}})", key,
-                                                                  to_base64(operation.bytes));
+                                                    : put_request(operation.key, operation.bytes);
   return fmt::format(
       R"({{"request_txn":{{"compare":[{{{},"target":"MOD","mod_revision":"{}"}}],"success":[{}],"failure":[{}]}}}})",
       key, operation.expected, write, get);
 }
 
-std::optional<Directory::Answer> answer_to_get(const json::value& response) {
+std::optional<Store::Answer> answer_to_get(const json::value& response) {
   const json::value& range = field(response, "response_range");
   if (!range.is_object()) return std::nullopt;
   const json::array& pairs = list(field(range, "kvs"));
-  return Directory::Answer{.reached = true, .value = pairs.empty() ? Directory::Value{} : value_of(pairs.front())};
+  return Store::Answer{.reached = true, .value = pairs.empty() ? Store::Value{} : value_of(pairs.front())};
 }
 
-std::optional<Directory::Answer> answer_to_swap(const json::value& response, const Operation& swap,
-                                                Directory::Revision revision) {
+std::optional<Store::Answer> answer_to_swap(const json::value& response, const Operation& swap,
+                                            Store::Revision revision) {
   const json::value& nested = field(response, "response_txn");
   if (is_true(field(nested, "succeeded"))) {
-    return Directory::Answer{
-        .reached = true, .swapped = true, .value = {swap.bytes, swap.bytes.empty() ? 0 : revision}};
+    return Store::Answer{.reached = true, .swapped = true, .value = {swap.bytes, swap.bytes.empty() ? 0 : revision}};
   }
   const json::array& responses = list(field(nested, "responses"));
   return responses.empty() ? std::nullopt : answer_to_get(responses.front());
 }
 
-}  // namespace
-
-std::string transaction_request(const std::vector<Operation>& operations) {
-  std::string requests;
-  for (const Operation& operation : operations) requests += (requests.empty() ? "" : ",") + request_for(operation);
-  return fmt::format(R"({{"success":[{}]}})", requests);
+std::string key_of_writer(const std::string& prefix, std::uint64_t id) {
+  return fmt::format("{}writers/{}", prefix, id);
 }
 
-std::optional<std::vector<Directory::Answer>> read_transaction(std::string_view response,
-                                                               const std::vector<Operation>& operations) {
-  const json::value whole = parse(response);
-  const json::array& responses = list(field(whole, "responses"));
-  const Directory::Revision revision = revision_of(whole);
-  if (responses.size() != operations.size() || revision == 0) return std::nullopt;
-  std::vector<Directory::Answer> answers;
+/// Comparisons that hold if etcd has every write that the operations require.
+std::vector<std::string> requirements(const std::string& prefix, const std::vector<Operation>& operations) {
+  std::map<std::uint64_t, Store::Revision> by_writer;
   for (const Operation& operation : operations) {
-    const json::value& part = responses[answers.size()];
+    const auto [revision, writer] = operation.required;
+    if (revision != 0) by_writer[writer] = std::max(by_writer[writer], revision);
+  }
+  std::vector<std::string> comparisons;
+  for (const auto& [writer, revision] : by_writer) {
+    comparisons.push_back(fmt::format(R"({{"key":"{}","target":"MOD","result":"GREATER","mod_revision":"{}"}})",
+                                      to_base64(key_of_writer(prefix, writer)), revision - 1));
+  }
+  return comparisons;
+}
+
+}  // namespace
+
+std::string transaction_request(const Writer& writer, const std::vector<Operation>& operations) {
+  std::vector<std::string> requests;
+  for (const Operation& operation : operations) requests.push_back(request_for(operation));
+  const std::string last_writer = writer.prefix + "last-writer";
+  if (std::ranges::any_of(operations, &Operation::is_swap)) {
+    requests.push_back(put_request(key_of_writer(writer.prefix, writer.id), ""));
+    requests.push_back(put_request(last_writer, std::to_string(writer.id)));
+  }
+  requests.push_back(get_request(last_writer));
+  return fmt::format(R"({{"compare":[{}],"success":[{}]}})", fmt::join(requirements(writer.prefix, operations), ","),
+                     fmt::join(requests, ","));
+}
+
+std::optional<Outcome> read_transaction(std::string_view response, const std::vector<Operation>& operations) {
+  const json::value whole = parse(response);
+  const Store::Revision revision = revision_of(whole);
+  if (revision == 0) return std::nullopt;
+  Outcome outcome{.raft_term = number(field(field(whole, "header"), "raft_term"))};
+  if (!is_true(field(whole, "succeeded"))) {
+    outcome.answers.assign(operations.size(), {.reached = true, .lacks_required = true});
+    return outcome;
+  }
+
+  const json::array& responses = list(field(whole, "responses"));
+  const auto last_writer = responses.size() > operations.size() ? answer_to_get(responses.back()) : std::nullopt;
+  if (!last_writer) return std::nullopt;
+  for (const Operation& operation : operations) {
+    const json::value& part = responses[outcome.answers.size()];
     auto answer = operation.is_swap ? answer_to_swap(part, operation, revision) : answer_to_get(part);
     if (!answer) return std::nullopt;
-    answers.push_back(std::move(*answer));
+    answer->newest = {last_writer->value.revision, std::strtoull(last_writer->value.bytes.c_str(), nullptr, 10)};
+    outcome.answers.push_back(std::move(*answer));
   }
-  return answers;
+  return outcome;
 }
 
 bool has_leader(std::string_view response) { return number(field(parse(response), "leader")) != 0; }
 
-std::string range_request(const std::string& prefix, Directory::Revision after) {
-  return fmt::format(R"({{{},"min_mod_revision":"{}"}})", keys_under(prefix), after + 1);
-}
+std::string range_request(const std::string& prefix) { return fmt::format("{{{}}}", keys_under(prefix)); }
 
 std::optional<Changes> read_range(std::string_view response) {
   const json::value whole = parse(response);
@@ -134,7 +172,7 @@ std::optional<Changes> read_range(std::string_view response) {
   return changes;
 }
 
-std::string watch_request(const std::string& prefix, Directory::Revision after) {
+std::string watch_request(const std::string& prefix, Store::Revision after) {
   return fmt::format(R"({{"create_request":{{{},"start_revision":"{}","filters":["NODELETE"]}}}})", keys_under(prefix),
                      after + 1);
 }

@@ -5,36 +5,49 @@
 #include <optional>
 #include <vector>
 
-#include "ports/directory.h"
+#include "ports/store.h"
 
 namespace weir::etcd {
 
 struct Operation {
   std::string key;
   bool is_swap = false;
-  Directory::Revision expected = 0;
+  Store::Revision expected = 0;
   std::string bytes;
-  Directory::Done done;
+  Store::WriteId required;
+  Store::Done done;
 };
 
-/// One transaction that does every operation, each succeeding or not by itself. No key may appear twice.
-std::string transaction_request(const std::vector<Operation>& operations);
-std::optional<std::vector<Directory::Answer>> read_transaction(std::string_view response,
-                                                               const std::vector<Operation>& operations);
+/// Who sends a transaction. One that has a swap also writes two keys under the prefix: `writers/ID`, whose revision is
+/// then that of this writer's latest write, and `last-writer`, from which any reader learns the newest write of all.
+struct Writer {
+  std::string prefix;
+  std::uint64_t id = 0;
+};
+
+struct Outcome {
+  std::vector<Store::Answer> answers;
+  std::uint64_t raft_term = 0;
+};
+
+/// One transaction that does every operation, each succeeding or not by itself, or none if a required write is missing.
+/// No key may appear twice.
+std::string transaction_request(const Writer& writer, const std::vector<Operation>& operations);
+std::optional<Outcome> read_transaction(std::string_view response, const std::vector<Operation>& operations);
 
 /// Reads the response to /v3/maintenance/status.
 bool has_leader(std::string_view response);
 
 struct Changes {
-  std::vector<std::pair<std::string, Directory::Value>> values;
-  Directory::Revision through = 0;  ///< Nothing up to this revision is left to report.
+  std::vector<std::pair<std::string, Store::Value>> values;
+  Store::Revision through = 0;  ///< Nothing up to this revision is left to report.
 };
 
-/// Asks for the keys under `prefix` that were written after a revision.
-std::string range_request(const std::string& prefix, Directory::Revision after);
+/// Asks for all keys under `prefix`.
+std::string range_request(const std::string& prefix);
 std::optional<Changes> read_range(std::string_view response);
 
-std::string watch_request(const std::string& prefix, Directory::Revision after);
+std::string watch_request(const std::string& prefix, Store::Revision after);
 /// Yields nothing if the watch has ended, as when the revisions that it needed were compacted away.
 std::optional<Changes> read_watch_line(std::string_view line);
 

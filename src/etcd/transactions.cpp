@@ -50,7 +50,7 @@ void Transactions::expire_waiting() {
   for (; !waiting_.empty() && now - waiting_.front().since > kPatience; waiting_.pop_front()) {
     expired.push_back(std::move(waiting_.front().operation));
   }
-  std::vector<Directory::Answer> unreached(expired.size());
+  std::vector<Store::Answer> unreached(expired.size());
   if (!expired.empty()) finished_(std::move(expired), std::move(unreached));
 }
 
@@ -73,21 +73,24 @@ void Transactions::deliver(std::vector<Operation> operations) {
   ++batches_in_flight_;
   const auto batch = std::make_shared<Batch>(Batch{std::move(operations)});
   const auto take = [this, batch](std::size_t member, std::string_view response) {
-    auto answers = read_transaction(response, batch->operations);
-    if (!answers) return false;
+    auto outcome = read_transaction(response, batch->operations);
+    if (!outcome) return false;
     winner_ = member;
-    finish(*batch, std::move(*answers));
+    const std::uint64_t interruptions = members_.interruptions().note_answer(member, outcome->raft_term);
+    for (Store::Answer& answer : outcome->answers) answer.interruptions = interruptions;
+    finish(*batch, std::move(outcome->answers));
     return true;
   };
-  const auto delivery = std::make_shared<Delivery>(http_, members_, transaction_request(batch->operations), take);
+  const auto delivery =
+      std::make_shared<Delivery>(http_, members_, transaction_request(writer_, batch->operations), take);
   delivery->send(winner_.value_or(members_.current()));
   http_.after(kPatience, [this, batch, weak = std::weak_ptr(delivery)] {
     if (const auto late = weak.lock()) late->stop();
-    finish(*batch, std::vector<Directory::Answer>(batch->operations.size()));
+    finish(*batch, std::vector<Store::Answer>(batch->operations.size()));
   });
 }
 
-void Transactions::finish(Batch& batch, std::vector<Directory::Answer> answers) {
+void Transactions::finish(Batch& batch, std::vector<Store::Answer> answers) {
   if (std::exchange(batch.finished, true)) return;
   const Duration taken = Instant::clock::now() - batch.sent;
   if (taken < kQuick) batch_limit_ = std::min(batch_limit_ + batch.operations.size(), kMostOperations);

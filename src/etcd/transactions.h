@@ -13,10 +13,10 @@ namespace weir::etcd {
 class Transactions {
  public:
   /// Is given operations with their answers, side by side.
-  using Finished = std::function<void(std::vector<Operation>, std::vector<Directory::Answer>)>;
+  using Finished = std::function<void(std::vector<Operation>, std::vector<Store::Answer>)>;
 
-  Transactions(http::Client& http, const Members& members, Finished finished)
-      : http_(http), members_(members), finished_(std::move(finished)) {}
+  Transactions(http::Client& http, Members& members, Writer writer, Finished finished)
+      : http_(http), members_(members), writer_(std::move(writer)), finished_(std::move(finished)) {}
 
   void add(Operation operation);
   /// Makes transactions start again at the member that Members has found to work.
@@ -37,10 +37,11 @@ class Transactions {
   void expire_waiting();
   std::vector<Operation> take_batch();
   void deliver(std::vector<Operation> operations);
-  void finish(Batch& batch, std::vector<Directory::Answer> answers);
+  void finish(Batch& batch, std::vector<Store::Answer> answers);
 
   http::Client& http_;
-  const Members& members_;
+  Members& members_;
+  const Writer writer_;
   Finished finished_;
   std::list<Waiting> waiting_;
   std::unordered_set<std::string> keys_in_flight_;

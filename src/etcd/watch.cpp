@@ -5,13 +5,15 @@ namespace weir::etcd {
 void Watch::start() {
   ++starts_;
   cancel_();
+  seen_ = 0;
+  member_ = members_.current();
   cancel_ = http_.send(
-      {members_[members_.current()], "/v3/kv/range", range_request(prefix_, seen_), 10s},
+      {members_[member_], "/v3/kv/range", range_request(prefix_), 10s},
       [this](int status, std::string_view body) { status == 200 && take(read_range(body)) ? follow() : retry(); });
 }
 
 void Watch::follow() {
-  cancel_ = http_.send({.server = members_[members_.current()],
+  cancel_ = http_.send({.server = members_[member_],
                         .target = "/v3/watch",
                         .body = watch_request(prefix_, seen_),
                         .on_line =
@@ -30,6 +32,7 @@ bool Watch::take(std::optional<Changes> changes) {
 
 void Watch::retry() {
   cancel_();
+  members_.interruptions().note_failure(member_);
   http_.after(250ms, [this, start_number = starts_] {
     if (start_number != starts_) return;
     members_.check();

@@ -5,8 +5,9 @@
 
 namespace weir::etcd {
 
-/// Follows the keys under one prefix for ever. Every start, the first too, reads what has changed and then watches
-/// from there, so a lost member and a compaction need no handling of their own. Lives on the HTTP client's thread.
+/// Follows the keys under one prefix for ever. Every start, the first too, reads all the keys and then watches
+/// from there, so a lost member, a compaction and an etcd that has gone back need no handling of their own. Lives on
+/// the HTTP client's thread.
 class Watch {
  public:
   Watch(http::Client& http, Members& members, std::string prefix, std::function<void(Changes)> report)
@@ -24,7 +25,8 @@ class Watch {
   Members& members_;
   std::string prefix_;
   std::function<void(Changes)> report_;
-  Directory::Revision seen_ = 0;
+  Store::Revision seen_ = 0;
+  std::size_t member_ = 0;
   std::uint64_t starts_ = 0;
   http::Client::Cancel cancel_ = [] {};
 };

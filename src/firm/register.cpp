@@ -30,6 +30,8 @@ Register::Register(Directory& directory, Accounts& accounts, std::string operato
 void Register::adopt(const std::string& name, const Directory::Value& value) {
   Account* known = accounts_.named(name);
   if (known ? value.revision <= known->revision : value.revision == 0 && name != kOperator) return;
+  // That the operator has no record is worth keeping too: it lets the operator in while etcd is being rebuilt.
+  directory_.remember(kPrefix + name, value);
   // A change may cut off the very caller who made it, and the watch may tell of it before the write's own answer does.
   for (Write& write : writes_)
     if (write.done && write.bytes == value.bytes) std::exchange(write.done, nullptr)({});

@@ -6,7 +6,8 @@
 
 namespace weir {
 
-/// The cluster's one source of agreement (etcd): a linearizable map with compare-and-swap. Never on the event path.
+/// The cluster's one source of agreement: a linearizable map with compare-and-swap. Never on the event path.
+/// It is kept in etcd, behind a guard (src/directory) that keeps it from ever going back in time.
 /// Callbacks run on the broker's thread, never from inside a call. Keys are text, and values any bytes.
 class Directory {
  public:
@@ -26,6 +27,8 @@ class Directory {
   /// Called exactly once, within ten seconds or so.
   using Done = std::function<void(const Answer&)>;
 
+  using Changed = std::function<void(const std::string& key, const Value&)>;
+
   virtual ~Directory() = default;
 
   virtual void get(std::string key, Done done) = 0;
@@ -35,7 +38,11 @@ class Directory {
 
   /// Reports every key under `prefix`, now and after each write, for ever. It may lag, repeat itself and skip values
   /// that were overwritten. Deletions are not reported.
-  virtual void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) = 0;
+  virtual void watch(std::string prefix, Changed changed) = 0;
+
+  /// Keeps a value on this broker's disk, to be put back if etcd loses it. Watched keys are kept without this call.
+  /// The key must be one that is never deleted.
+  virtual void remember(const std::string& /*key*/, const Value&) {}
 };
 
 }  // namespace weir

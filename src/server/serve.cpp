@@ -1,12 +1,13 @@
 #include "server/serve.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <csignal>
 #include <random>
 #include <thread>
 
-#include "etcd/etcd_directory.h"
+#include "etcd/etcd_store.h"
 #include "gateway/gateway.h"
 #include "os/files.h"
 #include "os/process.h"
@@ -65,7 +66,7 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
 }
 
 BrokerOptions broker_options(const Config& config, const EventLoop& loop, const gateway::Figures& stomp,
-                             Allegiance allegiance) {
+                             directory::Shell shell) {
   std::random_device random;
   return {.self = config.place.member(),
           .founders = config.founders,
@@ -74,7 +75,7 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(stomp)),
-          .allegiance = std::move(allegiance)};
+          .shell = std::move(shell)};
 }
 
 ClientOptions as_own_client(const Config& config) {
@@ -94,10 +95,10 @@ class Shell final : public Protocol {
   Shell(const Config& config, Claims claims, const TcpNetwork::Options& network, std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
-        directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
-                    std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
-        broker_(broker_options(config, loop_, stomp_figures_, allegiance(config, cluster)), loop_.network(), disk_,
-                directory_, Instant::clock::now()),
+        store_({config.etcd, "/weir/" + config.cluster + "/", network.source, std::bind_front(&EventLoop::post, &loop_),
+                os::log, network.tls.as_caller, XXH3_64bits(config.place.name.data(), config.place.name.size())}),
+        broker_(broker_options(config, loop_, stomp_figures_, shell_for_directory(config, cluster)), loop_.network(),
+                disk_, store_, Instant::clock::now()),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config)),
         http_(std::move(claims.http), network.tls.for_clients,
@@ -112,6 +113,7 @@ class Shell final : public Protocol {
   EventLoop& loop() { return loop_; }
   /// Why the loop stopped, unless it was asked to.
   const std::optional<Error>& failure() const { return failure_; }
+  bool must_restart() const { return must_restart_; }
 
   void begin_turn(Instant now) override {
     broker_.begin_turn(now, loop_.strain().pressure());
@@ -125,7 +127,7 @@ class Shell final : public Protocol {
   void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }
 
  private:
-  Allegiance allegiance(const Config& config, std::optional<std::uint64_t> labelled) {
+  directory::Shell shell_for_directory(const Config& config, std::optional<std::uint64_t> labelled) {
     const auto label = [&config, labelled](std::uint64_t cluster) {
       if (labelled) return;
       // A full disk is no reason to stay away. The next start tries again.
@@ -136,13 +138,18 @@ class Shell final : public Protocol {
       failure_ = refuse_folder(config.data, "belongs to a cluster that this etcd does not hold");
       loop_.stop();
     };
-    return {labelled, label, refuse};
+    const auto restart = [this] {
+      must_restart_ = true;
+      loop_.stop();
+    };
+    return {labelled, label, refuse, restart};
   }
 
   EventLoop loop_;
   std::optional<Error> failure_;
+  bool must_restart_ = false;
   FileDisk disk_;
-  etcd::EtcdDirectory directory_;
+  etcd::EtcdStore store_;
   gateway::Figures stomp_figures_;
   Broker broker_;
   Endpoints endpoints_;
@@ -160,6 +167,26 @@ void on_stop_signal(int) {
   alarm(2);
 }
 
+enum class Ending { stopped, restart };
+
+Result<Ending> run_broker(const Config& config, const Tls& tls) {
+  auto claims = claim_patiently(config);
+  if (!claims) return claims.error();
+  const auto cluster = check_label(config.data, config.place.name);
+  if (!cluster) return cluster.error();
+  const TcpNetwork::Options network = network_options(config.tuning, claims->peer, tls);
+  const os::Undertaker undertaker(*claims->folder);  // No successor may load the folder while a write is under way.
+  Shell shell(config, std::move(*claims), network, *cluster);
+  os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
+                                 network.most_connections, config.place.address.text()));
+  running_loop = &shell.loop();
+  shell.loop().run(shell);
+  const bool was_signalled = running_loop.exchange(nullptr) == nullptr;
+  os::log("stopped", config.place.name);
+  if (shell.failure()) return *shell.failure();
+  return shell.must_restart() && !was_signalled ? Ending::restart : Ending::stopped;
+}
+
 }  // namespace
 
 std::optional<Error> serve(const Config& config) {
@@ -168,20 +195,11 @@ std::optional<Error> serve(const Config& config) {
   for (const char* variable : {"WEIR_CREDENTIAL", "WEIR_CA"}) unsetenv(variable);
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
-  auto claims = claim_patiently(config);
-  if (!claims) return claims.error();
-  const auto cluster = check_label(config.data, config.place.name);
-  if (!cluster) return cluster.error();
-  const TcpNetwork::Options network = network_options(config.tuning, claims->peer, *tls);
-  const os::Undertaker undertaker(*claims->folder);  // No successor may load the folder while a write is under way.
-  Shell shell(config, std::move(*claims), network, *cluster);
-  os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
-                                 network.most_connections, config.place.address.text()));
-  running_loop = &shell.loop();
-  shell.loop().run(shell);
-  running_loop = nullptr;
-  os::log("stopped", config.place.name);
-  return shell.failure();
+  for (;;) {
+    const Result<Ending> ending = run_broker(config, *tls);
+    if (!ending) return ending.error();
+    if (*ending == Ending::stopped) return std::nullopt;
+  }
 }
 
 }  // namespace weir::server

@@ -60,6 +60,7 @@ class Ledger : public Machine {
     std::uint64_t names = 0, refusals = 0;
   };
 
+  const std::map<std::string, Publisher, std::less<>>& publishers() const { return publishers_; }
   std::size_t size() const { return publishers_.size(); }
   Share share_of(std::string_view firm) const;
   const Publisher* find(std::string_view name) const;

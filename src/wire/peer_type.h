@@ -9,6 +9,10 @@ enum class PeerType : std::uint8_t {
   // cluster/peers.cpp
   greeting = 64,
   heartbeat,
+  known_write = 68,
+  // directory/peer_poll.h
+  poll_query,
+  poll_reply,
   // broker/tally.h
   usage = 72,
   // log/messages.h

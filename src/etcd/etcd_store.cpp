@@ -1,33 +1,36 @@
-#include "etcd/etcd_directory.h"
+#include "etcd/etcd_store.h"
 
 namespace weir::etcd {
 
-EtcdDirectory::EtcdDirectory(Options options)
+EtcdStore::EtcdStore(Options options)
     : options_(std::move(options)),
       http_(options_.source, options_.tls),
       members_(http_, options_.members, options_.notice, [this] { on_moved(); }),
-      transactions_(http_, members_, std::bind_front(&EtcdDirectory::on_finished, this)) {
+      transactions_(http_, members_, {options_.prefix, options_.writer},
+                    std::bind_front(&EtcdStore::on_finished, this)) {
   http_.run([this] { members_.keep_checking(); });
 }
 
-void EtcdDirectory::get(std::string key, Done done) { submit({.key = options_.prefix + key, .done = std::move(done)}); }
-
-void EtcdDirectory::swap(std::string key, Revision expected, std::string bytes, Done done) {
-  submit({options_.prefix + key, true, expected, std::move(bytes), std::move(done)});
+void EtcdStore::get(std::string key, WriteId required, Done done) {
+  submit({.key = options_.prefix + key, .required = required, .done = std::move(done)});
 }
 
-void EtcdDirectory::submit(Operation operation) {
+void EtcdStore::swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) {
+  submit({options_.prefix + key, true, expected, std::move(bytes), required, std::move(done)});
+}
+
+void EtcdStore::submit(Operation operation) {
   // The callback only visits the other thread: it is neither copied nor destroyed there.
   http_.run([this, operation = std::move(operation)]() mutable { transactions_.add(std::move(operation)); });
 }
 
-void EtcdDirectory::on_finished(std::vector<Operation> operations, std::vector<Answer> answers) {
+void EtcdStore::on_finished(std::vector<Operation> operations, std::vector<Answer> answers) {
   options_.post([operations = std::move(operations), answers = std::move(answers)] {
     for (std::size_t n = 0; n < operations.size(); ++n) operations[n].done(answers[n]);
   });
 }
 
-void EtcdDirectory::watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) {
+void EtcdStore::watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) {
   auto report = [this, shared = std::make_shared<decltype(changed)>(std::move(changed))](Changes changes) {
     for (auto& [key, value] : changes.values) key.erase(0, options_.prefix.size());
     options_.post([shared, changes = std::move(changes)] {
@@ -39,7 +42,7 @@ void EtcdDirectory::watch(std::string prefix, std::function<void(const std::stri
   });
 }
 
-void EtcdDirectory::on_moved() {
+void EtcdStore::on_moved() {
   transactions_.forget_winner();
   for (Watch& watch : watches_) watch.start();
 }

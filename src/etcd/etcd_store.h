@@ -7,8 +7,8 @@
 
 namespace weir::etcd {
 
-/// The Directory, kept in etcd and reached through its JSON gateway on a thread of its own.
-class EtcdDirectory final : public Directory {
+/// The Store: etcd, reached through its JSON gateway on a thread of its own.
+class EtcdStore final : public Store {
  public:
   struct Options {
     std::vector<os::Address> members;  ///< Nearest first.
@@ -18,13 +18,14 @@ class EtcdDirectory final : public Directory {
     std::function<void(std::function<void()>)> post;
     Members::Notice notice;  ///< Also called from another thread.
     tls::Context tls;
+    std::uint64_t writer = 0;  ///< Tells this broker's writes from those of others.
   };
 
-  explicit EtcdDirectory(Options options);
-  ~EtcdDirectory() override { http_.stop(); }
+  explicit EtcdStore(Options options);
+  ~EtcdStore() override { http_.stop(); }
 
-  void get(std::string key, Done done) override;
-  void swap(std::string key, Revision expected, std::string bytes, Done done) override;
+  void get(std::string key, WriteId required, Done done) override;
+  void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) override;
   void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) override;
 
  private:

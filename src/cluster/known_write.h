@@ -1,0 +1,17 @@
+#pragma once
+
+#include "ports/store.h"
+
+namespace weir {
+
+/// The newest write to etcd that a broker knows of, from etcd itself or from a peer. An etcd that lacks it has gone
+/// back in time.
+struct KnownWrite {
+  /// How many times etcd's contents have been rebuilt. Revisions can be compared only within one generation.
+  std::uint64_t generation = 0;
+  Store::WriteId write;
+
+  friend bool operator==(const KnownWrite&, const KnownWrite&) = default;
+};
+
+}  // namespace weir

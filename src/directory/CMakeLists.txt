@@ -1,0 +1,1 @@
+weir_library(directory USES weir_log)

@@ -1,0 +1,145 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "directory/peer_poll.h"
+#include "directory/rebuild.h"
+
+namespace weir::directory {
+
+/// What the guard needs from whoever runs the broker.
+struct Shell {
+  std::optional<std::uint64_t> cluster;  ///< The identity of the cluster that the disk has served, if any.
+  /// Hears the cluster's identity before the broker writes any log for it.
+  std::function<void(std::uint64_t cluster)> on_joined = [](std::uint64_t) {};
+  /// etcd holds another cluster than the one that the disk has served. The broker will not start.
+  std::function<void()> on_foreign_etcd = [] {};
+  /// The broker holds values in memory that the cluster does not share. It does nothing more, and must be made anew.
+  std::function<void()> on_must_restart = [] {};
+};
+
+/// Makes a Directory, which never goes back in time, from etcd, which may. docs/architecture.md explains the scheme.
+///
+/// Every operation requires etcd to have the newest write that this broker knows of. After any interruption of contact
+/// with etcd, answers are held back until other brokers have said what they know, and etcd has shown that it has that
+/// too. If etcd lacks a write, the directory is unreachable to its users until the brokers have rebuilt it.
+///
+///     starting --> checking <--> in use
+///        ^  \         |            |
+///        |   +--------+------------+--> rebuilding
+///        +----------------------------------+
+class Guard final : public Directory, private Rebuild::Owner {
+ public:
+  using Names = std::function<std::optional<Entries>()>;
+
+  /// `name` is this broker's. `names` is as Rebuild::Owner::names().
+  Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Shell shell, Names names);
+
+  void get(std::string key, Done done) override;
+  void swap(std::string key, Revision expected, std::string bytes, Done done) override;
+  void watch(std::string prefix, Changed changed) override;
+  void remember(const std::string& key, const Value& value) override;
+
+  /// The journal's records must be restored into it before the first turn.
+  LocalCopy& local_copy() { return local_; }
+  /// Returns false if the frame is not for the guard.
+  bool on_peer_frame(Link from, Bytes frame) { return poll_.on_frame(from, frame); }
+  void work();
+  /// Once this is true, the broker must neither send nor take any frame.
+  bool must_restart() const { return must_restart_; }
+
+  // ---- For operators ----
+
+  std::uint64_t generation() const { return local_.header().newest.generation; }
+  /// Null unless the directory is being rebuilt.
+  const Rebuild* rebuild() const { return rebuild_.get(); }
+  /// Rebuilds the directory even if nothing is known to be wrong with it, and retires those brokers if they are not
+  /// done when all others are.
+  void order_rebuild(std::set<std::string> without);
+  /// Why the directory cannot be used although etcd answers. Empty if there is no such reason.
+  std::string trouble() const;
+
+ private:
+  enum class State {
+    starting,    ///< The root has not yet shown that etcd holds this broker's generation.
+    checking,    ///< Contact with etcd has been interrupted, and the peers are being polled.
+    in_use,      ///< etcd has all that the peers knew of, and contact has been unbroken since.
+    rebuilding,  ///< etcd lacks something, or its root is not what this broker expects.
+  };
+  struct Watch {
+    std::string prefix;
+    Changed changed;
+  };
+  /// An answer that must wait for the check to end.
+  struct Held {
+    Instant since;
+    std::function<void(bool is_valid)> deliver;
+  };
+  /// How things stood when a read of the root was sent.
+  struct RootCheck {
+    bool knew_cluster, follows_poll;
+    std::uint64_t interruptions;
+  };
+  using Then = std::function<void(const Store::Answer&)>;
+
+  // Operations (guard.cpp).
+  bool is_enrolled() const { return context_.self != kNoBroker; }
+  bool refuses(Done& done);
+  const Store::WriteId& required() const { return local_.header().newest.write; }
+  Store::Done screened(Then then);
+  Store::Done answering(const std::string& key, Done done);
+  void release_held(bool is_valid);
+  void start_watch(const Watch& watch);
+  void fetch_watched(const std::string& key);
+  void tell_watchers(const std::string& key, const Value& value);
+  void tell_watchers_of_local_values();
+  bool is_watched(std::string_view key) const;
+
+  // Changes of state (guard_checks.cpp).
+  void start();
+  void note_write(const Store::WriteId& write);
+  void hear(const KnownWrite& theirs);
+  void begin_checking();
+  void keep_checking();
+  void read_stream_holders();
+  void check_root(bool has_polled);
+  Store::Done expect_root(const RootCheck& check);
+  void on_root(const Store::Answer& answer, const RootCheck& check);
+  void begin_using();
+  void begin_rebuilding();
+  void enter(State state);
+  void restart_broker(std::string_view why);
+
+  std::optional<Entries> names() override { return names_(); }
+  void on_foreign_root() override;
+  void on_generation(std::uint64_t generation) override;
+  void on_rebuild_joined() override;
+  void on_roster(const Value& roster) override;
+
+  Context& context_;
+  Store& store_;
+  Peers& peers_;
+  const std::string name_;
+  const Shell shell_;
+  const Names names_;
+  LocalCopy local_;
+  PeerPoll poll_;
+  std::unique_ptr<Rebuild> rebuild_;
+
+  State state_ = State::starting;
+  bool has_started_ = false, has_been_in_use_ = false, is_etcd_foreign_ = false, must_restart_ = false;
+  std::uint64_t interruptions_ = 0;  ///< The highest count in any answer so far.
+  std::uint64_t rebuilds_ = 0;       ///< Rises when one begins or ends, which voids all operations in flight.
+  bool is_reading_root_ = false, has_checked_since_poll_ = false;
+  Instant next_root_check_;
+
+  std::deque<Held> held_;
+  std::deque<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
+  std::deque<Watch> watches_;
+  std::optional<std::uint64_t> watched_generation_;
+  std::map<std::string, Revision> told_;  ///< The revision of each watched key that the watchers have.
+  std::set<std::string> unfetched_;       ///< Watched keys that have changed, and could not be read.
+};
+
+}  // namespace weir::directory
