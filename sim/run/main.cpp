@@ -13,6 +13,7 @@ const std::map<std::string, bool PlantedBugs::*> kPlantable = {
     {"narrow_before_swap", &PlantedBugs::narrow_before_swap},
     {"answer_fence_without_backup", &PlantedBugs::answer_fence_without_backup},
     {"acknowledge_with_one_copy", &PlantedBugs::acknowledge_with_one_copy},
+    {"use_etcd_without_polling", &PlantedBugs::use_etcd_without_polling},
 };
 
 void print_failure(std::uint64_t seed, const Violation& violation) {

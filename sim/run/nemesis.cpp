@@ -1,5 +1,7 @@
 #include "sim/run/nemesis.h"
 
+#include <boost/json.hpp>
+
 namespace weir::sim {
 
 Nemesis::Nemesis(Cluster& cluster, Workload& workload)
@@ -16,7 +18,7 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(kill_app, 4),           KIND(pause_app, 2),         KIND(stop_reading, 2),
       KIND(reopen_name, 2),        KIND(usurp_name, 2),        KIND(erase_session, 1),
       KIND(drain_briefly, 1),      KIND(cut_anyhow, 4),        KIND(stall_links, 4),
-      KIND(back_up_disk, 1),
+      KIND(back_up_disk, 1),       KIND(rebuild_etcd, 1),
   };
 #undef KIND
   const unsigned share = random_.one_of({20, 50, 100});
@@ -301,6 +303,18 @@ Nemesis::Undo Nemesis::etcd_slow() {
   cluster_.etcd().host().lag = random_.scaled(1ms, 500ms);
   cluster_.etcd().set_watch_lag(random_.scaled(10ms, 2s));
   return [this] { cluster_.etcd().host().lag = {}, cluster_.etcd().set_watch_lag({}); };
+}
+
+/// An operator may ask for this at any time, though nothing is wrong with etcd.
+Nemesis::Undo Nemesis::rebuild_etcd() {
+  BrokerProcess& process = victim().process();
+  process.ask(R"({"op":"rebuild"})", [&process](std::string reply) {
+    const boost::json::value state = boost::json::parse(reply);
+    if (const boost::json::value* generation = state.as_object().if_contains("generation"))
+      process.ask(boost::json::serialize(boost::json::object{{"op", "rebuild"}, {"replace", *generation}}),
+                  [](std::string) {});
+  });
+  return {};
 }
 
 // ---- Clients ----

@@ -57,6 +57,7 @@ class Nemesis {
   Undo etcd_flaky();
   Undo etcd_slow();
   Undo etcd_late_swaps();
+  Undo rebuild_etcd();
   Undo restart_broker();
   Undo kill_app();
   Undo pause_app();

@@ -138,7 +138,11 @@ class Run {
     present.push_back(&etcd.host());
     cluster_.cut(absent, present);
     if (random_.percent(50)) etcd.back_up();
-    nemesis_.storm(true);
+    workload_.add_names();
+    if (random_.percent(25))
+      damage_disk();
+    else
+      nemesis_.storm(true);
 
     for (auto losses = random_.one_of({1, 1, 1, 2}); losses > 0; --losses) {
       const bool is_wiped = random_.percent(30);
@@ -147,6 +151,7 @@ class Run {
         etcd.lose_data();
       else
         etcd.restore();
+      for (auto tries = random_.below(4); tries > 0; --tries) workload_.usurp_one();
       if (absent.empty() || random_.percent(50)) {
         world_.run_for(random_.scaled(1ms, 4 * silence_));
         continue;

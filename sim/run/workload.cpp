@@ -43,6 +43,12 @@ void Workload::add_desk() {
   desks_.push_back({&life, &random_.pick(seats_)});
 }
 
+void Workload::add_names() {
+  feeds_.push_back({fmt::format("feed{}", feeds_.size() + 1), &random_.pick(seats_)});
+  add_desk();
+  revive();
+}
+
 void Workload::open(Feed& feed) {
   const bool advertises = random_.percent(advertising_percent_);
   feed.publisher =

@@ -24,6 +24,8 @@ class Workload {
 
   /// Starts whatever application, publisher or subscriber is missing.
   void revive();
+  /// A publisher and a session begin under names that have not been used.
+  void add_names();
   /// One publisher or subscriber closes, or is dropped, and a successor follows.
   void reopen_one();
   /// A second process takes one name while the first still has it.

@@ -14,6 +14,7 @@ struct PlantedBugs {
   bool narrow_before_swap = false;
   bool answer_fence_without_backup = false;
   bool acknowledge_with_one_copy = false;
+  bool use_etcd_without_polling = false;
 };
 
 /// What an operator may tune, and the simulator shrinks. No promise depends on any of these.
