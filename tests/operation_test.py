@@ -92,13 +92,6 @@ class DataFolders(WeirTest):
         self.spawn(*self.command("a2", self.folder / "empty"))
         self.await_health()
 
-    def test_an_etcd_that_has_lost_its_data_gets_no_new_cluster_from_old_folders(self):
-        stop(self.process)
-        for member in self.etcd:
-            shutil.rmtree(next(word for word in member["command"] if word.startswith("--data-dir=")).partition("=")[2])
-            self.spawn(*member["command"])
-        self.assert_refused("a1", self.brokers["a1"]["data"], "belongs to a cluster that this etcd does not hold")
-
 
 class PlanAndNode(WeirTest):
     def plan(self, west):

@@ -20,6 +20,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} is running, but not serving in full"}
 
+      - alert: WeirEtcdRebuildIsWaiting
+        expr: max(weir_etcd_rebuilding) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "etcd has lost writes, and no log can fail over until it has been rebuilt"}
+
       - alert: WeirDiskNearlyFull
         expr: weir_disk_nearly_full == 1
         labels: {severity: critical}

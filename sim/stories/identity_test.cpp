@@ -50,9 +50,24 @@ TEST_F(Identity, ANewClusterTakesNothingFromAnOldOneThatIsSlowToStop) {
 TEST_F(Identity, RunningBrokersDoNotFollowEtcdIntoAnotherCluster) {
   begin();
   count_notices();
+  // Most brokers start empty and found a new cluster, while the rest cannot reach etcd to prevent that.
+  std::vector<Machine*> founders{&stand_in()};
+  std::vector<Host*> stragglers;
+  for (Machine* machine : cluster->machines()) {
+    if (machine->host().site == 1)
+      founders.push_back(machine);
+    else if (machine != &stand_in())
+      stragglers.push_back(&machine->host());
+  }
+  cluster->cut(stragglers, {&cluster->etcd().host()});
+  for (Machine* machine : founders) machine->crash();
+  pass(100ms);
   cluster->etcd().lose_data();
-  start_empty({&stand_in()});
-  pass(10s);
+  start_empty(founders);
+  pass(2s);
+  release_all();
+  pass(8s);
+  EXPECT_FALSE(cluster->etcd().keys().contains("generation-1/roster"));
   EXPECT_EQ(said[primary().name()]["foreign_roster"], 1);
   EXPECT_EQ(said[stand_in().name()]["foreign_peer"], 1);
   EXPECT_THAT(cluster->ask(primary(), R"({"op":"drain","broker":"b2","state":"draining"})"),

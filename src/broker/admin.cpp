@@ -138,6 +138,7 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
   if (op == "drain") return drain(request, membership, std::move(reply));
   if (op == "recover") return recover(request, *roles, std::move(reply));
   if (op != "roster") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
+  if (!directory.trouble().empty()) return reply(unavailable({}));
   membership.refresh([roles, unavailable, reply = std::move(reply)](bool reached) {
     reply(reached ? json::serialize(describe(roles->host.context.roster)) : unavailable("etcd did not answer"));
   });

@@ -131,9 +131,9 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
 
 void Guard::begin_using() {
   if (!std::exchange(has_been_in_use_, true)) shell_.on_joined(local_.header().identity);
+  // The roster with which this broker enrolled was read before any check, and so was not remembered then.
+  local_.remember(Roster::kKey, {encoded(context_.roster), context_.roster_revision});
   enter(State::in_use);
-  // The roster with which this broker enrolled was read unchecked, and so was not remembered.
-  if (local_.revision_of(Roster::kKey) < context_.roster_revision) fetch_watched(Roster::kKey);
 }
 
 void Guard::begin_rebuilding() {

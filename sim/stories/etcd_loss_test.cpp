@@ -1,0 +1,241 @@
+// etcd goes back in time. The brokers must notice before they act on it, and then rebuild it.
+
+#include "sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class EtcdLoss : public Story {
+ protected:
+  Etcd& etcd() { return cluster->etcd(); }
+
+  void count_notices() {
+    cluster->on_notice = [this](Machine& machine, std::string_view what) { ++said[machine.name()][std::string(what)]; };
+  }
+
+  /// Uses the names "feed" and "desk" in site a, and leaves the session owed one event.
+  void use_names() {
+    desk = &subscriber("desk", "a3");
+    acknowledged(desk->subscribe(1, everything()));
+    desk->close();
+    Publisher& feed = publisher("feed", "a3");
+    owed = &acknowledged(feed.publish({"red"}));
+    feed.close();
+    until([&] { return desk->left() && feed.left(); });
+  }
+
+  /// Opens both through site b, where a name that seemed new would get another log. The checkers would then find an
+  /// event ID used twice, and a session that had forgotten its filter.
+  void expect_names_to_be_known() {
+    Subscriber& resumed = successor(*desk);
+    until_received(resumed, *owed);
+    until_received(resumed, acknowledged(publisher("feed", "b1").publish({"blue"})));
+  }
+
+  /// How many rebuilds every broker has seen the end of.
+  std::uint64_t generations() { return cluster->census().totals["etcd_generation"] / cluster->machines().size(); }
+  void until_rebuilt() {
+    until([&] { return generations() > 0; }, "a rebuild");
+    until_whole();
+  }
+
+  std::vector<Host*> hosts_in_site(std::uint32_t site) {
+    std::vector<Host*> hosts;
+    for (Machine* machine : cluster->machines())
+      if (machine->host().site == site) hosts.push_back(&machine->host());
+    return hosts;
+  }
+
+  Subscriber* desk = nullptr;
+  const Publication* owed = nullptr;
+  std::map<std::string, std::map<std::string, int>> said;  ///< By broker, then by kind.
+};
+
+TEST_F(EtcdLoss, NamesThatARestoreLostAreNotTakenForNewOnes) {
+  begin();
+  etcd().back_up();
+  use_names();
+  etcd().restore();
+  expect_names_to_be_known();
+  EXPECT_EQ(generations(), 1);
+}
+
+TEST_F(EtcdLoss, ARebuildMovesNoLogAndFailoverWorksAfterIt) {
+  begin();
+  etcd().back_up();
+  kill_for_good(primary());
+  until_whole();
+  primary().gone = false;
+  primary().start();
+  pass(10s);
+  until_whole();
+  keep_busy(publisher(), subscriber());
+
+  count_notices();
+  etcd().restore();
+  until_rebuilt();
+  for (auto& [broker, counts] : said) EXPECT_EQ(counts["took_over"] + counts["backup_replaced"], 0) << broker;
+  kill_for_good(holder(kStream, "primary"));
+  until_whole();
+}
+
+TEST_F(EtcdLoss, AnOutageThatLosesNothingCausesNoRebuild) {
+  begin();
+  use_names();
+  etcd().set_down(true);
+  pass(3s);
+  etcd().set_down(false);
+  expect_names_to_be_known();
+  EXPECT_EQ(generations(), 0);
+}
+
+TEST_F(EtcdLoss, IsMadeGoodFromTheDisksAfterEveryBrokerHasLostPower) {
+  begin();
+  use_names();
+  for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
+  etcd().lose_data();
+  for (Machine* machine : cluster->machines()) machine->start();
+  until_rebuilt();
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, ASiteThatMissedTheLostWritesWaitsForTheOthers) {
+  plan.brokers_in_site = {5, 4};
+  begin();
+  for (Host* host : hosts_in_site(1)) broker(host->name).crash();
+  pass(100ms);
+  etcd().back_up();
+  Publisher& feed = publisher("feed", "a3");
+  acknowledged(feed.publish({"red"}));
+  feed.close();
+  until([&] { return feed.left(); });
+  for (Host* host : hosts_in_site(0)) broker(host->name).crash();
+
+  // To site b, etcd looks just as it left it.
+  etcd().restore();
+  for (Host* host : hosts_in_site(1)) broker(host->name).start();
+  pass(100ms);
+  Publisher& again = app_near("b1").publisher("feed");
+  pass(20s);
+  EXPECT_FALSE(again.opened());
+  EXPECT_THAT(cluster->ask(broker("b1"), R"({"op":"report"})"), HasSubstr("too few brokers answer"));
+
+  for (Host* host : hosts_in_site(0)) broker(host->name).start();
+  acknowledged(again.publish({"blue"}));
+}
+
+TEST_F(EtcdLoss, IsNoticedAlthoughAnUnawareBrokerHasUsedTheLostRevisionsAgain) {
+  begin();
+  Machine& unaware = broker("b4");
+  isolate(unaware);
+  pass(5s);
+  etcd().back_up();
+  use_names();
+
+  // The others cannot reach etcd while this broker's clients have it write far past the revisions that were lost.
+  std::vector<Host*> others = cluster->hosts_other_than(etcd().host());
+  std::erase(others, &unaware.host());
+  cluster->cut(others, {&etcd().host()});
+  etcd().restore();
+  cluster->mend({&unaware.host()}, {&etcd().host()});
+  App& app = app_near("b4");
+  for (int n = 0; n < 20; ++n) app.publisher(fmt::format("other{}", n));
+  until([&] { return etcd().keys().contains("publishers/other19"); }, "the unaware broker to write");
+
+  release_all();
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, AnEmptyBrokerThatFoundsAClusterInAnEmptyEtcdEndsUpInTheOldOne) {
+  begin();
+  use_names();
+  count_notices();
+  std::vector<Host*> others = cluster->hosts_other_than(etcd().host());
+  std::erase(others, &primary().host());
+  cluster->cut(others, {&etcd().host()});
+  primary().crash();
+  primary().drive().damage(Damage::emptied);
+  etcd().lose_data();
+  primary().start();
+  until([&] { return etcd().keys().contains("roster"); }, "the empty broker to write a roster");
+  pass(10s);
+  EXPECT_FALSE(etcd().keys().contains("streams/0"));
+
+  release_all();
+  until_rebuilt();
+  EXPECT_EQ(said[primary().name()]["broker_restarting"], 1);
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, ARebuildWaitsForADeadBrokerUntilAnOperatorGivesItUp) {
+  begin();
+  use_names();
+  etcd().lose_data();
+  kill_for_good(primary());
+  pass(10s);
+  EXPECT_EQ(generations(), 0);
+  EXPECT_THAT(cluster->ask(edge(), R"({"op":"roster"})"), HasSubstr("waiting for a1"));
+
+  command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  until_rebuilt();
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, ABrokerThatWasGivenUpWhileItWasOnlyCutOffStartsAgain) {
+  begin();
+  use_names();
+  count_notices();
+  isolate(primary());
+  primary().gone = true;
+  etcd().lose_data();
+  command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  until_rebuilt();
+
+  release_all();
+  until([&] { return said[primary().name()]["broker_restarting"] == 1; }, "the broker to notice");
+  pass(1s);
+  primary().gone = false;
+  command(edge(), R"({"op":"drain","broker":"a1","state":"active"})");
+  until([&] { return cluster->census().roles_of("a1") > 0 && cluster->census().why_not_whole().empty(); });
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, InTheMiddleOfARebuildOrAfterItIsMadeGoodToo) {
+  begin();
+  use_names();
+  etcd().lose_data();
+  until([&] { return etcd().keys().contains("generation-1/roster"); });
+  etcd().back_up();
+  until([&] { return etcd().keys().contains("generation-1/done/a1"); });
+  etcd().restore();
+  until_rebuilt();
+
+  Publisher& late = publisher("late", "a3");
+  acknowledged(late.publish({"red"}));
+  late.close();
+  until([&] { return late.left(); });
+  etcd().restore();
+  acknowledged(publisher("late", "b1").publish({"red"}));
+  EXPECT_EQ(generations(), 2);
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, BrokersThatAreDeadForGoodDoNotStopFailoverEvenIfTheyAreMost) {
+  begin();
+  for (const char* name : {"a1", "a2", "b1", "b2", "b3"}) {
+    kill_for_good(broker(name));
+    until_whole();
+  }
+  etcd().set_down(true);
+  pass(2s);
+  etcd().set_down(false);
+  kill_for_good(holder(kStream, "primary"));
+  until_whole();
+  EXPECT_THAT(cluster->ask(edge(), R"({"op":"roster"})"), Not(HasSubstr("error")));
+}
+
+}  // namespace
+}  // namespace weir::sim

@@ -1,0 +1,169 @@
+"""etcd goes back in time under a real cluster. Nothing may be lost, and no name may be taken for a new one."""
+
+import json
+import os
+import shutil
+import signal
+import unittest
+
+from harness import WeirTest, is_running, stop, wait_until, weir
+from secure_harness import SecureTest
+
+
+class EtcdDisks:
+    """Stops, starts and copies the members of a test's etcd."""
+
+    def data_of(self, member):
+        return self.folder / "cluster" / member["name"]
+
+    def stop_etcd(self):
+        running = [member["pid"] for member in self.etcd if is_running(member["pid"])]
+        for pid in running:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_running, running)), "etcd to die")
+
+    def start(self, processes):
+        for process in processes:
+            process["pid"] = self.spawn(*process["command"]).pid
+
+    def back_up_etcd(self):
+        """Leaves etcd stopped."""
+        self.stop_etcd()
+        for member in self.etcd:
+            shutil.copytree(self.data_of(member), self.folder / member["name"])
+
+    def restore(self, members):
+        for member in members:
+            shutil.rmtree(self.data_of(member))
+            shutil.copytree(self.folder / member["name"], self.data_of(member))
+
+    def wipe_etcd(self):
+        self.stop_etcd()
+        for member in self.etcd:
+            shutil.rmtree(self.data_of(member))
+
+
+class EtcdLoss(EtcdDisks, WeirTest):
+    def setUp(self):
+        super().setUp()
+        self.up("--brokers", 6, "--sites", 3)
+
+    def publish_numbers(self, via, numbers):
+        result = weir("pub", "--server", self.brokers[via]["client"], "--name", "feed", "--json",
+                      stdin="".join(json.dumps({"n": n}) + "\n" for n in numbers))
+        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+        return [json.loads(line)["id"] for line in result.stdout.splitlines()]
+
+    def use_names(self):
+        """The session is left owed ten events."""
+        stop(self.subscribe("a1", "away", "n >= 0").process)
+        self.first_ids = self.publish_numbers("a1", range(10))
+
+    def expect_names_to_be_known(self):
+        """Opens both names through another site, where a name that seemed new would get another log."""
+        later_ids = self.publish_numbers("b1", range(10, 20))
+        self.assertEqual(set(later_ids) & set(self.first_ids), set())
+        self.assertEqual(self.resume("b1", "away").events(20), [{"n": n} for n in range(20)])
+
+    def status(self, via="b1"):
+        return weir("status", "--server", self.brokers[via]["client"], "--json")
+
+    def generations(self):
+        self.await_health()
+        return {broker["report"]["gauges"]["etcd_generation"]
+                for broker in json.loads(self.status().stdout)["brokers"] if not broker["retired"]}
+
+    def test_a_member_with_an_old_disk_and_one_that_was_behind_outvote_the_third(self):
+        self.back_up_etcd()
+        self.start(self.etcd[:2])
+        watcher = self.subscribe("c1", "watcher", "n >= 0")
+        self.use_names()
+        self.stop_etcd()
+        self.restore([self.etcd[1]])
+        self.start(self.etcd[1:])
+        self.expect_names_to_be_known()
+        self.assertEqual(watcher.events(20), [{"n": n} for n in range(20)])
+
+    def test_a_restore_from_before_a_failover_loses_nothing_and_the_next_failover_works(self):
+        self.back_up_etcd()
+        self.start(self.etcd)
+        self.use_names()
+        for restores in (True, False):
+            self.kill("a1")
+            self.publish("a2", [{"other": 1}], name="other")
+            self.start([self.brokers["a1"]])
+            self.await_health()
+            if restores:
+                self.stop_etcd()
+                self.restore(self.etcd)
+                self.start(self.etcd)
+                self.assertEqual(self.generations(), {1})
+        self.expect_names_to_be_known()
+
+    def test_an_empty_etcd_is_rebuilt_from_the_disks_of_brokers_that_were_all_killed(self):
+        self.use_names()
+        for name in self.brokers:
+            self.kill(name)
+        self.wipe_etcd()
+        shutil.rmtree(self.brokers["c1"]["data"])
+        self.start(self.etcd + [self.brokers["c1"]])  # With no disk, this one takes the cluster for a new one.
+        wait_until(lambda: "too few brokers" in self.status("c1").stdout, "the empty broker to look for the others")
+        self.start(broker for name, broker in self.brokers.items() if name != "c1")
+        self.assertEqual(self.generations(), {1})
+        self.expect_names_to_be_known()
+
+    def test_a_restart_of_etcd_that_loses_nothing_causes_no_rebuild(self):
+        self.use_names()
+        self.stop_etcd()
+        self.start(self.etcd)
+        self.expect_names_to_be_known()
+        self.assertEqual(self.generations(), {0})
+
+    def test_the_command_rebuilds_on_demand_and_goes_without_a_broker_only_if_told_to(self):
+        def rebuild(*options):
+            return weir("rebuild-etcd", "--server", self.brokers["b1"]["client"], *options)
+
+        self.use_names()
+        self.assertEqual(rebuild().returncode, 0)
+        self.assertEqual(self.generations(), {1})
+        self.assertIn("a1 is running", rebuild("--without", "a1").stderr)
+
+        self.kill("a1")
+        self.assertIn("a1 does not answer", rebuild().stderr)
+        self.wipe_etcd()
+        self.start(self.etcd)
+        wait_until(lambda: "waiting for a1 (see" in self.status().stdout, "status to name the missing broker")
+        self.assertEqual(self.status().returncode, 1)
+        self.assertEqual(rebuild("--without", "a1").returncode, 0)
+        del self.brokers["a1"]
+        self.assertEqual(self.generations(), {2})
+        self.expect_names_to_be_known()
+
+
+class EtcdLossWithSecurity(EtcdDisks, SecureTest):
+    def test_firms_and_revocations_outlive_a_restore_and_a_restart_of_every_broker(self):
+        self.up_secure(brokers=3)
+        self.assertEqual(weir("drain", "a3", "--server", self.server).returncode, 0)
+        revoked = self.firm("add", "leaver")
+        self.back_up_etcd()
+        self.start(self.etcd)
+        self.await_health()
+        self.firm("revoke", "leaver")
+        newcomer = self.firm("add", "newcomer")
+        stop(self.listen(newcomer, "away").process)
+        self.publish("a1", [{"n": 1}])
+
+        for name in self.brokers:
+            self.kill(name)
+        self.stop_etcd()
+        self.restore(self.etcd)
+        del self.brokers["a3"]  # It stays down, so the operator must be let in before etcd has been rebuilt.
+        self.start(self.etcd + list(self.brokers.values()))
+        wait_until(lambda: "waiting for a3 (see" in weir("status", "--server", self.server).stdout, "the rebuild")
+        self.assertEqual(weir("rebuild-etcd", "--server", self.server, "--without", "a3").returncode, 0)
+        self.assert_fatal(self.session(revoked, "s"), "unauthenticated")
+        self.assertEqual(self.session(newcomer, "away").events(1), [{"n": 1}])
+
+
+if __name__ == "__main__":
+    unittest.main()
