@@ -10,6 +10,14 @@ from harness import WeirTest, is_running, stop, wait_until, weir
 from secure_harness import SecureTest
 
 
+def holds_its_ports(pid):
+    """A killed process looks dead while its other threads still have its sockets."""
+    try:
+        return is_running(pid) or len(os.listdir(f"/proc/{pid}/task")) > 1
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
 class EtcdDisks:
     """Stops, starts and copies the members of a test's etcd."""
 
@@ -20,7 +28,7 @@ class EtcdDisks:
         running = [member["pid"] for member in self.etcd if is_running(member["pid"])]
         for pid in running:
             os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: not any(map(is_running, running)), "etcd to die")
+        wait_until(lambda: not any(map(holds_its_ports, running)), "etcd to die")
 
     def start(self, processes):
         for process in processes:

@@ -1,0 +1,82 @@
+# When etcd goes back in time
+
+This decision stands.
+
+**Problem.** The first design assumed that etcd keeps what it has confirmed. An outside check showed three ordinary ways in which
+it does not: a restore from backup, emptied disks, and one member with an old disk voting together with one that was merely
+behind. A name whose record was lost was then taken for a new name. Its publisher's IDs began again at 1, so subscribers dropped
+100 of 200 acknowledged events as repeats, and a session opened with no filters. Lost placements made the next failover stall
+for ever. Nobody was told.
+
+The simulator had never drawn this. With the fault added to the old code (`experiments/etcd-goes-back-before-the-fix.patch`), 37
+of the 39 seeds that reached it failed: 27 never recovered, and 10 gave a client a wrong answer.
+
+There are three questions: how to notice a loss, how to keep a broker that has not noticed from acting, and how to repair it.
+
+## Noticing
+
+| Option | Verdict |
+|---|---|
+| Compare etcd's revision with the highest that the broker has seen | Built, and lost (`experiments/etcd-plain-revision.patch`). A broker that has not noticed goes on writing, etcd's revision passes the old one, and the evidence is gone. The story `EtcdLoss.IsNoticedAlthoughAnUnawareBroker...` loses an event this way |
+| Read the key at the remembered revision | Not built. Compaction removes old revisions, and one future revision fails a whole batch |
+| One key for each writer, and the condition "that writer's key is at least this new" | **Kept.** Only the writer itself can raise its key, and it does not while its own last write is missing. It adds two puts to each transaction that writes, and one comparison and one read to every transaction |
+
+*Wrong guess:* that random seeds would tell the first and third apart. The plain revision passed 20,000 of them. The unaware
+broker has to write more than was lost before any other broker looks, and only a scripted story arranged that.
+
+Evidence is one pair of numbers. A broker sends it on a link ahead of the next frame whenever it has changed, so it costs no
+packet of its own, and a backup always knows of the write behind anything that it is sent. It goes into the journal at once for
+the same reason: a flush that saves a name has saved the evidence for it.
+
+## Keeping an unaware broker from acting
+
+A broker that was paused, cut off or stopped cannot tell a restored etcd from one that nothing has happened to. Somebody else has
+to know, so every answer here is a kind of quorum. Only the first and last rows were built.
+
+| Option | Verdict |
+|---|---|
+| Rely on the evidence spreading | 7 of 10,000 seeds fail, one with two primaries in one epoch. It remains as `weir_sim --plant use_etcd_without_polling` |
+| Keep names in the brokers' own logs, not in etcd | It does nothing for placements, and a name could not be looked up while the site of its log was down |
+| Have a fixed majority of brokers confirm every write and read | This alone is exact. But every failover would wait for two more round trips between sites, and would depend on a few chosen brokers for ever, all for a rare event |
+| Record the Raft term in etcd, and check once for the whole cluster when it changes | `etcdctl snapshot restore` starts the terms again, and a young cluster is in term 2 both before and after |
+| Poll other brokers, but only after contact with etcd was interrupted | **Kept.** etcd cannot go back without an election and a restarted member, and a client sees a failed request, another member or a new term. While contact is unbroken it costs nothing |
+
+The poll asks a sample of nine, because 800 brokers cannot all dial each other after every election. Requests are still sent
+during the poll and only their answers wait, so the two overlap.
+
+A strict majority would have broken an existing promise. Brokers may die one after another and never be retired, and once most
+were dead, one restart of etcd would have stopped all failover. So after `settle` a holder of every stream will do. Streams move to
+living brokers, so this follows the living, and a site that is on its own never has it.
+
+What remains is in [the limits](../docs/promises.md#the-limits): the last writes before a loss may be known only to brokers that
+are all out of reach. The simulator takes no care to avoid that case. It restores etcd at any moment of a storm.
+
+## Repairing
+
+The plan was a command that an operator runs. But a rebuild in which every broker takes part needs no judgement, and until it is
+done one crash stalls the cluster, so the brokers begin it themselves. The command is for doing it on demand, and for giving up a
+broker that will not return.
+
+- **A new prefix, not repairs in place.** What the old keys say after unaware writes is anyone's guess, and a late swap could land
+  on a repaired key. A new generation needs no deleting, and comes into use with one swap of the root.
+- **Restored values keep their revisions.** A replica that sees a new revision which it did not propose stops trusting its own
+  copy, so new revisions would have made every log recover from disk at once. The price is one more read before the first swap of
+  each restored key.
+- **All brokers, not all but one.** Two brokers know everything that was acknowledged, which suggests that one may be missing.
+  But the missing one may know of a placement that nobody else has heard of yet, and bring it into force with its new partner
+  after the rebuild. A broker that was left out therefore forgets what it knew, and starts again, as soon as it hears of the
+  new generation.
+- **Names come from the logs.** Every copy has them already. Only the roster, firms and placements had to be added to the journal.
+
+## What the simulator found in the new code
+
+One seed in the first 150,000, 48211. An operator ordered a rebuild in a cluster's first half second. The roster had been read before any
+check and so had not been kept, reading it again had failed, and no broker had one to write. A broker now keeps its roster at the
+moment that it first passes the check.
+
+## Left alone
+
+- Old generations stay in etcd. Each is about as large as the names in use.
+- A swap that fails still writes its writer's key, because etcd does not let several nested transactions write one key.
+- Watches carry no evidence, so each change that they report is read again. That adds one read of etcd to the time in which a
+  broker hears of a stream's new primary.
