@@ -31,7 +31,7 @@ the same reason: a flush that saves a name has saved the evidence for it.
 ## Keeping an unaware broker from acting
 
 A broker that was paused, cut off or stopped cannot tell a restored etcd from one that nothing has happened to. Somebody else has
-to know, so every answer here is a kind of quorum. Only the first and last rows were built.
+to know, so every answer here is a kind of quorum. The second and fourth rows were not built.
 
 | Option | Verdict |
 |---|---|
@@ -48,8 +48,21 @@ A strict majority would have broken an existing promise. Brokers may die one aft
 were dead, one restart of etcd would have stopped all failover. So after `settle` a holder of every stream will do. Streams move to
 living brokers, so this follows the living, and a site that is on its own never has it.
 
-What remains is in [the limits](../docs/promises.md#the-limits): the last writes before a loss may be known only to brokers that
-are all out of reach. The simulator takes no care to avoid that case. It restores etcd at any moment of a storm.
+*Wrong guess:* that this was enough, because evidence spreads within a heartbeat and etcd takes longer than that to restart. It
+passed 20,000 seeds, and then gave three wrong answers in the next 115,000. In each, etcd lost only one write, the record of a
+new name, and only its writer knew of it. Once the answer was slow to reach the writer, and twice the writer was cut off. The
+others polled each other, found nothing missing, and gave the name a second log.
+
+So the third row was built after all, for everything but placements. The answer to a write now waits until a poll has told the
+others of it, and etcd has answered once more without an interruption. Two majorities always meet, so in a cluster of up to nine
+brokers this is exact. It costs a new name one round trip to the nearest other site and one read of etcd. Writes that arrive during
+a poll share the next. Holding every swap, and not just those that succeed, also slowed the look-up of known names, and a story about
+sessions that return together failed on that.
+
+Placements do not wait. A failover would pay that price twice, and every broker that reads a stream's new placement would have to
+poll as well, which for 800 brokers is 6,400 new connections in the middle of a failover. To go wrong, a placement also needs the
+old primary to be alive and taking over at the same time. That case is in [the limits](../docs/promises.md#the-limits). The
+simulator takes no care to avoid it: it restores etcd at any moment of a storm.
 
 ## Repairing
 
@@ -70,7 +83,7 @@ broker that will not return.
 
 ## What the simulator found in the new code
 
-One seed in the first 150,000, 48211. An operator ordered a rebuild in a cluster's first half second. The roster had been read before any
+Besides the wrong guess above, one bug. An operator ordered a rebuild in a cluster's first half second. The roster had been read before any
 check and so had not been kept, reading it again had failed, and no broker had one to write. A broker now keeps its roster at the
 moment that it first passes the check.
 

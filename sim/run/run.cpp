@@ -163,6 +163,15 @@ class Run {
     }
     cluster_.mend(absent, present);
     nemesis_.storm(true);
+    nemesis_.heal();
+    // The cluster looks whole until a broker next asks etcd something, so this does, as weir status would.
+    await("recovery", [this] {
+      give_up_dead_brokers(cluster_.census());
+      for (Machine* machine : cluster_.machines())
+        if (const std::string reply = cluster_.ask(*machine, R"({"op":"roster"})"); reply.find("members") == reply.npos)
+          return fmt::format("{} cannot use etcd: {}", machine->name(), reply);
+      return std::string();
+    });
   }
 
   /// A rebuild of etcd waits for every broker, until an operator names those that are dead for good.

@@ -149,6 +149,25 @@ TEST_F(EtcdLoss, IsNoticedAlthoughAnUnawareBrokerHasUsedTheLostRevisionsAgain) {
   expect_names_to_be_known();
 }
 
+TEST_F(EtcdLoss, ANameIsNotGivenOutOnAnAnswerFromBeforeTheLoss) {
+  begin();
+  pass(2s);
+  etcd().back_up();
+  Publisher& first = app_near("a1").publisher("feed");
+  until([&] { return etcd().keys().contains("publishers/feed"); });
+  // Only this broker will ever hear of the write, and it is paused with the answer unread.
+  primary().process().pause();
+  etcd().restore();
+  Publisher& other = publisher("other", "b1");
+  acknowledged(other.publish({"red"}));
+  primary().process().resume();
+
+  acknowledged(first.publish({"red"}));
+  first.close();
+  until([&] { return first.left(); });
+  acknowledged(publisher("feed", "b1").publish({"blue"}));
+}
+
 TEST_F(EtcdLoss, AnEmptyBrokerThatFoundsAClusterInAnEmptyEtcdEndsUpInTheOldOne) {
   begin();
   use_names();

@@ -227,9 +227,10 @@ void Door::on_tie(const Request& request, const Directory::Answer& answer, bool 
   const LogId log = tie->log;
   const Edge::Tie held{answer.value.revision, tie->era < placements_.of(log).era};
   if (!leads(log) || knows(log, open.name)) return admit(request.seat, open, log, held);
-  if (is_fresh || open.role == wire::Role::publisher) return admit_newcomer(request.seat, open, log, held);
+  if (is_fresh) return admit_newcomer(request.seat, open, log, held);
 
-  // The tie may be that of a deleted session, and about to be cut. Writing it again makes that cut miss.
+  // The tie may be that of a deleted session, and about to be cut. Writing it again makes that cut miss. And only for a
+  // write of our own does the directory make sure that the other brokers would notice if etcd lost it.
   visitor->second.resolving.insert(request.seat.channel);
   directory_.swap(key_of(open.role, open.name), answer.value.revision, answer.value.bytes,
                   [this, request](const Directory::Answer& again) { on_tie(request, again, again.swapped); });

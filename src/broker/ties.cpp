@@ -21,7 +21,7 @@ std::optional<directory::Entries> ties_in(const Logs& logs, const Roster& roster
   for (const auto& [log, replica] : logs.replicas()) {
     const std::string tie = encoded(Tie{log, era_of(log, roster, known)});
     if (roster.is_stream(log)) {
-      // A publisher's tie never changes, so any revision will do.
+      // A publisher stays in one stream for life, so any revision will do.
       for (const auto& [name, publisher] : static_cast<const Ledger&>(replica->machine()).publishers())
         ties.push_back({key_of(wire::Role::publisher, name), {tie, 1}});
     } else {

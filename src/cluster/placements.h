@@ -33,6 +33,7 @@ class Placements {
 
   /// Where the directory keeps the log's placement.
   static std::string key_of(const Roster& roster, LogId log);
+  static bool is_key(std::string_view key);
 
   void watch_streams();
   const Placement& of(LogId log) { return known_[log].placement; }

@@ -3,12 +3,9 @@
 #include "directory/guard.h"
 
 #include "base/check.h"
+#include "cluster/placements.h"
 
 namespace weir::directory {
-namespace {
-/// An answer that has been held for this long is given up, as one that etcd never gave would be.
-constexpr Duration kLongestHold = 5s;
-}  // namespace
 
 Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Shell shell, Names names)
     : context_(context),
@@ -26,11 +23,7 @@ void Guard::work() {
   if (must_restart_) return;
   if (!has_started_) start();
   for (const auto& callback : std::exchange(next_turn_, {})) callback();
-  while (!held_.empty() && context_.now - held_.front().since > kLongestHold) {
-    const Held expired = std::move(held_.front());
-    held_.pop_front();
-    expired.deliver(false);
-  }
+  for (HeldAnswers* held : {&unchecked_, &unannounced_, &announcing_}) held->expire(context_.now);
   if (context_.chores) local_.compact(context_.settings.segment_bytes);
   if (state_ == State::rebuilding) return rebuild_->work();
   keep_checking();
@@ -53,6 +46,7 @@ void Guard::get(std::string key, Done done) {
 
 void Guard::swap(std::string key, Revision expected, std::string bytes, Done done) {
   if (refuses(done)) return;
+  if (is_enrolled() && !Placements::is_key(key)) done = confirming(std::move(done));
   const std::string stored_key = prefix_of(generation()) + key;
   if (const auto revision = store_revision_of(generation(), expected))
     return store_.swap(stored_key, *revision, stored_as_new(bytes), required(), answering(key, std::move(done)));
@@ -97,20 +91,24 @@ Store::Done Guard::answering(const std::string& key, Done done) {
     if (!is_enrolled()) return done(answer);
 
     const auto deliver = [=, this, newest = stored.newest](bool is_valid) {
-      if (!is_valid) return done({});
-      WEIR_CHECK(state_ == State::in_use);
+      // An answer that was released just before this one may have begun a rebuild.
+      if (!is_valid || state_ != State::in_use) return done({});
       note_write(newest);
       if (answer.value.revision != 0 && is_watched(key)) local_.remember(key, answer.value);
       done(answer);
     };
     if (state_ == State::in_use) return deliver(true);
-    held_.push_back({context_.now, deliver});
+    unchecked_.add(context_.now, deliver);
   });
 }
 
-void Guard::release_held(bool is_valid) {
-  // A callback may order a rebuild, which makes the remaining answers worthless.
-  for (const Held& held : std::exchange(held_, {})) held.deliver(is_valid && state_ == State::in_use);
+/// Holds the answer to a swap that succeeded until the peers know of the write.
+Directory::Done Guard::confirming(Done done) {
+  return [this, done = std::move(done)](const Answer& answer) {
+    if (!answer.swapped) return done(answer);
+    WEIR_CHECK(state_ == State::in_use);
+    unannounced_.add(context_.now, [done, answer](bool is_valid) { done(is_valid ? answer : Answer{}); });
+  };
 }
 
 void Guard::remember(const std::string& key, const Value& value) {

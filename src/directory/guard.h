@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "directory/held_answers.h"
 #include "directory/peer_poll.h"
 #include "directory/rebuild.h"
 
@@ -24,6 +25,10 @@ struct Shell {
 /// Every operation requires etcd to have the newest write that this broker knows of. After any interruption of contact
 /// with etcd, answers are held back until other brokers have said what they know, and etcd has shown that it has that
 /// too. If etcd lacks a write, the directory is unreachable to its users until the brokers have rebuilt it.
+///
+/// For that to work, the other brokers must know of a write before anyone relies on it. So the answer to a write is
+/// held back too, until a poll has told them of it and etcd has answered once more without an interruption. Only a
+/// placement does not wait for that, since a failover is waiting for it.
 ///
 ///     starting --> checking <--> in use
 ///        ^  \         |            |
@@ -71,15 +76,10 @@ class Guard final : public Directory, private Rebuild::Owner {
     std::string prefix;
     Changed changed;
   };
-  /// An answer that must wait for the check to end.
-  struct Held {
-    Instant since;
-    std::function<void(bool is_valid)> deliver;
-  };
   /// How things stood when a read of the root was sent.
   struct RootCheck {
-    bool knew_cluster, follows_poll;
-    std::uint64_t interruptions;
+    bool knew_cluster;
+    std::uint64_t finished_poll;  ///< The number of the poll that had enough replies, or zero.
   };
   using Then = std::function<void(const Store::Answer&)>;
 
@@ -89,7 +89,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   const Store::WriteId& required() const { return local_.header().newest.write; }
   Store::Done screened(Then then);
   Store::Done answering(const std::string& key, Done done);
-  void release_held(bool is_valid);
+  Done confirming(Done done);
   void start_watch(const Watch& watch);
   void fetch_watched(const std::string& key);
   void tell_watchers(const std::string& key, const Value& value);
@@ -100,10 +100,10 @@ class Guard final : public Directory, private Rebuild::Owner {
   void start();
   void note_write(const Store::WriteId& write);
   void hear(const KnownWrite& theirs);
+  bool is_polling() const { return is_enrolled() && (state_ == State::checking || !announcing_.empty()); }
   void begin_checking();
   void keep_checking();
   void read_stream_holders();
-  void check_root(bool has_polled);
   Store::Done expect_root(const RootCheck& check);
   void on_root(const Store::Answer& answer, const RootCheck& check);
   void begin_using();
@@ -131,10 +131,13 @@ class Guard final : public Directory, private Rebuild::Owner {
   bool has_started_ = false, has_been_in_use_ = false, is_etcd_foreign_ = false, must_restart_ = false;
   std::uint64_t interruptions_ = 0;  ///< The highest count in any answer so far.
   std::uint64_t rebuilds_ = 0;       ///< Rises when one begins or ends, which voids all operations in flight.
-  bool is_reading_root_ = false, has_checked_since_poll_ = false;
+  bool is_reading_root_ = false;
+  std::uint64_t last_finished_poll_ = 0;
   Instant next_root_check_;
 
-  std::deque<Held> held_;
+  HeldAnswers unchecked_;                        ///< They came after an interruption.
+  HeldAnswers unannounced_;                      ///< Swaps that wait for the next poll.
+  HeldAnswers announcing_;                       ///< Swaps that the poll under way tells the peers of.
   std::deque<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
   std::deque<Watch> watches_;
   std::optional<std::uint64_t> watched_generation_;

@@ -51,7 +51,9 @@ void Guard::enter(State state) {
   state_ = state;
   next_root_check_ = {};
   context_.wake_at(context_.now);
-  release_held(state == State::in_use);
+  announcing_.release(false);
+  unannounced_.release(false);
+  unchecked_.release(state == State::in_use);
 }
 
 void Guard::begin_checking() {
@@ -60,18 +62,22 @@ void Guard::begin_checking() {
 }
 
 void Guard::keep_checking() {
-  const bool is_polling = state_ == State::checking && is_enrolled();
-  if (is_polling) poll_.work();
+  if (announcing_.empty() && !unannounced_.empty()) {
+    std::swap(announcing_, unannounced_);
+    poll_.repeat();
+  }
+  if (is_polling()) poll_.work();
   if (is_reading_root_) return;
-  const bool has_polled = is_polling && poll_.has_enough_replies();
-  if (has_polled && !has_checked_since_poll_) next_root_check_ = {};
-  has_checked_since_poll_ = has_polled;
-  if (context_.now < next_root_check_) return;
+  const std::uint64_t finished_poll = is_polling() && poll_.has_enough_replies() ? poll_.number() : 0;
+  const bool has_just_finished = finished_poll > last_finished_poll_;
+  if (!has_just_finished && context_.now < next_root_check_) return;
+  last_finished_poll_ = std::max(last_finished_poll_, finished_poll);
 
-  const bool is_waiting = state_ == State::starting || has_polled;
+  const bool is_waiting = state_ == State::starting || is_polling();
   next_root_check_ = context_.now + (is_waiting ? context_.settings.heartbeat : kBetweenRootChecks);
-  check_root(has_polled);
-  if (is_polling && !has_polled && poll_.is_overdue()) read_stream_holders();
+  // The read requires the newest write that this broker knows of. After a poll, that includes what its peers knew.
+  store_.get(Root::kKey, required(), expect_root({local_.header().has_cluster, finished_poll}));
+  if (is_polling() && !finished_poll && poll_.is_overdue()) read_stream_holders();
 }
 
 /// These placements may be old ones. They serve only to choose whom to poll.
@@ -86,12 +92,6 @@ void Guard::read_stream_holders() {
   }
 }
 
-/// The read requires the newest write that this broker knows of. After a poll, that includes what its peers knew.
-void Guard::check_root(bool has_polled) {
-  const RootCheck check{local_.header().has_cluster, has_polled, interruptions_};
-  store_.get(Root::kKey, required(), expect_root(check));
-}
-
 Store::Done Guard::expect_root(const RootCheck& check) {
   is_reading_root_ = true;
   return screened([this, check](const Store::Answer& answer) {
@@ -101,7 +101,9 @@ Store::Done Guard::expect_root(const RootCheck& check) {
 }
 
 void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
-  const bool ends_check = check.follows_poll && check.interruptions == interruptions_ && state_ == State::checking;
+  // An interruption begins a new poll, so there has been none since the poll that this ends began.
+  const bool ends_poll = check.finished_poll == poll_.number();
+  const bool ends_check = ends_poll && state_ == State::checking;
   if (answer.value.revision == 0) {
     if (check.knew_cluster) return begin_rebuilding();
     // The cluster is being founded. It gets a root once enough of its founders have found each other.
@@ -125,6 +127,8 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
     begin_checking();
   } else if (ends_check) {
     begin_using();
+  } else if (ends_poll) {
+    announcing_.release(true);
   }
   if (state_ == State::in_use) note_write(answer.newest);
 }
@@ -192,7 +196,7 @@ std::string Guard::trouble() const {
     if (rebuild_->waiting_for().empty()) return text;
     return fmt::format("{}; they are waiting for {} (see weir rebuild-etcd)", text, listed(rebuild_->waiting_for()));
   }
-  if (state_ != State::checking || !is_enrolled() || !poll_.is_overdue() || poll_.has_enough_replies()) return {};
+  if (!is_polling() || !poll_.is_overdue() || poll_.has_enough_replies()) return {};
   std::vector<std::string> missing;
   for (const BrokerId broker : poll_.missing()) missing.push_back(context_.name_of(broker));
   return "too few brokers answer to confirm that etcd is up to date; there is no reply from " + listed(missing);

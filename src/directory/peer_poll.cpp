@@ -26,6 +26,12 @@ void PeerPoll::restart() {
   holders_.clear();
 }
 
+void PeerPoll::repeat() {
+  if (2 * replies() > sample_.size()) return restart();
+  ++number_;
+  asked_.clear();
+}
+
 void PeerPoll::work() {
   if (sample_.empty() || context_.chores) sample_ = sample_of_brokers(context_.roster, context_.self);
   for (const BrokerId broker : sample_) ask(broker);
@@ -64,12 +70,11 @@ std::vector<BrokerId> PeerPoll::missing() const {
 
 bool PeerPoll::has_enough_replies() const {
   if (context_.settings.planted.use_etcd_without_polling) return true;
-  const std::size_t replies = sample_.size() - missing().size();
-  if (2 * replies > sample_.size()) return true;
+  if (2 * replies() > sample_.size()) return true;
   // A broker that reaches nobody has no use for etcd, since every log needs a partner.
   const bool is_alone = std::ranges::none_of(asked_, [](const auto& asked) { return asked.second.has_replied; });
   if (is_alone || !is_overdue()) return false;
-  return 2 * replies == sample_.size() || has_heard_from_every_stream();
+  return 2 * replies() == sample_.size() || has_heard_from_every_stream();
 }
 
 bool PeerPoll::has_heard_from_every_stream() const {

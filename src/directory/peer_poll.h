@@ -29,8 +29,12 @@ class PeerPoll {
 
   PeerPoll(Context& context, Peers& peers) : context_(context), peers_(peers) {}
 
-  /// Forgets all replies so far.
+  /// Begins a new poll, and forgets all replies so far.
   void restart();
+  /// As restart(), but if the last poll had to make do without a majority, this one does not wait for one either.
+  void repeat();
+  /// Rises with every poll, and is never zero.
+  std::uint64_t number() const { return number_; }
   /// Asks whoever has not been asked on its present link. Call it in every turn until has_enough_replies().
   void work();
   bool has_enough_replies() const;
@@ -51,11 +55,12 @@ class PeerPoll {
 
   void ask(BrokerId broker);
   bool has_replied(BrokerId broker) const;
+  std::size_t replies() const { return sample_.size() - missing().size(); }
   bool has_heard_from_every_stream() const;
 
   Context& context_;
   Peers& peers_;
-  std::uint64_t number_ = 0;
+  std::uint64_t number_ = 1;
   Instant began_;
   std::vector<BrokerId> sample_;
   std::map<BrokerId, Asked> asked_;
