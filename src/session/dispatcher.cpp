@@ -73,6 +73,8 @@ void Dispatcher::sort_by_session(const BatchMatcher::Tags& matches) {
                        is_first && entry.phase == Phase::steady};
     session.first_match = match;
   }
+  // The index finds matches in an order that all firms' filters have shaped, so a client must not be shown that order.
+  if (sessions_.size() > 1 && !context_.operator_hash.empty()) std::ranges::sort(sessions_, {}, &Session::channel);
 }
 
 [[gnu::always_inline]] inline bool Dispatcher::collect(const Session& session, Phase excluded, Ids& ids) const {
@@ -119,8 +121,7 @@ void Dispatcher::begin_frame(Line& line) {
   } else {
     if (line.frame_start == Line::kNoFrame || line.output->size() - line.frame_start > kLongFrameBytes)
       begin_frame(line);
-    char* to = line.output->room(wire::Abridger::most_bytes(event.publication));
-    line.output->commit_to(line.abridger.write(to, event.publication, event.kin));
+    line.abridger.write(*line.output, event.publication, event.kin);
   }
   write_recipient(*line.output, session, ids);
 }

@@ -250,8 +250,8 @@ void Edge::send_checkpoints() {
     if (found == lines_.end()) continue;
     Line& line = found->second;
     if (std::exchange(line.has_unconfirmed, false)) {
-      line.awaiting.push_back({++checkpoints_, std::exchange(line.gathering, {})});
-      wire::write(network_.output(connection), wire::Checkpoint{checkpoints_});
+      line.awaiting.push_back({++line.last_checkpoint, std::exchange(line.gathering, {})});
+      wire::write(network_.output(connection), wire::Checkpoint{line.last_checkpoint});
       continue;
     }
     // With nothing delivered since the last checkpoint, that one's answer will do, even if it has already come.

@@ -119,7 +119,7 @@ struct Line {
   Buffer* output = nullptr;  ///< Null unless it has been written to in this turn.
   std::uint64_t last_event = 0;
   std::size_t frame_start = kNoFrame;  ///< Of the frame that events are being added to.
-  wire::Abridger abridger;
+  wire::ClientAbridger abridger;
   bool has_unconfirmed = false;  ///< Something was delivered since the last checkpoint.
 
   ConnectionId connection{};
@@ -132,6 +132,8 @@ struct Line {
   };
   std::vector<Claim> gathering;
   std::deque<Checkpoint> awaiting;
+  /// Each connection has its own numbers. Gaps in shared ones would tell a firm when others were sent something.
+  std::uint64_t last_checkpoint = 0;
   Instant written_at;
 };
 
