@@ -167,7 +167,9 @@ Job Plan::etcd_job(std::size_t index) const {
        fmt::format("--initial-cluster={}", fmt::join(everyone, ",")), "--initial-cluster-token=" + inventory_.cluster,
        // Failover waits for etcd's elections, and pre-vote keeps a returning member from causing one.
        "--heartbeat-interval=50", "--election-timeout=400", "--pre-vote=true", "--auto-compaction-mode=periodic",
-       "--auto-compaction-retention=10m", "--snapshot-count=10000", "--logger=zap", "--log-level=warn"},
+       // Brokers never read old revisions, and clients can make new ones as fast as their quotas allow.
+       "--auto-compaction-retention=1m", "--quota-backend-bytes=4294967296", "--snapshot-count=10000", "--logger=zap",
+       "--log-level=warn"},
       {to_listen_on(client), to_listen_on(peer)}};
   if (is_secure()) add_tls_options(job.command, secrets().files_of(name));
   return job;

@@ -1,12 +1,15 @@
 #include "etcd/etcd_directory.h"
 
+#include "ports/name_keys.h"
+
 namespace weir::etcd {
 
 EtcdDirectory::EtcdDirectory(Options options)
     : options_(std::move(options)),
       http_(options_.source, options_.tls),
       members_(http_, options_.members, options_.notice, [this] { on_moved(); }),
-      transactions_(http_, members_, std::bind_front(&EtcdDirectory::on_finished, this)) {
+      transactions_(http_, members_, std::bind_front(&EtcdDirectory::on_finished, this)),
+      name_transactions_(http_, members_, std::bind_front(&EtcdDirectory::on_finished, this)) {
   http_.run([this] { members_.keep_checking(); });
 }
 
@@ -17,8 +20,11 @@ void EtcdDirectory::swap(std::string key, Revision expected, std::string bytes, 
 }
 
 void EtcdDirectory::submit(Operation operation) {
+  const std::string_view key = std::string_view(operation.key).substr(options_.prefix.size());
+  Transactions& queue =
+      key.starts_with(kSessionKeys) || key.starts_with(kPublisherKeys) ? name_transactions_ : transactions_;
   // The callback only visits the other thread: it is neither copied nor destroyed there.
-  http_.run([this, operation = std::move(operation)]() mutable { transactions_.add(std::move(operation)); });
+  http_.run([&queue, operation = std::move(operation)]() mutable { queue.add(std::move(operation)); });
 }
 
 void EtcdDirectory::on_finished(std::vector<Operation> operations, std::vector<Answer> answers) {
@@ -41,6 +47,7 @@ void EtcdDirectory::watch(std::string prefix, std::function<void(const std::stri
 
 void EtcdDirectory::on_moved() {
   transactions_.forget_winner();
+  name_transactions_.forget_winner();
   for (Watch& watch : watches_) watch.start();
 }
 

@@ -35,7 +35,9 @@ class EtcdDirectory final : public Directory {
   const Options options_;
   http::Client http_;
   Members members_;
-  Transactions transactions_;
+  /// Clients' names come in crowds, so they have a queue and transactions of their own, and nothing else waits for
+  /// them.
+  Transactions transactions_, name_transactions_;
   std::list<Watch> watches_;
 };
 

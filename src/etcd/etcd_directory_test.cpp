@@ -105,6 +105,16 @@ class EtcdDirectoryTest : public testing::Test {
   std::optional<EtcdDirectory> directory;
 };
 
+TEST_F(EtcdDirectoryTest, APlacementDoesNotWaitForACrowdOfNames) {
+  constexpr int kNames = 20'000;
+  start(1);
+  int names_answered = 0;
+  for (int n = 0; n < kNames; ++n)
+    directory->swap(fmt::format("sessions/{}", n), 0, "x", [&](const Answer&) { ++names_answered; });
+  swap("streams/0", 0, "a1");
+  EXPECT_LT(names_answered, kNames / 2);
+}
+
 TEST_F(EtcdDirectoryTest, SwapsOnlyTheExpectedRevisionAndAlwaysTellsTheValue) {
   start(1);
   const std::string binary("\0\xff\"\n", 4);
