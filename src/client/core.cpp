@@ -216,8 +216,14 @@ Buffer& Core::Parts::output_for(Channel& channel) {
 
 void Core::Parts::finish_closing(Channel& channel) {
   auto* session = dynamic_cast<SessionChannel*>(&channel);
-  if (!session) return end(channel, {Code::closed, "the publisher is closed"});
-  if (session->temporary()) session->erase();  // Any other says goodbye in send().
+  if (session) {
+    if (session->temporary()) session->erase();  // Any other says goodbye in send().
+    return;
+  }
+  const auto& publisher = static_cast<const PublisherChannel&>(channel);
+  if (const Attempt& current = channel.search.current; current.link && publisher.has_unreported_refusal())
+    publisher.report_refusals(links.output(*current.link), current.number);
+  end(channel, {Code::closed, "the publisher is closed"});
 }
 
 void Core::Parts::leave_if_deaf(Channel& channel) {

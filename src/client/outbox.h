@@ -40,6 +40,8 @@ class Outbox {
 
   std::size_t size() const { return requests_.size() + refusals_.size(); }
   std::size_t bytes() const { return bodies_.size(); }
+  /// Of the requests that have been sent on this channel, or that its broker has, and are unanswered.
+  std::size_t sent_bytes() const { return sent_bytes_; }
   std::uint64_t answered() const { return answered_; }
   /// The highest number that any broker may have seen.
   std::uint64_t ever_sent() const { return ever_sent_; }

@@ -32,13 +32,19 @@ bool PublisherChannel::on_opened(const wire::Opened& opened) {
 }
 
 void PublisherChannel::send(Buffer& out, wire::Channel number) {
-  while (outbox_.can_send(wire::kMaxUnansweredEvents)) {
+  while (has_to_send()) {
     const Outbox::Run run = outbox_.take(wire::kMaxUnansweredEvents, kBatchBytes);
     wire::write(out, wire::Publish{number, run.first, outbox_.answered(), run.resent, run.bytes});
+    reported_ = outbox_.answered();
   }
 }
 
+void PublisherChannel::report_refusals(Buffer& out, wire::Channel number) const {
+  wire::write(out, wire::Publish{.channel = number, .first = outbox_.answered() + 1, .answered = outbox_.answered()});
+}
+
 void PublisherChannel::answer(const Request& request, std::uint64_t number, Code code, Bytes message) {
+  if (code != Code::ok) last_refused_ = std::max(last_refused_, number);
   if (on_answer_) on_answer_({request.tag, code, message, code == Code::ok ? id_base_ + number : 0, id_name_});
 }
 

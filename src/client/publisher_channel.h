@@ -15,14 +15,21 @@ class PublisherChannel final : public Channel {
   wire::Open open_message() const override;
   bool on_opened(const wire::Opened& opened) override;
   wire::Role role() const override { return wire::Role::publisher; }
-  bool has_to_send() const override { return outbox_.can_send(wire::kMaxUnansweredEvents); }
+  bool has_to_send() const override {
+    return outbox_.can_send(wire::kMaxUnansweredEvents) && outbox_.sent_bytes() < wire::kPublishWindowBytes;
+  }
   void send(Buffer& out, wire::Channel number) override;
+  /// A stream keeps a refusal, against the firm's limit, until a Publish says that it was heard. If no event follows
+  /// the last refusal, an empty Publish must say so before the channel closes.
+  bool has_unreported_refusal() const { return last_refused_ > reported_; }
+  void report_refusals(Buffer& out, wire::Channel number) const;
 
  private:
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
   std::string advertisement_, id_name_;
   std::uint64_t id_base_ = 0;
+  std::uint64_t last_refused_ = 0, reported_ = 0;  ///< The latter is the `answered` of the last Publish.
   std::function<void(const PublishAnswer&)> on_answer_;
 };
 

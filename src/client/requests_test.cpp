@@ -66,6 +66,16 @@ TEST_F(Publishing, PushesBackWhenTheWindowIsFull) {
   EXPECT_EQ(feed.publish(event.bytes()), Queued::yes);
 }
 
+TEST_F(Publishing, SendsNoMoreThanASlowedBrokerWillKeep) {
+  auto& feed = publisher();
+  open_at_a();
+  const Event megabyte = Event().set_payload(std::string(1 << 20, 'x'));
+  for (int n = 0; n < 10; ++n) EXPECT_EQ(feed.publish(megabyte.bytes()), Queued::yes);
+  EXPECT_EQ(stage.heard("a").size(), wire::kPublishWindowBytes >> 20);
+  stage.say("a", wire::Answered{1, 3});
+  EXPECT_EQ(stage.heard("a").size(), 3u);
+}
+
 TEST_F(Publishing, GivesNoAnswerWhereTheOutcomeIsUnknown) {
   auto& feed = publisher();
   open_at_a();

@@ -44,6 +44,9 @@ inline constexpr char kTemporaryMark = '~';
 inline constexpr std::uint64_t kMaxUnansweredEvents = 1'000'000;
 inline constexpr std::uint64_t kMaxUnansweredChanges = 4096;
 inline constexpr std::size_t kMaxEventsInAFrame = 65'536;
+/// A client starts no Publish while this many bytes of the channel's events are unanswered. A broker can then keep all
+/// that a slowed publisher sends, and go on reading the connection for its other channels.
+inline constexpr std::size_t kPublishWindowBytes = 4 << 20;
 
 // ---- From the client ----
 
