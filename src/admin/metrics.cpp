@@ -46,6 +46,7 @@ constexpr Plain kPlain[] = {
     {"gauges", "summary_entries", "entries", "Entries in the summaries of this edge and its relays."},
     {"gauges", "relays", "relays", "Relays running here."},
     {"gauges", "client_connections", "client_connections", "Clients' connections."},
+    {"gauges", "lookups_waiting", "lookups_waiting", "Names that wait their turn to be looked up in etcd."},
     {"gauges", "client_backlog_bytes", "client_backlog_bytes", "Deliveries that clients have yet to read."},
     {"gauges", "recording_bytes", "recording_bytes", "Events kept at this edge for sessions that are behind."},
     {"gauges", "peer_links", "peer_links", "Connections to other brokers."},

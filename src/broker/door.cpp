@@ -1,12 +1,15 @@
 #include "broker/door.h"
 
+#include "base/check.h"
+#include "ports/name_keys.h"
+
 namespace weir {
 namespace {
 
 constexpr std::size_t kMostResolving = 65'536, kMostQuestions = 64;
 
 std::string key_of(wire::Role role, std::string_view name) {
-  return (role == wire::Role::publisher ? "publishers/" : "sessions/") + std::string(name);
+  return std::string(role == wire::Role::publisher ? kPublisherKeys : kSessionKeys).append(name);
 }
 
 bool is_valid_name(std::string_view name) {
@@ -20,12 +23,13 @@ Door::Door(Host& host, Network& network, Directory& directory, Logs& logs, Edge&
     : context_(host.context),
       placements_(host.placements),
       network_(network),
-      directory_(directory),
+      limiter_(directory, context_.accounts, context_.now),
       logs_(logs),
       edge_(edge),
       ask_(std::move(ask)) {
   if (context_.operator_hash.empty()) return;
-  firms_.emplace(directory, context_.accounts, context_.operator_hash, std::bind_front(&Door::on_firm_changed, this));
+  firms_.emplace(directory, context_.accounts, context_.operator_hash, std::bind_front(&Door::on_firm_changed, this),
+                 [this] { return limiter_.allow_credential_check(); });
 }
 
 wire::Open Door::Request::get() const {
@@ -38,8 +42,8 @@ wire::Open Door::Request::get() const {
 /// With an allowance for the copies that the directory makes.
 std::size_t Door::Request::bytes() const { return 1024 + 2 * advertisement.size(); }
 
-void Door::untie(Directory& directory, const std::string& name, std::uint64_t revision) {
-  if (revision) directory.swap(key_of(wire::Role::subscriber, name), revision, {}, [](const Directory::Answer&) {});
+void Door::untie(const std::string& name, std::uint64_t revision) {
+  if (revision) limiter_.erase(context_.accounts.owner_of(name), key_of(wire::Role::subscriber, name), revision);
 }
 
 void Door::on_frame(ConnectionId connection, Bytes frame) {
@@ -57,9 +61,8 @@ void Door::on_frame(ConnectionId connection, Bytes frame) {
 void Door::on_closed(ConnectionId connection) {
   const auto found = visitors_.find(connection);
   if (found != visitors_.end() && found->second.account) {
+    WEIR_CHECK(found->second.account->here.connections > 0);
     --found->second.account->here.connections;
-    if (const auto slowed = slowed_.find(found->second.account); slowed != slowed_.end())
-      slowed->second.erase(connection);
     context_.accounts.have_news = true;
   }
   visitors_.erase(connection);
@@ -85,6 +88,8 @@ void Door::on(ConnectionId connection, Visitor& visitor, const wire::Hello& hell
 }
 
 void Door::welcome(ConnectionId connection, Visitor& visitor) {
+  // A visitor without an account may do anything, so a secure cluster must never greet one.
+  WEIR_CHECK(firms_.has_value() == (visitor.account != nullptr));
   visitor.has_greeted = true;
   const Member& self = context_.roster[context_.self];
   wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.silence / 1ms)};
@@ -101,8 +106,7 @@ void Door::name_new_neighbours() {
     if (visitor.has_greeted) welcome(connection, visitor);
 }
 
-void Door::on(ConnectionId connection, Visitor& visitor, const wire::Publish& publish) {
-  if (visitor.account && visitor.account->firm.quotas.limits_publishing()) meter(connection, *visitor.account, publish);
+void Door::on(ConnectionId connection, Visitor&, const wire::Publish& publish) {
   for (auto& [log, stream] : logs_.streams())
     if (stream.inlet.publish({connection, publish.channel}, publish)) return;
 }
@@ -132,6 +136,7 @@ void Door::on(ConnectionId connection, Visitor& visitor, const wire::Ask& ask) {
   ask_(ask.json, [this, connection, id = ask.id](const std::string& json) {
     const auto found = visitors_.find(connection);
     if (found == visitors_.end()) return;
+    WEIR_CHECK(found->second.questions > 0);  // Each is answered once.
     --found->second.questions;
     wire::write(network_.output(connection), wire::Reply{id, json});
   });
@@ -168,8 +173,6 @@ void Door::on(ConnectionId connection, Visitor& visitor, const wire::Open& open)
   if (!visitor.account) return place(seat, visitor, open);
   const auto name = name_for(*visitor.account, open);
   if (!name) return refuse(seat, name.error());
-  // Or each new connection would bring one more frame for nothing.
-  if (open.role == wire::Role::publisher) slow_if_in_debt(seat.connection, *visitor.account);
   wire::Open scoped = open;
   scoped.name = *name;
   place(seat, visitor, scoped);
@@ -184,23 +187,30 @@ void Door::place(Seat seat, Visitor& visitor, const wire::Open& open) {
 }
 
 LogId Door::choose_log(Visitor& visitor, wire::Role role) {
-  if (role == wire::Role::publisher) return context_.layout.stream_for(context_.self, new_publishers_++);
+  // Firms start at different logs, or all those with a single connection would have the same one.
+  const std::uint32_t start = visitor.account ? std::hash<std::string>()(visitor.account->name) % 1024 : 0;
+  RoundRobin& next = round_robins_.try_emplace(visitor.account, RoundRobin{start, start}).first->second;
+  if (role == wire::Role::publisher) return context_.layout.stream_for(context_.self, next.streams++);
   if (leads(visitor.group)) return visitor.group;
   // Groups that we hold for another broker will go back to it, and take their sessions along.
   std::vector<LogId> own, held;
   for (const auto& [log, group] : edge_.groups())
     (context_.layout.home_of(log) == context_.self ? own : held).push_back(log);
   const std::vector<LogId>& choices = own.empty() ? held : own;
-  return visitor.group = choices.empty() ? kNoLog : choices[new_visitors_++ % choices.size()];
+  return visitor.group = choices.empty() ? kNoLog : choices[next.groups++ % choices.size()];
 }
 
 void Door::resolve(Visitor& visitor, Request request) {
   Account* const account = visitor.account;
   std::uint64_t& pending_bytes = context_.accounts.pending_bytes_of(account);
+  if (const Error error = limiter_.check_backlog(account); error.code != Code::ok) return refuse(request.seat, error);
   if (pending_bytes > context_.most_pending_bytes()) return redirect(request.seat, kNoLog);
-  visitor.resolving.insert(request.seat.channel);
+  const Seat seat = request.seat;
+  const bool is_new_channel = visitor.resolving.insert(seat.channel).second;
+  WEIR_CHECK(is_new_channel);
   const wire::Role role = request.open.role;
-  const LogId choice = choose_log(visitor, role);
+  // A deletion only looks. If the name has no tie, there is nothing to delete.
+  const LogId choice = request.open.erase ? kNoLog : choose_log(visitor, role);
   if (!request.open.erase) request.no_room = check_room_for_tie(account, role, choice);
   const bool only_looks = choice == kNoLog || request.no_room.code != Code::ok;
   const bool is_counted = account && role == wire::Role::publisher && !only_looks;
@@ -209,15 +219,29 @@ void Door::resolve(Visitor& visitor, Request request) {
 
   std::string key = key_of(role, request.name);
   auto done = [=, this, &pending_bytes, request = std::move(request)](const Directory::Answer& answer) {
+    WEIR_CHECK(pending_bytes >= request.bytes() && (!is_counted || account->publishers_tied > 0));
     pending_bytes -= request.bytes();
     if (is_counted && !answer.swapped) --account->publishers_tied;
     on_tie(request, answer, answer.swapped);
     // A tie that came to nothing would stay for ever. Whoever else has found it must write it again to use it.
     if (answer.swapped && role == wire::Role::subscriber && !(leads(choice) && knows(choice, request.name)))
-      untie(directory_, request.name, answer.value.revision);
+      untie(request.name, answer.value.revision);
   };
-  if (only_looks) return directory_.get(std::move(key), std::move(done));
-  directory_.swap(std::move(key), 0, encoded(Tie{choice, placements_.of(choice).era}), std::move(done));
+  DirectoryLimiter::Operation operation{
+      .key = std::move(key), .is_wanted = is_still_resolving(seat), .done = std::move(done)};
+  if (!only_looks) {
+    WEIR_CHECK(is_log_for(role, choice));
+    operation.expected = 0;
+    operation.bytes = encoded(Tie{choice, placements_.of(choice).era});
+  }
+  limiter_.submit(account, std::move(operation));
+}
+
+std::function<bool()> Door::is_still_resolving(Seat seat) const {
+  return [this, seat] {
+    const auto visitor = visitors_.find(seat.connection);
+    return visitor != visitors_.end() && visitor->second.resolving.contains(seat.channel);
+  };
 }
 
 void Door::on_tie(const Request& request, const Directory::Answer& answer, bool is_fresh) {
@@ -226,29 +250,49 @@ void Door::on_tie(const Request& request, const Directory::Answer& answer, bool 
   const wire::Open open = request.get();
   if (answer.reached && answer.value.bytes.empty() && request.no_room.code != Code::ok)
     return refuse(request.seat, request.no_room);
+  if (answer.reached && answer.value.bytes.empty() && open.erase)
+    return refuse(request.seat, {Code::session_deleted, "the session was deleted"});
   const auto tie = answer.reached ? decoded<Tie>(answer.value.bytes) : std::nullopt;
   if (!tie || !is_log_for(open.role, tie->log)) return redirect(request.seat, kNoLog);
   const LogId log = tie->log;
   const Edge::Tie held{answer.value.revision, tie->era < placements_.of(log).era};
   if (!leads(log) || knows(log, open.name)) return admit(request.seat, open, log, held);
   if (is_fresh || open.role == wire::Role::publisher) return admit_newcomer(request.seat, open, log, held);
+  rewrite_tie(visitor->second, request, log, answer.value, held.predates_loss);
+}
 
-  // The tie may be that of a deleted session, and about to be cut. Writing it again makes that cut miss.
-  visitor->second.resolving.insert(request.seat.channel);
-  directory_.swap(key_of(open.role, open.name), answer.value.revision, answer.value.bytes,
-                  [this, request](const Directory::Answer& again) { on_tie(request, again, again.swapped); });
+/// The tie may be that of a deleted session, and about to be cut. Writing it again makes that cut miss.
+void Door::rewrite_tie(Visitor& visitor, const Request& request, LogId log, const Directory::Value& tie,
+                       bool predates_loss) {
+  visitor.resolving.insert(request.seat.channel);
+  const auto is_wanted = is_still_resolving(request.seat);
+  const auto done = [=, this](const Directory::Answer& answer) {
+    const bool will_be_cut = request.open.erase && is_wanted();
+    on_tie(request, answer, answer.swapped);
+    // If no session comes of it, nobody else will cut it now. One that predates a loss must stay, to tell of that.
+    if (answer.swapped && !will_be_cut && !predates_loss)
+      edge_.release_if_unused(log, request.name, answer.value.revision);
+  };
+  limiter_.submit(visitor.account, {key_of(request.open.role, request.name), tie.revision, tie.bytes, is_wanted, done});
 }
 
 void Door::admit(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie) {
+  Account* const account = visitors_.at(seat.connection).account;
+  WEIR_CHECK(is_log_for(open.role, log));
+  // A firm reaches only its own sessions, except that an administrator may delete any.
+  if (account && open.role == wire::Role::subscriber)
+    WEIR_CHECK(context_.accounts.owner_of(open.name) == account || (open.erase && account->firm.rights.administer));
+  if (account && open.role == wire::Role::publisher) WEIR_CHECK(account->firm.rights.publish);
   if (const auto stream = logs_.streams().find(log);
       stream != logs_.streams().end() && stream->second.inlet.is_accepting())
-    return stream->second.inlet.open(seat, open, visitors_.at(seat.connection).account);
+    return stream->second.inlet.open(seat, open, account);
   if (const auto group = edge_.groups().find(log); group != edge_.groups().end() && group->second.is_accepting())
     return edge_.open(log, seat, open, tie);
   redirect(seat, log);
 }
 
 void Door::admit_newcomer(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie) {
+  WEIR_CHECK(leads(log) && !knows(log, open.name));
   // Neither of these makes a name, and nor does one whose log was lost, but for the record that says so.
   if (open.erase || open.resuming || tie.predates_loss) return admit(seat, open, log, tie);
   Account* account = visitors_.at(seat.connection).account;
@@ -266,7 +310,8 @@ void Door::refuse(Seat seat, const Error& why) {
 void Door::redirect(Seat seat, LogId log) {
   Bytes address;
   if (log != kNoLog) {
-    placements_.refresh(log);
+    if (placements_.is_refresh_due(log) && limiter_.allow_placement_read(visitors_.at(seat.connection).account))
+      placements_.refresh(log);
     const BrokerId primary = placements_.of(log).primary;
     if (context_.roster.has(primary) && primary != context_.self) address = context_.roster[primary].client_address;
   }
@@ -274,7 +319,7 @@ void Door::redirect(Seat seat, LogId log) {
 }
 
 void Door::work() {
-  if (!slowed_.empty()) resume_slowed();
+  context_.wake_at(limiter_.work());
   if (!context_.chores) return;
   if (firms_) recount_if_changed(), cut_hoarders();
   if (std::exchange(neighbours_revision_, context_.roster_revision) != context_.roster_revision) name_new_neighbours();

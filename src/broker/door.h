@@ -1,6 +1,7 @@
 #pragma once
 
 #include "broker/logs.h"
+#include "firm/directory_limiter.h"
 #include "firm/register.h"
 
 namespace weir {
@@ -18,11 +19,12 @@ class Door {
   void on_closed(ConnectionId connection);
   void work();
   std::size_t connections() const { return visitors_.size(); }
+  std::size_t lookups_waiting() const { return limiter_.waiting(); }
   /// Null in a cluster without security.
   Register* firms() { return firms_ ? &*firms_ : nullptr; }
 
   /// Cuts the tie of a session that has been deleted, unless the name has been claimed again since.
-  static void untie(Directory& directory, const std::string& name, std::uint64_t revision);
+  void untie(const std::string& name, std::uint64_t revision);
 
  private:
   struct Visitor {
@@ -43,6 +45,11 @@ class Door {
     Error no_room;  ///< Why no tie was offered for it, if none was.
     wire::Open get() const;
     std::size_t bytes() const;
+  };
+  /// How far a firm has got in spreading its new names over this broker's logs. A client is told which log it has, so
+  /// counters that firms shared would tell each of them how many names the others were opening.
+  struct RoundRobin {
+    std::uint32_t streams = 0, groups = 0;
   };
   /// The directory's record of where a name lives.
   struct Tie {
@@ -68,6 +75,10 @@ class Door {
   LogId find_locally(const wire::Open& open) const;
   LogId choose_log(Visitor& visitor, wire::Role role);
   void resolve(Visitor& visitor, Request request);
+  /// For a request that waits for the directory.
+  std::function<bool()> is_still_resolving(Seat seat) const;
+  void rewrite_tie(Visitor& visitor, const Request& request, LogId log, const Directory::Value& tie,
+                   bool predates_loss);
   void on_tie(const Request& request, const Directory::Answer& answer, bool is_fresh);
   void admit(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie);
   void admit_newcomer(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie);
@@ -90,24 +101,19 @@ class Door {
   void count_publishers(Account& account);
   void recount_if_changed();
   void cut_hoarders();
-  void meter(ConnectionId connection, Account& account, const wire::Publish& publish);
-  void slow_if_in_debt(ConnectionId connection, const Account& account);
-  void resume_slowed();
 
   Context& context_;
   Placements& placements_;
   Network& network_;
-  Directory& directory_;
+  DirectoryLimiter limiter_;  ///< All that clients cause reaches the directory through this.
   Logs& logs_;
   Edge& edge_;
   const Ask ask_;
   std::optional<Register> firms_;
   boost::unordered_flat_map<ConnectionId, Visitor> visitors_;
-  /// Not read until their firm has paid for what it has published.
-  std::map<const Account*, std::set<ConnectionId>> slowed_;
   std::vector<BrokerId> neighbours_ = context_.layout.neighbours(context_.self);
   std::uint64_t neighbours_revision_ = 0;
-  std::uint32_t new_publishers_ = 0, new_visitors_ = 0;
+  std::map<const Account*, RoundRobin> round_robins_;
   std::uint64_t logs_when_counted_ = 0;  ///< A hash of how far they had got.
 };
 

@@ -1,5 +1,6 @@
 // The door of a secure cluster: who may come in, and under what names.
 
+#include "base/check.h"
 #include "broker/door.h"
 #include "firm/credential.h"
 
@@ -18,6 +19,7 @@ void Door::identify(ConnectionId connection, Visitor& visitor, std::string_view 
 }
 
 void Door::let_in(ConnectionId connection, Visitor& visitor, Account& account, std::string_view credential) {
+  WEIR_CHECK(!visitor.has_greeted && !visitor.account);
   if (!context_.accounts.has_room(account, kConnections, 1, context_.now)) {
     Error why = account.refusal(kConnections);
     // The count from elsewhere may include this very client, at the broker that it is leaving. So let it try again.

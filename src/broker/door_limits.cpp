@@ -1,4 +1,4 @@
-// The door: bounds on the names that clients can make, on what their connections hold, and on how fast they publish.
+// The door: bounds on the names that clients can make, and on what their connections hold.
 
 #include "broker/door.h"
 
@@ -62,27 +62,6 @@ void Door::cut_hoarders() {
   for (const auto& [bytes, connection] : hoards)
     if ((totals[visitors_.at(connection).account] += bytes) > most)
       turn_away(connection, {Code::unavailable, "the firm's connections hold too much that is unread or unfinished"});
-}
-
-/// The frame is taken whatever it costs. It is the next that waits, in the client, so nothing is refused or held here.
-void Door::meter(ConnectionId connection, Account& account, const wire::Publish& publish) {
-  account.spend_on_publishing(std::max<std::size_t>(publish.count(), 1), publish.events.size(), context_.now);
-  context_.accounts.have_news = true;
-  slow_if_in_debt(connection, account);
-}
-
-void Door::slow_if_in_debt(ConnectionId connection, const Account& account) {
-  if (account.publishing.solvent_at() <= context_.now) return;
-  network_.pause_input(connection, true);
-  context_.counters.publishers_slowed += slowed_[&account].insert(connection).second;
-}
-
-void Door::resume_slowed() {
-  std::erase_if(slowed_, [this](const auto& slowed) {
-    if (!context_.due(slowed.first->publishing.solvent_at())) return false;
-    for (const ConnectionId connection : slowed.second) network_.pause_input(connection, false);
-    return true;
-  });
 }
 
 }  // namespace weir

@@ -23,6 +23,7 @@ auto listed(Terms& quotas) {
   std::vector list{std::pair(std::string_view("changes_per_second"), &quotas.changes_per_second),
                    std::pair(std::string_view("events_per_second"), &quotas.publishing.events),
                    std::pair(std::string_view("event_bytes_per_second"), &quotas.publishing.bytes),
+                   std::pair(std::string_view("lookups_per_second"), &quotas.lookups_per_second),
                    std::pair(std::string_view("lag_seconds"), &quotas.lag_seconds)};
   for (const Resource& resource : kResources) list.emplace_back(resource.key, &(quotas.most.*resource.amount));
   return list;

@@ -1,5 +1,7 @@
 #include "broker/logs.h"
 
+#include "base/check.h"
+
 namespace weir {
 
 Logs::Logs(Host& host, Network& network, Membership& membership, Edge& edge, Found found)
@@ -48,6 +50,7 @@ void Logs::ask_holders(LogId log) {
 
 void Logs::on_leading(LogId log, bool leading) {
   Replica& replica = *replicas_.at(log);
+  WEIR_CHECK(leading != (streams_.contains(log) || edge_.groups().contains(log)));
   if (leading) host_.context.accounts.in_doubt_until = host_.context.now + 2 * host_.context.settings.silence;
   if (!host_.context.roster.is_stream(log)) return leading ? edge_.lead(replica) : edge_.stop_leading(log);
   if (leading)
@@ -63,8 +66,9 @@ void Logs::work() {
   for (auto& [log, stream] : streams_) stream.outlet.work();
   if (!host_.context.chores) return;
   for (const LogId log : host_.placements.take_unanswered()) ask_holders(log);
-  std::erase_if(replicas_, [](const auto& held) {
+  std::erase_if(replicas_, [this](const auto& held) {
     if (!held.second->is_finished()) return false;
+    WEIR_CHECK(!streams_.contains(held.first) && !edge_.groups().contains(held.first));  // They refer to the replica.
     held.second->chain().discard();  // A damaged disk can leave entries that lead to no head.
     return true;
   });

@@ -94,6 +94,7 @@ json::object gauges_of(Roles& roles) {
           {"edge_summary_entries", roles.edge.intake().summary().entries()},
           {"relays", roles.relays.size()},
           {"client_connections", roles.door.connections()},
+          {"lookups_waiting", roles.door.lookups_waiting()},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"recording_bytes", roles.edge.recorded_bytes()},
           {"peer_links", roles.host.peers.count()},

@@ -6,8 +6,7 @@ Roles::Roles(Host& host, Network& network, Directory& directory, Membership& mem
              Door::Ask ask)
     : host(host),
       board{host.context, host.peers, host.placements},
-      edge(board, network,
-           [&directory](const std::string& name, std::uint64_t tie) { Door::untie(directory, name, tie); }),
+      edge(board, network, [this](const std::string& name, std::uint64_t tie) { door.untie(name, tie); }),
       logs(host, network, membership, edge, std::move(found)),
       door(host, network, directory, logs, edge, std::move(ask)) {
   host.placements.watch_streams();

@@ -1,5 +1,7 @@
 #include "broker/tally.h"
 
+#include "base/check.h"
+
 namespace weir {
 namespace {
 
@@ -64,12 +66,14 @@ void Tally::report_own_usage() {
   std::vector<Reading> readings;
   for (auto& [name, account] : context_.accounts) {
     const Quotas& quotas = account.firm.quotas;
-    has_quotas_ |= quotas.most != Usage{} || quotas.changes_per_second != 0 || quotas.limits_publishing();
+    has_quotas_ |= quotas.most != Usage{} || quotas.changes_per_second != 0 || quotas.limits_publishing() ||
+                   quotas.lookups_per_second != 0;
     // For a firm that the cluster had spoken of before this broker knew it.
     if (const auto heard = elsewhere_.extract(name)) account.elsewhere = heard.mapped();
     Usage& reported = reported_[name];
     const Usage usage = is_in_doubt ? reported : worth_telling(account);
-    const Spending spent{account.changes.take_unreported_ns(), account.publishing.take_unreported_ns()};
+    const Spending spent{account.changes.take_unreported_ns(), account.publishing.take_unreported_ns(),
+                         account.lookups.take_unreported_ns(), account.placement_reads.take_unreported_ns()};
     if (std::exchange(reported, usage) != usage || spent != Spending{}) readings.push_back({name, usage, spent});
   }
   nodes_[kLeaf].junction.hear(kOwnAccounts, readings);
@@ -84,6 +88,8 @@ void Tally::adopt(const std::vector<Reading>& elsewhere) {
       // A reading may come after its quota has been lifted.
       if (account->firm.quotas.limits_publishing())
         account->publishing.owe(Duration(reading.spent.publishing_ns), context_.now);
+      account->lookups.owe(Duration(reading.spent.lookups_ns), context_.now);
+      account->placement_reads.owe(Duration(reading.spent.placement_reads_ns), context_.now);
     } else {
       elsewhere_[reading.firm] = reading.usage;
     }
@@ -116,6 +122,7 @@ void Tally::set_parent(std::uint32_t tier, Bond parent) {
     node.junction.leave(kParent);
   }
   if (!parent.link) return;
+  WEIR_CHECK(parent.tier < tier);  // Or usage would go round in a circle.
   parent.number = ++bonds_made_;
   node.bonds[kParent] = parent;
   node.junction.join(kParent);

@@ -82,8 +82,7 @@ struct Context {
   }
 
   void notice(std::string_view what, std::string_view detail = {}) {
-    notices.add(what, detail, now);
-    if (listener) listener(what, detail);
+    if (notices.add(what, detail, now) && listener) listener(what, detail);
   }
 
   /// Without security all clients count as one firm, so it is a large one.

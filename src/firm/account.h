@@ -19,8 +19,11 @@ struct Account {
   Usage here;       ///< As last counted, and raised for all that has been allowed since.
   Usage elsewhere;  ///< At all other brokers, a moment ago.
   Meter changes, publishing;
-  std::uint64_t pending_bytes = 0;    ///< Of its requests that are being held here.
-  std::uint64_t publishers_tied = 0;  ///< By this process.
+  /// Both run at its quota of lookups. They are apart so that a backlog of new names does not slow its own failover.
+  Meter lookups, placement_reads;
+  std::uint64_t queued_event_bytes = 0;  ///< That it has published, and that wait here for a stream to take them.
+  std::uint64_t pending_bytes = 0;       ///< Of its requests that are being held here.
+  std::uint64_t publishers_tied = 0;     ///< By this process.
 
   /// The name under which the cluster keeps one of the firm's sessions: FIRM/NAME.
   std::string session_name(std::string_view own_name) const { return name + '/' + std::string(own_name); }
@@ -47,12 +50,15 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   bool has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const;
   /// Without security there is no account, and all clients count as one firm.
   std::uint64_t& pending_bytes_of(Account* account) { return account ? account->pending_bytes : pending_bytes; }
+  std::uint64_t& queued_event_bytes_of(Account* account) {
+    return account ? account->queued_event_bytes : queued_event_bytes;
+  }
 
   /// A log has just come to this broker, and what it holds may still be counted where it was. Until then the two
   /// counts are kept apart, since it is better to allow too much than to refuse wrongly.
   Instant in_doubt_until;
   bool have_news = false;  ///< Some quota or usage has changed since the other brokers were last told.
-  std::uint64_t pending_bytes = 0;
+  std::uint64_t pending_bytes = 0, queued_event_bytes = 0;
 };
 
 }  // namespace weir

@@ -29,13 +29,16 @@ struct Quotas {
     std::uint64_t events = 0, bytes = 0;
     bool operator==(const Publishing&) const = default;
   } publishing;
+  /// Reads and writes of etcd, to find, create or delete the names of its sessions and publishers.
+  std::uint64_t lookups_per_second = 0;
 
   bool limits_publishing() const { return publishing != Publishing{}; }
 };
 
 /// For a new firm: far more than an honest one needs, and far less than a broker has.
 inline constexpr Quotas kDefaultQuotas{
-    .most = {.connections = 1000, .sessions = 1000, .filter_bytes = 64 << 20, .publishers = 10'000}};
+    .most = {.connections = 1000, .sessions = 1000, .filter_bytes = 64 << 20, .publishers = 10'000},
+    .lookups_per_second = 200};
 
 /// What the directory holds about a firm.
 struct Firm {

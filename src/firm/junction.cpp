@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/check.h"
+
 namespace weir {
 
 void Junction::join(SideId side) {
@@ -14,6 +16,7 @@ void Junction::leave(SideId side) {
   const auto gone = sides_.extract(side);
   if (!gone) return;
   for (const auto& [firm, sum] : gone.mapped().heard) {
+    WEIR_CHECK(totals_.contains(firm));
     totals_[firm].usage -= sum.usage;
     changed_.insert(firm);
   }

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "base/check.h"
+
 namespace weir {
 
 /// Some bytes of a broker's memory, counted in a total for as long as this lives.
@@ -17,7 +19,9 @@ class Loan {
     return *this;
   }
   ~Loan() {
-    if (total_) *total_ -= bytes_;
+    if (!total_) return;
+    WEIR_CHECK(*total_ >= bytes_);
+    *total_ -= bytes_;
   }
 
  private:

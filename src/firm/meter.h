@@ -8,7 +8,7 @@
 
 namespace weir {
 
-/// Keeps a firm to a rate. Whatever it does has a price in time, and it may be up to a second in debt.
+/// Keeps a firm to a rate. Whatever it does has a price in time, and it may be a little in debt.
 class Meter {
  public:
   static constexpr Duration kCredit = 1s;
@@ -19,7 +19,7 @@ class Meter {
   }
 
   /// From then on the firm is within its credit.
-  Instant solvent_at() const { return paid_until_ - kCredit; }
+  Instant solvent_at(Duration credit = kCredit) const { return paid_until_ - credit; }
 
   void spend(Duration price, Instant now) { owe(price, now), unreported_ += price; }
   /// For what was spent at other brokers.
@@ -34,10 +34,20 @@ class Meter {
 
 /// What a firm has spent on each of its meters.
 struct Spending {
-  std::uint64_t changes_ns = 0, publishing_ns = 0;
+  std::uint64_t changes_ns = 0, publishing_ns = 0, lookups_ns = 0, placement_reads_ns = 0;
 
-  void operator+=(const Spending& other) { changes_ns += other.changes_ns, publishing_ns += other.publishing_ns; }
-  void operator-=(const Spending& other) { changes_ns -= other.changes_ns, publishing_ns -= other.publishing_ns; }
+  void operator+=(const Spending& other) {
+    changes_ns += other.changes_ns;
+    publishing_ns += other.publishing_ns;
+    lookups_ns += other.lookups_ns;
+    placement_reads_ns += other.placement_reads_ns;
+  }
+  void operator-=(const Spending& other) {
+    changes_ns -= other.changes_ns;
+    publishing_ns -= other.publishing_ns;
+    lookups_ns -= other.lookups_ns;
+    placement_reads_ns -= other.placement_reads_ns;
+  }
   bool operator==(const Spending&) const = default;
 };
 

@@ -1,5 +1,6 @@
 #include "firm/register.h"
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "firm/credential.h"
 
@@ -16,11 +17,14 @@ const Error kUnknown{Code::unauthenticated, "the credential is wrong, or has bee
 
 }  // namespace
 
-Register::Register(Directory& directory, Accounts& accounts, std::string operator_hash, OnChanged on_changed)
+Register::Register(Directory& directory, Accounts& accounts, std::string operator_hash, OnChanged on_changed,
+                   MayCheck may_check)
     : directory_(directory),
       accounts_(accounts),
       operator_hash_(std::move(operator_hash)),
-      on_changed_(std::move(on_changed)) {
+      on_changed_(std::move(on_changed)),
+      may_check_(std::move(may_check)) {
+  WEIR_CHECK(!operator_hash_.empty());
   directory_.watch(kPrefix, [this](const std::string& key, const Directory::Value& value) {
     adopt(key.substr(kPrefix.size()), value);
   });
@@ -47,6 +51,8 @@ void Register::adopt(const std::string& name, const Directory::Value& value) {
   const Firm before = std::exchange(account.firm, std::move(firm));
   // A debt that was run up at a low rate could outlast any rise.
   if (account.firm.quotas.publishing != before.quotas.publishing) account.publishing = {};
+  if (account.firm.quotas.lookups_per_second != before.quotas.lookups_per_second)
+    account.lookups = account.placement_reads = {};
   if (known) on_changed_(account, before);
 }
 
@@ -61,9 +67,11 @@ void Register::check(std::string credential, Verdict verdict) {
   if (credential.empty()) return verdict(Error{Code::unauthenticated, "this cluster needs a credential"});
   const std::string firm(firm_of(credential));
   if (firm.empty()) return verdict(kUnknown);
-  if (checks_ == kMostChecks) return verdict(Error{Code::unavailable, "too many credentials are being checked"});
+  if (checks_ == kMostChecks || !may_check_())
+    return verdict(Error{Code::unavailable, "too many credentials are being checked"});
   ++checks_;
   refresh(firm, [this, credential = std::move(credential), verdict = std::move(verdict)](bool reached) {
+    WEIR_CHECK(checks_ > 0 && checks_ <= kMostChecks);
     --checks_;
     if (Account* account = recognise(credential)) return verdict(account);
     verdict(reached ? kUnknown : kUnreachable);

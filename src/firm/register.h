@@ -12,12 +12,16 @@ class Register {
  public:
   /// Hears of every change to a firm that was known.
   using OnChanged = std::function<void(Account& account, const Firm& before)>;
+  /// Whether the directory may be read, just now, for a credential that is not known here.
+  using MayCheck = std::function<bool()>;
   using Verdict = std::function<void(Result<Account*>)>;
   /// Changes a firm's record, or says why not. A firm that does not exist yet has no pseudonym key.
   using Amendment = std::function<Error(Firm&)>;
 
   /// `operator_hash` stands until the directory has a record of the operator.
-  Register(Directory& directory, Accounts& accounts, std::string operator_hash, OnChanged on_changed);
+  Register(
+      Directory& directory, Accounts& accounts, std::string operator_hash, OnChanged on_changed,
+      MayCheck may_check = [] { return true; });
 
   /// Null if the credential is not known here, which may only mean that this broker is behind.
   Account* recognise(std::string_view credential);
@@ -41,6 +45,7 @@ class Register {
   Accounts& accounts_;
   const std::string operator_hash_;
   const OnChanged on_changed_;
+  const MayCheck may_check_;
   std::size_t checks_ = 0;
   std::list<Write> writes_;
 };

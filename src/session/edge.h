@@ -29,6 +29,8 @@ class Edge : private Consumer, private CatchUp::Listener {
 
   /// Only while the group is_accepting(). The tie matters only for a name that the group does not know.
   void open(LogId group, Seat seat, const wire::Open& open, Tie tie);
+  /// Has the tie cut unless the group has a session of that name.
+  void release_if_unused(LogId group, const std::string& name, std::uint64_t tie_revision);
   void close(Seat seat, const wire::Close& close);
   void disconnect(ConnectionId connection);
   void change(Seat seat, const wire::Change& change);
@@ -146,7 +148,6 @@ class Edge : private Consumer, private CatchUp::Listener {
   std::deque<SessionRef> to_install_, to_join_, to_admit_, to_wake_;
   std::deque<std::pair<flow::FenceNumber, SessionRef>> fenced_;
   std::vector<ConnectionId> to_checkpoint_;
-  std::uint64_t checkpoints_ = 0;
   Instant next_beat_, usage_counted_at_;
   /// Sessions that are joining together, from when the first is through.
   struct Crowd {

@@ -78,6 +78,18 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   group.attach(session);
 }
 
+void Edge::release_if_unused(LogId log, const std::string& name, std::uint64_t tie_revision) {
+  const auto found = groups_.find(log);
+  if (found == groups_.end() || !found->second.is_accepting()) return;
+  Group& group = found->second;
+  if (group.registry().find(name)) return;
+  // The log must first show that we are not a deposed primary, whose successor has such a session.
+  group.then([this, &group, name, tie_revision] {
+    if (!group.registry().find(name)) on_erased_(name, tie_revision);
+  });
+  group.flush();
+}
+
 void Edge::displace(Session& holder, const wire::Open& open) {
   if (holder.record().instance != open.instance) {
     context_.notice("session_fenced", open.name);

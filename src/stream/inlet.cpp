@@ -1,5 +1,6 @@
 #include "stream/inlet.h"
 
+#include "base/check.h"
 #include "filter/event.h"
 #include "wire/publication.h"
 
@@ -8,8 +9,11 @@ namespace {
 
 /// All that a stream advertises goes to its children in one frame.
 constexpr std::size_t kMostAdvertisedTerms = 256, kMostAdvertisedBytes = 1 << 20;
-constexpr std::size_t kBytesOfARefusal = 160;
+/// Taking a frame is about as much work as taking this many bytes of events.
+constexpr std::size_t kBytesOfAFrame = 256;
 constexpr int kIdBitsInAnEra = 48;
+
+const Error kOutOfTurn{Code::protocol_error, "events were sent out of turn"};
 
 /// Each event gains a name and an ID in the log, so a frame of tiny ones grows many times over.
 bool has_too_many_events(const wire::Publish& publish) {
@@ -19,20 +23,27 @@ bool has_too_many_events(const wire::Publish& publish) {
 }  // namespace
 
 Inlet::Inlet(Context& context, Network& network, Replica& replica)
-    : context_(context), network_(network), replica_(replica), ledger_(static_cast<const Ledger&>(replica.machine())) {}
+    : context_(context),
+      network_(network),
+      replica_(replica),
+      ledger_(static_cast<const Ledger&>(replica.machine())),
+      queue_(context.accounts, context.settings.pending_bytes / 2) {}
 
 Inlet::~Inlet() { send_all_elsewhere(); }
 
 void Inlet::open(Seat seat, const wire::Open& open, Account* account) {
+  WEIR_CHECK(is_accepting() && !open.name.empty() && !channels_.contains(seat));
   Channel channel{std::string(open.name), account};
   channel.answered = open.answered;
   if (!open.advertisement.empty()) {
-    std::uint64_t& pending_bytes = context_.accounts.pending_bytes_of(account);
-    if (pending_bytes + open.advertisement.size() > context_.most_pending_bytes())
-      return end(seat, {Code::quota_exceeded, "too many bytes of advertisements and unanswered changes are held"});
-    channel.loan = Loan(pending_bytes, open.advertisement.size());
     auto filter = Filter::parse(open.advertisement);
     if (!filter) return end(seat, filter.error());
+    // Its terms can be many times as large as its text.
+    const std::uint64_t bytes = open.advertisement.size() + filter->encoded_terms().size();
+    std::uint64_t& pending_bytes = context_.accounts.pending_bytes_of(account);
+    if (pending_bytes + bytes > context_.most_pending_bytes())
+      return end(seat, {Code::quota_exceeded, "too many bytes of advertisements and unanswered changes are held"});
+    channel.loan = Loan(pending_bytes, bytes);
     channel.advertisement = std::move(*filter);
   }
   append();  // So that the ledger is up to date.
@@ -46,37 +57,51 @@ void Inlet::open(Seat seat, const wire::Open& open, Account* account) {
     channels_[seat] = {};  // Should we turn out to be one, it is sent elsewhere with the rest.
     return append([this, seat, why] { end(seat, why); });
   }
-  const auto holder =
-      std::ranges::find_if(channels_, [&](const auto& other) { return other.second.name == open.name; });
-  if (holder != channels_.end() && known->instance != open.instance) {
-    context_.notice("publisher_fenced", open.name);
-    end(holder->first, {Code::fenced, "another process is publishing under this name"});
-  } else if (holder != channels_.end()) {
-    wire::write(network_.output(holder->first.connection), wire::Redirect{holder->first.channel, replica_.id()});
-    channels_.erase(holder);
+  if (const auto holder = seats_by_name_.find(open.name); holder != seats_by_name_.end()) {
+    WEIR_CHECK(known);
+    if (known->instance == open.instance) {
+      redirect(holder->second);
+    } else {
+      context_.notice("publisher_fenced", open.name);
+      end(holder->second, {Code::fenced, "another process is publishing under this name"});
+    }
   }
   advertise(channel.advertisement);
   channels_[seat] = std::move(channel);
+  const bool is_sole_holder = seats_by_name_.emplace(open.name, seat).second;
+  WEIR_CHECK(is_sole_holder);
   const std::uint64_t least_id = std::uint64_t{replica_.placement().era} << kIdBitsInAnEra;
   wire::write(notes_, Ledger::Claimed{open.name, open.instance, least_id, account ? Bytes(account->name) : Bytes()});
   append([this, seat] { finish_opening(seat); });
 }
 
+/// One that would take the stream past its bounds is advertised as "anything", which is always true.
 void Inlet::advertise(const std::optional<Filter>& advertisement) {
-  const bool is_narrow = advertisement && ledger_.advertised_terms() < kMostAdvertisedTerms &&
-                         ledger_.advertisement().size() < kMostAdvertisedBytes;
-  for (const Term& term : is_narrow ? advertisement->terms() : std::vector<Term>(1)) {
-    if (ledger_.advertises(term)) continue;
+  const std::size_t notes_before = notes_.size();
+  std::size_t terms = ledger_.advertised_terms(), bytes = ledger_.advertisement().size();
+  const auto add = [&](const Term& term) {
+    if (ledger_.advertises(term)) return;
     Buffer encoded;
     encode_term(encoded, term);
     wire::write(notes_, Ledger::Advertised{encoded.view()});
+    ++terms;
+    bytes += encoded.size();
+  };
+  const auto fits = [&] { return terms <= kMostAdvertisedTerms && bytes <= kMostAdvertisedBytes; };
+  if (advertisement) {
+    for (const Term& term : advertisement->terms())
+      if (fits()) add(term);
+    if (fits()) return;
   }
+  notes_.shrink_to(notes_before);
+  add(Term());
 }
 
 void Inlet::finish_opening(Seat seat) {
   const auto found = channels_.find(seat);
   if (found == channels_.end()) return;
   Channel& channel = found->second;
+  WEIR_CHECK(!channel.is_open && knows(channel.name));
   const Ledger::Publisher& publisher = *ledger_.find(channel.name);
   channel.is_open = true;
   channel.id_base = publisher.id_base;
@@ -97,10 +122,12 @@ Error Inlet::admit(const Channel& channel, Bytes event, bool is_full) const {
   return error;
 }
 
-/// A refusal is kept until its publisher says that it has heard it, which a hostile one never does.
+/// A refusal is kept until its publisher says that it has heard it, which a hostile one never does. Refusals are in
+/// every snapshot of the stream, and outlive their publisher, so a firm may have far fewer bytes of them than of
+/// requests.
 bool Inlet::keeps_too_many_refusals(const Channel& channel) const {
   const Ledger::Share share = ledger_.share_of(ledger_.find(channel.name)->firm);
-  return share.refusals * kBytesOfARefusal > context_.most_pending_bytes();
+  return share.refusal_bytes > context_.most_pending_bytes() / 8;
 }
 
 bool Inlet::take(Channel& channel, Bytes events, Room room) {
@@ -129,14 +156,68 @@ bool Inlet::take(Channel& channel, Bytes events, Room room) {
   return !is_cut_short;
 }
 
+bool Inlet::is_backed_up() const {
+  return replica_.is_congested() || scribe_.waiting_bytes() > context_.settings.unsaved_bytes;
+}
+
 bool Inlet::publish(Seat seat, const wire::Publish& publish) {
   const auto found = channels_.find(seat);
   if (found == channels_.end()) return false;
-  Channel& channel = found->second;
-  if (channel.awaits_room) return true;
-  if (!channel.is_open || publish.first != channel.taken + 1 || publish.answered > channel.answered)
-    return end(seat, {Code::protocol_error, "events were sent out of turn"}), true;
-  if (has_too_many_events(publish)) return end(seat, {Code::protocol_error, "a frame had too many events"}), true;
+  const Channel& channel = found->second;
+  const bool is_over_rate = channel.account && channel.account->publishing.solvent_at() > context_.now;
+  if (!channel.is_open)
+    end(seat, kOutOfTurn);
+  else if (is_over_rate || is_backed_up() || queue_.has_frames(seat))
+    enqueue(seat, channel, publish, is_over_rate);
+  else
+    take_frame(seat, publish);
+  return true;
+}
+
+void Inlet::enqueue(Seat seat, const Channel& channel, const wire::Publish& publish, bool is_over_rate) {
+  if (!queue_.has_frames(seat)) {
+    if (is_over_rate)
+      ++context_.counters.publishers_slowed;
+    else
+      context_.notice("publisher_held_back");
+  }
+  queue_.push(seat, channel.account, publish);
+  const PublishQueue::Pressure pressure = queue_.pressure(seat);
+  if (pressure == PublishQueue::Pressure::excessive) {
+    redirect(seat);  // Nothing is lost: the client opens the channel again, and sends again what was not taken.
+  } else if (pressure == PublishQueue::Pressure::high) {
+    paused_.insert(seat);
+    network_.pause_input(seat.connection, true);  // Every time, since other streams pause and resume it too.
+  }
+}
+
+void Inlet::take_queued() {
+  // A long queue is taken over several turns, so that other work goes on meanwhile.
+  const std::uint64_t most_bytes = 4 * context_.settings.chunk_bytes;
+  std::uint64_t bytes = 0;
+  const auto take_one = [&](Seat seat, const wire::Publish& publish) {
+    bytes += kBytesOfAFrame + publish.events.size();
+    take_frame(seat, publish);
+    const auto channel = channels_.find(seat);
+    if (channel != channels_.end() && channel->second.wants_to_close) close(seat, {seat.channel, /*graceful=*/true});
+  };
+  while (bytes < most_bytes && !is_backed_up() && queue_.pop(context_.now, take_one)) {
+  }
+  if (!is_backed_up()) context_.wake_at(std::max(queue_.next_due(), context_.now));
+}
+
+void Inlet::take_frame(Seat seat, const wire::Publish& publish) {
+  Channel& channel = channels_.at(seat);
+  WEIR_CHECK(channel.is_open);
+  // The frame is taken whatever it costs. It is the next that waits.
+  if (Account* account = channel.account; account && account->firm.quotas.limits_publishing()) {
+    account->spend_on_publishing(std::max<std::size_t>(publish.count(), 1), publish.events.size(), context_.now);
+    context_.accounts.have_news = true;
+    context_.counters.publishers_slowed += account->publishing.solvent_at() > context_.now;
+  }
+  if (channel.awaits_room) return;
+  if (publish.first != channel.taken + 1 || publish.answered > channel.answered) return end(seat, kOutOfTurn);
+  if (has_too_many_events(publish)) return end(seat, {Code::protocol_error, "a frame had too many events"});
 
   // An event that is being sent again may have been delivered just before a power cut, so it is too late to refuse it.
   const bool may_have_been_seen = publish.resent && channel.id_base + publish.first <= channel.ids_possibly_seen;
@@ -144,7 +225,8 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
   // No more than was unsaved can have been lost, but we cannot tell which. The rest is neither taken nor refused.
   if (uses_reserve && reserve_used_ >= context_.settings.unsaved_bytes) {
     context_.notice("publisher_awaits_room", channel.name);
-    return channel.awaits_room = true;
+    channel.awaits_room = true;
+    return;
   }
   const bool took_all = take(channel, publish.events,
                              uses_reserve ? Room::reserve
@@ -158,14 +240,12 @@ bool Inlet::publish(Seat seat, const wire::Publish& publish) {
     end(seat, {Code::protocol_error, "too many events are unanswered"});
 
   if (notes_.size() + events_.size() >= context_.settings.chunk_bytes) append();
-  const bool is_backed_up = replica_.is_congested() || scribe_.waiting_bytes() > context_.settings.unsaved_bytes;
-  if (!is_backed_up) return true;
-  if (paused_.insert(seat.connection).second) context_.notice("publisher_held_back");
-  network_.pause_input(seat.connection, true);  // Every time, since others pause and resume it too.
-  return true;
 }
 
 void Inlet::append(std::function<void()> saved) {
+  // Events never go into the log without the note that says whose requests they were.
+  WEIR_CHECK(!notes_.empty() || (events_.empty() && answers_.empty()));
+  WEIR_CHECK(events_.empty() == (event_count_ == 0));
   if (notes_.empty() && !saved) return scribe_.work();
   entry_.clear();
   encode(entry_, notes_.view());
@@ -177,6 +257,7 @@ void Inlet::append(std::function<void()> saved) {
     context_.timings.publish.record(context_.now - began, events);
     for (const auto& [seat, through] : answers) answer(seat, through);
     if (saved) saved();
+    if (!queue_.empty()) context_.wake_at(context_.now);  // The stream may no longer be congested.
   });
 }
 
@@ -184,54 +265,74 @@ void Inlet::answer(Seat seat, std::uint64_t through) {
   const auto found = channels_.find(seat);
   if (found == channels_.end()) return;
   Channel& channel = found->second;
-  ledger_.find(channel.name)
-      ->outcomes.answer(network_.output(seat.connection), seat.channel, channel.answered, through);
+  const Ledger::Publisher* publisher = ledger_.find(channel.name);
+  WEIR_CHECK(channel.is_open && publisher && through <= channel.taken);
+  publisher->outcomes.answer(network_.output(seat.connection), seat.channel, channel.answered, through);
   channel.answered = through;
 }
 
 void Inlet::close(Seat seat, const wire::Close& close) {
-  if (!channels_.contains(seat)) return;
-  if (!close.graceful) return void(channels_.erase(seat));
-  if (channels_.at(seat).awaits_room) return;
+  const auto found = channels_.find(seat);
+  if (found == channels_.end()) return;
+  if (!close.graceful) return remove(seat);
+  found->second.wants_to_close = true;
+  if (found->second.awaits_room || queue_.has_frames(seat)) return;
   if (replica_.can_append()) append([this, seat] { end(seat, {Code::closed, "closed"}); });
 }
 
 void Inlet::disconnect(ConnectionId connection) {
-  channels_.erase(channels_.lower_bound({connection, 0}), channels_.upper_bound({connection, ~wire::Channel{0}}));
-  paused_.erase(connection);
+  auto next = channels_.lower_bound({connection, 0});
+  while (next != channels_.end() && next->first.connection == connection) remove((next++)->first);
 }
 
 void Inlet::end(Seat seat, const Error& why) {
   wire::write(network_.output(seat.connection), wire::Ended{seat.channel, why.code, why.message});
-  channels_.erase(seat);
+  remove(seat);
+}
+
+void Inlet::redirect(Seat seat) {
+  wire::write(network_.output(seat.connection), wire::Redirect{seat.channel, replica_.id()});
+  remove(seat);
+}
+
+void Inlet::remove(Seat seat) {
+  const auto channel = channels_.extract(seat);
+  if (!channel) return;
+  queue_.erase(seat);
+  if (paused_.erase(seat)) network_.pause_input(seat.connection, false);
+  if (channel.mapped().name.empty()) return;
+  const auto named = seats_by_name_.extract(channel.mapped().name);
+  WEIR_CHECK(named && named.mapped() == seat);
 }
 
 void Inlet::send_all_elsewhere() {
-  for (const auto& [seat, channel] : channels_)
-    wire::write(network_.output(seat.connection), wire::Redirect{seat.channel, replica_.id()});
-  channels_.clear();
-  resume_input();
+  while (!channels_.empty()) redirect(channels_.begin()->first);
+  WEIR_CHECK(seats_by_name_.empty() && queue_.empty() && paused_.empty());
 }
 
 void Inlet::resume_input() {
-  for (const ConnectionId connection : std::exchange(paused_, {})) network_.pause_input(connection, false);
+  std::erase_if(paused_, [this](Seat seat) {
+    if (queue_.pressure(seat) != PublishQueue::Pressure::low) return false;
+    network_.pause_input(seat.connection, false);
+    return true;
+  });
 }
 
 /// Publishers whose events were dropped unanswered open again, and so send them again.
 void Inlet::recall_those_awaiting_room() {
   reserve_used_ = 0;
-  std::erase_if(channels_, [this](const auto& held) {
-    const auto& [seat, channel] = held;
-    if (channel.awaits_room) wire::write(network_.output(seat.connection), wire::Redirect{seat.channel, replica_.id()});
-    return channel.awaits_room;
-  });
+  for (auto next = channels_.begin(); next != channels_.end();) {
+    const auto& [seat, channel] = *next++;
+    if (channel.awaits_room) redirect(seat);
+  }
 }
 
 void Inlet::work() {
   if (reserve_used_ > 0 && !replica_.is_disk_nearly_full()) recall_those_awaiting_room();
+  if (!queue_.empty()) take_queued();
   if (replica_.can_append()) append();
   if (replica_.is_stranded()) send_all_elsewhere();
-  if (!paused_.empty() && replica_.can_append() && !replica_.is_congested()) resume_input();
+  if (!paused_.empty()) resume_input();
 }
 
 }  // namespace weir

@@ -5,10 +5,12 @@
 #include "filter/filter.h"
 #include "log/scribe.h"
 #include "stream/ledger.h"
+#include "stream/publish_queue.h"
 
 namespace weir {
 
 /// Where publishers' events enter a stream that this broker leads. A turn's events make one entry.
+/// A publisher is slowed by answering it later: its frames wait in a queue, and its window soon stops it sending more.
 class Inlet {
  public:
   Inlet(Context& context, Network& network, Replica& replica);
@@ -31,10 +33,11 @@ class Inlet {
  private:
   struct Channel {
     std::string name;
-    const Account* account = nullptr;
+    Account* account = nullptr;
     std::optional<Filter> advertisement;
     Loan loan;  ///< For that.
     bool is_open = false, awaits_room = false;
+    bool wants_to_close = false;  ///< Once its queued frames have been taken.
     std::uint64_t id_base = 0, taken = 0, answered = 0;
     std::uint64_t ids_possibly_seen = 0;
   };
@@ -45,11 +48,17 @@ class Inlet {
   void finish_opening(Seat seat);
   Error admit(const Channel& channel, Bytes event, bool is_full) const;
   bool keeps_too_many_refusals(const Channel& channel) const;
+  bool is_backed_up() const;
+  void enqueue(Seat seat, const Channel& channel, const wire::Publish& publish, bool is_over_rate);
+  void take_queued();
+  void take_frame(Seat seat, const wire::Publish& publish);
   /// Adds each event, or its refusal, to the entry being gathered. Returns false if it had to stop short.
   bool take(Channel& channel, Bytes events, Room room);
   void append(std::function<void()> saved = {});
   void answer(Seat seat, std::uint64_t through);
   void end(Seat seat, const Error& why);
+  void redirect(Seat seat);
+  void remove(Seat seat);
   void send_all_elsewhere();
   void resume_input();
   void recall_those_awaiting_room();
@@ -60,7 +69,9 @@ class Inlet {
   Scribe scribe_{replica_};
   const Ledger& ledger_;
   Channels channels_;
-  std::set<ConnectionId> paused_;
+  std::map<std::string, Seat, std::less<>> seats_by_name_;  ///< Of every channel that has a name.
+  PublishQueue queue_;
+  std::set<Seat> paused_;           ///< Channels with so much in the queue that their connections are not read.
   std::uint64_t reserve_used_ = 0;  ///< By events that could not be refused, since a disk became full.
 
   // The entry being gathered.

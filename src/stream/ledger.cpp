@@ -1,8 +1,20 @@
 #include "stream/ledger.h"
 
 #include <algorithm>
+#include <span>
+
+#include "base/check.h"
 
 namespace weir {
+namespace {
+
+std::uint64_t bytes_of(std::span<const Refusal> refusals) {
+  std::uint64_t bytes = 0;
+  for (const Refusal& refusal : refusals) bytes += sizeof refusal + refusal.message.size();
+  return bytes;
+}
+
+}  // namespace
 
 const Ledger::Publisher* Ledger::find(std::string_view name) const {
   const auto found = publishers_.find(name);
@@ -37,23 +49,30 @@ void Ledger::apply(Epoch epoch, const Claimed& claimed) {
     publisher.ids_possibly_seen = std::max(publisher.ids_possibly_seen, last_id + wire::kMaxUnansweredEvents);
   if (std::exchange(publisher.instance, claimed.instance) == claimed.instance) return;
   publisher.id_base = std::max(last_id, publisher.ids_possibly_seen);
-  shares_[publisher.firm].refusals -= std::exchange(publisher.outcomes, {}).refusals.size();
+  release(publisher, bytes_of(std::exchange(publisher.outcomes, {}).refusals));
+}
+
+void Ledger::release(const Publisher& publisher, std::uint64_t refusal_bytes) {
+  if (refusal_bytes == 0) return;
+  Share& share = shares_[publisher.firm];
+  WEIR_CHECK(share.refusal_bytes >= refusal_bytes);
+  share.refusal_bytes -= refusal_bytes;
 }
 
 void Ledger::apply(Epoch, const Took& took) {
   const auto found = publishers_.find(took.name);
   if (found == publishers_.end()) return;
   Outcomes& outcomes = found->second.outcomes;
-  const std::size_t before = outcomes.refusals.size();
+  const std::span<const Refusal> collected(outcomes.refusals.cbegin(), outcomes.first_to_keep(took.answered));
+  release(found->second, bytes_of(collected));
   outcomes.take(took.through, took.answered);
-  if (outcomes.refusals.size() < before) shares_[found->second.firm].refusals -= before - outcomes.refusals.size();
 }
 
 void Ledger::apply(Epoch, const Refused& refused) {
   const auto found = publishers_.find(refused.name);
   if (found == publishers_.end()) return;
   found->second.outcomes.refusals.push_back(refused.refusal);
-  ++shares_[found->second.firm].refusals;
+  shares_[found->second.firm].refusal_bytes += bytes_of({&refused.refusal, 1});
 }
 
 void Ledger::apply(Epoch, const Advertised& advertised) {
@@ -71,7 +90,7 @@ void Ledger::reset(Bytes snapshot) {
   while (!in.empty()) decode(in, publishers_[std::string(in.sized_bytes())]);
   for (const auto& [name, publisher] : publishers_) {
     ++shares_[publisher.firm].names;
-    shares_[publisher.firm].refusals += publisher.outcomes.refusals.size();
+    shares_[publisher.firm].refusal_bytes += bytes_of(publisher.outcomes.refusals);
   }
 }
 

@@ -57,7 +57,7 @@ class Ledger : public Machine {
   };
   /// What is kept for one firm.
   struct Share {
-    std::uint64_t names = 0, refusals = 0;
+    std::uint64_t names = 0, refusal_bytes = 0;
   };
 
   std::size_t size() const { return publishers_.size(); }
@@ -78,6 +78,8 @@ class Ledger : public Machine {
   void apply(Epoch, const Took& took);
   void apply(Epoch, const Refused& refused);
   void apply(Epoch, const Advertised& advertised);
+
+  void release(const Publisher& publisher, std::uint64_t refusal_bytes);
 
   std::map<std::string, Publisher, std::less<>> publishers_;
   std::map<std::string, Share, std::less<>> shares_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace weir {
 
 Outlet::Outlet(Context& context, Peers& peers, Membership& membership, Replica& replica)
@@ -46,6 +48,7 @@ void Outlet::place_markers(Reading& child) {
   if (confirmed == 0) return;
   if (child.cursor == 0) child.sent = child.cursor = replica_.committed();
   if (child.markers.size() > 256) child.markers.pop_back();
+  WEIR_CHECK(child.markers.empty() || child.markers.back().second <= replica_.committed());
   child.markers.emplace_back(confirmed, replica_.committed());
 }
 
@@ -69,6 +72,9 @@ bool Outlet::is_filtered(const Child& child) const {
 
 /// Reads one chunk of the log for children that are all at the same place, so that each event is matched once.
 void Outlet::read_for(const std::vector<Reading*>& children, Position limit) {
+  // Nothing leaves a stream before it is committed, and no child skips what it has not read.
+  WEIR_CHECK(limit <= replica_.committed());
+  WEIR_CHECK(children.front()->cursor < limit && children.front()->cursor == children.back()->cursor);
   Chain& chain = replica_.chain();
   for (Reading* child : children) audience_.choose(*child, !is_filtered(*child));
   std::size_t bytes = 0;
@@ -112,6 +118,7 @@ void Outlet::flush(Reading& child) {
 }
 
 void Outlet::send(Reading& child, bool lost) {
+  WEIR_CHECK(child.sent <= child.cursor && (!lost || child.events.empty()));
   peers_.send(child.link, flow::Batch{child.flow, raw(replica_.id()), child.sent, child.cursor, child.marker, lost,
                                       child.events.view()});
   child.events.clear();
@@ -183,6 +190,7 @@ void Outlet::trim() {
   const Roster& roster = context_.roster;
   if (*roster_ != Freshness::fresh || roster_size_ > roster.members.size()) return;
   floors_.resize(roster.log_count());
+  WEIR_CHECK(floors_.size() > roster.shape.streams);
   replica_.trim(*std::min_element(floors_.begin() + roster.shape.streams, floors_.end()));
 }
 

@@ -34,10 +34,15 @@ struct Outcomes {
     return std::ranges::upper_bound(refusals, request, {}, &Refusal::last);
   }
 
+  /// Those that the client has heard are dropped only once they are half of all, since dropping moves the rest.
+  auto first_to_keep(std::uint64_t answered) const {
+    const auto needed = first_after(answered);
+    return needed - refusals.cbegin() >= refusals.cend() - needed ? needed : refusals.cbegin();
+  }
+
   void take(std::uint64_t through, std::uint64_t answered) {
     taken = through;
-    const auto needed = first_after(answered);
-    if (needed - refusals.cbegin() >= refusals.cend() - needed) refusals.erase(refusals.cbegin(), needed);
+    refusals.erase(refusals.cbegin(), first_to_keep(answered));
   }
 
   /// Writes the answers to requests (after, through].
