@@ -107,6 +107,14 @@ class Limits(RawClient):
         self.assertIn(b"collected", self.next(ENDED, REFUSED)[1])
         self.publish("a1", [{"n": 1}])
 
+    def test_but_publishers_that_close_properly_leave_no_refusals_behind(self):
+        self.up_and_greet("pending_bytes=8KiB")
+        for _ in range(5):  # Each has a new name, and 30 refusals of over 100 bytes each, where 8 KiB may be kept.
+            result = weir("pub", "--server", self.brokers["a1"]["client"], "--advertise", "n = 1", "--json",
+                          stdin='{"n": 1}\n{"n": 2}\n' * 30)
+            self.assertEqual([json.loads(line).get("code") for line in result.stdout.splitlines()],
+                             [None, "outside_advertisement"] * 30)
+
     def test_advertisements_count_as_pending_bytes_while_their_publishers_are_open(self):
         self.up_and_greet("pending_bytes=8KiB")
         large = b"m > 0" + b" " * 40_000

@@ -20,6 +20,7 @@ Member Cluster::next_member(std::uint32_t site) {
 
 Machine& Cluster::add_machine(const Member& member) {
   BrokerOptions options{member, founders_, plan_.settings};
+  options.operator_hash = plan_.operator_hash;
   options.notice = [this, index = machines_.size()](std::string_view what, std::string_view detail) {
     world_.note(machines_[index].name(), "{} {}", what, detail);
     world_.count(fmt::format("broker.{}", what));

@@ -12,6 +12,7 @@ struct ClusterPlan {
   Settings settings;
   Fabric::Conditions network;
   Duration flush_time = 1ms;
+  std::string operator_hash;  ///< Unless it is empty, the cluster has firms, and clients need credentials.
 };
 
 /// Brokers named a1, a2, b1... by site, with their directory, and the applications that use them. All start at once.

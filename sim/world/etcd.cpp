@@ -36,6 +36,7 @@ bool Etcd::reachable(Process& process) const {
 }
 
 void Etcd::request(Process& process, Operation operation, Directory::Done done) {
+  ++requests_;
   World& world = fabric_.world();
   const auto reply = [&world, &process, done](Duration delay, Directory::Answer answer) {
     world.after(delay, [&process, done, answer] { process.post([done, answer] { done(answer); }); });

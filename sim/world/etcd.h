@@ -12,6 +12,10 @@ class Etcd {
 
   Host& host() { return host_; }
   const std::map<std::string, Directory::Value>& keys() const { return keys_; }
+  /// Rises by one with each write.
+  Directory::Revision revision() const { return revision_; }
+  /// How many reads and swaps it has been sent.
+  std::uint64_t requests() const { return requests_; }
 
   // ---- Faults ----
 
@@ -69,6 +73,7 @@ class Etcd {
   std::deque<Watch> watches_;
   const Host* waylaid_host_ = nullptr;
   std::vector<Operation> waylaid_;
+  std::uint64_t requests_ = 0;
   bool down_ = false;
   unsigned flaky_percent_ = 0;
   Duration watch_lag_{};
