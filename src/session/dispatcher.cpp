@@ -73,8 +73,11 @@ void Dispatcher::sort_by_session(const BatchMatcher::Tags& matches) {
                        is_first && entry.phase == Phase::steady};
     session.first_match = match;
   }
+  if (sessions_.size() < 2 || context_.operator_hash.empty()) return;
   // The index finds matches in an order that all firms' filters have shaped, so a client must not be shown that order.
-  if (sessions_.size() > 1 && !context_.operator_hash.empty()) std::ranges::sort(sessions_, {}, &Session::channel);
+  // Only sessions that share a connection could show it.
+  const auto is_alone = [](const Session* session) { return session->line->sessions.size() == 1; };
+  std::ranges::sort(std::ranges::partition(sessions_, is_alone), {}, &Session::channel);
 }
 
 [[gnu::always_inline]] inline bool Dispatcher::collect(const Session& session, Phase excluded, Ids& ids) const {
