@@ -26,7 +26,7 @@ The STOMP gateway, error messages and the HTTP port had nothing shared. What rem
 
 **Cost**, in a microbenchmark of processor time. Writing an event to a connection went from 3.4 to 3.8 ns with one publisher, and from
 5.8 to 8.4 ns with 50 mixed at random. Sorting costs nothing for an event that one session at the edge wants, and for each delivery 4 ns
-at 2 sessions, 18 ns at 30 and 32 ns at 375. It is skipped without security, where there are no firms. A secure cluster of 9 brokers
+at 2 sessions, 18 ns at 30 and 32 ns at 375. It is skipped without security, where there are no firms, and for sessions that have a connection to themselves. A secure cluster of 9 brokers
 making 1.3 million deliveries a second used 1.37 to 1.39 cores before and 1.15 to 1.52 after (four runs each, alternating).
 
 Giving equal bytes equal numbers in `Kinship`, by a table of all names and shapes, would have saved the comparison. But the table
@@ -108,6 +108,10 @@ had the changes above.
 | Attribute names without end | Not run | 100 MiB; 0.07 s |
 | Events of 1 MiB, as fast as they go | Not run | 124 MiB; 0.15 s |
 | An advertisement of 4,000 comparisons, and 60,000 tiny events in a frame | Not run | **Open.** The primary stalled until its backup took over, and others waited 0.85 s |
+
+Two more ways to add entries to a log at will were closed afterwards. Opening a known name now has a rate at each broker, which
+follows from the firm's quota of names, so that it needs no setting and a failover cannot reach it. It does not count what a session
+costs to install, which grows with its filters. And a publisher's second graceful Close no longer adds an entry.
 
 The lower limit on refusals would have caught honest firms. A publisher that closed after a refusal never said that it had heard it, so
 each run of `weir pub` without a name left its last refusals in the stream for ever. The client now says so as it closes.

@@ -137,6 +137,28 @@ TEST_F(AFirm, CannotFillTheBrokersLogWithWhatItCausesAtWill) {
   EXPECT_NEAR(lines, 10'000, 60);
 }
 
+TEST_F(AFirm, MayReopenItsNamesOnlySoFastAndIsThenToldToTryAgain) {
+  secure.set_terms("acme", R"(,"publishers":10,"sessions":10)");
+  for (const Role role : {Role::publisher, Role::subscriber}) {
+    RawConnection& connection = *open("acme", role, "again").connection;
+    for (std::uint64_t instance = 2; instance < 8000; ++instance)
+      connection.send(
+          wire::Open{.channel = connection.new_channel(), .role = role, .name = "again", .instance = instance});
+    secure.world().run_for(200ms);
+    EXPECT_NEAR(connection.received<wire::Ended>().size(), 5000, 200) << "each that is let in fences the one before";
+    EXPECT_NEAR(connection.received<wire::Redirect>().size(), 3000, 200);
+    secure.world().run_for(5s);
+    EXPECT_EQ(secure.open("acme", connection, role, "again").connection, &connection);
+  }
+}
+
+TEST_F(AFirm, AddsNothingToAStreamByClosingAPublisherOverAndOver) {
+  RawChannel feed = open("acme", Role::publisher, "feed");
+  for (int n = 0; n < 1000; ++n) feed.connection->send(wire::Close{feed.number, /*graceful=*/true});
+  secure.world().run_for(1s);
+  EXPECT_EQ(feed.connection->received<wire::Ended>().size(), 1u) << "each answer took an entry in the log";
+}
+
 class AFirmWithLittleRoom : public AFirm {
  protected:
   AFirmWithLittleRoom() : AFirm({.pending_bytes = 400'000}) { secure.set_terms("acme", R"(,"events_per_second":100)"); }

@@ -181,9 +181,15 @@ void Door::on(ConnectionId connection, Visitor& visitor, const wire::Open& open)
 void Door::place(Seat seat, Visitor& visitor, const wire::Open& open) {
   // The directory is asked only as a last resort, so that known names can come and go while it is down.
   const LogId log = is_log_for(open.role, open.log) ? open.log : find_locally(open);
-  if (log != kNoLog && (!leads(log) || open.resuming || knows(log, open.name))) return admit(seat, open, log, {});
+  if (log != kNoLog && !leads(log)) return redirect(seat, log);
+  if (log != kNoLog && (open.resuming || knows(log, open.name))) {
+    if (!may_reopen(visitor.account, open)) return redirect(seat, log);  // The client tries again after a pause.
+    return admit(seat, open, log, {});
+  }
   if (log != kNoLog && open.role == wire::Role::subscriber) visitor.group = log;
-  resolve(visitor, {seat, open, std::string(open.name), std::string(open.advertisement)});
+  // A session has no use for an advertisement, and its request may wait long.
+  const Bytes advertisement = open.role == wire::Role::publisher ? open.advertisement : Bytes();
+  resolve(visitor, {seat, open, std::string(open.name), std::string(advertisement)});
 }
 
 LogId Door::choose_log(Visitor& visitor, wire::Role role) {

@@ -98,6 +98,7 @@ class Door {
   /// `log` is where the new name would live.
   Error check_room_for_name(Account* account, wire::Role role, LogId log);
   Error check_room_for_tie(Account* account, wire::Role role, LogId log);
+  bool may_reopen(Account* account, const wire::Open& open);
   void count_publishers(Account& account);
   void recount_if_changed();
   void cut_hoarders();

@@ -39,6 +39,14 @@ Error Door::check_room_for_tie(Account* account, wire::Role role, LogId log) {
   return check_room_for_name(account, role, log);
 }
 
+/// Opening a known name takes no lookup, but it does add an entry to the name's log.
+bool Door::may_reopen(Account* account, const wire::Open& open) {
+  if (!account || account->spend_on_reopening(resource_of(open.role), open.advertisement.size(), context_.now))
+    return true;
+  context_.notice("reopening_slowed", account->name);
+  return false;
+}
+
 void Door::recount_if_changed() {
   std::uint64_t mark = context_.accounts.size();
   for (const auto& [log, group] : edge_.groups()) mark = mark * 31 + raw(log) + group.replica().chain().head();

@@ -23,6 +23,17 @@ void Account::spend_on_publishing(std::uint64_t events, std::uint64_t bytes, Ins
   publishing.spend(std::max(Meter::price_of(events, most.events), Meter::price_of(bytes, most.bytes)), now);
 }
 
+bool Account::spend_on_reopening(const Resource& kind, std::size_t advertisement_bytes, Instant now) {
+  constexpr std::uint64_t kLeastPerSecond = 1000;
+  constexpr std::size_t kBytesThatCostAnOpen = 256;
+  constexpr Duration kBurst = 5s;
+  const std::uint64_t most = firm.quotas.most.*kind.amount;
+  if (most == 0) return true;
+  if (reopening.solvent_at(kBurst) > now) return false;
+  reopening.owe(Meter::price_of(1 + advertisement_bytes / kBytesThatCostAnOpen, std::max(most, kLeastPerSecond)), now);
+  return true;
+}
+
 Error Account::refusal(const Resource& resource) const {
   const std::string most = std::to_string(firm.quotas.most.*resource.amount);
   return {Code::quota_exceeded, name + " may have at most " + most + ' ' + std::string(resource.noun)};

@@ -21,6 +21,7 @@ struct Account {
   Meter changes, publishing;
   /// Both run at its quota of lookups. They are apart so that a backlog of new names does not slow its own failover.
   Meter lookups, placement_reads;
+  Meter reopening;                       ///< Of names that are held here. Other brokers are not told of it.
   std::uint64_t queued_event_bytes = 0;  ///< That it has published, and that wait here for a stream to take them.
   std::uint64_t pending_bytes = 0;       ///< Of its requests that are being held here.
   std::uint64_t publishers_tied = 0;     ///< By this process.
@@ -34,6 +35,9 @@ struct Account {
   bool spend_change(Instant now);
   /// Never refuses. The events cost whichever is more, their number or their size.
   void spend_on_publishing(std::uint64_t events, std::uint64_t bytes, Instant now);
+  /// Pays for opening again one of its sessions or publishers, or returns false if it has done that too often. The rate
+  /// is all the names of that kind that it may have, each second, so a failover never comes near it.
+  bool spend_on_reopening(const Resource& kind, std::size_t advertisement_bytes, Instant now);
   Error refusal(const Resource& resource) const;
 };
 

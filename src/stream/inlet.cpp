@@ -198,8 +198,7 @@ void Inlet::take_queued() {
   const auto take_one = [&](Seat seat, const wire::Publish& publish) {
     bytes += kBytesOfAFrame + publish.events.size();
     take_frame(seat, publish);
-    const auto channel = channels_.find(seat);
-    if (channel != channels_.end() && channel->second.wants_to_close) close(seat, {seat.channel, /*graceful=*/true});
+    finish_closing(seat);
   };
   while (bytes < most_bytes && !is_backed_up() && queue_.pop(context_.now, take_one)) {
   }
@@ -275,9 +274,15 @@ void Inlet::close(Seat seat, const wire::Close& close) {
   const auto found = channels_.find(seat);
   if (found == channels_.end()) return;
   if (!close.graceful) return remove(seat);
-  found->second.wants_to_close = true;
+  if (!std::exchange(found->second.wants_to_close, true)) finish_closing(seat);
+}
+
+/// Does nothing unless the channel wants to close and all its frames have been taken.
+void Inlet::finish_closing(Seat seat) {
+  const auto found = channels_.find(seat);
+  if (found == channels_.end() || !found->second.wants_to_close) return;
   if (found->second.awaits_room || queue_.has_frames(seat)) return;
-  if (replica_.can_append()) append([this, seat] { end(seat, {Code::closed, "closed"}); });
+  append([this, seat] { end(seat, {Code::closed, "closed"}); });
 }
 
 void Inlet::disconnect(ConnectionId connection) {

@@ -46,6 +46,7 @@ class Inlet {
 
   void advertise(const std::optional<Filter>& advertisement);
   void finish_opening(Seat seat);
+  void finish_closing(Seat seat);
   Error admit(const Channel& channel, Bytes event, bool is_full) const;
   bool keeps_too_many_refusals(const Channel& channel) const;
   bool is_backed_up() const;
