@@ -1,5 +1,7 @@
 #include "sim/world/etcd.h"
 
+#include "directory/keys.h"
+
 namespace weir::sim {
 
 namespace {
@@ -7,6 +9,7 @@ const Store::Answer kLacksRequired{.reached = true, .lacks_required = true};
 }
 
 void Etcd::Client::get(std::string key, WriteId required, Done done) {
+  ++(key == directory::Root::kKey ? etcd_.root_reads_ : etcd_.requests_);
   const auto operation = [&etcd = etcd_, key, required] {
     return etcd.has(required) ? etcd.answer(key, false) : kLacksRequired;
   };
@@ -14,6 +17,7 @@ void Etcd::Client::get(std::string key, WriteId required, Done done) {
 }
 
 void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) {
+  ++etcd_.requests_;
   const std::uint64_t writer = std::hash<std::string>{}(process_.host().name);
   const auto operation = [=, &etcd = etcd_] {
     if (!etcd.has(required)) return kLacksRequired;

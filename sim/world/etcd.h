@@ -13,6 +13,11 @@ class Etcd {
 
   Host& host() { return host_; }
   const std::map<std::string, Store::Value>& keys() const { return contents_.keys; }
+  /// Rises by one with each write.
+  Store::Revision revision() const { return contents_.revision; }
+  /// How many reads and swaps it has been sent, apart from reads of the root, which even an idle broker makes.
+  std::uint64_t requests() const { return requests_; }
+  std::uint64_t root_reads() const { return root_reads_; }
 
   // ---- Faults ----
 
@@ -84,6 +89,7 @@ class Etcd {
   std::deque<Watch> watches_;
   const Host* waylaid_host_ = nullptr;
   std::vector<Operation> waylaid_;
+  std::uint64_t requests_ = 0, root_reads_ = 0;
   bool down_ = false;
   unsigned flaky_percent_ = 0;
   Duration watch_lag_{};

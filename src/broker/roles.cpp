@@ -7,8 +7,7 @@ Roles::Roles(Host& host, Network& network, directory::Guard& directory, Membersh
     : host(host),
       directory(directory),
       board{host.context, host.peers, host.placements},
-      edge(board, network,
-           [&directory](const std::string& name, std::uint64_t tie) { Door::untie(directory, name, tie); }),
+      edge(board, network, [this](const std::string& name, std::uint64_t tie) { door.untie(name, tie); }),
       logs(host, network, membership, edge, std::move(found)),
       door(host, network, directory, logs, edge, std::move(ask)) {
   host.placements.watch_streams();

@@ -1,5 +1,7 @@
 #include "broker/ties.h"
 
+#include "ports/name_keys.h"
+
 namespace weir {
 namespace {
 
@@ -12,7 +14,7 @@ std::uint32_t era_of(LogId log, const Roster& roster, const directory::LocalCopy
 }  // namespace
 
 std::string key_of(wire::Role role, std::string_view name) {
-  return (role == wire::Role::publisher ? "publishers/" : "sessions/") + std::string(name);
+  return std::string(role == wire::Role::publisher ? kPublisherKeys : kSessionKeys).append(name);
 }
 
 std::optional<directory::Entries> ties_in(const Logs& logs, const Roster& roster, const directory::LocalCopy& known) {

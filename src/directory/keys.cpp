@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/buffer.h"
+#include "ports/name_keys.h"
 
 namespace weir::directory {
 namespace {
@@ -21,7 +22,7 @@ std::string stored(Directory::Revision restored_revision, std::string_view bytes
 }  // namespace
 
 std::string prefix_of(std::uint64_t generation) {
-  return generation == 0 ? "" : fmt::format("generation-{}/", generation);
+  return generation == 0 ? "" : fmt::format("{}{}/", kGenerationKeys, generation);
 }
 
 std::string done_key(std::uint64_t generation, std::string_view broker) {

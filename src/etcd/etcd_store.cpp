@@ -1,5 +1,7 @@
 #include "etcd/etcd_store.h"
 
+#include "ports/name_keys.h"
+
 namespace weir::etcd {
 
 EtcdStore::EtcdStore(Options options)
@@ -7,6 +9,8 @@ EtcdStore::EtcdStore(Options options)
       http_(options_.source, options_.tls),
       members_(http_, options_.members, options_.notice, [this] { on_moved(); }),
       transactions_(http_, members_, {options_.prefix, options_.writer},
+                    std::bind_front(&EtcdStore::on_finished, this)),
+      name_transactions_(http_, members_, {options_.prefix, options_.writer},
                     std::bind_front(&EtcdStore::on_finished, this)) {
   http_.run([this] { members_.keep_checking(); });
 }
@@ -20,8 +24,10 @@ void EtcdStore::swap(std::string key, Revision expected, std::string bytes, Writ
 }
 
 void EtcdStore::submit(Operation operation) {
+  const std::string_view key = std::string_view(operation.key).substr(options_.prefix.size());
+  Transactions& queue = is_name_key(key) ? name_transactions_ : transactions_;
   // The callback only visits the other thread: it is neither copied nor destroyed there.
-  http_.run([this, operation = std::move(operation)]() mutable { transactions_.add(std::move(operation)); });
+  http_.run([&queue, operation = std::move(operation)]() mutable { queue.add(std::move(operation)); });
 }
 
 void EtcdStore::on_finished(std::vector<Operation> operations, std::vector<Answer> answers) {
@@ -44,6 +50,7 @@ void EtcdStore::watch(std::string prefix, std::function<void(const std::string& 
 
 void EtcdStore::on_moved() {
   transactions_.forget_winner();
+  name_transactions_.forget_winner();
   for (Watch& watch : watches_) watch.start();
 }
 

@@ -116,6 +116,16 @@ class EtcdStoreTest : public testing::Test {
   std::optional<EtcdStore> store;
 };
 
+TEST_F(EtcdStoreTest, APlacementDoesNotWaitForACrowdOfNames) {
+  constexpr int kNames = 20'000;
+  start(1);
+  int names_answered = 0;
+  for (int n = 0; n < kNames; ++n)
+    store->swap(fmt::format("{}sessions/{}", n % 2 ? "" : "generation-12/", n), 0, "x", {}, [&](const Answer&) { ++names_answered; });
+  swap("streams/0", 0, "a1");
+  EXPECT_LT(names_answered, kNames / 4);
+}
+
 TEST_F(EtcdStoreTest, SwapsOnlyTheExpectedRevisionAndAlwaysTellsTheValue) {
   start(1);
   const std::string binary("\0\xff\"\n", 4);
