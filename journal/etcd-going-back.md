@@ -41,7 +41,7 @@ to know, so every answer here is a kind of quorum. The second and fourth rows we
 | Record the Raft term in etcd, and check once for the whole cluster when it changes | `etcdctl snapshot restore` starts the terms again, and a young cluster is in term 2 both before and after |
 | Poll other brokers, but only after contact with etcd was interrupted | **Kept.** etcd cannot go back without an election and a restarted member, and a client sees a failed request, another member or a new term. While contact is unbroken it costs nothing |
 
-The poll asks a sample of nine, because 800 brokers cannot all dial each other after every election. Requests are still sent
+The poll asks a sample of ten, because 800 brokers cannot all dial each other after every election. Requests are still sent
 during the poll and only their answers wait, so the two overlap.
 
 A strict majority would have broken an existing promise. Brokers may die one after another and never be retired, and once most
@@ -54,7 +54,7 @@ new name, and only its writer knew of it. Once the answer was slow to reach the 
 others polled each other, found nothing missing, and gave the name a second log.
 
 So the third row was built after all, for everything but placements. The answer to a write now waits until a poll has told the
-others of it, and etcd has answered once more without an interruption. Two majorities always meet, so in a cluster of up to nine
+others of it, and etcd has answered once more without an interruption. Two majorities always meet, so in a cluster of up to ten
 brokers this is exact. It costs a new name one round trip to the nearest other site and one read of etcd. Writes that arrive during
 a poll share the next. Holding every swap, and not just those that succeed, also slowed the look-up of known names, and a story about
 sessions that return together failed on that.
@@ -87,9 +87,20 @@ Besides the wrong guess above, one bug. An operator ordered a rebuild in a clust
 check and so had not been kept, reading it again had failed, and no broker had one to write. A broker now keeps its roster at the
 moment that it first passes the check.
 
+## What the review found
+
+- **A writer's ID was its broker's name.** A broker that had written last, and came back with an empty disk, knew nothing of its own
+  lost writes and raised its key past them. The story `EtcdLoss.IsNoticedAlthoughTheLastWriter...` lost an event that way. Each start
+  now draws a new ID, so a key is raised only by the process that remembers writing it.
+- **Giving up a broker wrote the roster with a revision of the new generation.** If etcd was lost again before that generation was
+  complete, the roster was put back with a revision that no swap could match, and a drain retried for ever.
+- **The sample was nine.** With two equal sites, a broker could have four of them in its own site, and so never reach exactly half.
+- **Routine reads did not depend on the cluster's size.** By calculation, 800 brokers that waited in a rebuild would have asked etcd
+  for the roster over 5,000 times a second. Such reads are now spaced to 250 a second in all. This has not been run at that size.
+
 ## Left alone
 
-- Old generations stay in etcd. Each is about as large as the names in use.
+- Old generations stay in etcd. Each is about as large as the names in use. So does one empty key for each start of a broker.
 - A swap that fails still writes its writer's key, because etcd does not let several nested transactions write one key.
 - Watches carry no evidence, so each change that they report is read again. That adds one read of etcd to the time in which a
   broker hears of a stream's new primary.

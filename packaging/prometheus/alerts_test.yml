@@ -14,6 +14,20 @@ tests:
           - exp_labels: {severity: critical, log: stream-1}
             exp_annotations: {summary: stream-1 would not survive another crash}
 
+  - name: a rebuild of etcd that finishes is quiet, and one that waits is loud
+    interval: 15s
+    input_series:
+      - {series: 'weir_etcd_rebuilding{instance="a1"}', values: 0 1 0x6 1x8}
+      - {series: 'weir_etcd_rebuilding{instance="a2"}', values: 0x16}
+    alert_rule_test:
+      - {eval_time: 90s, alertname: WeirEtcdRebuildIsWaiting, exp_alerts: []}
+      - {eval_time: 135s, alertname: WeirEtcdRebuildIsWaiting, exp_alerts: []}
+      - eval_time: 4m
+        alertname: WeirEtcdRebuildIsWaiting
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "etcd has lost writes, and no log can fail over until it has been rebuilt"}
+
   - name: the first session to expire is noticed
     interval: 1m
     input_series:

@@ -149,6 +149,27 @@ TEST_F(EtcdLoss, IsNoticedAlthoughAnUnawareBrokerHasUsedTheLostRevisionsAgain) {
   expect_names_to_be_known();
 }
 
+TEST_F(EtcdLoss, IsNoticedAlthoughTheLastWriterHasForgottenItsWritesAndMadeMore) {
+  begin();
+  pass(2s);
+  etcd().back_up();
+  use_names();  // The stream's primary writes last.
+  std::vector<Host*> others = cluster->hosts_other_than(etcd().host());
+  std::erase(others, &primary().host());
+  cluster->cut(others, {&etcd().host(), &primary().host()});
+  primary().crash();
+  primary().drive().damage(Damage::emptied);
+  etcd().restore();
+  primary().start();
+  pass(1s);
+  App& app = app_near("a1");
+  for (int n = 0; n < 20; ++n) app.publisher(fmt::format("other{}", n));
+  until([&] { return etcd().keys().contains("publishers/other19"); }, "the forgetful broker to write");
+
+  release_all();
+  expect_names_to_be_known();
+}
+
 TEST_F(EtcdLoss, ANameIsNotGivenOutOnAnAnswerFromBeforeTheLoss) {
   begin();
   pass(2s);
@@ -201,6 +222,30 @@ TEST_F(EtcdLoss, ARebuildWaitsForADeadBrokerUntilAnOperatorGivesItUp) {
   command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
   until_rebuilt();
   expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, JustAfterABrokerWasGivenUpLeavesARosterThatCanStillBeChanged) {
+  begin();
+  etcd().lose_data();
+  kill_for_good(primary());
+  pass(10s);
+  // One broker retires the dead one, and is kept from completing the rebuild.
+  std::vector<Host*> others = cluster->hosts_other_than(etcd().host());
+  std::erase(others, &edge().host());
+  cluster->cut(others, {&etcd().host()});
+  const auto roster = [&] { return etcd().keys().at("generation-1/roster").revision; };
+  const auto before = roster();
+  command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  until([&] { return roster() != before; }, "the retirement");
+  etcd().waylay_swaps(edge().host());
+  until([&] { return etcd().waylaid() > 0; });
+
+  etcd().stop_waylaying();
+  etcd().lose_data();
+  release_all();
+  until_rebuilt();
+  command(edge(), R"({"op":"drain","broker":"a2","state":"draining"})");
+  until([&] { return cluster->census().roles_of("a2") == 0; }, "the drain");
 }
 
 TEST_F(EtcdLoss, ABrokerThatWasGivenUpWhileItWasOnlyCutOffStartsAgain) {

@@ -18,8 +18,7 @@ void Etcd::Client::get(std::string key, WriteId required, Done done) {
 
 void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) {
   ++etcd_.requests_;
-  const std::uint64_t writer = std::hash<std::string>{}(process_.host().name);
-  const auto operation = [=, &etcd = etcd_] {
+  const auto operation = [=, &etcd = etcd_, writer = writer_] {
     if (!etcd.has(required)) return kLacksRequired;
     // As in the real client, a swap leaves its writer's record even if it fails.
     Contents& contents = etcd.contents_;

@@ -52,7 +52,7 @@ class Etcd {
 
   class Client : public Store {
    public:
-    Client(Etcd& etcd, Process& process) : etcd_(etcd), process_(process) {}
+    Client(Etcd& etcd, Process& process) : etcd_(etcd), process_(process), writer_(++etcd.writers_made_) {}
     void get(std::string key, WriteId required, Done done) override;
     void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) override;
     void watch(std::string prefix, Changed changed) override;
@@ -60,6 +60,7 @@ class Etcd {
    private:
     Etcd& etcd_;
     Process& process_;
+    const std::uint64_t writer_;
   };
 
   struct Watch {
@@ -85,6 +86,7 @@ class Etcd {
   Contents contents_, backup_;
   std::uint64_t interruptions_ = 1;  ///< Those that every client counts.
   std::map<const Process*, std::uint64_t> failures_;
+  std::uint64_t writers_made_ = 0;
   std::deque<Client> clients_;
   std::deque<Watch> watches_;
   const Host* waylaid_host_ = nullptr;

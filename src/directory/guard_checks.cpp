@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "cluster/placements.h"
 #include "directory/guard.h"
+#include "directory/routine_interval.h"
 
 namespace weir::directory {
 namespace {
@@ -73,8 +74,12 @@ void Guard::keep_checking() {
   if (!has_just_finished && context_.now < next_root_check_) return;
   last_finished_poll_ = std::max(last_finished_poll_, finished_poll);
 
-  const bool is_waiting = state_ == State::starting || is_polling();
-  next_root_check_ = context_.now + (is_waiting ? context_.settings.heartbeat : kBetweenRootChecks);
+  const Duration heartbeat = context_.settings.heartbeat;
+  // If nothing waits but for this read, it is soon tried again.
+  if (state_ == State::starting || finished_poll != 0)
+    next_root_check_ = context_.now + heartbeat;
+  else
+    next_root_check_ = context_.now + routine_interval(context_.roster, is_polling() ? heartbeat : kBetweenRootChecks);
   // The read requires the newest write that this broker knows of. After a poll, that includes what its peers knew.
   store_.get(Root::kKey, required(), expect_root({local_.header().has_cluster, finished_poll}));
   if (is_polling() && !finished_poll && poll_.is_overdue()) read_stream_holders();

@@ -2,8 +2,9 @@
 
 namespace weir::directory {
 namespace {
-constexpr std::size_t kSampleSize = 9;
-}
+/// It is even, so that each of two equal sites is exactly half of it.
+constexpr std::size_t kSampleSize = 10;
+}  // namespace
 
 std::vector<BrokerId> sample_of_brokers(const Roster& roster, BrokerId self) {
   std::vector<BrokerId> ring;

@@ -7,7 +7,7 @@
 
 namespace weir::directory {
 
-/// Up to nine brokers, `self` first, spread evenly over the sites. Retired brokers are left out.
+/// Up to ten brokers, `self` first, spread evenly over the sites. Retired brokers are left out.
 std::vector<BrokerId> sample_of_brokers(const Roster& roster, BrokerId self);
 
 /// Finds out what the rest of the cluster knows of etcd, by getting a fresh reply from enough other brokers.

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "directory/routine_interval.h"
 
 namespace weir::directory {
 namespace {
@@ -21,7 +22,8 @@ void Rebuild::work() {
     write_entry(std::move(attempt.unwritten.front()));
   // Each look at the root leads to one further step, so a step that fails is simply tried again by the next look.
   if (attempt.in_flight > 0) return;
-  next_look_ = context_.now + context_.settings.heartbeat;
+  const Duration heartbeat = context_.settings.heartbeat;
+  next_look_ = context_.now + (attempt.is_done ? routine_interval(context_.roster, heartbeat) : heartbeat);
   get(Root::kKey, [this](const Store::Answer& answer) { on_root(answer.value); });
 }
 
@@ -100,7 +102,7 @@ void Rebuild::on_roster(const Store::Value& stored, Store::Revision root_revisio
   auto roster = decoded<Roster>(value.bytes);
   if (!roster) return;  // This broker's disk is empty, and no other broker has got this far.
   if (attempt_->is_done)
-    wait_for_others(std::move(*roster), stored.revision, root_revision);
+    wait_for_others(std::move(*roster), stored, root_revision);
   else
     finish_own_part();
   owner_.on_roster(value);
@@ -122,7 +124,7 @@ void Rebuild::finish_own_part() {
 }
 
 /// The "done" keys that count here were read before this roster was. So no broker can still add a member to it.
-void Rebuild::wait_for_others(Roster roster, Store::Revision roster_revision, Store::Revision root_revision) {
+void Rebuild::wait_for_others(Roster roster, const Store::Value& stored, Store::Revision root_revision) {
   Attempt& attempt = *attempt_;
   attempt.waiting_for.clear();
   for (const Member& member : roster.members)
@@ -137,7 +139,9 @@ void Rebuild::wait_for_others(Roster roster, Store::Revision roster_revision, St
   if (std::ranges::all_of(attempt.waiting_for, is_given_up)) {
     for (Member& member : roster.members)
       if (std::ranges::count(attempt.waiting_for, member.name)) member.draining = member.retired = true;
-    return swap(prefix_of(attempt.generation) + Roster::kKey, roster_revision, stored_as_new(encoded(roster)),
+    // Its revision stays in the old generation. If etcd loses this too, the brokers put it back like any other value.
+    const Directory::Value next{encoded(roster), value_from(attempt.generation, stored).revision + 1};
+    return swap(prefix_of(attempt.generation) + Roster::kKey, stored.revision, stored_as_restored(next),
                 [](const Store::Answer&) {});
   }
   for (const std::string& name : attempt.waiting_for) {

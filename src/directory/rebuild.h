@@ -76,7 +76,7 @@ class Rebuild {
   void write_entry(Entries::value_type entry);
   void on_roster(const Store::Value& stored, Store::Revision root_revision);
   void finish_own_part();
-  void wait_for_others(Roster roster, Store::Revision roster_revision, Store::Revision root_revision);
+  void wait_for_others(Roster roster, const Store::Value& stored, Store::Revision root_revision);
 
   Context& context_;
   Store& store_;

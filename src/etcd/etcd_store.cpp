@@ -11,7 +11,7 @@ EtcdStore::EtcdStore(Options options)
       transactions_(http_, members_, {options_.prefix, options_.writer},
                     std::bind_front(&EtcdStore::on_finished, this)),
       name_transactions_(http_, members_, {options_.prefix, options_.writer},
-                    std::bind_front(&EtcdStore::on_finished, this)) {
+                         std::bind_front(&EtcdStore::on_finished, this)) {
   http_.run([this] { members_.keep_checking(); });
 }
 

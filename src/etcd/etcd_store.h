@@ -18,7 +18,8 @@ class EtcdStore final : public Store {
     std::function<void(std::function<void()>)> post;
     Members::Notice notice;  ///< Also called from another thread.
     tls::Context tls;
-    std::uint64_t writer = 0;  ///< Tells this broker's writes from those of others.
+    /// Tells these writes from all others, also from those that the same broker made before it last started.
+    std::uint64_t writer = 0;
   };
 
   explicit EtcdStore(Options options);

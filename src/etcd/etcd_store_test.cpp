@@ -121,7 +121,8 @@ TEST_F(EtcdStoreTest, APlacementDoesNotWaitForACrowdOfNames) {
   start(1);
   int names_answered = 0;
   for (int n = 0; n < kNames; ++n)
-    store->swap(fmt::format("{}sessions/{}", n % 2 ? "" : "generation-12/", n), 0, "x", {}, [&](const Answer&) { ++names_answered; });
+    store->swap(fmt::format("{}sessions/{}", n % 2 ? "" : "generation-12/", n), 0, "x", {},
+                [&](const Answer&) { ++names_answered; });
   swap("streams/0", 0, "a1");
   EXPECT_LT(names_answered, kNames / 4);
 }

@@ -1,7 +1,6 @@
 #include "server/serve.h"
 
 #include <fmt/core.h>
-#include <xxhash.h>
 
 #include <csignal>
 #include <random>
@@ -65,13 +64,17 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
           .tls = std::move(tls)};
 }
 
+std::uint64_t random_number() {
+  std::random_device random;
+  return std::uint64_t{random()} << 32 | random();
+}
+
 BrokerOptions broker_options(const Config& config, const EventLoop& loop, const gateway::Figures& stomp,
                              directory::Shell shell) {
-  std::random_device random;
   return {.self = config.place.member(),
           .founders = config.founders,
           .settings = config.tuning,
-          .seed = std::uint64_t{random()} << 32 | random(),
+          .seed = random_number(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(stomp)),
@@ -96,7 +99,7 @@ class Shell final : public Protocol {
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source, std::bind_front(&EventLoop::post, &loop_),
-                os::log, network.tls.as_caller, XXH3_64bits(config.place.name.data(), config.place.name.size())}),
+                os::log, network.tls.as_caller, random_number()}),
         broker_(broker_options(config, loop_, stomp_figures_, shell_for_directory(config, cluster)), loop_.network(),
                 disk_, store_, Instant::clock::now()),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
