@@ -83,6 +83,55 @@ void Nemesis::reset_links_between_brokers() {
       cluster_.fabric().reset(*socket);
 }
 
+void Nemesis::break_one_link() {
+  Fabric& fabric = cluster_.fabric();
+  std::vector<std::pair<Host*, Host*>> pairs;
+  const std::vector<Socket*> sockets = fabric.open_sockets();
+  for (Machine* one : cluster_.machines())
+    for (Machine* other : cluster_.machines()) {
+      const bool is_in_use = std::ranges::any_of(sockets, [&](const Socket* socket) {
+        return socket->host == &one->host() && socket->peer->host == &other->host();
+      });
+      if (one != other) pairs.insert(pairs.end(), is_in_use ? 10 : 1, {&one->host(), &other->host()});
+    }
+  const auto [one, other] = random_.pick(pairs);
+  if (random_.percent(70)) {
+    undos_.push_back(cut({one}, {other}));
+    return;
+  }
+  const bool both_ways = random_.percent(60);
+  world_.note("nemesis", "refuses calls {} {}-> {}", one->name, both_ways ? "<" : "", other->name);
+  fabric.refuse(*one, *other);
+  if (both_ways) fabric.refuse(*other, *one);
+  undos_.push_back([&fabric] { fabric.stop_refusing(); });
+}
+
+void Nemesis::lengthen_paths() {
+  Fabric& fabric = cluster_.fabric();
+  Host &chosen = victim().host(), &etcd = cluster_.etcd().host();
+  std::vector<Host*> far;
+  if (const auto draw = random_.below(100); draw < 50) {
+    for (Host& host : fabric.hosts())
+      if (host.site == chosen.site && &host != &etcd) far.push_back(&host);
+  } else if (draw < 70) {
+    far.push_back(&chosen);
+  } else if (draw < 90) {
+    for (const Workload::Seat& each : workload_.seats()) far.push_back(each.host);
+  } else {
+    far.push_back(&etcd);
+  }
+  const Duration round_trip = random_.one_of({250ms, 500ms, 1000ms});
+  world_.note("nemesis", "moves {} and {} others {} ms away", far[0]->name, far.size() - 1, round_trip / 1ms);
+  for (Host* host : far) host->distance = round_trip / 2;
+  // Making a connection takes several round trips, so it is harder than keeping one.
+  const unsigned share = random_.one_of({0, 100, 100});
+  for (Socket* socket : fabric.open_sockets())
+    if (socket->host->distance > socket->peer->host->distance && random_.percent(share)) fabric.reset(*socket);
+  undos_.push_back([far] {
+    for (Host* host : far) host->distance = {};
+  });
+}
+
 void Nemesis::heal() {
   world_.note("nemesis", "HEALS ALL");
   for (Undo& undo : undos_)

@@ -30,7 +30,7 @@ Settings draw_settings(Random& random) {
 
   settings.acknowledge_before_flush = random.percent(5);
   settings.summary_policy = random.one_of({"merged", "merged", "exact", "flood"});
-  settings.relay_fanout = random.one_of({2, 3, 40});
+  settings.relay_fanout = random.one_of({0, 2, 2, 3, 3, 40, 40});
 
   const auto shrink = [&](std::uint64_t& bytes, std::int64_t least) {
     if (random.percent(70)) bytes = random.scaled(least, 64 * least);
@@ -61,6 +61,8 @@ ClusterPlan draw_plan(Random& random) {
   plan.flush_time = random.scaled(200us, 10ms);
   // Taken from a draw that is made anyway, so that the other seeds keep their stories.
   if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 2;
+  plan.network.handshakes = random.one_of({0, 1});
+  plan.network.dial_timeout = random.one_of({1s, 120s});
   return plan;
 }
 

@@ -34,6 +34,8 @@ class Run {
       if (rounds == 1 && random_.percent(50)) workload_.set_running(false);
       nemesis_.heal();
     }
+    // Summaries must drain and logs be trimmed in spite of a broken link, too.
+    if (random_.percent(10) && cluster_.machines().size() >= 3 && recover()) broken_link();
     if (!stuck_ && recover()) finish();
 
     History& history = cluster_.history();
@@ -50,6 +52,8 @@ class Run {
     for (Machine* machine : cluster_.machines())
       if (random_.percent(40)) machine->drive().back_up();
     const bool spare_broker = cluster_.machines().size() >= 3;
+    if (random_.percent(8) && spare_broker) return broken_link();
+    if (random_.percent(6)) return long_path();
     const auto draw = random_.below(100);
     if (draw < 20) return begin("damaged_disk"), damage_disk();
     if (draw < 30 && spare_broker) return begin("dead_for_good"), kill_for_good();
@@ -112,6 +116,21 @@ class Run {
     expect_progress("with one broker silent");
     paused ? machine.process().resume() : cluster_.mend({&machine.host()}, others);
     world_.run_for(random_.scaled(1ms, silence_));
+  }
+
+  /// While one link stays broken, clients are answered and every log comes to have two copies that can talk.
+  void broken_link() {
+    begin("broken_link");
+    nemesis_.break_one_link();
+    expect_progress("with one link broken");
+    recover();
+  }
+
+  void long_path() {
+    begin("long_path");
+    nemesis_.lengthen_paths();
+    expect_progress("with a long path");
+    recover();
   }
 
   void etcd_outage() {

@@ -7,7 +7,7 @@ namespace weir::sim {
 using Packet = Socket::Packet;
 
 Duration Fabric::latency(const Host& from, const Host& to) {
-  return (from.site == to.site ? conditions_.in_site : conditions_.between_sites) +
+  return (from.site == to.site ? conditions_.in_site : conditions_.between_sites) + distance(from, to) +
          world_.random().between(0ns, conditions_.jitter + from.lag + to.lag);
 }
 
@@ -18,7 +18,14 @@ void Fabric::mend(const Host& from, const Host& to) {
   retransmit();
 }
 
+void Fabric::refuse(const Host& from, const Host& to) {
+  refusals_.insert({&from, &to});
+  for (Socket* socket : open_sockets())
+    if (socket->host == &from && socket->peer->host == &to) reset(*socket);
+}
+
 void Fabric::mend_all() {
+  stop_refusing();
   cuts_.clear();
   retransmit();
 }
@@ -64,8 +71,9 @@ Socket& Fabric::dial(Process& caller, std::string_view address) {
   far.host = listener == listeners_.end() ? near.host : listener->second.host;
   near.address = far.address = address;
   near.peer = &far, far.peer = &near;
+  near.handshakes_left = conditions_.handshakes;
   send(near, Packet::open);
-  world_.after(conditions_.dial_timeout, [&near] {
+  world_.after(conditions_.dial_timeout + 2 * distance(*near.host, *far.host), [&near] {
     if (near.connected || !near.owner) return;
     near.peer_closed = true;
     near.owner->wake();
@@ -74,12 +82,14 @@ Socket& Fabric::dial(Process& caller, std::string_view address) {
 }
 
 void Fabric::transmit(Socket& socket) {
-  if (!socket.connected || socket.close_sent) return;
+  if (!socket.connected || socket.handshakes_left > 0 || socket.close_sent) return;
   // A frame longer than the window must still get through, as it does when a real reader buffers it.
   const bool reader_starved =
       socket.peer->inbound.empty() && socket.peer->owner && socket.peer->owner->awaits_more(*socket.peer);
-  const std::size_t used = reader_starved ? 0 : std::min(socket.peer->window_used, conditions_.window_bytes);
-  Bytes bytes = socket.unsent.view().substr(0, conditions_.window_bytes - used);
+  // TCP widens its window to suit a long path.
+  const std::size_t window = conditions_.window_bytes * (1 + distance(*socket.host, *socket.peer->host) / 20ms);
+  const std::size_t used = reader_starved ? 0 : std::min(socket.peer->window_used, window);
+  Bytes bytes = socket.unsent.view().substr(0, window - used);
   if (bytes.empty()) return;
   const std::size_t first_part = world_.random().percent(10) ? world_.random().below(bytes.size()) : 0;
   if (first_part) send(socket, Packet::data, bytes.substr(0, first_part));
@@ -133,6 +143,7 @@ void Fabric::arrive(Socket& socket) {
       close(socket);  // Nobody is there, and the host says so.
       continue;
     }
+    if (packet.kind == Packet::handshake) shake_hands(socket);
     socket.received.append(packet.bytes);
     socket.peer_closed |= packet.kind == Packet::close;
     socket.owner->wake();
@@ -142,11 +153,22 @@ void Fabric::arrive(Socket& socket) {
 // An `open` is the request to connect at the far end, and its acceptance at the near one.
 void Fabric::accept(Socket& socket) {
   socket.connected = true;
-  if (socket.peer->connected) return;
+  if (socket.peer->connected) {
+    if (socket.handshakes_left > 0 && !socket.close_sent) send(socket, Packet::handshake);
+    return;
+  }
+  if (refusals_.contains({socket.peer->host, socket.host})) return;
   const auto listener = listeners_.find(socket.address);
   if (listener == listeners_.end() || !listener->second.process) return;
   listener->second.process->accept(socket);
   send(socket, Packet::open);
+}
+
+// The called end answers each `handshake`, and the calling end counts the answers.
+void Fabric::shake_hands(Socket& socket) {
+  const bool is_caller = socket.handshakes_left > 0;
+  if (is_caller && --socket.handshakes_left == 0) return;
+  if (!socket.close_sent) send(socket, Packet::handshake);
 }
 
 }  // namespace weir::sim

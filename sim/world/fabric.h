@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "base/ids.h"
 #include "sim/world/world.h"
@@ -16,12 +17,14 @@ struct Host {
   std::uint32_t site = 0;
   bool powered = true;  ///< Without power it answers nothing, not even with a reset.
   Duration lag{};       ///< Up to this much is added to whatever it sends or is sent.
+  /// How far it is from the rest, one way. Two hosts at the same distance are near each other.
+  Duration distance{};
 };
 
 /// One end of a TCP connection.
 struct Socket {
   struct Packet {
-    enum Kind { open, data, close } kind;
+    enum Kind { open, handshake, data, close } kind;
     Duration arrival;
     std::string bytes;
   };
@@ -36,6 +39,7 @@ struct Socket {
   std::deque<Packet> inbound;  ///< On their way here, or stuck behind a cut.
   Buffer received;
   std::size_t window_used = 0;  ///< By inbound and received.
+  int handshakes_left = 0;      ///< At the calling end: round trips still to make before data may be sent.
   bool connected = false, input_paused = false, peer_closed = false, close_sent = false, stuck = false;
 };
 
@@ -45,7 +49,8 @@ class Fabric {
   struct Conditions {
     Duration in_site = 100us, between_sites = 5ms;  ///< One way.
     Duration jitter = 100us;
-    Duration dial_timeout = 1s;
+    Duration dial_timeout = 1s;  ///< On top of the round trip.
+    int handshakes = 0;          ///< Round trips between connecting and the first data. TLS takes one.
     std::size_t window_bytes = 64 << 10;
   };
 
@@ -55,12 +60,17 @@ class Fabric {
   Host& add_host(std::string name, std::uint32_t site) { return hosts_.emplace_back(Host{std::move(name), site}); }
   std::deque<Host>& hosts() { return hosts_; }
   Duration latency(const Host& from, const Host& to);
+  /// The part of the latency that comes from the hosts' distances.
+  static Duration distance(const Host& from, const Host& to) { return abs(from.distance - to.distance); }
 
   // ---- Faults ----
 
   /// Stops what `from` sends to `to`, until mended as many times as cut.
   void cut(const Host& from, const Host& to) { ++cuts_[{&from, &to}]; }
   void mend(const Host& from, const Host& to);
+  /// Resets the connections between the two, and refuses every call that `from` makes to `to`, as a firewall might.
+  void refuse(const Host& from, const Host& to);
+  void stop_refusing() { refusals_.clear(); }
   void mend_all();
   void set_power(Host& host, bool on);
   bool passes(const Host& from, const Host& to) const { return to.powered && !cuts_.contains({&from, &to}); }
@@ -91,6 +101,7 @@ class Fabric {
   void send(Socket& from, Socket::Packet::Kind kind, Bytes bytes = {});
   void arrive(Socket& socket);
   void accept(Socket& socket);
+  void shake_hands(Socket& socket);
   void retransmit();
 
   World& world_;
@@ -99,6 +110,7 @@ class Fabric {
   std::deque<Socket> sockets_;  ///< Kept for the whole run, so that nothing dangles.
   std::vector<Socket*> stuck_;
   std::map<std::pair<const Host*, const Host*>, int> cuts_;
+  std::set<std::pair<const Host*, const Host*>> refusals_;
   std::map<std::string, Listener, std::less<>> listeners_;
 };
 
