@@ -134,6 +134,11 @@ std::size_t Process::partial_bytes(ConnectionId connection) const {
   return socket ? socket->received.size() : 0;
 }
 
+Duration Process::round_trip(ConnectionId connection) const {
+  const Socket* socket = find(connection);
+  return socket && socket->connected ? 2 * Fabric::distance(*socket->host, *socket->peer->host) : Duration{};
+}
+
 void Process::pause_input(ConnectionId connection, bool paused) {
   Socket* socket = find(connection);
   if (socket && std::exchange(socket->input_paused, paused) && !paused) wake();

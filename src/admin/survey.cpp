@@ -54,7 +54,8 @@ void Observer::ask_for_roster() {
     for (const BrokerHealth& broker : roster_.brokers) options.servers.push_back(broker.client);
     any_.emplace(loop_, std::move(options));
   }
-  any_->ask(R"({"op":"roster"})", timeout_, [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
+  // It gets twice as long, because the broker must in turn ask etcd, which may be far away.
+  any_->ask(R"({"op":"roster"})", 2 * timeout_, [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
 }
 
 Error Observer::take_roster() {

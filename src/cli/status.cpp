@@ -47,7 +47,8 @@ void print_for_people(const admin::Health& health) {
 const Registration status("status", "Exit 0 if every broker is up and every log has two copies", [](Command& command) {
   auto& flags = command.state<StatusFlags>();
   flags.declare(command);
-  command.option("--timeout", flags.timeout_s, "Seconds that each broker has to answer").range(0.01, 3600);
+  command.option("--timeout", flags.timeout_s, "Seconds that each broker has to answer, beyond the time on the way")
+      .range(0.01, 3600);
   command.examples(R"(weir status
 weir status --server 10.0.0.1:7400 --json | jq '.brokers[].report.counters'
 until weir status > /dev/null; do sleep 1; done    # then the next broker may be restarted)");

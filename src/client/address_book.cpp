@@ -5,8 +5,6 @@
 namespace weir::client {
 
 constexpr std::size_t kMaxLearned = 16;
-constexpr Duration kFirstDialTimeout = 500ms;
-constexpr int kMaxTimeoutDoublings = 4;
 constexpr int kMaxCountedFailures = 10;
 
 AddressBook::AddressBook(const std::vector<std::string>& given) {
@@ -32,21 +30,15 @@ void AddressBook::learn(std::string_view address) {
 
 void AddressBook::note_success(std::string_view address) {
   const std::size_t index = index_of(address);
-  if (index < entries_.size()) entries_[index].failures = entries_[index].timeouts = 0;
+  if (index < entries_.size()) entries_[index].failures = 0;
 }
 
-void AddressBook::note_failure(std::string_view address, bool timed_out, Instant now) {
+void AddressBook::note_failure(std::string_view address, Instant now) {
   const std::size_t index = index_of(address);
   if (index == entries_.size()) return;
   Entry& entry = entries_[index];
   entry.failures = std::min(entry.failures + 1, kMaxCountedFailures);
-  entry.timeouts = std::min(entry.timeouts + timed_out, kMaxTimeoutDoublings);
   entry.failed_at = now;
-}
-
-Duration AddressBook::dial_timeout(std::string_view address) const {
-  const std::size_t index = index_of(address);
-  return kFirstDialTimeout * (1 << (index < entries_.size() ? entries_[index].timeouts : 0));
 }
 
 bool AddressBook::failed_last_time(std::string_view address) const {

@@ -18,10 +18,8 @@ class AddressBook {
 
   void learn(std::string_view address);
   void note_success(std::string_view address);
-  void note_failure(std::string_view address, bool timed_out, Instant now);
+  void note_failure(std::string_view address, Instant now);
 
-  /// Grows with each time-out, so that a broker which is merely swamped is reached in the end.
-  Duration dial_timeout(std::string_view address) const;
   bool failed_last_time(std::string_view address) const;
   bool all_failed_last_time() const;
 
@@ -36,7 +34,7 @@ class AddressBook {
  private:
   struct Entry {
     std::string address;
-    std::uint8_t failures = 0, timeouts = 0;
+    std::uint8_t failures = 0;
     Instant failed_at;
 
     bool doubtful(Instant now) const { return failures > 0 && now < failed_at + failures * 1s; }

@@ -158,7 +158,7 @@ bool Core::Parts::handle(Link& link, const wire::Ended& ended) {
 
 void Core::Parts::lose(Link& link, const Error& verdict, bool timed_out) {
   const std::unique_ptr<Link> lost = links.remove(link);
-  book.note_failure(link.address, timed_out && !link.welcomed, now);
+  book.note_failure(link.address, now);
   questions.on_link_lost(link, verdict, timed_out);
   const std::map<wire::Channel, Channel*> orphans(link.channels.begin(), link.channels.end());
   for (const auto& [number, channel] : orphans) {
@@ -259,6 +259,7 @@ Instant Core::end_turn() {
   while (Link* link = parts.links.find_silent(now)) {
     parts.lose(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"}, /*timed_out=*/true);
   }
+  while (Link* link = parts.links.find_overdue(now)) parts.finder.on_overdue(*link);
   if (std::exchange(parts.announced, parts.received) != parts.received) {
     parts.on_checkpoint ? parts.on_checkpoint(parts.received) : confirm(parts.received);
   }

@@ -164,6 +164,11 @@ std::size_t Driver::backlog(ConnectionId id) const {
   return connection ? connection->output.size() : 0;
 }
 
+Duration Driver::round_trip(ConnectionId id) const {
+  const Connection* connection = find(id);
+  return connection ? connection->socket.round_trip() : Duration{};
+}
+
 void Driver::pause_input(ConnectionId id, bool paused) {
   if (Connection* connection = find(id)) connection->paused = paused;
 }

@@ -53,6 +53,17 @@ void Finder::on_welcome(Link& link) {
   for (const auto& [number, channel] : link.channels) schedule(*channel, now_ + patience(channel->search));
 }
 
+void Finder::on_overdue(Link& link) {
+  const std::map<wire::Channel, Channel*> waiting(link.channels.begin(), link.channels.end());
+  for (const auto& [number, channel] : waiting) {
+    const Search& search = channel->search;
+    if (search.open()) continue;
+    // Once a name is placed its search does not wait for this, but goes on at its own pace.
+    if (!placed(search)) schedule(*channel, now_);
+    report_loss(*channel, link, "no answer yet");
+  }
+}
+
 void Finder::on_opened(Channel& channel, Link& link, const wire::Opened& opened) {
   Search& search = channel.search;
   std::erase_if(search.pending, [&](const Attempt& attempt) { return attempt.link == &link; });

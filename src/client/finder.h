@@ -25,6 +25,7 @@ class Finder {
   void expect_answers(Channel& channel);
 
   void on_welcome(Link& link);
+  void on_overdue(Link& link);
   void on_opened(Channel& channel, Link& link, const wire::Opened& opened);
   void on_redirect(Channel& channel, Link& link, const wire::Redirect& redirect);
   /// The channel's number on this link is no more: the link is gone, or the broker has ended the channel.

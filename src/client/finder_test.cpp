@@ -196,13 +196,33 @@ TEST_F(Finding, AConnectionEndedForGoodTakesItsChannelsWithIt) {
   EXPECT_EQ(told(), Lines{"ended unauthenticated with 0 unanswered"});
 }
 
-TEST(Dialling, WaitsLongerEachTime) {
+TEST(Dialling, WaitsForABrokerThatIsSwampedOrFarAndThenDialsAgain) {
   Stage stage({.servers = {"a"}});
   stage.core.open_session({.name = "s"});
-  stage.pass(1400ms);
+  stage.pass(7900ms);
+  EXPECT_EQ(stage.dials("a"), 1u);
+  EXPECT_TRUE(stage.connected("a"));
+  stage.pass(1500ms);
   EXPECT_EQ(stage.dials("a"), 2u);
-  stage.pass(2s);
-  EXPECT_EQ(stage.dials("a"), 3u);
+}
+
+TEST_F(Finding, OpensAtAFarBrokerThoughItHasAskedAnotherMeanwhile) {
+  session();
+  stage.pass(3s);
+  stage.say("a", welcome("a"), wire::Opened{1, kLog});
+  EXPECT_EQ(stage.heard("b"), (Lines{"open 1 s", "close 1"}));
+  deliver("a", "p", 1, {{1, {1}}});
+  EXPECT_EQ(told(), Lines{"s gets p:1 for 1"});
+}
+
+TEST_F(Finding, AllowsAFarBrokerTwoRoundTripsOfSilence) {
+  stage.round_trip_to_all = 1s;
+  session();
+  open_at_a();
+  stage.pass(2300ms);
+  EXPECT_TRUE(stage.connected("a"));
+  stage.pass(100ms);
+  EXPECT_FALSE(stage.connected("a"));
 }
 
 class Asking : public CoreFixture {
@@ -229,6 +249,27 @@ TEST_F(Asking, NeverLetsANeighbourAnswerInstead) {
   stage.hang_up("a");
   stage.hang_up("b");
   EXPECT_EQ(replies, Lines{"b: cannot connect"});
+}
+
+TEST_F(Asking, AsksOnlyTheFirstOfSeveralSlowServersToAnswer) {
+  ask();
+  stage.pass(1s);
+  EXPECT_TRUE(stage.connected("b"));
+  stage.say("a", welcome("a"));
+  stage.say("b", welcome("b"));
+  EXPECT_EQ(stage.heard("a"), Lines{"ask 1 {}"});
+  EXPECT_EQ(stage.heard("b"), Lines{});
+}
+
+TEST_F(Asking, DoesNotCountTheTimeOnTheWayToAFarServer) {
+  stage.round_trip_to_all = 1s;
+  ask();
+  stage.pass(3s);
+  stage.say("a", welcome("a"));
+  pass(3950ms, {"a"});
+  EXPECT_EQ(replies, Lines{});
+  pass(50ms, {"a"});
+  EXPECT_EQ(replies, Lines{"no reply in time"});
 }
 
 TEST_F(Asking, TimesOut) {

@@ -4,6 +4,8 @@ namespace weir::client {
 
 /// Longer than the pauses of a search, which keeps asking the same broker.
 constexpr Duration kLinger = 1s;
+/// A broker that has not said Welcome is overdue after the first of these, and is given up after the second.
+constexpr Duration kPromptWelcome = 500ms, kLatestWelcome = 8 * kLongestRoundTrip;
 constexpr Duration kLeastSilence = 10ms;
 constexpr std::size_t kMostWaitingBytes = 16 << 10;
 
@@ -14,7 +16,8 @@ Link& Links::to(const std::string& address, Instant now) {
   Link& link = *links_.emplace_back(std::make_unique<Link>());
   link.address = address;
   link.connection = network_.dial(address);
-  link.vigil.restart(now, book_.dial_timeout(address));
+  link.vigil.restart(now, kLatestWelcome);
+  link.overdue_at = now + kPromptWelcome;
   if (paused_) network_.pause_input(link.connection, true);
   send(link, wire::Hello{.credential = credential_});
   return link;
@@ -38,8 +41,11 @@ Buffer& Links::paced_output(Link& link, Pace& pace, Instant now) {
 
 void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
   link.welcomed = true;
+  link.is_overdue = false;
+  link.overdue_at = kNever;
   link.broker = welcome.broker;
-  link.vigil.restart(now, std::max<Duration>(welcome.silence_ms * 1ms, kLeastSilence));
+  const Duration silence = std::max<Duration>(welcome.silence_ms * 1ms, kLeastSilence);
+  link.vigil.restart(now, allowed_silence(silence, round_trip(link)));
   book_.note_success(link.address);
   for (const Bytes neighbour : welcome.neighbours) book_.learn(neighbour);
 }
@@ -50,6 +56,18 @@ std::unique_ptr<Link> Links::remove(Link& link) {
   std::unique_ptr<Link> removed = std::move(*place);
   links_.erase(place);
   return removed;
+}
+
+Link* Links::find_overdue(Instant now) {
+  if (paused_) return nullptr;
+  for (const auto& link : links_) {
+    if (now < link->overdue_at) continue;
+    link->overdue_at = kNever;
+    link->is_overdue = true;
+    book_.note_failure(link->address, now);
+    return link.get();
+  }
+  return nullptr;
 }
 
 Link* Links::find_silent(Instant now) {
@@ -74,7 +92,8 @@ Instant Links::tidy(Instant now) {
     if (now >= close_at) {
       remove(link);
     } else {
-      due = std::min({due, close_at, link.waiting_until, paused_ ? kNever : link.vigil.due()});
+      due =
+          std::min({due, close_at, link.waiting_until, paused_ ? kNever : std::min(link.vigil.due(), link.overdue_at)});
     }
   }
   return due;

@@ -48,6 +48,10 @@ struct Link {
   ConnectionId connection{};
   Vigil vigil;
   bool welcomed = false;
+  /// It has not been welcomed as soon as a near broker would have done it. The broker may be dead, swamped or far away,
+  /// so the call stays open while others are tried too.
+  bool is_overdue = false;
+  Instant overdue_at = kNever;                                  ///< kNever once it is welcomed or overdue.
   Routes sessions;                                              ///< Those of `channels` that get deliveries.
   boost::unordered_flat_map<wire::Channel, Channel*> channels;  ///< Open, or being opened.
   wire::Channel last_channel = 0;
@@ -95,6 +99,9 @@ class Links {
   /// Closes the link, and hands it over so that whatever used it can be told.
   std::unique_ptr<Link> remove(Link& link);
 
+  Duration round_trip(const Link& link) const { return network_.round_trip(link.connection); }
+  /// A link that has just become overdue, if there is one.
+  Link* find_overdue(Instant now);
   /// A link whose broker has been quiet for too long, if there is one.
   Link* find_silent(Instant now);
   /// Writes requests that have waited enough, closes links that have long been unused, and returns when the links next

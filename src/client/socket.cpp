@@ -58,6 +58,13 @@ Socket::~Socket() {
   if (fd_ >= 0) ::close(fd_);
 }
 
+Duration Socket::round_trip() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(fd_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_state != TCP_ESTABLISHED) return {};
+  return std::chrono::microseconds(info.tcpi_rtt);
+}
+
 Socket::Received Socket::receive(Buffer& scratch) {
   constexpr std::size_t kMost = 256 << 10;
   scratch.clear();

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/buffer.h"
+#include "base/time.h"
 #include "tls/stream.h"
 
 namespace weir::client {
@@ -18,6 +19,9 @@ class Socket {
 
   /// Negative if connecting failed at once.
   int fd() const { return fd_; }
+
+  /// As the kernel has measured it. Zero until it is connected.
+  Duration round_trip() const;
 
   struct Received {
     Bytes bytes;

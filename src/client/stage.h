@@ -113,10 +113,12 @@ class Stage final : public Network {
   }
   Buffer& output(ConnectionId id) override { return dialled.at(id).sent; }
   std::size_t backlog(ConnectionId) const override { return 0; }
+  Duration round_trip(ConnectionId) const override { return round_trip_to_all; }
   void pause_input(ConnectionId id, bool paused) override { dialled.at(id).paused = paused; }
   void close(ConnectionId id) override { dialled.at(id).closed = true; }
 
   Instant now{1h}, due = kNever;
+  Duration round_trip_to_all{};
   std::map<ConnectionId, Dialled> dialled;
   Core core;
 

@@ -23,7 +23,7 @@ void Delivery::send(std::size_t member) {
     if (copy == 1 && copy == self->copies_.size()) self->suspect();
   };
   copies_.push_back(http_.send({members_[member], "/v3/kv/txn", request_}, on_response));
-  later(kLate * copies_.size(), [this] { suspect(); });
+  later(kLate * copies_.size() + members_.round_trip(), [this] { suspect(); });
 }
 
 void Delivery::suspect() {
@@ -39,7 +39,9 @@ void Delivery::scout(std::size_t member) {
     const Duration grace = std::min<Duration>(Instant::clock::now() - sent, 100ms);
     self->later(grace, [self, member] { self->send(member); });
   };
-  scouts_[member] = http_.send({members_[member], "/v3/kv/range", range_request("/weir-scout/", 0), 2s}, on_response);
+  const Duration patience = std::max<Duration>(2s, members_.patience());
+  scouts_[member] =
+      http_.send({members_[member], "/v3/kv/range", range_request("/weir-scout/", 0), patience}, on_response);
 }
 
 void Delivery::later(Duration delay, std::function<void()> step) {

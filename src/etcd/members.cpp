@@ -6,13 +6,21 @@ namespace weir::etcd {
 namespace {
 
 constexpr Duration kCheckEvery = 1s;
-constexpr Duration kProbePatience = 800ms;
+constexpr Duration kLeastPatience = 800ms, kMostPatience = 4s;
+/// One each for TCP, TLS and the request, and one to spare.
+constexpr int kRoundTripsToAsk = 4;
 constexpr std::size_t kRoundsBetweenReturns = 5;
 
 }  // namespace
 
 Members::Members(http::Client& http, std::vector<os::Address> addresses, Notice notice, std::function<void()> moved)
     : http_(http), addresses_(std::move(addresses)), notice_(std::move(notice)), moved_(std::move(moved)) {}
+
+Duration Members::patience() const {
+  // When no member has answered in time, all of them may be far away.
+  if (failures_in_a_row_ >= size()) return kMostPatience;
+  return std::clamp(kRoundTripsToAsk * round_trip_, kLeastPatience, kMostPatience);
+}
 
 void Members::keep_checking() {
   check();
@@ -22,15 +30,16 @@ void Members::keep_checking() {
 
 void Members::check() {
   if (std::exchange(checking_, true)) return;
-  probe(current_, [this, checked = current_](bool works) {
+  probe(current_, [this, checked = current_, began = Instant::clock::now()](bool works) {
     checking_ = false;
+    if (works) round_trip_ = Instant::clock::now() - began;
     if (checked == current_) on_checked(works);
   });
 }
 
 void Members::probe(std::size_t index, std::function<void(bool works)> done) {
   // This does not queue behind writes, so a busy member is not taken for a dead one.
-  http_.send({addresses_[index], "/v3/maintenance/status", "{}", kProbePatience},
+  http_.send({addresses_[index], "/v3/maintenance/status", "{}", patience()},
              [done = std::move(done)](int status, std::string_view body) { done(status == 200 && has_leader(body)); });
 }
 

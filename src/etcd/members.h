@@ -20,6 +20,11 @@ class Members {
   const os::Address& operator[](std::size_t index) const { return addresses_[index % size()]; }
   std::size_t current() const { return current_; }
 
+  /// How long the last check that was answered took.
+  Duration round_trip() const { return round_trip_; }
+  /// How long a working member may take over a simple request, on a connection that has yet to be made.
+  Duration patience() const;
+
   /// Starts the regular checks.
   void keep_checking();
   /// Checks the current member without waiting for its turn.
@@ -36,6 +41,7 @@ class Members {
   Notice notice_;
   std::function<void()> moved_;
   std::size_t current_ = 0, failures_in_a_row_ = 0, rounds_ = 0;
+  Duration round_trip_{};
   bool checking_ = false;
 };
 

@@ -89,7 +89,7 @@ void Transactions::deliver(std::vector<Operation> operations) {
 
 void Transactions::finish(Batch& batch, std::vector<Directory::Answer> answers) {
   if (std::exchange(batch.finished, true)) return;
-  const Duration taken = Instant::clock::now() - batch.sent;
+  const Duration taken = Instant::clock::now() - batch.sent - members_.round_trip();
   if (taken < kQuick) batch_limit_ = std::min(batch_limit_ + batch.operations.size(), kMostOperations);
   if (taken > kSlow) batch_limit_ = std::max(batch_limit_ / 2, kLeastBatchLimit);
   for (const Operation& operation : batch.operations) keys_in_flight_.erase(operation.key);

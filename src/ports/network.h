@@ -1,9 +1,21 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/buffer.h"
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace weir {
+
+/// Every default time-out must work across a path this long.
+inline constexpr Duration kLongestRoundTrip = 1s;
+
+/// How long a healthy connection may be quiet, if `silence` is the limit on a short path. TCP may deliver nothing for a
+/// round trip while its window grows, and for two when it has lost a packet. Half of `silence` is left for that anyway.
+inline Duration allowed_silence(Duration silence, Duration round_trip) {
+  return std::max(silence, silence / 2 + 2 * round_trip);
+}
 
 /// Ordered byte streams, as the protocol sees them. No method calls back into the protocol.
 class Network {
@@ -22,6 +34,9 @@ class Network {
 
   /// How much of a frame that is still arriving has come. On a slow link it is the only sign of life for a while.
   virtual std::size_t partial_bytes(ConnectionId) const { return 0; }
+
+  /// As TCP has measured it, which does not depend on how busy the other process is. Zero if it is not known.
+  virtual Duration round_trip(ConnectionId) const { return {}; }
 
   /// Stops or resumes reporting the connection's frames, from the next one on. This is how overload pushes back.
   virtual void pause_input(ConnectionId connection, bool paused) = 0;
