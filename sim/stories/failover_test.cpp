@@ -70,7 +70,9 @@ TEST_F(Failover, ALinkReturnsWithinASecondOrSoHoweverLongTheCut) {
   Subscriber& desk = subscriber();
   acknowledged(desk.subscribe(0, topic_is("red")));
   for (const Duration length : {60'000ms, 60'250ms, 60'500ms, 60'750ms}) {
-    hold(primary().host(), relay().host());
+    // All links between the sites, or a third broker would forward the event meanwhile.
+    for (const char* from : {"a1", "a2", "a3", "a4"})
+      for (const char* to : {"b1", "b2", "b3", "b4", "b5"}) hold(broker(from).host(), broker(to).host());
     const Publication& red = acknowledged(feed.publish({"red"}));
     pass(length);
     const std::size_t had = desk.received().size();

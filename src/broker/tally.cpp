@@ -100,7 +100,7 @@ void Tally::drop_dead_bonds(Node& node) {
 
 Tally::Bond Tally::choose_parent(std::uint32_t tier) {
   const std::uint32_t above = tier == kLeaf ? context_.layout.relay_tiers(context_.self) : tier - 1;
-  if (above == 0) return {peers_.reach(placements_.of(kFirstStream).primary), above};
+  if (above == 0) return {peers_.reach_by_any_path(placements_.of(kFirstStream).primary), above};
   for (const BrokerId relay : context_.layout.relays(context_.self, /*lane=*/0, above))
     if (const Link link = peers_.reach(relay); link || !peers_.is_down(relay)) return {link, above};
   return {};

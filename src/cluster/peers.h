@@ -4,6 +4,8 @@
 #include <map>
 
 #include "cluster/context.h"
+#include "cluster/forwarder.h"
+#include "cluster/round_trip.h"
 #include "ports/network.h"
 #include "wire/frame.h"
 
@@ -21,12 +23,23 @@ struct Link {
 
 /// The links to other brokers: made on demand, one for each pair, watched by heartbeats, and closed when unused.
 /// A broker also has a link to itself, so that no role needs to care where another runs.
+///
+/// A call may take seconds on a long path, yet a dead peer must be known for one within `silence`. So a call that has
+/// gone unanswered for that long marks its peer as down, but stays open while newer calls are made. Of all the
+/// connections between two brokers, the one with the lower id chooses which becomes their link.
+///
+/// A pair may have a second link, a detour, which a third broker forwards while the direct one is broken.
 class Peers {
  public:
   Peers(Context& context, Network& network);
 
-  /// The link to `peer` if it is up. Either way one is kept, or sought, for the next few seconds.
+  /// The direct link to `peer` if it is up. Either way one is kept, or sought, for the next few seconds.
   Link reach(BrokerId peer);
+  /// The same, for callers to whom no other broker would do instead. If the direct link keeps failing this returns a
+  /// detour, and goes on returning it until the direct link is steady again.
+  Link reach_by_any_path(BrokerId peer);
+  /// Keeps a link that is in use from being closed for the next few seconds.
+  void keep(Link link);
   /// Whether the last link, or the last attempt at one, failed. A peer that is being dialled anew is neither.
   bool is_down(BrokerId peer) const;
   /// Whether nothing has been heard from it for `silence`. One that was killed is known to be down long before that.
@@ -35,11 +48,28 @@ class Peers {
   bool is_being_recalled(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].recalled; }
   /// Whether its link has lasted long enough to move roles to it.
   bool is_steady(BrokerId peer) const;
-  bool is_alive(Link link) const { return link && link.connection == slots_[raw(link.peer)].established; }
+  bool is_alive(Link link) const {
+    return link && (link.connection == slots_[raw(link.peer)].established ||
+                    link.connection == detours_[raw(link.peer)].established);
+  }
+  /// The shortest that has been measured on the link.
+  Duration round_trip(Link link) const;
   std::size_t count() const;
   /// Different for every start of a process.
   std::uint64_t incarnation() const { return incarnation_; }
   std::uint64_t incarnation_of(BrokerId peer) const { return slots_[raw(peer)].incarnation; }
+
+  /// A peer that we have wanted for a while, and have no direct link to. It may be dead, or the link may be broken.
+  struct Unreachable {
+    BrokerId peer;
+    bool is_needed;  ///< No other broker would do instead.
+    BrokerId via;    ///< Who forwards the detour, or kNoBroker if there is none.
+  };
+  std::vector<Unreachable> unreachable() const;
+  /// How many other brokers have a direct link to this one.
+  std::size_t linked_peers() const;
+  /// How many have a detour to it.
+  std::size_t detours() const;
 
   /// Says how much our disk has free beyond its reserve. Heartbeats pass that on.
   void set_spare_bytes(std::uint64_t bytes) { note_spare_bytes(slot(context_.self), bytes); }
@@ -59,7 +89,7 @@ class Peers {
   /// For a peer that broke the protocol.
   void cut(Link link, std::string_view why);
 
-  bool owns(ConnectionId connection) const { return connections_.contains(connection); }
+  bool owns(ConnectionId connection) const { return connections_.contains(connection) || forwarder_.owns(connection); }
   void on_accepted(ConnectionId connection);
   /// Returns the link that the frame came on, unless the frame was only about the link itself.
   Link on_frame(ConnectionId connection, Bytes frame);
@@ -75,10 +105,23 @@ class Peers {
  private:
   static constexpr ConnectionId kLoopback{~0ull};
 
+  /// A connection that may yet become the link.
+  struct Call {
+    ConnectionId connection;
+    Instant began;
+  };
+  /// What we know of one path to one peer: the direct one, or the detour.
   struct Slot {
-    ConnectionId established{}, dialling{};
+    ConnectionId established{};
+    ConnectionId dialling{};  ///< Our latest call, until it is overdue. It is among `calls`.
+    std::vector<Call> calls;
+    std::uint64_t links_made = 0;          ///< So far, by this process.
+    std::uint64_t links_made_by_peer = 0;  ///< Before the one that is established.
+    BrokerId via = kNoBroker;              ///< Who forwards the one that is established, if it is a detour.
+    RoundTrip round_trip;
+    Instant troubled_since = kNever;  ///< Its first failure since it was last steady.
     std::uint64_t incarnation = 0;
-    bool down = false, dialled_by_us = false, recalled = false;
+    bool down = false, recalled = false;
     Instant since, heard_at, beat_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
     Duration excused{};  ///< Of the time since it was heard.
     bool given_fresh_start = false;
@@ -87,25 +130,37 @@ class Peers {
     std::size_t partial_bytes = 0;
     int failures = 0;
   };
+  /// Whose a connection is, and so which slot it belongs to.
+  struct Path {
+    BrokerId peer = kNoBroker;  ///< kNoBroker until a caller has said who it is.
+    bool is_detour = false;
+  };
   struct Greeting;
 
   Slot& slot(BrokerId peer);
-  void dial(BrokerId peer, Slot& slot);
-  void greet(ConnectionId connection, BrokerId peer);
-  void on_greeting(ConnectionId connection, const Greeting& greeting);
+  Slot& slot(Path path);
+  Link reach(Path path);
+  BrokerId next_forwarder(BrokerId peer);
+  void dial(Path path);
+  void greet(ConnectionId connection, Path path, BrokerId via);
+  void on_greeting(ConnectionId connection, const Greeting& greeting, Bytes frame);
+  void establish(ConnectionId connection, Path path, const Greeting& greeting);
   void refuse_foreigner(ConnectionId connection, const Greeting& greeting);
   void hear(Slot& slot);
   void note_spare_bytes(Slot& slot, std::uint64_t bytes);
-  void tend(BrokerId peer, Slot& slot);
+  void tend_calls(Path path, Slot& slot);
+  void tend(Path path, Slot& slot);
   void beat(Slot& slot, bool is_answer);
-  void fail(BrokerId peer, ConnectionId connection, std::string_view why);
-  void hang_up(ConnectionId& connection);
+  void fail(ConnectionId connection, std::string_view why);
+  void note_failure(Slot& slot);
+  void hang_up(ConnectionId connection);
 
   Context& context_;
   Network& network_;
   const std::uint64_t incarnation_;
-  std::vector<Slot> slots_;
-  boost::unordered_flat_map<ConnectionId, BrokerId> connections_;  ///< kNoBroker until a caller has said who it is.
+  std::vector<Slot> slots_, detours_;  ///< By peer. The two are always the same size.
+  boost::unordered_flat_map<ConnectionId, Path> connections_;
+  Forwarder forwarder_{context_, network_};
   Buffer loopback_, discarded_;
   std::size_t frames_since_chores_ = 0;  ///< Other than heartbeats.
   Instant next_verdict_ = kNever;  ///< When a peer will have been silent too long. Failover need not wait for chores.

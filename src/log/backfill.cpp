@@ -17,7 +17,7 @@ void Backfill::work(std::initializer_list<BrokerId> holders) {
   for (const BrokerId holder : holders) {
     const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
     const bool just_refused = was_refused_by(holder) && host.context.now - refusal->at < host.context.settings.silence;
-    if (holder == host.context.self || just_refused || !(asked_ = host.peers.reach(holder))) continue;
+    if (holder == host.context.self || just_refused || !(asked_ = host.peers.reach_by_any_path(holder))) continue;
     return host.peers.send(asked_, Fetch{copy_.id(), asked_for_ = chain.start(), chain.trimmed()});
   }
 }

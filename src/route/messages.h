@@ -21,7 +21,7 @@ using StrandSet = std::uint64_t;
 inline constexpr std::uint32_t kMostStrands = 64;
 inline StrandSet strand_of(Stream stream, std::uint32_t strands) { return StrandSet{1} << stream % strands; }
 
-/// How many batches of a replay may be on their way at once.
+/// How many batches of a replay may be on their way at once, unless the child allows more.
 inline constexpr std::uint32_t kReplayWindow = 8;
 
 // ---- From the child ----

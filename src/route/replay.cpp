@@ -2,11 +2,15 @@
 
 #include "route/entries.h"
 
+#include "base/check.h"
+
 namespace weir {
 namespace {
 constexpr std::uint32_t kUnfilteredBatches = 2 * flow::kReplayWindow;
 constexpr std::uint64_t kLogEntriesInShortRange = 64;
 constexpr std::size_t kBytesInAnEntry = 50;
+/// The usual window is enough for a path of up to this length.
+constexpr Duration kRoundTripForEachWindow = 50ms;
 }  // namespace
 
 Description::Description(const Summary& summary) : entries(summary.entries()) {
@@ -41,6 +45,7 @@ bool Replay::is_worth_describing() const {
 }
 
 void Replay::start() {
+  WEIR_CHECK(received_ < until_ && arrived_.empty());
   const bool is_described = is_worth_describing();
   patience_ = 0;
   if (!is_described && parents_ && parents_->tier() > 0) {
@@ -53,6 +58,14 @@ void Replay::start() {
     // A short range is cheaper to take whole than to describe, so a large summary is sent only if the replay goes on.
     is_described ? describe(Description(summary_())) : void(patience_ = summary_ ? kUnfilteredBatches : 0);
   }
+}
+
+/// A replay moves one window in each round trip. If that is less than the stream's own rate, a gap is never closed.
+void Replay::widen_window() {
+  const Settings& settings = board_.context.settings;
+  const std::uint64_t wanted = flow::kReplayWindow * (1 + board_.peers.round_trip(link()) / kRoundTripForEachWindow);
+  const std::uint64_t window = std::min(wanted, settings.link_backlog_bytes / settings.chunk_bytes);
+  for (std::uint64_t credit = flow::kReplayWindow; credit < window; ++credit) send(flow::More{id()});
 }
 
 void Replay::on(const flow::Batch& batch) {
@@ -72,12 +85,16 @@ void Replay::describe(const Description& description) {
 }
 
 std::optional<flow::KeptBatch> Replay::take() {
-  if (received_ < until_ && !is_attached() && arrived_.empty()) start();
-  if (board_.context.chores && is_attached()) board_.peers.reach(link().peer);
+  if (received_ < until_ && !is_attached() && arrived_.empty()) {
+    start();
+    widen_window();
+  }
+  if (board_.context.chores) board_.peers.keep(link());
   if (arrived_.empty()) return std::nullopt;
   board_.context.wake_at(board_.context.now);
   std::optional<flow::KeptBatch> batch = std::move(arrived_.front());
   arrived_.pop_front();
+  WEIR_CHECK(batch->head.to == (arrived_.empty() ? received_ : arrived_.front().head.from));
   if (is_attached()) send(flow::More{id()});
   return batch;
 }

@@ -52,6 +52,7 @@ class Replay : public ChildEnd {
 
  private:
   void start();
+  void widen_window();
   bool is_worth_describing() const;
   void describe(const Description& description);
 

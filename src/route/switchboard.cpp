@@ -2,6 +2,8 @@
 
 #include "route/events.h"
 
+#include "base/check.h"
+
 namespace weir {
 
 void Switchboard::receive(Link from, const flow::Batch& batch) {
@@ -19,7 +21,7 @@ void ChildEnd::on(const flow::Dismiss& dismiss) {
 
 Link ChildEnd::find_primary(flow::Stream stream) {
   const LogId log{stream};
-  const Link link = board_.peers.reach(board_.placements.of(log).primary);
+  const Link link = board_.peers.reach_by_any_path(board_.placements.of(log).primary);
   // The watch may be stuck behind the very fault that we are waiting out.
   if (!link || std::exchange(was_dismissed_, false)) board_.placements.refresh(log);
   return link && may_retry() ? link : Link{};
@@ -32,7 +34,8 @@ void ChildEnd::attach(Link link, std::uint32_t tier, flow::Stream stream, Positi
 void ChildEnd::detach() {
   if (!link_) return;
   send(flow::Detach{id_});
-  board_.ends.erase(id_);
+  const bool was_listed = board_.ends.erase(id_) == 1;
+  WEIR_CHECK(was_listed);
   link_ = {};
 }
 

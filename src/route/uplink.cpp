@@ -4,6 +4,8 @@
 
 #include "route/entries.h"
 
+#include "base/check.h"
+
 namespace weir {
 
 void Uplink::on(const flow::Batch& batch) {
@@ -43,6 +45,7 @@ void Uplink::flush() {
 }
 
 void Uplink::fence(flow::FenceNumber number, std::uint32_t roster_size) {
+  WEIR_CHECK(changes_.empty());  // A fence must follow every change that it stands for.
   send(flow::Fence{id(), number, roster_size});
 }
 
@@ -55,10 +58,11 @@ void Uplink::send_floors(const std::vector<flow::Floor>& floors) {
 
 bool StreamUplink::tend() {
   if (is_attached() && !board_.context.chores) return false;
-  if (is_attached()) board_.peers.reach(link().peer);
+  board_.peers.keep(link());
   const Link primary = find_primary(stream_);
   if (!primary || primary == link()) return false;
-  if (link()) board_.context.notice("primary_changed", board_.context.name_of(primary.peer));
+  if (link() && link().peer != primary.peer)
+    board_.context.notice("primary_changed", board_.context.name_of(primary.peer));
   attach(primary, 0, stream_, taps_[stream_]->cursor(), 0);
   forget_summary();
   describing_.reset();
@@ -115,6 +119,8 @@ void RelayUplink::on(const flow::Batch& batch) {
 }
 
 void RelayUplink::take(flow::StrandSet strands) {
+  WEIR_CHECK(is_ready());  // Or the relay would choose events by part of the summary.
+  WEIR_CHECK(!(strands_ & strands));
   strands_ |= strands;
   send_strands();
 }
@@ -126,6 +132,7 @@ void RelayUplink::hand_on(flow::StrandSet strands) {
 
 void RelayUplink::send_entries(Bytes changes) {
   if (!is_gentle_ && is_ready()) return Uplink::send_entries(changes);
+  WEIR_CHECK(is_unused());  // A fence would overtake these changes.
   unsent_.emplace_back(changes);
   newly_unsent_bytes_ += changes.size();
 }
