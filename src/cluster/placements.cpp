@@ -48,6 +48,7 @@ void Placements::refresh(LogId log) {
     known.next_read = context_.now + known.spacing;
     if (!answer.reached) return void(unanswered_.insert(log));
     known.read_at = began;
+    known.read_took = context_.now - began;
     learn(log, answer.value);
   });
 }

@@ -43,6 +43,8 @@ class Placements {
   void read(LogId log, std::function<void(bool reached)> done);
   /// When the latest successful read began.
   Instant read_at(LogId log) { return known_[log].read_at; }
+  /// How long that read took.
+  Duration read_took(LogId log) { return known_[log].read_took; }
 
   /// Tries to replace the placement of revision `next.revision` with `next`. Call it until of(log) has moved on.
   void propose(LogId log, const Placement& next);
@@ -51,7 +53,7 @@ class Placements {
   struct Known {
     Placement placement;
     Instant read_at, next_read, next_swap;
-    Duration spacing{};
+    Duration spacing{}, read_took{};
     bool reading = false, swapping = false;
   };
 

@@ -73,6 +73,7 @@ void Replica::adopt(const Placement& next) {
   partner_restarted_ = false;
   since_ = context_.now;
   next_invite_ = next_offer_ = {};
+  source_lock_ = {};
 
   if (backup_) std::exchange(backup_, nullptr)->part(placement_);
   if (is_our_proposal && next.primary == self) {
@@ -125,10 +126,12 @@ void Replica::dismiss_recruit() {
 
 /// A proposal cannot be taken back, and restricts us until it is decided. So none is made to a silent directory.
 bool Replica::directory_is_answering() {
-  if (placements_.read_at(id()) >= std::max({since_, enlisted_at_, context_.now - 4 * context_.settings.silence}))
-    return true;
-  placements_.refresh(id());
-  return false;
+  const Instant read_at = placements_.read_at(id());
+  const bool is_since_change = read_at >= std::max(since_, enlisted_at_);
+  const Duration age = context_.now - read_at, lifetime = 4 * context_.settings.silence;
+  // The next read begins early, so that the answer stays yes for as long as a far recruit or a far directory takes.
+  if (!is_since_change || age > lifetime / 2) placements_.refresh(id());
+  return is_since_change && age <= lifetime + 2 * std::min(placements_.read_took(id()), kLongestRoundTrip);
 }
 
 void Replica::advance_recruit() {

@@ -5,6 +5,7 @@
 #include "log/backfill.h"
 #include "log/follower.h"
 #include "log/following.h"
+#include "log/source_lock.h"
 #include "weir/error.h"
 
 namespace weir {
@@ -105,6 +106,7 @@ class Replica {
   void take_over();
   void found_log();
   void offer();
+  bool follows_another_than(BrokerId source) const;
   bool may_accept(Link from, const replication::Invite& invite) const;
 
   void on(Link from, const replication::Invite& invite);
@@ -150,6 +152,7 @@ class Replica {
   std::size_t unsaved_bytes_ = 0;
 
   std::optional<Following> following_;
+  SourceLock source_lock_;
   /// By source, the pairing that it may have proposed. It may die just afterwards, and the other holder recruit us
   /// before we hear. They are void once our copy has lacked a committed entry.
   std::map<BrokerId, replication::Ticket> titles_;

@@ -64,7 +64,7 @@ void Replica::offer() {
   const bool is_member = placement_.names(context_.self);
   const BrokerId judge = is_member ? placement_.partner_of(context_.self) : placement_.primary;
   if (!is_member && chain().head() == 0) return;
-  const Link link = peers_.reach(judge);
+  const Link link = peers_.reach_by_any_path(judge);
   if (!link || context_.now < next_offer_) return;
   next_offer_ = context_.now + context_.settings.heartbeat;
   // With its holes filled this copy might be the better one, so it is not offered before that has been tried.
@@ -103,11 +103,16 @@ void Replica::on(Link, const Release& release) {
   titles_.clear();  // Should such a placement turn up after all, an empty copy must not be trusted.
 }
 
+bool Replica::follows_another_than(BrokerId source) const {
+  return following_ && !following_->is_gone() && following_->link().peer != source;
+}
+
 bool Replica::may_accept(Link from, const Invite& invite) const {
   if (invite.placement.revision < placement_.revision || leading_ || proposal_) return false;
   if (invite.forced) return true;
   // After a restart our disk may know of a later epoch than we do, and a deposed primary must not overwrite it.
   if (epoch_of(chain().head()) > invite.placement.epoch) return false;
+  if (follows_another_than(from.peer) && source_lock_.is_held(context_.now)) return false;
   // When two invite each other at once, one must not give way, or both would, and again each time they retried.
   const bool we_go_first = placement_.revision ? placement_.primary == context_.self : context_.self < from.peer;
   if (recruit_ && recruit_->link().peer == from.peer && we_go_first) return false;
@@ -118,6 +123,7 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
 void Replica::on(Link from, const Invite& invite) {
   if (!may_accept(from, invite)) return peers_.send(from, Part{id(), invite.ticket, placement_});
   dismiss_recruit();
+  if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.now, context_.settings.heartbeat);
   if (following_) peers_.send(following_->link(), Part{id(), following_->ticket(), placement_});
   if (std::exchange(forced_era_, std::nullopt)) trusted_ = false;
   if (invite.forced) titles_.clear();
