@@ -1,10 +1,13 @@
 #include "route/audience.h"
 
+#include "base/check.h"
+
 namespace weir {
 
 void Child::wait(flow::FenceNumber fence, std::uint64_t condition) {
   // Fences keep coming all through a partition. A later one stands for an earlier, so the queue need not grow.
   constexpr std::size_t kMostWaiting = 256;
+  WEIR_CHECK(waiting.empty() || waiting.back().condition <= condition);  // So they are answered in order.
   if (waiting.size() == kMostWaiting) waiting.pop_back();
   waiting.push_back({fence, condition});
 }
@@ -25,10 +28,13 @@ Child& Audience::add(std::unique_ptr<Child> child, Link link, flow::Id flow) {
   child->flow = flow;
   child->slot = free_slots_.back();
   free_slots_.pop_back();
+  WEIR_CHECK(!children_[child->slot] && !seats_[child->slot].filtered);
   return *(children_[child->slot] = std::move(child));
 }
 
 void Audience::remove(Child& child) {
+  WEIR_CHECK(children_[child.slot].get() == &child);
+  WEIR_CHECK(chosen_.empty());  // Those are plain pointers.
   child.events.release();
   child.deferred.release();
   leaving_.push_back(std::move(children_[child.slot]));
@@ -84,6 +90,7 @@ void Audience::clear_choice() {
     const bool was_matched = std::exchange(seats_[child->slot].filtered, nullptr) && is_worth_matching_;
     const std::uint64_t offered = events_ - events_at_choice_;
     const std::uint64_t forwarded = child->forwarded - child->forwarded_at_choice_;
+    WEIR_CHECK(forwarded <= offered);  // No child gets an event twice.
     child->offered += offered;
     if (was_matched) child->appetite_.observe(offered, forwarded, context_.now);
     context_.counters.events_forwarded += forwarded;

@@ -1,8 +1,11 @@
 #include "route/intake.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "route/entries.h"
+
+#include "base/check.h"
 
 namespace weir {
 namespace {
@@ -25,6 +28,7 @@ std::uint32_t Intake::parent_tier() const {
 }
 
 void Intake::want(flow::StrandSet strands) {
+  WEIR_CHECK(std::bit_width(strands) <= board_.context.roster.shape.strands());
   strands_ = strands;
   uplinks_.want(strands, parent_tier());
   for (flow::Stream stream = 0; stream < taps_.size(); ++stream) {
@@ -73,6 +77,7 @@ void Intake::push(std::uint64_t pulled, std::uint64_t wanted) {
   describe();
 
   if (requested_ > sent_ && context.due(next_fence_)) {
+    WEIR_CHECK(requested_ == sent_ + 1);  // Fences are numbered without gaps.
     send_changes();
     note_roster_size(context.roster.members.size());
     uplinks_.for_each([&](Uplink& uplink) { uplink.fence(requested_, roster_size_); });

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace weir {
 namespace {
 constexpr std::uint64_t kLogEntriesWorthWaitingFor = 1024;
@@ -18,6 +20,7 @@ Reel::Stretch* Reel::after(Position cursor, Position until) {
   const bool is_here = next != stretches_.begin() && std::prev(next)->second.head.to > cursor;
   if (next != stretches_.end()) until = std::min(until, next->first);
   Stretch* const stretch = is_here ? &std::prev(next)->second : fetch(cursor, until);
+  WEIR_CHECK(!stretch || (stretch->head.from <= cursor && cursor < stretch->head.to));
   if (stretch) stretch->used_at = board_.context.now;
   return stretch;
 }
@@ -39,6 +42,7 @@ Reel::Stretch* Reel::fetch(Position cursor, Position until) {
   const auto fetch = fetch_for(cursor, until);
   fetch->used_at = board_.context.now;
   while (const auto batch = fetch->replay->take()) {
+    WEIR_CHECK(batch->head.from == fetch->cursor);
     board_.context.counters.replay_bytes_fetched += batch->events.size();
     // So that each cursor lies in the last stretch to start at or before it.
     for (auto inner = stretches_.upper_bound(fetch->cursor);

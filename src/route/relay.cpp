@@ -1,5 +1,7 @@
 #include "route/relay.h"
 
+#include "base/check.h"
+
 namespace weir {
 namespace {
 /// Sending events to this many children, or more, earns the whole of `relay_pace` as a rest.
@@ -82,6 +84,10 @@ void Relay::push_back() {
 
 void Relay::consume(const flow::Batch& batch) {
   Gathered& gathered = gathered_[batch.stream];
+  WEIR_CHECK(batch.from <= batch.to);
+  // A stream's batches come with no gap and no overlap, and its markers never go back.
+  WEIR_CHECK(!gathered.span || gathered.span->to == 0 || batch.from == gathered.span->to);
+  WEIR_CHECK(!gathered.span || batch.marker >= gathered.span->marker);
   if (batch.lost) hand_out(gathered);
   const Position from = gathered.span ? gathered.span->from : batch.from;
   gathered.span = {0, batch.stream, from, batch.to, batch.marker, batch.lost};
@@ -92,6 +98,7 @@ void Relay::consume(const flow::Batch& batch) {
 void Relay::hand_out(Gathered& gathered) {
   if (!gathered.span) return;
   const flow::Batch batch = *std::exchange(gathered.span, std::nullopt);
+  WEIR_CHECK(gathered.handed_out == 0 || batch.from == gathered.handed_out);
   gathered.handed_out = batch.to;
   for_each_child([&](Subscriber& child) {
     Progress& progress = child.streams[batch.stream];
@@ -128,6 +135,9 @@ void Relay::hand_out(Gathered& gathered) {
 void Relay::send(Subscriber& child, flow::Stream stream, bool lost) {
   Progress& progress = child.streams[stream];
   const Position to = gathered_[stream].handed_out;
+  // We vouch only for a range that we have pulled, and only to a child whose first fence has passed.
+  WEIR_CHECK(progress.from != 0 && progress.from <= to);
+  WEIR_CHECK(child.strands & strand_of(stream));
   peers_.send(child.link,
               flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, child.events.view()});
   child.events.clear();

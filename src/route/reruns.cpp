@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace weir {
 namespace {
 /// How many bytes can be unpacked or copied in the time that one takes to match.
@@ -111,6 +113,8 @@ void Reruns::pick(Reel::Stretch& stretch) {
 
 void Reruns::copy(const Reel::Stretch& stretch, Viewer& viewer) {
   const Position to = std::min(stretch.head.to, viewer.request.until);
+  WEIR_CHECK(stretch.head.from <= viewer.cursor && viewer.cursor < to);
+  WEIR_CHECK(viewer.slot < stretch.picks.size());  // The events were picked after this child had come.
   const std::size_t had = viewer.events.size();
   for (const std::uint32_t pick : stretch.picks[viewer.slot]) {
     const flow::Event event = events_[pick];
@@ -124,6 +128,7 @@ void Reruns::copy(const Reel::Stretch& stretch, Viewer& viewer) {
 }
 
 void Reruns::send(Viewer& viewer, bool lost) {
+  WEIR_CHECK(viewer.sent < viewer.cursor && viewer.cursor <= viewer.request.until);
   board_.peers.send(viewer.link, flow::Batch{viewer.request.flow, viewer.request.stream, viewer.sent, viewer.cursor, 0,
                                              lost, viewer.events.view()});
   viewer.events.clear();

@@ -1,5 +1,7 @@
 #include "route/tap.h"
 
+#include "base/check.h"
+
 namespace weir {
 
 /// While a lane has two parents, a fence may pass through one before the other has heard of it. What the other leaves
@@ -13,14 +15,21 @@ void Tap::on(flow::Batch batch, flow::FenceNumber covered) {
   if (cursor_ == 0) cursor_ = batch.from;
   if (can_pass(batch, covered)) return pass_on(batch);
   if (waiting_bytes_ > board_.context.settings.link_backlog_bytes) {
-    waiting_.clear();  // That only makes another gap.
-    waiting_bytes_ = 0;
+    // No room. The oldest are kept, so that every repair lets some markers through, however long it takes. Of the
+    // newest we keep only where they end, which makes another gap.
+    if (flow::Batch& last = waiting_.back().head; last.from == last.to) {
+      last.from = last.to = std::max(last.to, batch.to);
+      last.marker = std::max(last.marker, batch.marker);
+      return;
+    }
+    batch = {batch.flow, batch.stream, batch.to, batch.to, batch.marker};
   }
   waiting_.push_back({flow::KeptBatch(batch), covered});
   waiting_bytes_ += batch.events.size() + sizeof batch;
 }
 
 void Tap::pass_on(flow::Batch batch) {
+  WEIR_CHECK(batch.from <= cursor_);  // No gap is ever passed on.
   if (batch.to <= cursor_) batch.events = {}, batch.lost = false;
   if (batch.to > cursor_) moved_at_ = board_.context.now;
   batch.from = cursor_;
@@ -34,6 +43,7 @@ void Tap::pass_waiting() {
     pass_on(waiting_.front().get());
     waiting_bytes_ -= waiting_.front().events.size() + sizeof(flow::Batch);
   }
+  WEIR_CHECK(waiting_.empty() == (waiting_bytes_ == 0));
 }
 
 /// A parent that is behind in fences makes a gap with every batch, far faster than they could be repaired one by one.

@@ -70,6 +70,19 @@ TEST_F(TapTest, RepairsAllTheGapsThatItKnowsOfAtOnce) {
   EXPECT_THAT(repairs_asked_for_within(1s), ElementsAre(Range{20, 51}));
 }
 
+/// Found by the simulator. On a long path every repair outlasted the room, and no fence ever passed again.
+TEST_F(TapTest, LetsMarkersThroughAfterARepairThoughItHasRunOutOfRoomMeanwhile) {
+  context.settings.link_backlog_bytes = sizeof(flow::Batch);
+  arrive({10, 20}, 1, 1);
+  for (Position from = 30; from < 90; from += 10) arrive({from, from + 10}, from, from);
+  arrive({20, 30}, 1, 1);
+  EXPECT_THAT(repairs_asked_for_within(1s), ElementsAre(Range{50, 90}));
+  EXPECT_EQ(tap.passed(), 40u);
+  arrive({50, 90}, 40, 40);
+  tap.work();
+  EXPECT_EQ(tap.passed(), 80u);
+}
+
 TEST_F(TapTest, GivesTheParentThatIsAheadInFencesAMomentToFillTheGap) {
   arrive({10, 20}, 5, 4);
   arrive({10, 25}, 4, 4);

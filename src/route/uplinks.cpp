@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace weir {
 
 void Uplinks::want(flow::StrandSet strands, std::uint32_t tier) {
@@ -18,6 +20,7 @@ void Uplinks::want(flow::StrandSet strands, std::uint32_t tier) {
 }
 
 bool Uplinks::tend() {
+  WEIR_CHECK(tier_ == 0 ? relays_.empty() : streams_.empty());
   bool needs_fence = false;
   for (const auto& uplink : streams_) needs_fence |= uplink->tend();
   return tier_ == 0 ? needs_fence : tend_relays();
@@ -25,7 +28,11 @@ bool Uplinks::tend() {
 
 flow::StrandSet Uplinks::served() const {
   flow::StrandSet strands = 0;
-  for (const auto& relay : relays_) strands |= relay->is_attached() ? relay->strands() : 0;
+  for (const auto& relay : relays_) {
+    WEIR_CHECK(!(strands & relay->strands()));  // A strand has one relay at a time.
+    if (relay->is_attached()) strands |= relay->strands();
+  }
+  WEIR_CHECK(!(strands & ~strands_));
   return strands;
 }
 
@@ -81,6 +88,7 @@ bool Uplinks::tend_strand(std::uint32_t strand, std::vector<const RelayUplink*>&
       awaited.push_back(found->get());
   }
   if (next == current) return false;
+  WEIR_CHECK(next != nullptr);  // A strand is never taken from a relay without being given to another.
   if (current) current->hand_on(flow::StrandSet{1} << strand);
   if (summary_.members() > 0)
     board_.context.notice(next->strands() && !current ? "lane_borrowed" : "relay_changed",
