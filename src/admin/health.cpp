@@ -55,6 +55,22 @@ std::string flaw_in(const std::vector<Claim>& claims) {
   return flaw.empty() ? flaw_in(backups[0], primaries[0]) : flaw;
 }
 
+/// A broker cannot tell a dead peer from a broken link. It is the link if the peer has answered us.
+void add_broken_links(const BrokerHealth& broker, Health& health) {
+  constexpr std::uint64_t kTimeToLinkMs = 5000;
+  for (const json::value& entry : list(broker.report, "unreachable")) {
+    const BrokerHealth* peer = health.find(text(entry, "peer"));
+    if (!peer || !peer->up || number(peer->report, "uptime_ms") < kTimeToLinkMs) continue;
+    const std::string via = text(entry, "via"), harm = text(entry, "harm");
+    std::string sentence = fmt::format("{}: its link to {} is broken", broker.name, peer->name);
+    if (!via.empty()) sentence += fmt::format(", and {} forwards between them", via);
+    if (harm.empty())
+      health.warnings.push_back(sentence);
+    else
+      health.problems.push_back({Problem::About::finding, broker.name, sentence + "; " + harm});
+  }
+}
+
 }  // namespace
 
 std::size_t BrokerHealth::count(std::string_view role) const {
@@ -113,6 +129,7 @@ void Health::judge() {
       problems.push_back({Problem::About::finding, broker.name, broker.name + ": " + sentence});
     for (const std::string& sentence : sentences(broker.report, "warnings"))
       warnings.push_back(broker.name + ": " + sentence);
+    add_broken_links(broker, *this);
     for (const LogCopy& copy : broker.copies) claims[copy.log].push_back({&broker, &copy});
   }
   for (const auto& [log, its_claims] : claims) {

@@ -48,6 +48,23 @@ TEST_F(Judging, TwoSettledCompleteCopiesAreHealthy) {
   EXPECT_EQ(judged().to_json().at("sound_logs"), 1);
 }
 
+TEST_F(Judging, ABrokenLinkIsAWarningUnlessItDoesHarm) {
+  reports["c"]["uptime_ms"] = 60'000;
+  reports["a"]["unreachable"] = json::parse(R"([{"peer": "c", "via": "b", "harm": ""}])");
+  EXPECT_TRUE(judged().healthy());
+  EXPECT_THAT(judged().warnings, testing::ElementsAre("a: its link to c is broken, and b forwards between them"));
+  reports["a"]["unreachable"] = json::parse(R"([{"peer": "c", "via": "", "harm": "events wait"}])");
+  EXPECT_EQ(first_problem(), "a: its link to c is broken; events wait");
+}
+
+TEST_F(Judging, ALinkIsNotBlamedForABrokerThatIsDownOrHasJustStarted) {
+  reports["a"]["unreachable"] = json::parse(R"([{"peer": "c", "via": "", "harm": "events wait"}])");
+  reports["c"]["uptime_ms"] = 200;
+  EXPECT_TRUE(judged().healthy());
+  reports.erase("c");
+  EXPECT_TRUE(judged().can_spare("c"));
+}
+
 TEST_F(Judging, WithoutEtcdNothingIsHealthy) {
   EXPECT_FALSE(Health::from_roster(Error{Code::unavailable, "etcd has no quorum"}).healthy());
   EXPECT_FALSE(Health::from_roster(json::parse("{}")).healthy());

@@ -49,6 +49,7 @@ constexpr Plain kPlain[] = {
     {"gauges", "client_backlog_bytes", "client_backlog_bytes", "Deliveries that clients have yet to read."},
     {"gauges", "recording_bytes", "recording_bytes", "Events kept at this edge for sessions that are behind."},
     {"gauges", "peer_links", "peer_links", "Connections to other brokers."},
+    {"gauges", "detours", "detours", "Links to other brokers that a third forwards, because the direct one is broken."},
     {"gauges", "journal_segments", "journal_segments", "Files of the journal on disk."},
     {"gauges", "disk_nearly_full", "disk_nearly_full", "1 while publishes are refused for lack of disk."},
     {"shell", "processor_us", "processor_seconds_total", "Processor time of the whole process.", 1e6},

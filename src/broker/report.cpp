@@ -97,6 +97,7 @@ json::object gauges_of(Roles& roles) {
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"recording_bytes", roles.edge.recorded_bytes()},
           {"peer_links", roles.host.peers.count()},
+          {"detours", roles.host.peers.detours()},
           {"journal_segments", roles.host.journal.segment_count()},
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
 }
@@ -146,6 +147,25 @@ json::array news_of(const Context& context) {
   return news;
 }
 
+/// The peers that this broker wants and cannot reach. It cannot tell whether they are dead, so `weir status` names a
+/// broken link only if the peer has answered it too.
+json::array unreachable_of(Roles& roles) {
+  const Context& context = roles.host.context;
+  const Peers& peers = roles.host.peers;
+  const bool holds_a_log = std::ranges::any_of(
+      roles.logs.replicas(), [&](const auto& held) { return held.second->placement().names(context.self); });
+  json::array list;
+  for (const auto& [peer, is_needed, via] : peers.unreachable()) {
+    std::string harm;
+    if (is_needed && via == kNoBroker)
+      harm = "no other broker forwards for it, so what needs that broker waits";
+    else if (holds_a_log && peers.linked_peers() < 2)
+      harm = "it reaches too few other brokers to replace a log's partner";
+    list.push_back({{"peer", context.name_of(peer)}, {"via", context.name_of(via)}, {"harm", harm}});
+  }
+  return list;
+}
+
 Findings findings_of(Roles& roles) {
   Findings findings;
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
@@ -185,6 +205,7 @@ json::object report_of(Roles& roles) {
           {"warnings", json::value_from(findings.warnings)},
           {"logs", logs_of(roles)},
           {"links", links_of(roles)},
+          {"unreachable", unreachable_of(roles)},
           {"counters", counters_of(context)},
           {"gauges", gauges_of(roles)},
           {"timings", timings_of(context.timings)},
