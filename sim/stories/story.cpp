@@ -37,6 +37,7 @@ Machine& Story::holder(const std::string& log, std::string_view role) {
 App& Story::app_near(std::string_view name) {
   Fabric& fabric = cluster->fabric();
   Host& host = fabric.add_host(fmt::format("host{}", fabric.hosts().size()), broker(name).host().site);
+  host.distance = broker(name).host().distance;
   return cluster->start_app(host, broker(name));
 }
 

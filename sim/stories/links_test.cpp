@@ -1,0 +1,270 @@
+// Links that break while both their brokers are healthy, and paths that are long. journal/links.md has the reasons.
+
+#include "sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+enum class Break { dropped, dropped_one_way, refused };
+
+class Links : public Story {
+ protected:
+  std::uint64_t count(const std::string& name) { return cluster->census().totals[name]; }
+
+  void break_link(Machine& one, Machine& other, Break how = Break::dropped) {
+    for (const auto& [from, to] : {std::pair{&one, &other}, std::pair{&other, &one}}) {
+      if (how == Break::refused)
+        cluster->fabric().refuse(from->host(), to->host());
+      else if (how == Break::dropped || from == &one)
+        hold(from->host(), to->host());
+    }
+  }
+
+  /// A publisher in each site, and a subscriber on each broker.
+  void start_clients() {
+    for (Machine* machine : cluster->machines()) {
+      if (machine->name().ends_with('1')) feeds.push_back(&publisher("feed-" + machine->name(), machine->name()));
+      desks.push_back(&subscriber("desk-" + machine->name(), machine->name()));
+      acknowledged(desks.back()->subscribe(1, topic_is("red")));
+    }
+  }
+
+  /// How long it takes for every subscriber to change a filter, and to get an event from every publisher.
+  Duration time_to_serve_everyone() {
+    const Duration began = world.now();
+    std::vector<const Publication*> events;
+    std::vector<const Change*> changes;
+    for (Publisher* feed : feeds) events.push_back(&feed->publish({"red"}));
+    for (Subscriber* desk : desks) changes.push_back(&desk->modify(1, topic_is("red")));
+    for (const Change* change : changes) acknowledged(*change);
+    for (const Publication* event : events)
+      for (Subscriber* desk : desks) until_received(*desk, acknowledged(*event));
+    return world.now() - began;
+  }
+
+  std::uint64_t sum_of_epochs() {
+    const Census census = cluster->census();
+    std::uint64_t sum = 0;
+    for (const auto& [log, copies] : census.logs) sum += census.find(log, "primary")->epoch;
+    return sum;
+  }
+
+  std::vector<Publisher*> feeds;
+  std::vector<Subscriber*> desks;
+};
+
+struct Topology {
+  std::vector<std::uint32_t> brokers_in_site;
+  std::uint32_t relay_fanout;
+};
+const Topology kTopologies[] = {{{4, 5}, 40}, {{4, 5}, 2}, {{4, 5}, 0}, {{1, 2}, 40}};
+
+class AnyLink : public Links, public testing::WithParamInterface<std::tuple<int, Break>> {};
+
+TEST_P(AnyLink, CostsAFewSecondsOnceAndNothingMovesWhileItStaysBroken) {
+  const auto [topology, how] = GetParam();
+  plan.brokers_in_site = kTopologies[topology].brokers_in_site;
+  plan.settings.relay_fanout = kTopologies[topology].relay_fanout;
+  cluster.emplace(world, plan);
+  until_whole();
+  start_clients();
+  for (Machine* one : cluster->machines())
+    for (Machine* other : cluster->machines()) {
+      if (one == other || (how != Break::dropped_one_way && one->name() > other->name())) continue;
+      SCOPED_TRACE(one->name() + " to " + other->name());
+      break_link(*one, *other, how);
+      ASSERT_LT(time_to_serve_everyone(), 3s);
+      pass(2 * plan.settings.settle);
+      until_whole();
+
+      const std::uint64_t epochs = sum_of_epochs(), detours = count("detour_made");
+      pass(6s);
+      ASSERT_LT(time_to_serve_everyone(), 200ms);
+      ASSERT_EQ(sum_of_epochs(), epochs);
+      ASSERT_EQ(count("detour_made"), detours);
+
+      release_all();
+      pass(2 * plan.settings.settle);
+      until_whole();
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, AnyLink,
+                         testing::Combine(testing::Range(0, 4),
+                                          testing::Values(Break::dropped, Break::dropped_one_way, Break::refused)));
+
+TEST_F(Links, StreamsAreTrimmedAndSpareCopiesReleasedWhileOneIsBroken) {
+  begin();
+  start_clients();
+  for (const char* other : {"b3", "a2"}) {  // The relay that brings site b's floors, and then the backup.
+    break_link(primary(), broker(other));
+    publish_bulk(*feeds[0], "red", 50);
+    const auto is_trimmed = [&] {
+      const Census census = cluster->census();
+      return std::ranges::none_of(census.logs.at(kStream), &Census::Copy::entries_kept) &&
+             census.logs.at(kStream).size() == 2;
+    };
+    EXPECT_TRUE(world.run_until(is_trimmed, 30s, 100ms)) << other;
+    release_all();
+  }
+}
+
+TEST_F(Links, ASessionCatchesUpFromAPrimaryThatItsEdgeCannotReach) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+  publish_bulk(feed, "red", 200);
+  const Publication& last = acknowledged(feed.publish({"red"}));
+  break_link(edge(), primary());
+  until_received(successor(desk), last);
+  EXPECT_GT(count("replay_filtered"), 0) << "the range should have been long enough to ask the primary for";
+}
+
+TEST_F(Links, ADetourOutlivesItsForwarderAndIsGivenUpWhenTheLinkIsSteady) {
+  begin();
+  start_clients();
+  break_link(primary(), relay());
+  time_to_serve_everyone();
+  pass(1s);
+  ASSERT_THAT(cluster->ask(relay(), R"({"op":"report"})"), testing::HasSubstr(R"("peer":"a1","via":"b4")"));
+  broker("b4").crash(Crash::power_cut);
+  broker("b4").gone = true;
+  EXPECT_LT(time_to_serve_everyone(), 3s);
+
+  release_all();
+  pass(15s);
+  EXPECT_THAT(cluster->ask(relay(), R"({"op":"report"})"), testing::Not(testing::HasSubstr(R"("peer":"a1","via")")));
+  // Only the direct link is left now, so nothing arrives the moment that it is held.
+  hold(primary().host(), relay().host());
+  const std::size_t had = desks.back()->received().size();
+  acknowledged(feeds[0]->publish({"red"}));
+  pass(200ms);
+  EXPECT_EQ(desks.back()->received().size(), had);
+  release_all();
+}
+
+TEST_F(Links, OneThatComesAndGoesDoesNotDrawEventsBackEachTime) {
+  begin();
+  start_clients();
+  break_link(primary(), relay());
+  time_to_serve_everyone();
+  for (int round = 0; round < 10; ++round) {
+    release_all();
+    pass(2s);
+    break_link(primary(), relay());
+    EXPECT_LT(time_to_serve_everyone(), 200ms);
+    pass(1s);
+  }
+}
+
+/// Found by the simulator. Each holder's invitation used to arrive before the other had finished with the same broker.
+TEST_F(Links, TwoHoldersDoNotKeepTakingAFarStandInFromEachOther) {
+  plan.brokers_in_site = {2, 1};
+  plan.network.between_sites = 10ms;
+  plan.network.window_bytes = 2048;
+  begin();
+  start_clients();
+  // So that the snapshot of their group takes many round trips.
+  for (int id = 2; id < 1000; ++id) desks[0]->subscribe(id, topic_is(fmt::format("topic{}", id)));
+  acknowledged(desks[0]->subscribe(1000, topic_is("blue")));
+  break_link(primary(), backup());
+  EXPECT_LT(time_to_serve_everyone(), 10s);
+}
+
+class LongPath : public Links, public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  /// Site b is far from site a and from etcd, from the very start.
+  void begin_far_apart() {
+    plan.network.handshakes = std::get<1>(GetParam());
+    cluster.emplace(world, plan);
+    for (Machine* machine : cluster->machines())
+      if (machine->host().site == 1) machine->host().distance = round_trip / 2;
+    until_whole();
+  }
+
+  const Duration round_trip = std::get<0>(GetParam()) * 1ms;
+};
+
+TEST_P(LongPath, LinksOnceAndStaysLinkedThroughBursts) {
+  begin_far_apart();
+  start_clients();
+  pass(2 * plan.settings.settle);
+  const std::uint64_t failures = count("peer_down");
+  for (int i = 0; i < 3000; ++i) feeds[0]->publish({.topic = "red", .payload_bytes = 1000});
+  time_to_serve_everyone();
+  EXPECT_LT(time_to_serve_everyone(), 5 * round_trip);
+  EXPECT_EQ(count("peer_down"), failures);
+}
+
+TEST_P(LongPath, ReplaysMoreInEachRoundTripThanAShortOne) {
+  begin_far_apart();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+  publish_bulk(feed, "red", 2000);  // About 500 batches, which would take 60 round trips in the usual window.
+  const Publication& last = acknowledged(feed.publish({"red"}));
+  Subscriber& again = successor(desk);
+  const Duration began = world.now();
+  until_received(again, last);
+  EXPECT_LT(world.now() - began, 25 * round_trip);
+}
+
+TEST_P(LongPath, ServesAClientThatIsFarFromEveryBroker) {
+  plan.network.handshakes = std::get<1>(GetParam());
+  begin();
+  App& app = app_near("b5");
+  app.host().distance = round_trip / 2;
+  Subscriber& desk = app.subscriber(cluster->new_session("desk"));
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  EXPECT_LT(world.now(), 1s + 8 * round_trip);
+  until_received(desk, acknowledged(app.publisher("feed", {}).publish({"red"})));
+  for (const char* name : {"b5", "a1"}) {
+    kill_for_good(broker(name));
+    acknowledged(desk.modify(1, topic_is(name)));
+    until_whole();
+  }
+}
+
+TEST_P(LongPath, DoesNotSlowFailoverAtTheNearEnd) {
+  begin_far_apart();
+  Publisher& feed = publisher();
+  pass(2 * plan.settings.settle);
+  until_whole();
+  Machine& leader = holder(kStream, "primary");
+  leader.crash(Crash::power_cut);
+  leader.gone = true;
+  const Duration began = world.now();
+  acknowledged(feed.publish({"red"}));
+  EXPECT_LT(world.now() - began, plan.settings.silence + 400ms);
+}
+
+TEST_P(LongPath, LetsTheFarEndFailOverAndGoRoundABrokenLink) {
+  begin_far_apart();
+  start_clients();
+  kill_for_good(edge());
+  time_to_serve_everyone();
+  until_whole();
+  break_link(primary(), relay());
+  time_to_serve_everyone();
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, LongPath, testing::Combine(testing::Values(250, 500, 1000), testing::Values(0, 1)));
+
+TEST_F(Links, ALogPassesOverAStandInThatIsSilentWithoutWaitingForItsCallsToEnd) {
+  plan.network.dial_timeout = 2min;
+  begin();
+  Publisher& feed = publisher("feed", "a1");
+  for (Machine* machine : {&backup(), &stand_in()}) {
+    machine->crash(Crash::power_cut);
+    machine->gone = true;
+  }
+  const Duration began = world.now();
+  acknowledged(feed.publish({"red"}));
+  EXPECT_LT(world.now() - began, plan.settings.silence + 400ms);
+}
+
+}  // namespace
+}  // namespace weir::sim
