@@ -1,0 +1,117 @@
+# Broken links and long paths
+
+## The problem
+
+Two attacks showed it on real processes, at ec4b7d1.
+
+- `one-broken-link` cuts a stream's primary from one relay, and nothing else. That relay's whole site got no events of the
+  stream, and no change was answered there, for all 30 s of the cut. `weir status` exited 0. A child left its relay only when the
+  relay itself was down.
+- `long-path` puts one site 250 ms away. It never linked, because a call had to be connected and greeted within `silence`.
+
+The simulator had seen neither, because its cuts always healed before anything was demanded. So it first got two new rounds,
+in which a link stays broken, or a path stays long, until clients have been answered and the cluster is whole. One run in ten
+also ends with a link broken, so that logs must be trimmed in spite of it. **Of seeds 1 to 1,000, 128 then failed:**
+
+| Complaint | Seeds |
+|---|---|
+| `progress`: with one link broken, no answer | 45 |
+| `progress`: with a long path, no answer | 32 |
+| `logs_trimmed`: a broker keeps entries | 25 |
+| `recovery`: a broker is not ready | 24 |
+| `progress`: subscriptions remain | 2 |
+
+## Broken links
+
+Most roles already take another broker when one is out of reach: a child takes the next relay, and a log takes another
+backup. What stalled was everything that needs one broker in particular:
+
+- the standing flow from a stream's primary, with the fences and floors that go up it;
+- a replay from the primary, for a relay's cache or for an edge;
+- the root of the tree that adds up quotas;
+- a former holder asking whether it may delete its copy, and a backfill from a former holder.
+
+There were three options. Only the last was built, so the first two have reasons and no numbers.
+
+1. **A relay tells its children what it cannot serve, and they go elsewhere.** This was the plan. It mends only the first item,
+   and only where another relay will do. It needs more for a site of one broker, for `relay_fanout=0`, and for two relays
+   that each lead a stream of the same strand and cannot reach each other. Replays, quotas and former holders would each need a rule of
+   their own. Every child would send its summary to a new relay, also when the primary is merely dead and no relay can do better.
+2. **Wrap frames and route them over existing links.** This needs flow control of its own, or the broker in the middle must buffer without
+   limit, and it puts a header on the event path.
+3. **A third broker acts as a proxy.** The caller opens a new connection to it, and it opens one to the target and copies frames
+   (`Forwarder`). The two ends greet each other and send heartbeats as on any link, and TCP gives flow control. The four users
+   above call `reach_by_any_path` in place of `reach`, and nothing else in routing knows of it.
+
+Such a *detour* is sought once the direct link has been failing for half of `silence`. By then the logs of a killed broker have
+moved, so an ordinary failover seldom makes one. It is left once the direct link has lasted for `settle`, so a link that comes
+and goes draws nothing back. A primary and its backup never use one: a log whose two copies depended on a third broker would
+not survive that broker's crash unharmed. They find another partner, as before.
+
+A detour costs the broker in the middle a copy of one flow. When relays come to be assigned by load, a relay on a detour can be
+treated as a dearer one and relieved. It no longer has to be for the sake of progress.
+
+With it, `one-broken-link` held deliveries for 0.96 s and changes for 0.86 s, and lost nothing. In the story `AnyLink`, every
+link of four topologies is dropped, dropped one way and refused in turn. Each costs less than 3 s once, and then no log moves.
+
+A broker cannot tell a broken link from a dead peer, but `weir status` can, since it asks both. So a report only lists whom
+its broker cannot reach, and `weir status` names the link if the peer has answered too. Had it been a problem in the broker's
+own report, `weir drain --retire` would have waited for ever on a dead broker's account.
+
+## Long paths
+
+One time-out did two jobs: it said when to treat a peer as down, and when to give up the call. They are now apart. A call that is
+unanswered after `silence` marks its peer down, as before, but stays open for 5 s while newer calls are made.
+
+- **A longer time-out alone** would have slowed the search for a backup. **One that doubles** would have slowed a link's return
+  after a cut, since TCP resends its first packet ever more rarely. Neither was built.
+- With several calls open from each side, the old rule for crossed calls, which went by time, could not work. Now the broker with the lower id
+  chooses one connection and says so. A greeting carries the number of links that its sender has had, which tells a late duplicate from
+  a call made after the link was lost.
+- On a long path TCP itself goes quiet, for a round trip while its window grows and for two after a loss. So a link is allowed
+  half of `silence` plus two round trips, if that is more than `silence`. At the defaults nothing changes below 175 ms. Heartbeats measure the round
+  trip and only the least counts, so a busy peer earns nothing. The kernel's figure would be wrong for a detour.
+
+The client had the same fault, softened by a time-out that doubled. It now asks another broker after 500 ms and leaves the first
+call open. It takes the round trip from the kernel, and so do the time-outs of `weir status` and other commands, which are thus no
+longer for a dead broker than they were. A broker's checks on etcd allowed 800 ms for a new TLS connection and a request. They now
+follow the last answer's time.
+
+| With TLS, on a busy machine | 250 ms | 1,000 ms |
+|---|---|---|
+| `long-path`: a subscribe at a near broker, while the far site starts | 0.8 s | 3.0 s |
+| `weir status` through a near broker | | 3.1 s |
+| `weir status` through a far broker, which is as far from etcd | | 8.1 and 9.1 s |
+| `weir pub` of one event under a new name, at a far broker | | 5.0 and 5.5 s |
+| The same under a known name, redirected from a near broker | | 4.0 s |
+
+## What the simulator found next
+
+With both attacks gone, about one seed in 3,000 still failed. These three causes are all older than this work.
+
+- **Two holders took the same stand-in from each other for ever** (seeds 5045, 8644 and 9179 at the time). When primary and backup
+  are cut apart, both invite the same third broker, and each invitation undid the other's snapshot. Nearby, one wins by
+  speed. Between sites neither did. The third broker now stays with its source for a time that doubles (`SourceLock`). Always preferring the primary
+  would be wrong, because it may be the one without etcd.
+- **A gap was repaired for ever** (8642, 9915). Batches wait behind a gap, and when there were too many all were thrown away, with
+  their markers. If a repair outlasts the room, the next does too, and no fence ever passes. Now the oldest are kept. A replay also moved only
+  8 batches in a round trip, or 1 MiB a second at 1 s. Its window now grows with the round trip, up to `link_backlog_bytes`. In
+  the simulator, 2 MB in 4 KiB batches across 250 ms took 18.5 s before, and the story now allows 6.25.
+- **A move never finished** (291). A proposal needs a recent answer from etcd, and each time that went stale the recruit was
+  asked again, which took longer than the answer lasted. The next read now begins before the last is stale.
+
+After those, 2 of seeds 1 to 25,000 failed (3936 and 18010), and they were slow rather than stuck. Both had drawn a client buffer
+smaller than one replayed batch. Each batch then puts the session behind again, its replay is thrown away, and it catches up by one
+batch in each round trip. They were answered 49 s and 39 s into the round, where 30 s was allowed. The system was not changed for this:
+at the defaults the buffer holds 256 batches. Instead the new round allows 5 minutes to a seed with such a buffer, and 30 s to any other.
+Pausing a replay for a slow client, in place of starting it again, would be better, and is still to do.
+
+Then seeds 25,001 to 75,000 all passed, with the new assertions in `src/route` and `src/cluster` on. So did about 98,000 runs of the broker
+fuzzer's cluster with random edits to the frames between brokers, which was to check that no assertion can be tripped by a peer.
+
+## Wrong guesses
+
+- That the attack's cause, a child that keeps a useless relay, was the class. Of the 25 seeds that did not trim, 19 named a
+  session group, which has no relays. A former holder has to ask the primary before it deletes its copy.
+- That a test at 250 ms would fail on the old code. With six brokers it passed, probably because time-outs are checked only once in a
+  heartbeat. The test uses 300 ms.
