@@ -25,7 +25,8 @@ struct Peers::Greeting {
   Bytes magic;
   std::uint32_t version = 0;
   BrokerId from = kNoBroker, to = kNoBroker;
-  BrokerId via = kNoBroker;  ///< The broker that is to forward this connection, if it is a detour.
+  BrokerId via = kNoBroker;   ///< The broker that is to forward this connection, if it is a detour.
+  bool is_forwarded = false;  ///< Set by that broker.
   /// How many links the sender has had on this path. That tells a call made before the present link from one after it.
   std::uint64_t links_made = 0;
   std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
@@ -168,8 +169,8 @@ void Peers::dial(Path path) {
 void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
   const std::uint64_t links_made = context_.roster.has(path.peer) ? slot(path).links_made : 0;
   wire::write(network_.output(connection),
-              Greeting{kMagic, wire::kVersion, context_.self, path.peer, via, links_made, incarnation_,
-                       slot(context_.self).spare_bytes, context_.roster.identity});
+              Greeting{kMagic, wire::kVersion, context_.self, path.peer, via, /*is_forwarded=*/false, links_made,
+                       incarnation_, slot(context_.self).spare_bytes, context_.roster.identity});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = {}; }
@@ -183,7 +184,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   const Path path = found->second;
   const BrokerId peer = path.peer;
   if (peer == kNoBroker || slot(path).established != connection) {
-    if (!wire::dispatch<Greeting>(frame, [&](const Greeting& greeting) { on_greeting(connection, greeting, frame); }))
+    if (!wire::dispatch<Greeting>(frame, [&](const Greeting& greeting) { on_greeting(connection, greeting); }))
       fail(connection, "it did not greet us");
     return {};
   }
@@ -203,7 +204,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
 
 /// The caller greets, and the other answers with a greeting. The broker with the lower id then says that it has chosen
 /// this connection: by its answer if it was called, and otherwise by greeting a second time.
-void Peers::on_greeting(ConnectionId connection, const Greeting& greeting, Bytes frame) {
+void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
   const Path expected = connections_.at(connection), path{greeting.from, greeting.via != kNoBroker};
   const BrokerId peer = path.peer;
   const bool is_new_caller = expected.peer == kNoBroker;
@@ -211,10 +212,8 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting, Bytes
       greeting.magic == kMagic && greeting.version == wire::kVersion && context_.roster.has(context_.self);
   if (can_talk && greeting.cluster != context_.roster.identity) return refuse_foreigner(connection, greeting);
   if (can_talk && is_new_caller && greeting.via == context_.self && greeting.to != context_.self &&
-      context_.roster.has(greeting.to)) {
-    connections_.erase(connection);
-    return forwarder_.open(connection, context_.roster[greeting.to].peer_address, frame);
-  }
+      context_.roster.has(greeting.to))
+    return forward(connection, greeting);
   if (!can_talk || greeting.to != context_.self || !context_.roster.has(peer) || peer == context_.self ||
       (!is_new_caller && (peer != expected.peer || path.is_detour != expected.is_detour)))
     return fail(connection, "it is not who we expected");
@@ -231,6 +230,16 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting, Bytes
     return greet(connection, path, greeting.via);
   }
   establish(connection, path, greeting);
+}
+
+void Peers::forward(ConnectionId connection, Greeting greeting) {
+  // We may have taken over the address of the broker that is wanted, and would then call ourselves without end.
+  if (greeting.is_forwarded) return hang_up(connection);
+  greeting.is_forwarded = true;
+  Buffer frame;
+  wire::write(frame, greeting);
+  connections_.erase(connection);
+  forwarder_.open(connection, context_.roster[greeting.to].peer_address, frame.view().substr(wire::kLengthBytes));
 }
 
 void Peers::establish(ConnectionId connection, Path path, const Greeting& greeting) {

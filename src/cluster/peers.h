@@ -143,7 +143,8 @@ class Peers {
   BrokerId next_forwarder(BrokerId peer);
   void dial(Path path);
   void greet(ConnectionId connection, Path path, BrokerId via);
-  void on_greeting(ConnectionId connection, const Greeting& greeting, Bytes frame);
+  void on_greeting(ConnectionId connection, const Greeting& greeting);
+  void forward(ConnectionId connection, Greeting greeting);
   void establish(ConnectionId connection, Path path, const Greeting& greeting);
   void refuse_foreigner(ConnectionId connection, const Greeting& greeting);
   void hear(Slot& slot);
