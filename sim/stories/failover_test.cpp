@@ -76,9 +76,10 @@ TEST_F(Failover, ALinkReturnsWithinASecondOrSoHoweverLongTheCut) {
     const Publication& red = acknowledged(feed.publish({"red"}));
     pass(length);
     const std::size_t had = desk.received().size();
-    release_all();
+    cluster->fabric().mend(primary().host(), relay().host());  // Only this one, so that no detour can stand in for it.
     pass(1200ms);
     EXPECT_EQ(desk.received().size(), had + 1);
+    release_all();
     until_received(desk, red);
   }
 }

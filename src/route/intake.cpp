@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "route/entries.h"
-
 #include "base/check.h"
+#include "route/entries.h"
 
 namespace weir {
 namespace {

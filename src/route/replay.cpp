@@ -1,8 +1,7 @@
 #include "route/replay.h"
 
-#include "route/entries.h"
-
 #include "base/check.h"
+#include "route/entries.h"
 
 namespace weir {
 namespace {

@@ -1,8 +1,7 @@
 #include "route/switchboard.h"
 
-#include "route/events.h"
-
 #include "base/check.h"
+#include "route/events.h"
 
 namespace weir {
 

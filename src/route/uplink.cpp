@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "route/entries.h"
-
 #include "base/check.h"
+#include "route/entries.h"
 
 namespace weir {
 
