@@ -48,6 +48,9 @@ moved, so an ordinary failover seldom makes one. It is left once the direct link
 and goes draws nothing back. A primary and its backup never use one: a log whose two copies depended on a third broker would
 not survive that broker's crash unharmed. They find another partner, as before.
 
+A detour adds no trust: brokers already take each other's word for who they are, the broker in the middle dials only addresses in
+the roster, and it forwards a connection only once. Nor does it bear on who is taken for dead, which only direct links decide.
+
 A detour costs the broker in the middle a copy of one flow. When relays come to be assigned by load, a relay on a detour can be
 treated as a dearer one and relieved. It no longer has to be for the sake of progress.
 
@@ -102,12 +105,15 @@ With both attacks gone, about one seed in 3,000 still failed. These three causes
 
 After those, 2 of seeds 1 to 25,000 failed (3936 and 18010), and they were slow rather than stuck. Both had drawn a client buffer
 smaller than one replayed batch. Each batch then puts the session behind again, its replay is thrown away, and it catches up by one
-batch in each round trip. They were answered 49 s and 39 s into the round, where 30 s was allowed. The system was not changed for this:
-at the defaults the buffer holds 256 batches. Instead the new round allows 5 minutes to a seed with such a buffer, and 30 s to any other.
-Pausing a replay for a slow client, in place of starting it again, would be better, and is still to do.
+batch in each round trip. They were answered 49 s and 39 s into the round, where 30 s is allowed. At the defaults the buffer holds
+256 batches, but any slow reader far from the log lost its replay in the same way. Now a cohort that is reading a log pauses while all
+its clients' connections are full (`CatchUp::pause_for`), and both seeds pass within the same 30 s. At most 16 cohorts are paused at once, and they
+do not take the places of those that can run.
 
-Then seeds 25,001 to 75,000 all passed, with the new assertions in `src/route` and `src/cluster` on. So did about 98,000 runs of the broker
+Before that last change, and with a longer limit for such small buffers, seeds 25,001 to 75,000 all passed, with the new assertions in
+`src/route` and `src/cluster` on. So did about 98,000 runs of the broker
 fuzzer's cluster with random edits to the frames between brokers, which was to check that no assertion can be tripped by a peer.
+After it, seeds 1 to 10,000 passed with 30 s for all.
 
 ## Wrong guesses
 

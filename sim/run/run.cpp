@@ -8,9 +8,6 @@ namespace {
 
 /// How long anything that is promised to happen may take. Far above any time-out, so that only being stuck exceeds it.
 constexpr Duration kPatience = 30s;
-/// The same across a long path, if a client's buffer has been shrunk to less than one batch. Its session then catches
-/// up by only one batch in each round trip.
-constexpr Duration kPatienceOnALongPath = 5min;
 
 /// Each round begins with the cluster whole. That is what keeps a run within the promise: a round may cost one broker
 /// its disk or its life, and none of the faults that it adds to that loses saved data.
@@ -132,9 +129,7 @@ class Run {
   void long_path() {
     begin("long_path");
     nemesis_.lengthen_paths();
-    const Settings& settings = cluster_.plan().settings;
-    const bool is_batch_too_large = settings.chunk_bytes > settings.client_backlog_bytes;
-    expect_progress("with a long path", is_batch_too_large ? kPatienceOnALongPath : kPatience);
+    expect_progress("with a long path");
     recover();
   }
 
@@ -198,13 +193,12 @@ class Run {
     });
   }
 
-  void expect_progress(std::string_view when, Duration patience = kPatience) {
+  void expect_progress(std::string_view when) {
     world_.run_for(random_.between(silence_, 3 * silence_));
-    const auto unanswered = [&, sent_by = cluster_.history().latest] {
+    await("progress", [&, sent_by = cluster_.history().latest] {
       const Violations late = check_answered(cluster_.history(), sent_by);
       return late.empty() ? "" : fmt::format("{}, {}", when, late[0].detail);
-    };
-    await("progress", unanswered, patience);
+    });
   }
 
   bool recover() {
@@ -252,9 +246,9 @@ class Run {
   }
 
   /// Waits until `obstacle` names none. Returns false if it, or anything before it, never came to that.
-  bool await(std::string_view promise, const std::function<std::string()>& obstacle, Duration patience = kPatience) {
+  bool await(std::string_view promise, const std::function<std::string()>& obstacle) {
     if (stuck_) return false;
-    const Duration deadline = world_.now() + patience;
+    const Duration deadline = world_.now() + kPatience;
     for (Duration step = silence_ / 4;; step += step / 8) {
       std::string why = obstacle();
       if (why.empty()) return true;

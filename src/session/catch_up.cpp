@@ -8,6 +8,8 @@ namespace {
 using State = Session::State;
 
 constexpr std::ptrdiff_t kCohortsOfEachKind = 2;
+/// These are besides the others, so that clients that do not read cannot keep everybody else from catching up.
+constexpr std::ptrdiff_t kMostPausedCohorts = 16;
 /// Sessions that were away for long travel apart, so that they do not hold up those that only missed a moment.
 constexpr std::uint64_t kFarEntries = 4096;
 /// For more filters than this, the edge's own summary is about as tight, and costs nothing to make.
@@ -56,8 +58,10 @@ void CatchUp::start(const Cut& now) {
   if (!board_.context.due(next_start_)) return;
   std::erase_if(waiting_, [](const SessionRef& session) { return session->state != State::behind; });
   const std::size_t cohorts = cohorts_.size();
-  for (const bool far : {false, true})
-    if (std::ranges::count(cohorts_, far, &Cohort::is_far) < kCohortsOfEachKind) start(now, far);
+  for (const bool far : {false, true}) {
+    const auto is_rival = [far](const Cohort& cohort) { return cohort.is_far == far && !cohort.is_paused; };
+    if (std::ranges::count_if(cohorts_, is_rival) < kCohortsOfEachKind) start(now, far);
+  }
   // Those left are waiting for their clients to read, which wakes nobody.
   if (cohorts_.size() == cohorts) next_start_ = board_.context.now + board_.context.settings.heartbeat / 16;
   if (!waiting_.empty()) board_.context.wake_at(next_start_);
@@ -77,16 +81,63 @@ void CatchUp::start(const Cut& now, bool far) {
   for (const SessionRef& member : cohort.members) {
     lower(cohort.cursor, *member->sent);
     if (member->joined && is_short_of(*member->sent, *member->joined)) raise(cohort.joined, *member->joined);
-    const Cut& landmark = member->landmark.cut;
-    if (landmark && member->awaits_landmark(board_.context) && is_short_of(*member->sent, *landmark) &&
-        (!cohort.landmark || is_short_of(*landmark, *cohort.landmark)))
-      cohort.landmark = landmark;
     member->state = State::catching_up;
     member->replayed = &cohort.cursor;
   }
+  find_landmark(cohort);
   if (is_lone(cohort, *now)) cohort.description.emplace(*cohort.summarise(board_.context.settings));
   board_.context.notice("catch_up_started", std::to_string(cohort.members.size()) + " sessions");
   board_.context.wake_at(board_.context.now);
+}
+
+void CatchUp::find_landmark(Cohort& cohort) const {
+  for (const SessionRef& member : cohort.members) {
+    const Cut& landmark = member->landmark.cut;
+    if (!cohort.has(member) || !landmark || !member->awaits_landmark(board_.context)) continue;
+    Positions reached = *member->sent;
+    raise(reached, cohort.cursor);
+    if (is_short_of(reached, *landmark) && (!cohort.landmark || is_short_of(*landmark, *cohort.landmark)))
+      cohort.landmark = landmark;
+  }
+}
+
+/// A session that falls behind again loses what its replay had fetched, and on a long path it would spend most of its
+/// time asking for that again. So a cohort that is reading a log waits, if none of its members could go on anyway.
+bool CatchUp::pause_for(const Line& line) {
+  // If the connection's sessions are not all in one cohort, they set out again together, or one could starve the rest.
+  const auto holds_line = [&](const Cohort& cohort) {
+    return std::ranges::all_of(line.sessions, [&](const auto& seated) {
+      const SessionRef& session = seated.second;
+      return cohort.has(session) || (!session->logged && !session->window);
+    });
+  };
+  const auto cohort = std::ranges::find_if(cohorts_, holds_line);
+  if (cohort == cohorts_.end()) return false;
+  if (cohort->is_paused) return true;
+  const auto could_go_on = [&](const SessionRef& member) {
+    return cohort->has(member) && !listener_.is_full(*member->line);
+  };
+  const bool is_reading_a_log = std::ranges::any_of(cohort->replays, [](const auto& replay) { return !!replay; });
+  if (!is_reading_a_log || std::ranges::any_of(cohort->members, could_go_on)) return false;
+  if (std::ranges::count(cohorts_, true, &Cohort::is_paused) >= kMostPausedCohorts) return false;
+  cohort->is_paused = true;
+  board_.context.wake_at(board_.context.now);
+  return true;
+}
+
+bool CatchUp::resume(Cohort& cohort) {
+  if (!cohort.is_paused) return true;
+  cohort.is_paused = std::ranges::none_of(cohort.members, [&](const SessionRef& member) {
+    return cohort.has(member) && listener_.has_room(*member->line);
+  });
+  if (cohort.is_paused) {
+    // No event tells us when a client has read, so poll.
+    board_.context.wake_at(board_.context.now + board_.context.settings.heartbeat / 16);
+    return false;
+  }
+  cohort.last_delivery = board_.context.now;
+  find_landmark(cohort);
+  return true;
 }
 
 bool CatchUp::is_orphan(const Session& session) const {
@@ -166,6 +217,8 @@ void CatchUp::read_recording(Cohort& cohort, flow::Stream stream, std::ptrdiff_t
 }
 
 bool CatchUp::advance(Cohort& cohort) {
+  const auto is_empty = [&] { return std::ranges::none_of(cohort.members, std::bind_front(&Cohort::has, &cohort)); };
+  if (!resume(cohort)) return is_empty();
   // A stream that is out of reach must not hold up the others.
   const bool is_stalled = board_.context.now - cohort.last_delivery > board_.context.settings.silence;
   if (is_stalled) cohort.landmark = nullptr;
@@ -180,7 +233,7 @@ bool CatchUp::advance(Cohort& cohort) {
     cohort.landmark = nullptr;
     board_.context.wake_at(board_.context.now);
   }
-  if (!is_level) return std::ranges::none_of(cohort.members, std::bind_front(&Cohort::has, &cohort));
+  if (!is_level) return is_empty();
   const Cut level = cut_at(cohort.cursor);
   for (const SessionRef& member : cohort.members) {
     if (!cohort.has(member)) continue;

@@ -17,6 +17,8 @@ class CatchUp {
     virtual void on_caught_up(Session& session) = 0;
     virtual void on_events_lost(Session& session) = 0;
     virtual bool has_room(const Line& line) const = 0;
+    /// Whether it has more unread than a connection may.
+    virtual bool is_full(const Line& line) const = 0;
   };
 
   CatchUp(Switchboard& board, Dispatcher& dispatcher, const Intake& intake, Listener& listener);
@@ -26,11 +28,14 @@ class CatchUp {
   /// The session has everything up to `sent`, and nothing after it until it has been replayed. Its filters must have
   /// been through a fence.
   void fall_behind(Session& session, Cut sent);
+  /// For a connection that is full. Returns true if its sessions keep their replay, which waits for the client to read.
+  bool pause_for(const Line& line);
   /// Takes each of the edge's live batches.
   void record(const flow::Batch& batch);
   /// Whether start() would do anything.
   bool has_waiting() const { return !waiting_.empty(); }
-  bool is_replaying() const { return !cohorts_.empty(); }
+  bool is_replaying() const { return std::ranges::count(cohorts_, false, &Cohort::is_paused) > 0; }
+  bool has_cohorts() const { return !cohorts_.empty(); }
   std::size_t recorded_bytes() const { return recording_.bytes(); }
   /// Sends off whoever can go. `now` is the edge's cut.
   void start(const Cut& now);
@@ -51,6 +56,7 @@ class CatchUp {
     /// or else the streams that are quickest to hand could fill a slow reader for ever.
     Cut landmark;
     Instant last_delivery;
+    bool is_paused = false;  ///< It waits for some member's client to read.
 
     std::size_t filters() const;
     std::unique_ptr<Summary> summarise(const Settings& settings) const;
@@ -59,6 +65,9 @@ class CatchUp {
   };
 
   void start(const Cut& now, bool far);
+  void find_landmark(Cohort& cohort) const;
+  /// Returns false if the cohort is paused and must stay so.
+  bool resume(Cohort& cohort);
   bool is_orphan(const Session& session) const;
   bool is_lone(const Cohort& cohort, const Positions& now) const;
   const Summary& summary_of(Cohort& cohort);

@@ -122,6 +122,7 @@ class Edge : private Consumer, private CatchUp::Listener {
 
   // edge_upkeep.cpp
   bool has_room(const Line& line) const override;
+  bool is_full(const Line& line) const override;
   std::size_t backlog_limit() const;
   void check_backlog(Line& line);
   void do_chores();

@@ -111,7 +111,7 @@ void Edge::admit(Session& session, Change& change) {
 }
 
 void Edge::open_windows(int& budget) {
-  if (context_.chores && (catch_up_.has_waiting() || catch_up_.is_replaying())) wake_those_behind();
+  if (context_.chores && (catch_up_.has_waiting() || catch_up_.has_cohorts())) wake_those_behind();
   const flow::FenceNumber passed = fenced_.empty() ? 0 : intake_.passed();
   for (; !fenced_.empty() && fenced_.front().first <= passed; fenced_.pop_front())
     to_wake_.emplace_back(std::move(fenced_.front().second))->prefetch();

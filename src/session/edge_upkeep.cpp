@@ -16,10 +16,12 @@ std::size_t Edge::backlog_limit() const {
 
 bool Edge::has_room(const Line& line) const { return network_.backlog(line.connection) <= backlog_limit() / 8; }
 
+bool Edge::is_full(const Line& line) const { return network_.backlog(line.connection) > backlog_limit(); }
+
 void Edge::check_backlog(Line& line) {
   backlog_bytes_ -= line.backlog;
   backlog_bytes_ += line.backlog = network_.backlog(line.connection);
-  if (line.backlog <= backlog_limit()) return;
+  if (line.backlog <= backlog_limit() || catch_up_.pause_for(line)) return;
   for (const auto& [channel, session] : line.sessions) {
     if (session->state != State::live && session->state != State::catching_up) continue;
     if (!session->logged && !session->window) continue;  // It has never had a filter, so is owed nothing.
