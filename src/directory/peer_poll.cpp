@@ -44,7 +44,8 @@ void PeerPoll::work() {
 
 void PeerPoll::ask(BrokerId broker) {
   if (has_replied(broker)) return;
-  const Link link = peers_.reach(broker);
+  // Usually a majority replies without the few that cannot be reached, so detours are a last resort.
+  const Link link = is_overdue() ? peers_.reach_by_any_path(broker) : peers_.reach(broker);
   if (!link || asked_[broker].link == link) return;
   asked_[broker].link = link;
   peers_.send(link, Query{number_});
