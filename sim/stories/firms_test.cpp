@@ -62,8 +62,8 @@ TEST_F(AFirm, ThatFloodsEveryBrokerGetsOneQuotaInAllAndIsToldWhyWhileARivalGoesO
   // It had a burst of 400 at each broker before they heard of each other, and owes that for the next 40 s.
   secure.world().run_for(58s);
   EXPECT_LE(etcd().requests() - before - 1000, 400 + 60 * 20 + 50u);
-  // Each broker reads the root once a second, and new names that come together share one more read.
-  EXPECT_LE(etcd().root_reads() - root_reads_before, 3 * 60 + 50u);
+  // Each broker reads the root once a second. The rival sends 32 names at a time, and they share one or two reads.
+  EXPECT_LE(etcd().root_reads() - root_reads_before, 3 * 61 + 2 * (1000 / 32 + 1u));
   const auto endings = connections[0]->received<wire::Ended>();
   const auto refusal = std::ranges::find(endings, Code::quota_exceeded, &wire::Ended::code);
   ASSERT_NE(refusal, endings.end());

@@ -87,9 +87,10 @@ Instant Broker::end_turn() {
   }
   context.chores = context.now >= parts.next_chores;
   if (context.chores) parts.next_chores = context.now + context.settings.heartbeat;
+  // This comes before anything that may dial, or the first greeting would say that the disk is full.
+  if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
   parts.directory.work();
   parts.membership.work();
-  if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
   parts.peers.work();
 
   // What one role here tells another need not wait for the next turn.
