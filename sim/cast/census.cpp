@@ -53,4 +53,21 @@ std::string Census::why_not_whole() const {
   return {};
 }
 
+bool Census::has_several_hosts() const {
+  std::set<std::string> hosts;
+  for (const auto& [broker, host] : host_of)
+    if (!draining.contains(broker)) hosts.insert(host);
+  return hosts.size() > 1;
+}
+
+std::string Census::why_not_apart() const {
+  for (const auto& [log, copies] : logs) {
+    const Copy* primary = find(log, "primary");
+    if (!primary || !host_of.contains(primary->partner)) continue;
+    if (const std::string& host = host_of.at(primary->broker); host == host_of.at(primary->partner))
+      return fmt::format("{} is held by {} and {}, which are both on {}", log, primary->broker, primary->partner, host);
+  }
+  return {};
+}
+
 }  // namespace weir::sim

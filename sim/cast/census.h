@@ -19,6 +19,7 @@ struct Census {
   std::map<std::string, std::vector<Copy>> logs;  ///< By name.
   std::vector<std::string> unready;               ///< Brokers that should be serving, and do not say that they are.
   std::set<std::string> draining;
+  std::map<std::string, std::string> host_of;   ///< Of each broker that is not gone. The simulator's word, not theirs.
   std::map<std::string, std::uint64_t> totals;  ///< Of each counter and gauge.
   std::size_t expected_logs = 0;
 
@@ -30,6 +31,10 @@ struct Census {
 
   /// Empty if every broker is ready and every log has two complete copies, so that any one broker may be lost.
   std::string why_not_whole() const;
+  /// Whether the brokers that may take roles are on two hosts or more, so that copies can be kept apart.
+  bool has_several_hosts() const;
+  /// Empty unless some log has both copies on one host.
+  std::string why_not_apart() const;
 };
 
 }  // namespace weir::sim

@@ -15,7 +15,18 @@ Cluster::Cluster(World& world, ClusterPlan plan)
 
 Member Cluster::next_member(std::uint32_t site) {
   const std::string name = fmt::format("{}{}", static_cast<char>('a' + site), ++named_in_site_[site]);
-  return {name, site, name + ":7403", name + ":7400", name + ":7402"};
+  Member member{name, site, name + ":7403", name + ":7400", name + ":7402"};
+  member.machine = host_for(site, named_in_site_[site]);
+  return member;
+}
+
+/// The name of the host on which the site's broker of that number runs. Numbers start at 1.
+std::string Cluster::host_for(std::uint32_t site, std::uint32_t number) const {
+  const std::vector<std::uint32_t> sizes =
+      site < plan_.brokers_on_host.size() ? plan_.brokers_on_host[site] : std::vector{1u};
+  std::size_t host = 0;
+  for (std::uint32_t placed = sizes[0]; placed < number; placed += sizes[host % sizes.size()]) ++host;
+  return fmt::format("host-{}{}", static_cast<char>('a' + site), host + 1);
 }
 
 Machine& Cluster::add_machine(const Member& member) {
@@ -42,6 +53,12 @@ std::vector<Machine*> Cluster::machines() {
   for (Machine& machine : machines_)
     if (!machine.gone) present.push_back(&machine);
   return present;
+}
+
+std::vector<Machine*> Cluster::on_host_of(const Machine& machine) {
+  std::vector<Machine*> together = machines();
+  std::erase_if(together, [&](const Machine* other) { return other->member().machine != machine.member().machine; });
+  return together;
 }
 
 Machine& Cluster::machine(std::string_view name) {
@@ -74,6 +91,7 @@ Census Cluster::census() {
 
   Census census{.expected_logs = plan_.shape.streams + machines_.size() * plan_.shape.groups_per_broker};
   for (Machine* machine : machines()) {
+    census.host_of[machine->name()] = machine->member().machine;
     const auto report = reports->find(machine->name());
     if (report == reports->end()) {
       census.unready.push_back(machine->name());

@@ -12,6 +12,9 @@ struct ClusterPlan {
   Settings settings;
   Fabric::Conditions network;
   Duration flush_time = 1ms;
+  /// For each site, how many brokers its first host has, its second, and so on, starting over when the list runs out.
+  /// The brokers of a site that is not listed have a host each.
+  std::vector<std::vector<std::uint32_t>> brokers_on_host;
 };
 
 /// Brokers named a1, a2, b1... by site, with their directory, and the applications that use them. All start at once.
@@ -28,6 +31,8 @@ class Cluster {
   /// Those that are not gone.
   std::vector<Machine*> machines();
   Machine& machine(std::string_view name);
+  /// Those that are not gone and share a host with `machine`, itself included.
+  std::vector<Machine*> on_host_of(const Machine& machine);
   /// Starts a broker that the roster does not have yet.
   Machine& join(std::uint32_t site);
 
@@ -51,6 +56,7 @@ class Cluster {
 
  private:
   Member next_member(std::uint32_t site);
+  std::string host_for(std::uint32_t site, std::uint32_t number) const;
   Machine& add_machine(const Member& member);
 
   World& world_;

@@ -10,6 +10,13 @@ std::vector<std::uint32_t> draw_sites(Random& random) {
   return sites;
 }
 
+/// Hosts of one size, or of several.
+std::vector<std::uint32_t> draw_hosts(Random& random) {
+  std::vector<std::uint32_t> sizes(random.between(1, 3));
+  for (std::uint32_t& brokers : sizes) brokers = random.between(1, 4);
+  return sizes;
+}
+
 Shape draw_shape(Random& random, std::uint32_t sites) {
   const std::uint32_t lanes = sites * random.one_of({1, 1, 1, 2});
   return {sites, lanes * random.one_of({1, 1, 2}), lanes, random.one_of({1u, 1u, 2u})};
@@ -61,6 +68,9 @@ ClusterPlan draw_plan(Random& random) {
   plan.flush_time = random.scaled(200us, 10ms);
   // Taken from a draw that is made anyway, so that the other seeds keep their stories.
   if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 2;
+  if (random.percent(35))
+    while (plan.brokers_on_host.size() < plan.brokers_in_site.size())
+      plan.brokers_on_host.push_back(draw_hosts(random));
   return plan;
 }
 

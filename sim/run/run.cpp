@@ -50,6 +50,7 @@ class Run {
     for (Machine* machine : cluster_.machines())
       if (random_.percent(40)) machine->drive().back_up();
     const bool spare_broker = cluster_.machines().size() >= 3;
+    if (!cluster_.plan().brokers_on_host.empty() && random_.percent(30) && lose_host()) return;
     const auto draw = random_.below(100);
     if (draw < 20) return begin("damaged_disk"), damage_disk();
     if (draw < 30 && spare_broker) return begin("dead_for_good"), kill_for_good();
@@ -100,6 +101,40 @@ class Run {
     machine.crash(any_crash());
     machine.gone = true;
     random_.percent(50) ? nemesis_.storm(false) : world_.run_for(silence_);
+  }
+
+  /// A host loses its power and the disks of all its brokers, and returns empty or never. Does nothing, and returns
+  /// false, if the cluster has no other host.
+  bool lose_host() {
+    if (!await_copies_apart()) return false;
+    begin("host_lost");
+    const std::vector<Machine*> lost = cluster_.on_host_of(any_machine());
+    const bool is_for_good = cluster_.machines().size() >= lost.size() + 2 && random_.percent(40);
+    for (Machine* machine : lost) {
+      machine->crash(Crash::power_cut);
+      machine->drive().damage(Damage::emptied);
+      machine->gone = is_for_good;
+    }
+    if (is_for_good) {
+      nemesis_.storm(false);  // As when one broker is dead for good.
+      return true;
+    }
+    world_.run_for(random_.scaled(1ms, 3 * silence_));
+    for (Machine* machine : lost) machine->start();
+    nemesis_.storm(true);
+    return true;
+  }
+
+  /// Waits until the cluster is whole and any one host may be lost. Returns false if there is only one host.
+  bool await_copies_apart() {
+    bool has_several_hosts = false;
+    const auto obstacle = [&] {
+      const Census census = cluster_.census();
+      has_several_hosts = census.has_several_hosts();
+      const std::string why = census.why_not_whole();
+      return why.empty() && has_several_hosts ? census.why_not_apart() : why;
+    };
+    return await("copies_apart", obstacle) && has_several_hosts;
   }
 
   /// One broker is silent for as long as it takes the rest to carry on without it.
@@ -207,6 +242,7 @@ class Run {
       return entries == 0 || cluster_.plan().settings.summary_policy == "flood" ? ""
                                                                                 : fmt::format("{} remain", entries);
     });
+    await_copies_apart();
     await("logs_trimmed", [this] { return untrimmed(); });
   }
 
@@ -254,6 +290,8 @@ Outcome run(const RunOptions& options) {
   ClusterPlan plan = draw_plan(world.random());
   plan.settings.planted = options.planted;
   world.note("plan", "{}", describe(plan));
+  for (const auto& sizes : plan.brokers_on_host)
+    world.note("plan", "a site's hosts have {} brokers in turn", fmt::join(sizes, ", "));
   Violations violations = Run(world, std::move(plan)).play();
   return {std::move(violations), world.counts(), world.digest()};
 }

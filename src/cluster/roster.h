@@ -16,6 +16,8 @@ struct Member {
   std::string http_address;
   bool draining = false;  ///< It is given no roles, and hands on those it has.
   bool retired = false;   ///< Drained and gone for good: it no longer counts as down.
+  /// Brokers with the same name here run on one machine, and so may fail together. Empty: it has a machine to itself.
+  std::string machine;
 };
 
 /// Fixed when the cluster is made, so that "all streams" is never in doubt.
