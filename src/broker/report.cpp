@@ -146,8 +146,32 @@ json::array news_of(const Context& context) {
   return news;
 }
 
+/// Copies that share a machine are a problem where that could be otherwise. Where it could not, the operator has chosen
+/// so, and one broker gives a warning for all.
+void note_shared_machines(Roles& roles, Findings& findings) {
+  const Context& context = roles.host.context;
+  const std::string& machine = context.roster[context.self].machine;
+  if (!context.layout.can_keep_copies_apart()) {
+    const auto first = std::ranges::find(context.roster.members, false, &Member::draining);
+    if (first - context.roster.members.begin() == raw(context.self)) {
+      findings.warnings.push_back("every broker in service is on the host " + machine +
+                                  ", so copies cannot be kept apart, and losing that host would be unsafe");
+    }
+    return;
+  }
+  std::string logs;
+  for (const auto& [log, replica] : roles.logs.replicas()) {
+    const Placement& placement = replica->placement();
+    if (placement.primary == context.self && context.layout.share_a_machine(placement.primary, placement.backup))
+      logs += (logs.empty() ? "" : ", ") + context.roster.name_of(log);
+  }
+  if (!logs.empty())
+    findings.problems.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
+}
+
 Findings findings_of(Roles& roles) {
   Findings findings;
+  note_shared_machines(roles, findings);
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
   return findings;
 }

@@ -80,5 +80,98 @@ TEST(Layout, ADrainingBrokerIsOnNoList) {
     for (const BrokerId holder : layout.holders(LogId{log})) EXPECT_NE(holder, BrokerId{4});
 }
 
+/// For each site, how many brokers each of its machines has. They are listed machine by machine.
+Roster roster_on(const std::vector<std::vector<std::uint32_t>>& sites) {
+  Roster roster;
+  for (std::uint32_t site = 0; site < sites.size(); ++site) {
+    for (std::size_t machine = 0; machine < sites[site].size(); ++machine) {
+      Member member{.site = site, .machine = std::to_string(site) + "-" + std::to_string(machine)};
+      roster.members.insert(roster.members.end(), sites[site][machine], member);
+    }
+  }
+  roster.shape = Shape::suggested(roster.members.size(), sites.size());
+  return roster;
+}
+
+std::set<std::string> machines_of(const Roster& roster, std::vector<BrokerId> list, std::size_t first) {
+  list.resize(std::min(first, list.size()));
+  std::set<std::string> machines;
+  for (const BrokerId broker : list) machines.insert(roster[broker].machine);
+  return machines;
+}
+
+TEST(Layout, CopiesAreOnTwoMachinesOfOneSiteWhicheverBrokerDrains) {
+  for (const auto& machines :
+       std::vector<std::vector<std::uint32_t>>{{4, 4, 4}, {2, 2}, {6, 1, 1}, {1, 9, 2}, {20, 2}}) {
+    for (const std::size_t sites : {1, 3}) {
+      const Roster whole = roster_on(std::vector(sites, machines));
+      for (std::size_t draining = 0; draining <= whole.members.size(); ++draining) {
+        Roster roster = whole;
+        if (draining < roster.members.size()) roster.members[draining].draining = true;
+        const Layout layout(roster, 40);
+        for (std::uint32_t log = 0; log < roster.log_count(); ++log) {
+          const auto holders = layout.holders(LogId{log});
+          ASSERT_NE(roster[holders[0]].machine, roster[holders[1]].machine) << log << " without " << draining;
+          ASSERT_EQ(roster[holders[0]].site, roster[holders[1]].site) << log << " without " << draining;
+        }
+      }
+    }
+  }
+}
+
+TEST(Layout, ASiteWithOneMachineHasItsBackupsInAnother) {
+  const Roster roster = roster_on({{4}, {2, 2}});
+  const Layout layout(roster, 40);
+  for (std::uint32_t log = 0; log < roster.log_count(); ++log) {
+    const auto holders = layout.holders(LogId{log});
+    EXPECT_EQ(roster[holders[1]].site, 1u);
+    EXPECT_NE(roster[holders[0]].machine, roster[holders[1]].machine);
+  }
+  EXPECT_TRUE(layout.can_keep_copies_apart());
+  EXPECT_FALSE(Layout(roster_on({{4}}), 40).can_keep_copies_apart());
+}
+
+TEST(Layout, StandInsRelaysAndNeighboursTakeInEveryMachineFirst) {
+  const Roster roster = roster_on({{4, 4, 4}, {7, 1, 2}});
+  const Layout layout(roster, 40);
+  for (std::uint32_t log = 0; log < roster.log_count(); ++log)
+    EXPECT_EQ(machines_of(roster, layout.holders(LogId{log}), 3).size(), 3u) << log;
+  for (std::uint32_t id = 0; id < roster.members.size(); ++id) {
+    const auto neighbours = machines_of(roster, layout.neighbours(BrokerId{id}), 2);
+    EXPECT_EQ(neighbours.size(), 2u);
+    EXPECT_FALSE(neighbours.contains(roster.members[id].machine));
+    for (std::uint32_t lane = 0; lane < roster.shape.lanes; ++lane)
+      EXPECT_EQ(machines_of(roster, layout.relays(BrokerId{id}, lane, 1), 3).size(), 3u);
+  }
+}
+
+TEST(Layout, MachinesOfOneSizeShareTheLoadEvenly) {
+  for (const std::uint32_t machines : {2, 3, 4, 6}) {
+    const Roster roster = roster_on({std::vector(machines, 12 / machines)});
+    const Layout layout(roster, 40);
+    std::map<BrokerId, std::uint32_t> heavy_roles{{layout.relays(BrokerId{0}, 0, 1)[0], 1}}, inherited;
+    std::map<std::string, std::uint32_t> primaries;
+    for (std::uint32_t log = 0; log < roster.log_count(); ++log) {
+      const auto holders = layout.holders(LogId{log});
+      if (!roster.is_stream(LogId{log})) {
+        EXPECT_LE(++inherited[holders[1]], 2 * roster.shape.groups_per_broker);
+        continue;
+      }
+      EXPECT_LE(++primaries[roster[holders[0]].machine], (roster.shape.streams + machines - 1) / machines);
+      for (const int copy : {0, 1}) EXPECT_EQ(++heavy_roles[holders[copy]], 1u);
+    }
+  }
+}
+
+TEST(Layout, TheGroupsOfALargeMachineSpreadOverAllTheOthersBrokers) {
+  const Roster roster = roster_on({{12, 2, 2}});
+  const Layout layout(roster, 40);
+  std::map<BrokerId, std::uint32_t> inherited;
+  for (std::uint32_t log = roster.shape.streams; log < roster.log_count(); ++log)
+    ++inherited[layout.holders(LogId{log})[1]];
+  // Its 24 groups have four brokers to go to, which have each other's groups too.
+  for (const auto& [heir, groups] : inherited) EXPECT_LE(groups, 8u);
+}
+
 }  // namespace
 }  // namespace weir

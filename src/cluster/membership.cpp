@@ -10,7 +10,8 @@ const std::string kKey = "roster";
 bool is_listed(const Roster& roster, const Member& self) {
   const BrokerId id = roster.find(self.name);
   return id != kNoBroker && roster[id].peer_address == self.peer_address &&
-         roster[id].client_address == self.client_address && roster[id].http_address == self.http_address;
+         roster[id].client_address == self.client_address && roster[id].http_address == self.http_address &&
+         roster[id].machine == self.machine;
 }
 
 }  // namespace
@@ -48,6 +49,7 @@ void Membership::enrol(const Directory::Value& current) {
     listed.peer_address = self_.peer_address;
     listed.client_address = self_.client_address;
     listed.http_address = self_.http_address;
+    listed.machine = self_.machine;
   }
   enrolling_ = true;
   directory_.swap(kKey, current.revision, encoded(*roster), [this](const Directory::Answer& answer) {

@@ -12,6 +12,8 @@ using namespace replication;
 namespace {
 /// When every disk is full, the search for room must not link every broker to every other.
 constexpr std::size_t kMostFullPassedOver = 6;
+/// Nor must the search for another machine, when there is none.
+constexpr std::size_t kMostWarmOnOurMachine = 2;
 }  // namespace
 
 Replica::Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine,
@@ -35,10 +37,15 @@ void Replica::work() {
 /// A stand-in is no use in a hurry unless its link is already up.
 void Replica::keep_links_warm() {
   peers_.reach(placement_.partner_of(context_.self));
-  std::size_t wanted = 3, full = 0;
+  std::size_t wanted = 3, full = 0, on_our_machine = 0;
   for (const BrokerId holder : holders()) {
+    if (shares_our_machine(holder) && on_our_machine == kMostWarmOnOurMachine) continue;
     peers_.reach(holder);
     if (peers_.is_down(holder)) continue;
+    if (shares_our_machine(holder)) {  // The log may move there, but it would be a stand-in only as a last resort.
+      ++on_our_machine;
+      continue;
+    }
     if (peers_.is_full(holder) ? ++full > kMostFullPassedOver : --wanted == 0) return;
   }
 }
@@ -98,9 +105,27 @@ void Replica::enlist(BrokerId candidate) {
 
 void Replica::enlist_stand_in() {
   if (!context_.due(next_invite_)) return;
+  std::vector<BrokerId> elsewhere, on_our_machine;
+  for (const BrokerId holder : holders())
+    if (holder != context_.self) (shares_our_machine(holder) ? on_our_machine : elsewhere).push_back(holder);
+  enlist_first_of(elsewhere);
+  // With both copies on one machine the log can at least go on. It parts them again as soon as it can.
+  if (!recruit_ &&
+      (!can_reach_a_machine_besides(context_.self) || context_.due(since_ + 2 * context_.settings.silence)))
+    enlist_first_of(on_our_machine);
+  // A draining broker is on nobody's list, but is better than no partner at all.
+  const auto is_down = [this](BrokerId holder) { return holder == context_.self || peers_.is_down(holder); };
+  if (!std::ranges::all_of(holders(), is_down) && !context_.due(since_ + context_.settings.heartbeat)) return;
+  for (std::uint32_t id = 0; id < context_.roster.members.size() && !recruit_; ++id)
+    if (const BrokerId broker{id};
+        broker != context_.self && context_.roster[broker].draining && !context_.roster[broker].retired)
+      enlist(broker);
+}
+
+/// Enlists nobody if none is up, or if it is better to wait a moment for one that is being dialled.
+void Replica::enlist_first_of(const std::vector<BrokerId>& candidates) {
   std::vector<BrokerId> full;
-  for (const BrokerId holder : holders()) {
-    if (holder == context_.self) continue;
+  for (const BrokerId holder : candidates) {
     if (peers_.is_full(holder)) {
       full.push_back(holder);
       if (full.size() < kMostFullPassedOver) continue;
@@ -110,12 +135,15 @@ void Replica::enlist_stand_in() {
     // In a hurry take whoever is up, but do not go far afield just because a nearer link is still being dialled.
     if (recruit_ || (!peers_.is_down(holder) && !context_.due(since_ + context_.settings.heartbeat))) return;
   }
-  if (!full.empty()) return enlist(full.front());
-  // A draining broker is on nobody's list, but is better than no partner at all.
-  for (std::uint32_t id = 0; id < context_.roster.members.size() && !recruit_; ++id)
-    if (const BrokerId broker{id};
-        broker != context_.self && context_.roster[broker].draining && !context_.roster[broker].retired)
-      enlist(broker);
+  if (!full.empty()) enlist(full.front());
+}
+
+/// Whether some broker that may hold the log, and is not on that one's machine, is up or has yet to be found down.
+bool Replica::can_reach_a_machine_besides(BrokerId broker) {
+  return std::ranges::any_of(holders(), [&](BrokerId holder) {
+    if (holder == broker || context_.layout.share_a_machine(broker, holder)) return false;
+    return holder == context_.self || peers_.reach(holder) || !peers_.is_down(holder);
+  });
 }
 
 void Replica::dismiss_recruit() {

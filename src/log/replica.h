@@ -76,6 +76,9 @@ class Replica {
   void adopt(const Placement& next);
   void enlist(BrokerId candidate);
   void enlist_stand_in();
+  void enlist_first_of(const std::vector<BrokerId>& candidates);
+  bool shares_our_machine(BrokerId broker) const { return context_.layout.share_a_machine(context_.self, broker); }
+  bool can_reach_a_machine_besides(BrokerId broker);
   void dismiss_recruit();
   void advance_recruit();
   void propose(BrokerId primary, const Follower& partner);
@@ -96,6 +99,8 @@ class Replica {
 
   // Planned moves (replica_moves.cpp).
   void rebalance();
+  void begin_handing_over();
+  void make_way_for(const std::vector<BrokerId>& best);
   std::vector<BrokerId> best_holders();
   bool is_draining_a_holder() const;
   void hand_over();
@@ -144,6 +149,7 @@ class Replica {
   bool recruit_counts_ = false;         ///< Commits wait for the recruit too, since it is about to be proposed.
   bool handing_over_ = false, backup_was_complete_ = false;
   Instant next_invite_, enlisted_at_, partnered_at_, resume_at_;
+  Instant next_making_way_;  ///< Until then we do not again hand over just to make way for a broker on our machine.
   Position epoch_start_ = 0, committed_ = 0;
   std::uint64_t round_ = 0, confirmed_ = 0, recruit_round_ = 0;
   std::deque<Unsaved> unsaved_;

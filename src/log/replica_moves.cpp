@@ -1,4 +1,5 @@
 // Planned moves: toward the layout's choice, and away from brokers that are draining or whose disks are full.
+// No such move puts both copies on one machine while a broker on another could hold one.
 
 #include "log/replica.h"
 
@@ -9,21 +10,46 @@ void Replica::rebalance() {
   if (context_.now - since_ < 2 * context_.settings.heartbeat || context_.now < next_invite_) return;
   const std::vector<BrokerId> best = best_holders();
   if (best.empty()) return;
-  if (best[0] == placement_.backup) {
-    // A full primary may know of room that we do not, and would hand the log straight back.
-    const bool is_fit = !peers_.is_full(best[0]) || is_draining_a_holder();
-    handing_over_ = is_fit && peers_.is_steady(best[0]) && directory_is_answering();
+  const auto elsewhere = std::ranges::find_if(
+      best, [this](BrokerId holder) { return holder != context_.self && !shares_our_machine(holder); });
+  if (shares_our_machine(placement_.backup) && elsewhere != best.end()) {
+    enlist(*elsewhere);  // Parting the copies comes before any other step.
+  } else if (best[0] == placement_.backup) {
+    begin_handing_over();
+  } else if (shares_our_machine(best[0]) && !shares_our_machine(placement_.backup) &&
+             can_reach_a_machine_besides(context_.self)) {
+    make_way_for(best);
   } else if (const BrokerId newcomer = best[0] == context_.self ? best.back() : best[0]; !placement_.names(newcomer)) {
     enlist(newcomer);
   }
 }
 
+void Replica::begin_handing_over() {
+  // A full primary may know of room that we do not, and would hand the log straight back.
+  const bool is_fit = !peers_.is_full(placement_.backup) || is_draining_a_holder();
+  handing_over_ = is_fit && peers_.is_steady(placement_.backup) && directory_is_answering();
+}
+
+/// The best primary is on our machine, so it must not become our backup. We hand the log to the best backup instead,
+/// which then takes it on in our place.
+void Replica::make_way_for(const std::vector<BrokerId>& best) {
+  if (best.size() < 2 || best[1] == context_.self || shares_our_machine(best[1])) return;
+  if (best[1] != placement_.backup) return enlist(best[1]);
+  // If the backup cannot reach that broker, it hands the log back, and we must not pass it to and fro without rest.
+  if (context_.now < next_making_way_ && !is_draining_a_holder()) return;
+  begin_handing_over();
+  if (handing_over_) next_making_way_ = context_.now + 10 * context_.settings.settle;
+}
+
 std::vector<BrokerId> Replica::best_holders() {
-  const auto first_two = [this](auto is_fit) {
+  bool may_share = false;
+  const auto first_two = [&](auto is_fit) {
     std::vector<BrokerId> best;
-    for (const BrokerId holder : holders())
-      if (best.size() < 2 && (placement_.names(holder) || peers_.is_steady(holder)) && is_fit(holder))
-        best.push_back(holder);
+    for (const BrokerId holder : holders()) {
+      if (best.size() == 2) break;
+      if (!best.empty() && !may_share && context_.layout.share_a_machine(best[0], holder)) continue;
+      if ((placement_.names(holder) || peers_.is_steady(holder)) && is_fit(holder)) best.push_back(holder);
+    }
     return best;
   };
   // A broker that the log has left has room again for that very reason, so it takes more than that to get it back.
@@ -34,10 +60,19 @@ std::vector<BrokerId> Replica::best_holders() {
     if (!needed) needed = 2 * chain().bytes();
     return peers_.spare_bytes(holder) > *needed;
   };
-  if (auto best = first_two(has_room); best.size() == 2) return best;
-  // One full disk refuses as many publishes as two, so a move would be for nothing.
-  return first_two(
-      [&](BrokerId holder) { return placement_.names(holder) || is_draining_a_holder() || has_room(holder); });
+  const auto choose = [&] {
+    if (auto best = first_two(has_room); best.size() == 2) return best;
+    // One full disk refuses as many publishes as two, so a move would be for nothing.
+    return first_two(
+        [&](BrokerId holder) { return placement_.names(holder) || is_draining_a_holder() || has_room(holder); });
+  };
+  const std::vector<BrokerId> apart = choose();
+  if (apart.size() != 1) return apart;
+  // Refusing publishes loses nothing, so a full disk is no reason to bring the copies together. An order to drain is,
+  // if no other machine is left.
+  may_share =
+      shares_our_machine(placement_.backup) || (is_draining_a_holder() && !can_reach_a_machine_besides(apart[0]));
+  return may_share ? choose() : apart;
 }
 
 bool Replica::is_draining_a_holder() const {

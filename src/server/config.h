@@ -23,10 +23,15 @@ struct Place {
   std::string name;
   std::uint32_t site = 0;
   os::Address address{"127.0.0.1", kDefaultPort};  ///< Where clients reach it.
+  std::string machine;  ///< The name of the machine that it runs on, if that is not the address's host.
 
   Member member() const {
-    return {name, site, address_of(Service::peer, address).text(), address.text(),
-            address_of(Service::http, address).text()};
+    return {.name = name,
+            .site = site,
+            .peer_address = address_of(Service::peer, address).text(),
+            .client_address = address.text(),
+            .http_address = address_of(Service::http, address).text(),
+            .machine = machine.empty() ? address.host : machine};
   }
 };
 

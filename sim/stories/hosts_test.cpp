@@ -1,0 +1,115 @@
+// Brokers that share a host. Each story fails if a log has both copies on one host when it need not.
+
+#include "sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class SharedHosts : public Story {
+ protected:
+  /// One site, with two brokers on each host: a1 and a2, a3 and a4, and so on.
+  void begin_with(std::uint32_t hosts) {
+    plan.brokers_in_site = {2 * hosts};
+    plan.brokers_on_host = {{2}};
+    plan.shape = {.sites = 1, .streams = 2, .lanes = 1, .groups_per_broker = 2};
+    cluster.emplace(world, plan);
+    until_whole();
+    keep_busy(publisher("feed", "a1"), subscriber("desk", "a1"));
+  }
+
+  /// Looks every few milliseconds, so that it sees the steps of a move too.
+  void expect_apart_for(Duration time) {
+    for (const Duration end = world.now() + time; world.now() < end; pass(10ms))
+      ASSERT_EQ(cluster->census().why_not_apart(), "");
+  }
+
+  std::vector<Machine*> host_of(std::string_view name) { return cluster->on_host_of(broker(name)); }
+  void set_state(std::string_view name, std::string_view state) {
+    command(broker("a1"), fmt::format(R"({{"op":"drain","broker":"{}","state":"{}"}})", name, state));
+  }
+  std::string reports() {
+    std::string all;
+    for (Machine* machine : cluster->machines()) all += cluster->ask(*machine, R"({"op":"report"})");
+    return all;
+  }
+};
+
+TEST_F(SharedHosts, CopiesStayApartWhileABrokerDiesAndReturns) {
+  begin_with(2);
+  expect_apart_for(1s);
+  for (const char* name : {"a1", "a4"}) {
+    broker(name).crash();
+    expect_apart_for(5s);
+    broker(name).start();
+    expect_apart_for(8s);
+    until_whole();
+    EXPECT_EQ(holder(fmt::format("sessions-{}-0", name), "primary").name(), name);
+  }
+}
+
+TEST_F(SharedHosts, CopiesStayApartWhileABrokerDrainsAndComesBack) {
+  begin_with(2);
+  set_state("a1", "draining");
+  expect_apart_for(8s);
+  EXPECT_EQ(cluster->census().roles_of("a1"), 0u);
+  set_state("a1", "active");
+  expect_apart_for(8s);
+  EXPECT_EQ(holder(kStream, "primary").name(), "a1");
+}
+
+TEST_F(SharedHosts, AFullHostIsLeftOnlyForAnother) {
+  begin_with(3);
+  cluster->history().disk_was_full = true;
+  for (Machine* machine : host_of("a3")) machine->drive().set_full(true);
+  expect_apart_for(10s);
+  EXPECT_EQ(cluster->census().roles_of("a3"), 0u);
+  for (Machine* machine : host_of("a5")) machine->drive().set_full(true);
+  expect_apart_for(10s);
+  for (Machine* machine : cluster->machines()) machine->drive().set_full(false);
+  expect_apart_for(10s);
+}
+
+TEST_F(SharedHosts, TwoOfFourAreLostInTurnWithTheirDisks) {
+  begin_with(4);
+  for (const char* name : {"a1", "a3"}) {
+    for (Machine* machine : host_of(name)) {
+      machine->crash(Crash::power_cut);
+      machine->gone = true;
+    }
+    expect_apart_for(5s);
+    until_whole();
+  }
+}
+
+TEST_F(SharedHosts, CopiesThatHadToShareOneAreReportedAndPartWhenTheyCan) {
+  begin_with(2);
+  const std::vector<Machine*> lost = host_of("a3");
+  for (Machine* machine : lost) {
+    machine->crash(Crash::power_cut);
+    machine->gone = true;
+  }
+  pass(2s);
+  until_whole();
+  EXPECT_THAT(reports(), HasSubstr("losing the host host-a1 would be unsafe, since it has both copies of stream-0"));
+  for (Machine* machine : lost) {
+    machine->gone = false;
+    machine->start();
+  }
+  until([&] { return cluster->census().why_not_apart().empty(); }, "the copies to part");
+  expect_apart_for(8s);
+  EXPECT_THAT(reports(), testing::Not(HasSubstr("would be unsafe")));
+}
+
+TEST_F(SharedHosts, TheOnlyOtherHostMayBeDrainedWithAWarning) {
+  begin_with(2);
+  for (const char* name : {"a3", "a4"}) set_state(name, "draining");
+  pass(10s);
+  until_whole();
+  EXPECT_EQ(cluster->census().roles_of("a3") + cluster->census().roles_of("a4"), 0u);
+  EXPECT_THAT(reports(), HasSubstr(R"("problems":[],"warnings":["every broker in service is on the host host-a1)"));
+}
+
+}  // namespace
+}  // namespace weir::sim
