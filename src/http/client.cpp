@@ -32,7 +32,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
  public:
   Exchange(Parts& parts, Request request, Done done)
       : parts_(parts), request_(std::move(request)), done_(std::move(done)), timer_(parts.io) {
-    message_.method(request_.body.empty() ? beast::http::verb::get : beast::http::verb::post);
+    message_.method(request_.body.empty() || request_.is_get ? beast::http::verb::get : beast::http::verb::post);
     message_.target(request_.target);
     message_.set(beast::http::field::host, request_.server.text());
     message_.body() = std::move(request_.body);

@@ -20,6 +20,7 @@ class Client {
     Duration patience = Duration::zero();  ///< For the whole exchange. Zero: no limit.
     /// For a response without end: is given each line of the body as it arrives.
     std::function<void(std::string_view line)> on_line;
+    bool is_get = false;  ///< GET even though there is a body.
   };
   /// The status is 0 if no whole response came.
   using Done = std::function<void(int status, std::string_view body)>;

@@ -1,0 +1,67 @@
+# An etcd member with an empty, old or damaged disk
+
+etcd assumes that a disk never forgets. `tests/etcd_rejoin_test.py` showed this of members that were started directly:
+
+| Disk | What etcd 3.4.23 did |
+|---|---|
+| Empty, or old, with the others up | Exited |
+| Empty, with only a member that was behind up | Elected that member, and confirmed writes were gone |
+| One value altered in its database | Served the altered value |
+| Sound, but the others had gone back in time and on from there | Ran, and never served |
+
+## Options
+
+| Considered | |
+|---|---|
+| Remove and add the member at every start | A sound member would leave two of two voting for five seconds at each restart, and could not vote if one of those then failed |
+| Start etcd, and leave a watcher to note an early exit | Whoever starts the command once sees it die. Altered values go unseen |
+| Read etcd's database in the launcher | A second reader of a format that is not ours, and still no way to know all that etcd will refuse |
+| **A trial run as a child process, and then exec** | Chosen, and the only one built. etcd itself judges its files, and the trial is also where a learner catches up |
+
+The trial votes, so a sound member restores the majority's margin as soon as it did before. It listens for clients on a port that
+nobody knows. Its keys are compared through the peer port's `/members/hashkv`.
+
+One check must come before the trial, because a member whose log is ahead of the majority's could win an election or mislead the
+leader. So the launcher reads the end of the write-ahead log, and compares it with the leader's `raft.status` in `/debug/vars`, which
+also says how far this member had saved.
+
+An empty member runs no etcd while it waits, since etcd would vote. Its launcher answers at the peer port instead, which is how
+empty members find each other and found a new etcd.
+
+Before it gives up data that etcd exits on, the launcher tries etcd on an empty folder. Otherwise a wrong option or a full disk would
+cost a sound member its place.
+
+## A wrong guess
+
+We expected a member whose history had forked to crash, or to catch up with the wrong keys. One with a shorter log did neither: the
+leader's match for it stayed at 52 of 106. A trial that accepts no entry for 10 s now counts as unfit.
+
+## Figures
+
+From the command to the first linearizable read, in seconds, on a very busy machine (load average over 100 on 32 cores), polled every 50 ms:
+
+| Sound disk | Directly: median, worst | Through the launcher |
+|---|---|---|
+| A follower, 8 times | 0.14, 0.18 | 0.37, 0.63 |
+| The leader, 8 times | 0.45, 0.58 | 0.89, 0.93 |
+| All three, 5 times | 0.24, 0.38 | 0.55, 0.68 |
+
+Two runs of 200 s, one under TLS, restarted members at random under a steady writer, with a snapshot every 300 entries and
+compaction every 3 s. Four starts in ten of a single member were first killed once or more within 0.7 s. All 26,264 confirmed writes
+were at every member afterwards, and no member needed a second start.
+
+| Disk | Restarts | Data set aside | Worst time to serve |
+|---|---|---|---|
+| Sound | 60 | 0 | 0.8 s |
+| Sound, all three at once | 22 | 0 | 1.2 s |
+| Empty | 19 | | 5.7 s |
+| An earlier copy | 25 | 17 | 5.8 s |
+| Five random bytes overwritten | 29 | 27 | 6.4 s |
+
+An earlier copy is only behind, and is kept, if the present leader has never heard from that member. A rejoin takes about five seconds here because
+etcd adds no member until its links to the others have been up for that long.
+
+## What is left
+
+With no majority to ask, an old disk cannot be told from one that is behind, and refusing to vote would keep etcd from starting after
+a power cut. Such a member starts unchecked, and it is for the brokers to notice if etcd has gone back.

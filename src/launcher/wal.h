@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+namespace weir::launcher {
+
+/// How far the Raft log on a member's disk goes.
+struct LogEnd {
+  std::uint64_t member = 0;  ///< Whose log it is. Zero if not even that can be read.
+  std::uint64_t index = 0, term = 0;
+  std::uint64_t commit = 0;
+};
+
+/// Reads the write-ahead log in an etcd data folder. Gives nothing if there is no log, or one without entries.
+/// It stops at the first record that it cannot read, and leaves the checksums to etcd.
+std::optional<LogEnd> read_log_end(const std::filesystem::path& data);
+
+}  // namespace weir::launcher
