@@ -33,7 +33,7 @@ class Strangers(PlanningTest):
 
     def other_cluster(self):
         self.make_plan("other")
-        return self.folder / "other" / "tls"
+        return self.folder / "other" / "hosts" / "127.7.1.1" / "tls"
 
     def test_a_client_needs_tls_and_a_good_credential(self):
         acme = self.firm("add", "acme")
@@ -149,7 +149,9 @@ class Deployment(PlanningTest):
         plan = self.folder / "plan"
         self.trust(plan)
         self.adopt(plan / "cluster.json")
-        for secret in [*plan.glob("private/*"), *plan.glob("tls/*.key")]:
+        keys = list(plan.rglob("tls/*.key"))
+        self.assertEqual(len(keys), len(self.brokers) + len(self.etcd))
+        for secret in [*plan.glob("private/*"), *keys]:
             self.assertEqual(secret.stat().st_mode & 0o077, 0, secret)
         self.assert_refused(self.make_plan("plan", "--insecure"), "would have no security")
 
@@ -161,10 +163,11 @@ class Deployment(PlanningTest):
         self.publish("west-1", events)
         self.assertEqual(subscriber.events(len(events)), events)
 
-        certificate = (plan / "tls" / "west-1.pem").read_text()
+        west = plan / "hosts" / "127.7.2.1" / "tls"
+        certificate = (west / "west-1.pem").read_text()
         self.assertEqual(self.make_plan("plan").returncode, 0)
-        self.assertNotEqual((plan / "tls" / "west-1.pem").read_text(), certificate)
-        self.assertEqual(self.https(self.etcd[0]["client"], "/version", identity=plan / "tls" / "west-1")[0], 200)
+        self.assertNotEqual((west / "west-1.pem").read_text(), certificate)
+        self.assertEqual(self.https(self.etcd[0]["client"], "/version", identity=west / "west-1")[0], 200)
         self.assertEqual((plan / "private" / "operator.credential").read_text().strip(), self.operator)
 
     def test_a_broker_without_security_stays_on_loopback_unless_told(self):
@@ -176,7 +179,8 @@ class Deployment(PlanningTest):
         self.assert_refused(weir("broker", "--config", config), "--insecure")
         self.assertEqual(weir("broker", "--config", config, "--check", "--insecure").returncode, 0)
         self.make_plan("open", "--insecure")
-        self.assertEqual(weir("broker", "--config", self.folder / "open/brokers/home-1.toml", "--check").returncode, 0)
+        config = self.folder / "open/hosts/localhost/brokers/home-1.toml"
+        self.assertEqual(weir("broker", "--config", config, "--check").returncode, 0)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,5 @@
 #include "cli/command.h"
 #include "deploy/launch.h"
-#include "deploy/plan.h"
 
 namespace weir::cli {
 namespace {
@@ -11,21 +10,26 @@ struct Arguments {
 };
 
 int run(const Arguments& arguments) {
-  auto inventory = deploy::Plan::read(arguments.folder);
-  if (!inventory) return fail(inventory.error());
-  if (!arguments.data.empty()) inventory->data = arguments.data;
-  if (!arguments.etcd.empty()) inventory->etcd_program = arguments.etcd;
+  const auto folder = deploy::HostFolder::find(arguments.folder, arguments.host);
+  if (!folder) return fail(folder.error());
+  auto contents = folder->read_contents();
+  if (!contents) return fail(contents.error());
+  deploy::RunOptions& options = contents->options;
+  if (!arguments.data.empty()) options.data = std::filesystem::absolute(arguments.data).lexically_normal();
+  if (!arguments.etcd.empty()) options.etcd_program = arguments.etcd;
   using Security = deploy::Inventory::Security;
-  if (arguments.insecure && inventory->security == Security::tls)
+  if (arguments.insecure && options.security == Security::tls)
     return fail({Code::invalid_config, "this plan is secure; for one that is not, use weir plan --insecure"});
-  if (arguments.insecure) inventory->security = Security::none;
-  const auto error = deploy::run_node(*inventory, arguments.folder, arguments.host, !arguments.no_restart);
+  if (arguments.insecure) options.security = Security::none;
+  const auto error = deploy::run_node(*folder, *contents, !arguments.no_restart);
   return error ? fail(*error) : 0;
 }
 
 const Registration registration("node", "Run this machine's part of a plan", [](Command& command) {
   auto& arguments = command.state<Arguments>();
-  command.option("--plan", arguments.folder, "What `weir plan` wrote").required().value_name("DIR");
+  command.option("--plan", arguments.folder, "This host's folder of what `weir plan` wrote, or all of it")
+      .required()
+      .value_name("DIR");
   command.option("--host", arguments.host, "This machine, as the inventory names it").required().value_name("HOST");
   command.option("--data", arguments.data, "Keep data here, whatever the plan says").value_name("DIR");
   command.option("--etcd", arguments.etcd, "The etcd program").value_name("PATH").environment("WEIR_ETCD");

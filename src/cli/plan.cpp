@@ -1,9 +1,10 @@
 #include "deploy/plan.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/command.h"
 #include "deploy/broker_file.h"
+#include "deploy/warnings.h"
 
 namespace weir::cli {
 namespace {
@@ -26,12 +27,19 @@ int run(const Arguments& arguments) {
   const deploy::Plan plan(*inventory, arguments.folder);
   if (const auto error = plan.write()) return fail(*error);
   if (const auto error = plan.write_cluster_json()) return fail(*error);
-  for (const deploy::Job& job : plan.jobs()) fmt::print("{:<12} {}\n", job.name, job.host);
-  fmt::print("\nCopy {0} to each host, and there run, in any order:\n  weir node --plan {0} --host HOST\n",
-             arguments.folder);
+  for (const auto& [machine, contents] : plan.hosts()) {
+    std::vector<std::string> processes = contents.brokers;
+    processes.insert(processes.end(), contents.etcd.begin(), contents.etcd.end());
+    fmt::print("{:<24} {}\n", machine, fmt::join(processes, " "));
+  }
+  for (const std::string& warning : deploy::warnings_about(*inventory)) fmt::print(stderr, "warning: {}\n", warning);
+  fmt::print(
+      "\nCopy {}/hosts/HOST to /etc/weir on each host, and there run, in any order:\n"
+      "  weir node --plan /etc/weir --host HOST\n",
+      arguments.folder);
   if (!plan.is_secure()) return 0;
   fmt::print(
-      "\nLeave out {0}/private, and keep it safe. To be the cluster's operator:\n"
+      "\nGive no host more than its own folder, and keep {0} safe: it holds every key. To be the cluster's operator:\n"
       "  export WEIR_CA={1} WEIR_CREDENTIAL=@{2}\n",
       arguments.folder, plan.secrets().authority().string(), plan.secrets().operator_credential().string());
   return 0;

@@ -1,1 +1,1 @@
-weir_library(deploy USES weir_server)
+weir_library(deploy USES weir_server weir_launcher)

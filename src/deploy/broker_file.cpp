@@ -18,6 +18,7 @@ server::Place read_place(Table& table) {
   place.site = table.integer("site", 0, kMostSites - 1, 0);
   place.address.host = table.text("host", place.address.host);
   place.address.port = table.integer("port", 1, kHighestBasePort, place.address.port);
+  place.machine = table.text("machine");
   if (place.address.host == "0.0.0.0" || place.address.host == "::") {
     table.complain("host", "is where others reach the broker; to listen on every interface, set 'listen'");
   }

@@ -29,6 +29,9 @@ std::vector<std::string> expand(const std::string& pattern) {
   return hosts;
 }
 
+/// A plan has a folder named after each machine.
+bool is_fit_for_a_folder(const std::string& name) { return name.find('/') == name.npos && !name.starts_with('.'); }
+
 /// Each entry is HOST or HOST:PORT, and may hold a range. A port left out is zero.
 std::vector<os::Address> read_hosts(Table& site, const std::string& key) {
   std::vector<os::Address> addresses;
@@ -36,7 +39,8 @@ std::vector<os::Address> read_hosts(Table& site, const std::string& key) {
     for (const std::string& text : expand(pattern)) {
       auto address = os::Address::parse(text);
       if (!address) address = os::Address::parse(text + ":0");
-      if (address && address->port <= kHighestBasePort && text.find_first_of("{}") == text.npos) {
+      if (address && address->port <= kHighestBasePort && text.find_first_of("{}") == text.npos &&
+          is_fit_for_a_folder(address->host)) {
         addresses.push_back(*address);
       } else {
         site.complain(key, fmt::format("has '{}' for HOST, HOST:PORT or a range such as host{{1..9}}", pattern));
@@ -55,7 +59,8 @@ void read_site(Table& site, std::uint16_t port, Inventory& inventory) {
   const std::uint32_t number = inventory.sites.size();
   inventory.sites.push_back(name);
   for (os::Address address : read_hosts(site, "brokers")) {
-    const auto on_that_host = [&](const server::Place& broker) { return broker.address.host == address.host; };
+    const std::string machine = inventory.machine_of(address);
+    const auto on_that_host = [&](const server::Place& broker) { return broker.machine == machine; };
     if (!address.port)
       address.port = port + kPortsBetweenBrokers * std::ranges::count_if(inventory.brokers, on_that_host);
     inventory.add_broker(std::move(address));
@@ -71,7 +76,9 @@ void read_site(Table& site, std::uint16_t port, Inventory& inventory) {
 void place_etcd(Inventory& inventory, std::uint16_t port) {
   for (std::size_t turn = 0; turn < kEtcdMembers * inventory.sites.size(); ++turn) {
     const auto broker = std::ranges::find_if(inventory.brokers, [&](const server::Place& place) {
-      const auto beside = [&](const Inventory::EtcdMember& member) { return member.client.host == place.address.host; };
+      const auto beside = [&](const Inventory::EtcdMember& member) {
+        return inventory.machine_of(member.client) == place.machine;
+      };
       return place.site == turn % inventory.sites.size() && std::ranges::none_of(inventory.etcd, beside);
     });
     if (broker == inventory.brokers.end()) continue;
@@ -81,11 +88,17 @@ void place_etcd(Inventory& inventory, std::uint16_t port) {
   std::ranges::stable_sort(inventory.etcd, {}, &Inventory::EtcdMember::site);
 }
 
-Inventory::Security read_security(Table& file) {
-  const auto found = std::ranges::find(kSecurityNames, file.text("security", "tls"));
-  if (found != kSecurityNames.end()) return Inventory::Security(found - kSecurityNames.begin());
-  file.complain("security", "must be tls, loopback or none");
-  return Inventory::Security::tls;
+void read_machine(Table& machine, Inventory& inventory) {
+  machine.require("name");
+  machine.require("addresses");
+  const std::string name = machine.text("name");
+  if (!is_fit_for_a_folder(name)) machine.complain("name", "cannot have a '/' or start with a '.'");
+  for (const os::Address& address : read_hosts(machine, "addresses")) {
+    if (address.port) machine.complain("addresses", "take no ports");
+    if (!inventory.machines.emplace(address.host, name).second)
+      machine.complain("addresses", fmt::format("has '{}', which is given to two machines", address.host));
+  }
+  machine.refuse_unknown_keys();
 }
 
 void check_ports(const Inventory& inventory, Table& file) {
@@ -101,10 +114,25 @@ void check_ports(const Inventory& inventory, Table& file) {
 
 }  // namespace
 
+Inventory::Security read_security(Table& file) {
+  const auto found = std::ranges::find(kSecurityNames, file.text("security", "tls"));
+  if (found != kSecurityNames.end()) return Inventory::Security(found - kSecurityNames.begin());
+  file.complain("security", "must be tls, loopback or none");
+  return Inventory::Security::tls;
+}
+
+std::string_view name_of(Inventory::Security security) { return kSecurityNames[raw(security)]; }
+
+std::string Inventory::machine_of(const os::Address& address) const {
+  const auto named = machines.find(address.host);
+  return named == machines.end() ? address.host : named->second;
+}
+
 void Inventory::add_broker(os::Address address) {
   const std::uint32_t site = sites.size() - 1;
   const auto number = std::ranges::count(brokers, site, &server::Place::site) + 1;
-  brokers.push_back({fmt::format("{}{}{}", sites[site], sites[site].size() == 1 ? "" : "-", number), site, address});
+  brokers.push_back({fmt::format("{}{}{}", sites[site], sites[site].size() == 1 ? "" : "-", number), site, address,
+                     machine_of(address)});
 }
 
 Result<Inventory> read_inventory(Table file, std::uint16_t port) {
@@ -115,6 +143,7 @@ Result<Inventory> read_inventory(Table file, std::uint16_t port) {
   inventory.etcd_program = file.text("etcd_program", inventory.etcd_program);
   const std::uint16_t port_in_file = file.integer("port", 1, kHighestBasePort, server::kDefaultPort);
   if (port == 0) port = port_in_file;
+  for (Table& machine : file.tables("machine")) read_machine(machine, inventory);
   for (Table& site : file.tables("site")) read_site(site, port, inventory);
   if (inventory.brokers.size() < 2) {
     file.complain("site", "must list at least two brokers in all, since nothing is acknowledged until two hold it");
@@ -144,6 +173,11 @@ std::string to_toml(const Inventory& inventory) {
     text += fmt::format("\n[[site]]\nname = {}\nbrokers = {}\n", quote(inventory.sites[site]), quote_all(brokers));
     if (!etcd.empty()) text += fmt::format("etcd = {}\n", quote_all(etcd));
   }
+  std::map<std::string, std::vector<std::string>> addresses;
+  for (const auto& [host, machine] : inventory.machines)
+    addresses[machine].push_back(host.find(':') == host.npos ? host : '[' + host + ']');
+  for (const auto& [machine, hosts] : addresses)
+    text += fmt::format("\n[[machine]]\nname = {}\naddresses = {}\n", quote(machine), quote_all(hosts));
   return text + to_toml(inventory.shape) + to_toml(inventory.settings);
 }
 

@@ -26,14 +26,22 @@ struct Inventory {
   std::vector<std::string> sites;
   std::vector<server::Place> brokers;
   std::vector<EtcdMember> etcd;
+  std::map<std::string, std::string> machines;  ///< Their names, by each address's host that the operator gave them.
   Shape shape;
   Overrides settings;
 
   std::string name_of_etcd(std::size_t index) const { return "etcd-" + std::to_string(index + 1); }
 
+  /// The name of the machine that has this address: the one that the operator gave, or else the address's host.
+  std::string machine_of(const os::Address& address) const;
+
   /// Adds a broker to the last site, and names it after that: a1, a2... or east-1, east-2...
   void add_broker(os::Address address);
 };
+
+/// The key called "security".
+Inventory::Security read_security(Table& file);
+std::string_view name_of(Inventory::Security security);
 
 /// `port`, unless zero, prevails over the file's.
 Result<Inventory> read_inventory(Table file, std::uint16_t port = 0);

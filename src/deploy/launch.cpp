@@ -26,8 +26,8 @@ std::optional<Error> check_ports(const std::vector<Job>& jobs) {
 }
 
 /// A broker would refuse by itself, but etcd would not.
-std::optional<Error> check_exposure(const Inventory& inventory, const std::vector<Job>& jobs) {
-  if (inventory.security != Inventory::Security::loopback) return std::nullopt;
+std::optional<Error> check_exposure(Inventory::Security security, const std::vector<Job>& jobs) {
+  if (security != Inventory::Security::loopback) return std::nullopt;
   for (const Job& job : jobs) {
     const auto endpoint = os::Endpoint::numeric(job.listens_on.front());
     if (endpoint && endpoint->is_loopback()) continue;
@@ -48,11 +48,12 @@ Error died_early(const Children::Exit& exit, const fs::path& folder) {
 }
 
 std::optional<Error> await_readiness(Children& children, const Inventory& inventory, const fs::path& folder) {
+  const tls::Files files = HostFolder(folder).tls_files(inventory.name_of_etcd(0));  // etcd asks for a certificate.
   const Result<tls::Context> tls = inventory.security == Inventory::Security::tls
-                                       ? tls::Context::load(tls::Context::Side::caller, {Secrets(folder).authority()})
+                                       ? tls::Context::load(tls::Context::Side::caller, files)
                                        : tls::Context();
   if (!tls) return tls.error();
-  const Readiness readiness(inventory.brokers, *tls);
+  const Readiness readiness(inventory, *tls);
   Instant next_report = Instant::clock::now() + 10s;
   for (auto awaited = readiness.awaited(); !awaited.empty(); awaited = readiness.awaited()) {
     const auto exits = children.wait(20ms);
@@ -60,7 +61,7 @@ std::optional<Error> await_readiness(Children& children, const Inventory& invent
     if (!exits.empty()) return died_early(exits.front(), folder);
     if (Instant::clock::now() < next_report) continue;
     os::log("waiting",
-            fmt::format("for {} brokers; see {}", awaited.size(), log_of(folder, *awaited.begin()).string()));
+            fmt::format("for {} processes; see {}", awaited.size(), log_of(folder, *awaited.begin()).string()));
     next_report += 10s;
   }
   return std::nullopt;
@@ -101,19 +102,20 @@ std::optional<Error> run_cluster(const Inventory& inventory, const fs::path& fol
   const auto lock = os::lock_folder(folder);
   if (!lock) return lock.error();
   unlink((folder / "cluster.json").c_str());
-  const Plan plan(inventory, folder);
+  const Plan plan(inventory, folder, Plan::Folders::shared);
   if (auto error = check_ports(plan.jobs())) return error;
   if (auto error = plan.write()) return error;
   if (auto error = os::make_folder(folder / "logs")) return error;
   return supervise_cluster(plan, inventory, folder);
 }
 
-std::optional<Error> run_node(const Inventory& inventory, const fs::path& folder, const std::string& host,
-                              bool restart) {
-  std::vector<Job> jobs = Plan(inventory, folder).jobs();
-  std::erase_if(jobs, [&](const Job& job) { return job.host != host; });
-  if (jobs.empty()) return Error{Code::invalid_config, fmt::format("the plan has nothing for the host '{}'", host)};
-  if (auto error = check_exposure(inventory, jobs)) return error;
+std::optional<Error> run_node(const HostFolder& folder, const HostFolder::Contents& contents, bool restart) {
+  const auto read = folder.read_jobs(contents);
+  if (!read) return read.error();
+  const std::vector<Job>& jobs = *read;
+  if (!contents.etcd.empty() && !os::find_program(contents.options.etcd_program))
+    return Error{Code::invalid_config, fmt::format("cannot find the program '{}'", contents.options.etcd_program)};
+  if (auto error = check_exposure(contents.options.security, jobs)) return error;
   if (auto error = check_ports(jobs)) return error;
 
   Children children;

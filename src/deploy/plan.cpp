@@ -6,8 +6,8 @@
 #include <boost/json.hpp>
 
 #include "deploy/broker_file.h"
+#include "deploy/etcd_file.h"
 #include "os/files.h"
-#include "os/process.h"
 
 namespace weir::deploy {
 namespace {
@@ -18,34 +18,13 @@ using server::Service;
 
 constexpr const char* kInventoryFile = "inventory.toml";
 constexpr const char* kFoundersFile = "founders.toml";
+/// The founders' file lists every broker. If every host had a copy, a plan would grow with the square of its size.
+constexpr std::size_t kFoundingHostsInSite = 8;
 
 /// A machine often takes its own name to mean loopback, so one that is known by name listens everywhere.
 os::Address to_listen_on(const os::Address& address) {
   if (os::Endpoint::numeric(address)) return address;
   return {address.host == "localhost" ? "127.0.0.1" : "0.0.0.0", address.port};
-}
-
-os::Address peer_of(const Inventory::EtcdMember& member) {
-  return {member.client.host, static_cast<std::uint16_t>(member.client.port + 1)};
-}
-
-/// Members and brokers alike must show a certificate from the cluster's authority.
-void add_tls_options(std::vector<std::string>& command, const tls::Files& files) {
-  for (const std::string side : {"--", "--peer-"}) {
-    command.insert(command.end(),
-                   {side + "cert-file=" + files.certificate.string(), side + "key-file=" + files.key.string(),
-                    side + "trusted-ca-file=" + files.authority.string(), side + "client-cert-auth=true"});
-  }
-}
-
-std::string shell_script(const Job& job) {
-  std::string script = fmt::format("#!/bin/sh\n# Run this on {}.\nexec", job.host);
-  for (const std::string& word : job.command) {
-    script += " \\\n  '";
-    for (const char letter : word) script += letter == '\'' ? std::string("'\\''") : std::string(1, letter);
-    script += '\'';
-  }
-  return script + '\n';
 }
 
 json::object describe(const Job& job, std::uint32_t site, const std::map<std::string, int>& pids) {
@@ -57,36 +36,100 @@ json::object describe(const Job& job, std::uint32_t site, const std::map<std::st
 
 }  // namespace
 
-Plan::Plan(Inventory inventory, const fs::path& folder)
-    : inventory_(std::move(inventory)), folder_(fs::absolute(folder).lexically_normal()) {
+Plan::Plan(Inventory inventory, const fs::path& folder, Folders folders)
+    : inventory_(std::move(inventory)), folder_(fs::absolute(folder).lexically_normal()), folders_(folders) {
   inventory_.data = fs::absolute(inventory_.data).lexically_normal();
 }
 
 bool Plan::exists(const fs::path& folder) { return access((folder / kInventoryFile).c_str(), F_OK) == 0; }
 Result<Inventory> Plan::read(const fs::path& folder) { return read_inventory(Table::load(folder / kInventoryFile)); }
 
+HostFolder Plan::folder_for(const os::Address& address) const {
+  return folders_ == Folders::shared ? HostFolder(folder_)
+                                     : HostFolder::in_plan(folder_, inventory_.machine_of(address));
+}
+
+std::map<std::string, HostFolder::Contents> Plan::hosts() const {
+  std::map<std::string, HostFolder::Contents> hosts;
+  const auto host_of = [&](const os::Address& address) -> HostFolder::Contents& {
+    const std::string machine = inventory_.machine_of(address);
+    return hosts.try_emplace(machine, HostFolder::Contents{machine, run_options()}).first->second;
+  };
+  for (const server::Place& broker : inventory_.brokers) host_of(broker.address).brokers.push_back(broker.name);
+  for (std::size_t index = 0; index < inventory_.etcd.size(); ++index)
+    host_of(inventory_.etcd[index].client).etcd.push_back(inventory_.name_of_etcd(index));
+  return hosts;
+}
+
+/// The first few of each site. The other brokers wait for one of these to write the roster.
+std::set<std::string> Plan::founding_hosts() const {
+  std::set<std::string> hosts;
+  std::vector<std::size_t> in_site(inventory_.sites.size());
+  for (const server::Place& broker : inventory_.brokers)
+    if (in_site[broker.site] < kFoundingHostsInSite && hosts.insert(broker.machine).second) ++in_site[broker.site];
+  return hosts;
+}
+
 std::optional<Error> Plan::write() const {
-  std::vector<std::pair<fs::path, std::string>> files;
+  Result<std::string> founders = founders_file();
   if (exists(folder_)) {
     const auto earlier = read(folder_);
     if (!earlier) return earlier.error();
     if (auto error = check_against(*earlier)) return error;
-  } else {
-    files.emplace_back(kFoundersFile, founders_file());
+    founders = os::read_file(folder_ / kFoundersFile);
+    if (!founders) return founders.error();
+    if (folders_ == Folders::one_for_each_host) remove_what_has_moved(*earlier);
   }
-  const Result<std::string> operator_hash = is_secure() ? secrets().write(inventory_) : std::string();
+  const auto tls_files = [this](const std::string& name, const os::Address& address) {
+    return folder_for(address).tls_files(name);
+  };
+  const Result<std::string> operator_hash = is_secure() ? secrets().write(inventory_, tls_files) : std::string();
   if (!operator_hash) return operator_hash.error();
-  for (const auto& broker : inventory_.brokers)
-    files.emplace_back("brokers/" + broker.name + ".toml", broker_file(broker, *operator_hash));
-  for (std::size_t index = 0; index < inventory_.etcd.size(); ++index) {
-    files.emplace_back("etcd/" + inventory_.name_of_etcd(index) + ".sh", shell_script(etcd_job(index)));
+
+  std::vector<std::pair<fs::path, std::string>> files{{folder_ / kFoundersFile, *founders}};
+  const std::set<std::string> founding = founding_hosts();
+  for (const auto& broker : inventory_.brokers) {
+    files.emplace_back(folder_for(broker.address).broker_file(broker.name),
+                       broker_file(broker, founding.contains(broker.machine), *operator_hash));
   }
-  files.emplace_back(kInventoryFile, to_toml(inventory_));  // Last, since it marks the plan as made.
-  for (const auto& [name, contents] : files) {
-    if (auto error = os::make_folder((folder_ / name).parent_path())) return error;
-    if (auto error = os::replace_file(folder_ / name, contents)) return error;
+  for (std::size_t index = 0; index < inventory_.etcd.size(); ++index)
+    files.emplace_back(folder_for(inventory_.etcd[index].client).etcd_file(inventory_.name_of_etcd(index)),
+                       etcd_file(index));
+  if (folders_ == Folders::one_for_each_host) {
+    for (const auto& [machine, contents] : hosts()) {
+      const HostFolder host = HostFolder::in_plan(folder_, machine);
+      files.emplace_back(host.contents_file(), to_toml(contents));
+      if (founding.contains(machine)) files.emplace_back(host.founders_file(), *founders);
+    }
+  }
+  files.emplace_back(folder_ / kInventoryFile, to_toml(inventory_));  // Last, since it marks the plan as made.
+  for (const auto& [file, contents] : files) {
+    if (auto error = os::make_folder(file.parent_path())) return error;
+    if (auto error = os::replace_file(file, contents)) return error;
   }
   return std::nullopt;
+}
+
+/// A host's folder must not keep the key of a process that now runs elsewhere.
+void Plan::remove_what_has_moved(const Inventory& earlier) const {
+  const auto present = hosts();
+  std::error_code ignored;
+  for (const auto& [machine, had] : Plan(earlier, folder_).hosts()) {
+    const HostFolder host = HostFolder::in_plan(folder_, machine);
+    const auto has = present.find(machine);
+    if (has == present.end()) {
+      fs::remove_all(host.path(), ignored);
+      continue;
+    }
+    const auto remove = [&](const std::string& name, const fs::path& config) {
+      for (const fs::path& file : {config, host.tls_files(name).certificate, host.tls_files(name).key})
+        fs::remove(file, ignored);
+    };
+    for (const std::string& name : had.brokers)
+      if (!std::ranges::count(has->second.brokers, name)) remove(name, host.broker_file(name));
+    for (const std::string& name : had.etcd)
+      if (!std::ranges::count(has->second.etcd, name)) remove(name, host.etcd_file(name));
+  }
 }
 
 std::optional<Error> Plan::check_against(const Inventory& earlier) const {
@@ -110,67 +153,60 @@ std::optional<Error> Plan::check_against(const Inventory& earlier) const {
 
 std::string Plan::security_lines(const std::string& name, const std::string& operator_hash) const {
   if (!is_secure()) return inventory_.security == Inventory::Security::none ? "insecure = true\n" : "";
-  const tls::Files files = Secrets("..").files_of(name);
+  const tls::Files files = HostFolder("..").tls_files(name);
   return fmt::format("\n[security]\nca = {}\ncertificate = {}\nkey = {}\noperator_hash = {}\n",
                      quote(files.authority.string()), quote(files.certificate.string()), quote(files.key.string()),
                      quote(operator_hash));
 }
 
-std::string Plan::broker_file(const server::Place& broker, const std::string& operator_hash) const {
+std::string Plan::broker_file(const server::Place& broker, bool may_found, const std::string& operator_hash) const {
   auto members = inventory_.etcd;
   std::stable_partition(members.begin(), members.end(), [&](const auto& member) { return member.site == broker.site; });
   std::vector<std::string> etcd;
   for (const auto& member : members) etcd.push_back(member.client.text());
   return fmt::format("name = {}\nsite = {}\nhost = {}\nport = {}\nlisten = {}\n", quote(broker.name), broker.site,
                      quote(broker.address.host), broker.address.port, quote(to_listen_on(broker.address).host)) +
-         fmt::format("data = {}\ncluster = {}\netcd = {}\nfounders = \"../{}\"\n",
-                     quote((inventory_.data / broker.name).string()), quote(inventory_.cluster), quote_all(etcd),
-                     kFoundersFile) +
+         fmt::format("machine = {}\ndata = {}\ncluster = {}\netcd = {}\n", quote(broker.machine),
+                     quote((inventory_.data / broker.name).string()), quote(inventory_.cluster), quote_all(etcd)) +
+         (may_found ? fmt::format("founders = \"../{}\"\n", kFoundersFile) : "") +
          security_lines(broker.name, operator_hash) + to_toml(inventory_.settings);
 }
 
 std::string Plan::founders_file() const {
   std::string text = "brokers = [\n";
   for (const server::Place& broker : inventory_.brokers) {
-    text += fmt::format("  {{name = {}, site = {}, host = {}, port = {}}},\n", quote(broker.name), broker.site,
-                        quote(broker.address.host), broker.address.port);
+    text += fmt::format("  {{name = {}, site = {}, host = {}, port = {}, machine = {}}},\n", quote(broker.name),
+                        broker.site, quote(broker.address.host), broker.address.port, quote(broker.machine));
   }
   return text + "]\n" + to_toml(inventory_.shape);
 }
 
+std::string Plan::etcd_file(std::size_t index) const {
+  const std::string name = inventory_.name_of_etcd(index);
+  const os::Address& client = inventory_.etcd[index].client;
+  launcher::Config config{.self = {name, client},
+                          .listen_host = to_listen_on(client).host,
+                          .cluster = inventory_.cluster,
+                          .data = inventory_.data / name,
+                          .program = inventory_.etcd_program};
+  // Failover waits for etcd's elections, and pre-vote keeps a returning member from causing one.
+  config.options = {
+      "--heartbeat-interval=50",         "--election-timeout=400", "--pre-vote=true", "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=10m", "--snapshot-count=10000", "--logger=zap",    "--log-level=warn"};
+  for (std::size_t other = 0; other < inventory_.etcd.size(); ++other)
+    if (other != index) config.others.push_back({inventory_.name_of_etcd(other), inventory_.etcd[other].client});
+  if (is_secure()) config.security = HostFolder("..").tls_files(name);
+  return to_toml(config);
+}
+
 Job Plan::broker_job(const server::Place& broker) const {
-  Job job{broker.name,
-          broker.address.host,
-          {os::own_program(), "broker", "--config", folder_ / "brokers" / (broker.name + ".toml"), "--data",
-           inventory_.data / broker.name}};
-  if (inventory_.security == Inventory::Security::none) job.command.push_back("--insecure");
-  for (const Service service : {Service::client, Service::stomp, Service::http, Service::peer}) {
-    job.listens_on.push_back(to_listen_on(address_of(service, broker.address)));
-  }
-  return job;
+  return folder_for(broker.address).broker_job(broker, to_listen_on(broker.address).host, run_options());
 }
 
 Job Plan::etcd_job(std::size_t index) const {
-  const auto url = [&](const os::Address& address) { return (is_secure() ? "https://" : "http://") + address.text(); };
-  std::vector<std::string> everyone;
-  for (const auto& member : inventory_.etcd) {
-    everyone.push_back(inventory_.name_of_etcd(everyone.size()) + '=' + url(peer_of(member)));
-  }
-  const std::string name = inventory_.name_of_etcd(index);
-  const os::Address client = inventory_.etcd[index].client, peer = peer_of(inventory_.etcd[index]);
-  Job job{
-      name,
-      client.host,
-      {inventory_.etcd_program, "--name=" + name, "--data-dir=" + (inventory_.data / name).string(),
-       "--listen-client-urls=" + url(to_listen_on(client)), "--advertise-client-urls=" + url(client),
-       "--listen-peer-urls=" + url(to_listen_on(peer)), "--initial-advertise-peer-urls=" + url(peer),
-       fmt::format("--initial-cluster={}", fmt::join(everyone, ",")), "--initial-cluster-token=" + inventory_.cluster,
-       // Failover waits for etcd's elections, and pre-vote keeps a returning member from causing one.
-       "--heartbeat-interval=50", "--election-timeout=400", "--pre-vote=true", "--auto-compaction-mode=periodic",
-       "--auto-compaction-retention=10m", "--snapshot-count=10000", "--logger=zap", "--log-level=warn"},
-      {to_listen_on(client), to_listen_on(peer)}};
-  if (is_secure()) add_tls_options(job.command, secrets().files_of(name));
-  return job;
+  const os::Address& client = inventory_.etcd[index].client;
+  return folder_for(client).etcd_job({inventory_.name_of_etcd(index), client}, to_listen_on(client).host,
+                                     run_options());
 }
 
 std::vector<Job> Plan::jobs() const {
@@ -194,6 +230,7 @@ std::optional<Error> Plan::write_cluster_json(const std::map<std::string, int>& 
   for (const auto& member : inventory_.etcd) {
     json::object entry = describe(etcd_job(etcd.size()), member.site, pids);
     entry["client"] = member.client.text();
+    entry["data"] = (inventory_.data / inventory_.name_of_etcd(etcd.size())).string();
     etcd.push_back(json::serialize(entry));
   }
   return os::replace_file(folder_ / "cluster.json", fmt::format("{{\"brokers\": [\n{}],\n\"etcd\": [\n{}]}}\n",

@@ -1,27 +1,24 @@
 #pragma once
 
+#include "deploy/host_folder.h"
 #include "deploy/secrets.h"
 
 namespace weir::deploy {
 
-/// One process of a cluster.
-struct Job {
-  std::string name;
-  std::string host;
-  std::vector<std::string> command;
-  std::vector<os::Address> listens_on;
-};
-
-/// An inventory worked out into a folder, which may be copied to every machine:
+/// An inventory worked out into a folder:
 ///
 ///     inventory.toml       the inventory with every default spelled out
 ///     founders.toml        the brokers that the cluster was first planned with
-///     brokers/NAME.toml    for `weir broker --config`
-///     etcd/NAME.sh         starts one etcd member
-///     tls/, private/       in a secure cluster (secrets.h); private/ is not to be copied
+///     hosts/MACHINE/       what to copy to that machine (host_folder.h)
+///     tls/, private/       in a secure cluster (secrets.h)
 class Plan {
  public:
-  Plan(Inventory inventory, const std::filesystem::path& folder);
+  enum class Folders {
+    one_for_each_host,
+    shared,  ///< For a cluster that stays on this machine. The plan's own folder stands for every host's.
+  };
+
+  Plan(Inventory inventory, const std::filesystem::path& folder, Folders folders = Folders::one_for_each_host);
 
   static bool exists(const std::filesystem::path& folder);
   static Result<Inventory> read(const std::filesystem::path& folder);
@@ -32,6 +29,10 @@ class Plan {
 
   bool is_secure() const { return inventory_.security == Inventory::Security::tls; }
   Secrets secrets() const { return Secrets(folder_); }
+  /// That of the machine which has this address.
+  HostFolder folder_for(const os::Address& address) const;
+  /// By the machine's name.
+  std::map<std::string, HostFolder::Contents> hosts() const;
 
   /// The etcd members first.
   std::vector<Job> jobs() const;
@@ -41,7 +42,11 @@ class Plan {
 
  private:
   std::optional<Error> check_against(const Inventory& earlier) const;
-  std::string broker_file(const server::Place& broker, const std::string& operator_hash) const;
+  void remove_what_has_moved(const Inventory& earlier) const;
+  std::set<std::string> founding_hosts() const;
+  RunOptions run_options() const { return {inventory_.data, inventory_.etcd_program, inventory_.security}; }
+  std::string broker_file(const server::Place& broker, bool may_found, const std::string& operator_hash) const;
+  std::string etcd_file(std::size_t index) const;
   std::string security_lines(const std::string& name, const std::string& operator_hash) const;
   std::string founders_file() const;
   Job broker_job(const server::Place& broker) const;
@@ -49,6 +54,7 @@ class Plan {
 
   Inventory inventory_;
   std::filesystem::path folder_;
+  Folders folders_;
 };
 
 }  // namespace weir::deploy

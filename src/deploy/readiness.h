@@ -3,22 +3,22 @@
 #include <mutex>
 #include <set>
 
+#include "deploy/inventory.h"
 #include "http/client.h"
-#include "server/config.h"
 
 namespace weir::deploy {
 
-/// Asks each broker's /readyz, in the background, until it says yes.
+/// Asks each broker and etcd member whether it is ready, in the background, until it says yes.
 class Readiness {
  public:
-  Readiness(const std::vector<server::Place>& brokers, tls::Context tls);
+  Readiness(const Inventory& inventory, tls::Context tls);
   ~Readiness() { http_.stop(); }
 
   /// The names of those that have not said yes so far.
   std::set<std::string> awaited() const;
 
  private:
-  void ask(const server::Place& broker);
+  void ask(const std::string& name, const http::Client::Request& question);
 
   const Duration pause_;
   mutable std::mutex mutex_;

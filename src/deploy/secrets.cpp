@@ -27,20 +27,29 @@ Result<tls::Identity> read_identity(const fs::path& certificate_file, const fs::
   return tls::Identity{*certificate, *key};
 }
 
-/// etcd checks that a peer calls from an address in its certificate, and on one machine all call from this one.
-std::vector<std::string> addresses_of_etcd(const os::Address& address) {
+std::optional<Error> issue(const tls::Identity& issuer, const std::string& name, const std::vector<std::string>& hosts,
+                           const tls::Files& files) {
+  const auto identity = tls::issue(issuer, name, hosts);
+  if (!identity) return identity.error();
+  if (auto error = os::make_folder(files.key.parent_path())) return error;
+  if (auto error = os::replace_file(files.authority, issuer.certificate)) return error;
+  return save(*identity, files.certificate, files.key);
+}
+
+/// etcd checks that a peer calls from an address in its certificate. A machine may call from any address that it has,
+/// and within one machine all call from 127.0.0.1.
+std::vector<std::string> addresses_of_etcd(const Inventory& inventory, const os::Address& address) {
+  std::vector<std::string> hosts{address.host};
+  for (const auto& [host, machine] : inventory.machines)
+    if (machine == inventory.machine_of(address) && host != address.host) hosts.push_back(host);
   const auto endpoint = os::Endpoint::numeric(address);
-  if (address.host == "localhost" || (endpoint && endpoint->is_loopback())) return {address.host, "127.0.0.1"};
-  return {address.host};
+  if (address.host == "localhost" || (endpoint && endpoint->is_loopback())) hosts.push_back("127.0.0.1");
+  return hosts;
 }
 
 }  // namespace
 
-tls::Files Secrets::files_of(const std::string& name) const {
-  return {authority(), folder_ / "tls" / (name + ".pem"), folder_ / "tls" / (name + ".key")};
-}
-
-Result<std::string> Secrets::write(const Inventory& inventory) const {
+Result<std::string> Secrets::write(const Inventory& inventory, const FilesOf& files_of) const {
   const fs::path authority_key = folder_ / "private" / "ca.key";
   for (const fs::path& file : {authority(), authority_key})
     if (auto error = os::make_folder(file.parent_path())) return *error;
@@ -52,14 +61,15 @@ Result<std::string> Secrets::write(const Inventory& inventory) const {
   const auto issuer = read_identity(authority(), authority_key);
   if (!issuer) return issuer.error();
 
-  std::map<std::string, std::vector<std::string>> hosts;
-  for (const server::Place& broker : inventory.brokers) hosts[broker.name] = {broker.address.host};
-  for (std::size_t index = 0; index < inventory.etcd.size(); ++index)
-    hosts[inventory.name_of_etcd(index)] = addresses_of_etcd(inventory.etcd[index].client);
-  for (const auto& [name, addresses] : hosts) {
-    const auto identity = tls::issue(*issuer, name, addresses);
-    if (!identity) return identity.error();
-    if (auto error = save(*identity, files_of(name).certificate, files_of(name).key)) return *error;
+  for (const server::Place& broker : inventory.brokers) {
+    const tls::Files files = files_of(broker.name, broker.address);
+    if (auto error = issue(*issuer, broker.name, {broker.address.host}, files)) return *error;
+  }
+  for (std::size_t index = 0; index < inventory.etcd.size(); ++index) {
+    const std::string name = inventory.name_of_etcd(index);
+    const os::Address& address = inventory.etcd[index].client;
+    if (auto error = issue(*issuer, name, addresses_of_etcd(inventory, address), files_of(name, address)))
+      return *error;
   }
 
   const auto credential = os::read_file(operator_credential());

@@ -67,9 +67,7 @@ class Cluster:
     def start(self, *names):
         for name in names:
             self.record.note("start", node=name)
-            command = (["sh", self.plan_folder / "etcd" / f"{name}.sh"] if name in self.etcd else
-                       [self.program, "broker", "--config", self.plan_folder / "brokers" / f"{name}.toml",
-                        *self.settings, *self.options])
+            command = self.nodes[name]["command"] + ([] if name in self.etcd else [*self.settings, *self.options])
             with open(self.folder / "logs" / f"{name}.log", "a") as log:
                 self.running[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
                                                       start_new_session=True)

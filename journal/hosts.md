@@ -1,0 +1,55 @@
+# Keeping copies on different hosts
+
+The guide advised several brokers to a machine, and the layout gave each log's backup to the next broker on the list. With
+three hosts of four brokers, listed host by host, 15 of 28 logs had both copies on one host. `tests/hosts_test.py` finds the same
+15 on the old program.
+
+The simulator got hosts first. A third of its seeds put one to four brokers on each, one kind of round takes a host's power and
+all its disks, and the checker `copies_apart` wants the copies on two hosts before that round and at the end. **233 of seeds 1 to
+1,000 failed**, with complaints such as "sessions-a1-0 is held by a1 and a2, which are both on host-a1". After the change, seeds 1 to 24,000 pass, with
+6,473 hosts lost among them.
+
+## The layout
+
+A roster entry now names its machine. With one broker to a machine nothing changes: those of seeds 1 to 100 that
+draw no shared host give the same trace as before, to the byte.
+
+| Considered | |
+|---|---|
+| Keep the ring in roster order, and only skip the primary's machine when choosing a backup | The first host would still lead all four streams of a site, and one host's loss would move them all |
+| Deal the founders' IDs round the hosts when the roster is made | Joining would move least. But a host that joins later has its brokers in a row, so the other mechanism is needed anyway |
+| **Order the ring by each broker's number on its machine** | Chosen. Its price is that a new machine shifts the slots after its own, so more roles move when it joins than before |
+
+Only the last was built. Two cases needed more than the ring. If the number of streams in a site is a multiple of the number of
+machines, every backup's slot is on its primary's machine, so the streams trade slots; going on to the next slot would have given
+a relay a backup too. And if one machine has most of the brokers, they stand in a row at the ring's end and would all choose the
+same heirs, so each starts further along.
+
+## Moves
+
+A move replaces one holder at a time, and the primary is one of every pair on the way. So a log whose best primary is on its
+present primary's machine would pass through a pair on one machine. It now goes round: the primary hands over to the best backup,
+which takes the best primary on. If that backup cannot reach the best primary it hands the log back, so this is tried only once in
+ten `settle`s.
+
+## Choices
+
+- **A site with one host** keeps its backups in another site. A site with one broker already did, and an acknowledgement is
+  supposed to mean that one machine's loss costs nothing. It costs a round trip between sites, so `weir plan` says so.
+- **A full disk** does not bring copies together, since a refused publish loses nothing. **A drain** does if no other host is left,
+  since it is an order.
+- **With no other host up**, a log pairs on one host rather than stop. `weir status` exits 1 until the copies have parted. It only
+  warns if the roster has one host in service, because nothing could then ever make it exit 0.
+
+None of this runs for an event or a change. A primary compares a few more machine numbers in each round of chores.
+
+## A folder for each host
+
+A host's folder has no inventory, only `host.toml` with the names of its processes. The founders' file lists every broker, so a copy
+in each of 1,000 folders would come to some 80 MB. Only the first eight hosts of each site get it, and the other brokers join as
+late ones do. `weir up` keeps one flat folder, since all of it stays on one machine.
+
+To see what one host's key is worth, we used a broker's key from one folder to overwrite the credential hash of a firm in etcd. The
+matching credential, refused before, could then administer the cluster. The folders therefore limit whom a thief can pose as to
+clients, and little else, and [security.md](../docs/security.md#if-a-hosts-key-is-stolen) says so. etcd's own roles would not close
+this, since every broker must write placements and may change firms.
