@@ -36,6 +36,13 @@ cost a sound member its place.
 We expected a member whose history had forked to crash, or to catch up with the wrong keys. One with a shorter log did neither: the
 leader's match for it stayed at 52 of 106. A trial that accepts no entry for 10 s now counts as unfit.
 
+## Found in review
+
+- A launcher that was paused for over 5 s during a trial took the time for a wait in which no leader was found. It skipped the
+  comparison of keys, and served an altered value. The trial's limits now count only the time for which it was watched.
+- A killed process keeps its locks and ports until its last thread has gone. The launcher waited 2 s for the ports, not at all for
+  the folder's lock, and for neither if it was the only member. It now waits up to 10 s for both.
+
 ## Figures
 
 From the command to the first linearizable read, in seconds, on a very busy machine (load average over 100 on 32 cores), polled every 50 ms:

@@ -4,17 +4,19 @@ Only the etcd members of a plan run here, each by the command that cluster.json 
 """
 
 import base64
+import fcntl
 import http.client
 import json
 import os
 import shutil
 import signal
+import socket
 import ssl
 import time
 import unittest
 from pathlib import Path
 
-from harness import WeirTest, wait_until, weir
+from harness import WeirTest, is_running, wait_until, weir
 
 ALL = ["etcd-1", "etcd-2", "etcd-3"]
 
@@ -25,10 +27,11 @@ def encode(text):
 
 class EtcdTest(WeirTest):
     secure = False
+    hosts = ["127.8.0.{1..3}"]
 
     def setUp(self):
         super().setUp()
-        (self.folder / "sites.toml").write_text('site = [{name = "a", brokers = ["127.8.0.{1..3}"]}]')
+        (self.folder / "sites.toml").write_text(f'site = [{{name = "a", brokers = {json.dumps(self.hosts)}}}]')
         result = weir("plan", self.folder / "sites.toml", "--out", self.folder / "plan", "--base-port", self.port,
                       "--data", self.folder / "data", *([] if self.secure else ["--insecure"]))
         self.assertEqual(result.returncode, 0, result.stderr)
@@ -50,6 +53,20 @@ class EtcdTest(WeirTest):
             self.processes[name].kill()
         for name in names:
             self.processes[name].wait()
+
+    def await_trial(self, name):
+        """Returns the process ID of the etcd that the launcher runs as its child."""
+        pid = self.processes[name].pid
+        children = Path(f"/proc/{pid}/task/{pid}/children")
+        wait_until(children.read_text, f"the trial of {name}")
+        return int(children.read_text().split()[0])
+
+    def start_while_its_port_is_held(self, name):
+        """As it is for a while by a predecessor that has been killed."""
+        host, port = self.members[name]["client"].split(":")
+        with socket.create_server((host, int(port))):
+            self.start(name)
+            time.sleep(3)
 
     def output(self, name):
         return (self.folder / f"{name}.txt").read_text(errors="replace")
@@ -173,16 +190,8 @@ class LoneMember(EtcdTest):
         self.assert_is_back(name)
 
     def test_with_damaged_files(self):
-        def alter_a_value(file):
-            contents = file.read_bytes()
-            self.assertIn(b"value of first-3", contents)
-            file.write_bytes(contents.replace(b"value of first-3", b"VALUE of first-3"))
-
-        name = self.follower()
-        self.crash(name)  # A restart leaves the values in the database, where no checksum covers them.
-        self.start(name)
-        self.await_serving(name)
-        for pattern, damage in (("snap/db", alter_a_value), ("snap/db", lambda file: os.truncate(file, 10_000)),
+        name = self.follower_with_values_in_its_database()
+        for pattern, damage in (("snap/db", self.alter_a_value), ("snap/db", lambda file: os.truncate(file, 10_000)),
                                 ("wal/*.wal", self.alter_a_log_entry)):
             self.write(name, "more")
             self.crash(name)
@@ -191,6 +200,51 @@ class LoneMember(EtcdTest):
             self.await_serving(name)
         self.assertEqual(self.output(name).count("etcd_data_unfit"), 3)
         self.assert_is_back(name)
+
+    def test_with_a_damaged_value_and_killed_and_then_paused_during_its_trial(self):
+        name = self.follower_with_values_in_its_database()
+        self.crash(name)
+        self.alter_a_value(self.disk(name) / "member" / "snap" / "db")
+        self.start(name)
+        trial = self.await_trial(name)
+        self.crash(name)
+        wait_until(lambda: not is_running(trial), "the trial to end with its launcher")
+
+        self.start(name)
+        self.await_trial(name)
+        time.sleep(0.5)
+        self.processes[name].send_signal(signal.SIGSTOP)
+        time.sleep(6)  # Longer than the launcher waits for a leader to compare with.
+        self.processes[name].send_signal(signal.SIGCONT)
+        self.await_serving(name)
+
+    def test_waits_for_the_lock_and_the_ports_of_its_predecessor(self):
+        name, ids = self.follower(), self.ids()
+        self.crash(name)
+        self.start_while_its_port_is_held(name)
+        self.await_serving(name)
+
+        self.crash(name)
+        folder = os.open(self.disk(name), os.O_RDONLY)
+        fcntl.flock(folder, fcntl.LOCK_EX)
+        self.start(name)
+        time.sleep(1)
+        os.close(folder)
+        self.await_serving(name)
+        self.assertEqual(self.ids(), ids)
+
+    def follower_with_values_in_its_database(self):
+        """A restart leaves them there, where no checksum covers them."""
+        name = self.follower()
+        self.crash(name)
+        self.start(name)
+        self.await_serving(name)
+        return name
+
+    def alter_a_value(self, file):
+        contents = file.read_bytes()
+        self.assertIn(b"value of first-3", contents)
+        file.write_bytes(contents.replace(b"value of first-3", b"VALUE of first-3"))
 
     def alter_a_log_entry(self, file):
         with open(file, "r+b") as log:
@@ -220,6 +274,14 @@ class LoneMember(EtcdTest):
         self.start(name)
         self.await_serving(name)
         self.assertEqual(self.ids(), ids)
+
+
+class OnlyMember(EtcdTest):
+    hosts = ["127.8.0.1", "127.8.0.1"]
+
+    def test_waits_for_the_ports_of_its_predecessor(self):
+        self.start_while_its_port_is_held("etcd-1")
+        self.await_serving("etcd-1")
 
 
 class SecureLoneMember(EtcdTest):

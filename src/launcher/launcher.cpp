@@ -28,7 +28,9 @@ constexpr Duration kDisagreement = 5s;
 constexpr Duration kStall = 10s;
 /// A voting member whose trial has shown nothing either way for this long is started as it is.
 constexpr Duration kLongestTrial = 60s;
-constexpr Duration kRetryDamaged = 30s, kRepeatLog = 10s, kPortsFreed = 2s;
+constexpr Duration kRetryDamaged = 30s, kRepeatLog = 10s;
+/// A process that has been killed keeps its ports and locks until its last thread has left the kernel.
+constexpr Duration kPredecessorGone = 10s;
 
 /// Where data goes that is given up. What an unfinished start has left behind must not replace a voting member's data.
 constexpr const char* kSetAside = "set-aside";
@@ -47,18 +49,39 @@ Result<std::unique_ptr<http::Server>> announce(const Config& config, const tls::
   return std::make_unique<http::Server>(std::move(*listener), tls, answer);
 }
 
-/// Keeps us from judging the data of a member that is running. One that has just been killed gets time to go.
-std::optional<Error> await_free_ports(const Config& config) {
-  const Instant deadline = now() + kPortsFreed;
+/// Locks the data folder, if no other launcher has it and no etcd has our ports. This keeps us from judging the data of
+/// a member that is running.
+Result<os::Descriptor> claim_member(const Config& config) {
+  auto lock = os::lock_folder(config.data);
+  if (!lock) return lock;
   for (const std::uint16_t port : {config.self.client.port, config.self.peer().port}) {
-    for (;; wait_a_moment()) {
-      const auto listener = os::listen_on({config.listen_host, port});
-      if (listener) break;
-      if (now() > deadline) return listener.error();
-    }
+    const auto listener = os::listen_on({config.listen_host, port});
+    if (!listener) return listener.error();
   }
-  return std::nullopt;
+  return lock;
 }
+
+Result<os::Descriptor> claim_member_once_free(const Config& config) {
+  for (const Instant deadline = now() + kPredecessorGone;; wait_a_moment()) {
+    auto lock = claim_member(config);
+    if (lock || now() > deadline) return lock;
+  }
+}
+
+/// The time for which a trial has been watched. A long gap between two looks counts as a short one, so that a pause of
+/// this process or of the whole machine neither cuts the checks short nor looks like a member that makes no progress.
+class WatchedTime {
+ public:
+  Instant look() {
+    const Instant previous = std::exchange(last_look_, now());
+    watched_ += std::min(last_look_ - previous, kLongestGap);
+    return watched_;
+  }
+
+ private:
+  static constexpr Duration kLongestGap = 1s;
+  Instant last_look_ = now(), watched_ = last_look_;
+};
 
 /// All that happens before etcd is started for good.
 class Launcher {
@@ -183,20 +206,21 @@ class Launcher {
   /// leader to compare with, it is enough that etcd has loaded its data.
   Outcome run_trial(const Bootstrap& bootstrap, std::uint64_t member, bool has_leader) {
     Trial trial(config_, bootstrap);
-    Instant deadline = now() + kLongestTrial, differing_since = kNever;
-    Instant leader_awaited_until = has_leader ? now() + kElection : Instant();
+    WatchedTime clock;
+    Instant deadline = clock.look() + kLongestTrial, differing_since = kNever;
+    Instant leader_awaited_until = has_leader ? clock.look() + kElection : Instant();
     std::optional<Leader> first_leader;
     std::uint64_t match = 0;
-    Instant advanced_at = now();
+    Instant advanced_at = clock.look();
     for (wait_a_moment(); trial.state() == Trial::State::running; wait_a_moment()) {
       const auto own_list = api_.members_at(config_.self);
       const auto is_us_voting = [&](const Listing& listed) { return listed.id == member && !listed.is_learner; };
       const bool is_voter = own_list && std::ranges::any_of(*own_list, is_us_voting);
-      if (is_voter && (now() > leader_awaited_until || now() > deadline)) return Outcome::sound;
+      if (is_voter && (clock.look() > leader_awaited_until || clock.look() > deadline)) return Outcome::sound;
 
       const std::optional<Leader> leader = api_.survey().leader;
       if (!leader) continue;
-      leader_awaited_until = now() + kElection;
+      leader_awaited_until = clock.look() + kElection;
       const Listing* listed = leader->find(own_url_);
       if (!listed || listed->id != member) return Outcome::interrupted;
       if (listed->is_learner) {  // etcd refuses to promote it until it has nearly caught up.
@@ -205,20 +229,20 @@ class Launcher {
         } else {
           os::log("etcd_rejoined", config_.self.name + " has caught up, and votes again");
         }
-        deadline = now() + kLongestTrial;
+        deadline = clock.look() + kLongestTrial;
         continue;
       }
       if (!first_leader) first_leader = leader;
-      if (!own_list && now() > deadline) return Outcome::sound;
+      if (!own_list && clock.look() > deadline) return Outcome::sound;
       if (std::exchange(match, listed->match) != listed->match || listed->awaits_snapshot || !own_list)
-        advanced_at = now();
-      if (match < first_leader->commit && now() - advanced_at > kStall) return Outcome::differs;
+        advanced_at = clock.look();
+      if (match < first_leader->commit && clock.look() - advanced_at > kStall) return Outcome::differs;
       if (!is_voter || match < first_leader->commit) continue;
 
       const Keys keys = compare_keys(first_leader->revision, leader->revision);
       if (keys == Keys::agree) return Outcome::sound;
-      if (keys == Keys::differ) differing_since = std::min(differing_since, now());
-      if (keys == Keys::differ && now() - differing_since > kDisagreement) return Outcome::differs;
+      if (keys == Keys::differ) differing_since = std::min(differing_since, clock.look());
+      if (keys == Keys::differ && clock.look() - differing_since > kDisagreement) return Outcome::differs;
     }
     return trial.state() == Trial::State::failed ? Outcome::failed : Outcome::interrupted;
   }
@@ -282,15 +306,14 @@ Result<tls::Context> tls_for(const Config& config, tls::Context::Side side) {
 }
 
 Result<Bootstrap> prepare(const Config& config) {
+  const auto lock = claim_member_once_free(config);
+  if (!lock) return lock.error();
+  chmod(config.data.c_str(), S_IRWXU);                         // As etcd would have made it.
   if (config.others.empty()) return Bootstrap::found(config);  // There is nobody to ask, or to copy from.
   const auto as_caller = tls_for(config, tls::Context::Side::caller);
   const auto as_server = tls_for(config, tls::Context::Side::mutual_server);
   if (!as_caller) return as_caller.error();
   if (!as_server) return as_server.error();
-  const auto lock = os::lock_folder(config.data);
-  if (!lock) return lock.error();
-  chmod(config.data.c_str(), S_IRWXU);  // As etcd would have made it.
-  if (auto error = await_free_ports(config)) return *error;
   return Launcher(config, *as_caller, *as_server).prepare();
 }
 
