@@ -1,6 +1,6 @@
 # An etcd member with an empty, old or damaged disk
 
-etcd assumes that a disk never forgets. `tests/etcd_rejoin_test.py` showed this of members that were started directly:
+etcd assumes that a disk never forgets. `tests/etcd_rejoin_test.py` and `tests/etcd_majority_test.py` showed this of members that were started directly:
 
 | Disk | What etcd 3.4.23 did |
 |---|---|

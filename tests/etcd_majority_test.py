@@ -1,0 +1,93 @@
+"""What a starting etcd member does when the others have no majority, or have one that has gone back in time."""
+
+import shutil
+import unittest
+
+from etcd_harness import ALL, EtcdTest
+from harness import wait_until, weir
+
+
+class WithoutAMajority(EtcdTest):
+    def test_an_empty_member_does_not_elect_one_that_is_behind(self):
+        self.found()
+        self.crash("etcd-3")
+        self.write("etcd-1", "missed")
+        self.crash("etcd-1", "etcd-2")
+        shutil.rmtree(self.disk("etcd-2"))
+        self.start("etcd-2", "etcd-3")
+        wait_until(lambda: self.output("etcd-2").count("waits with no data") > 1 or self.keys_at("etcd-3"), "a verdict")
+        self.assertIsNone(self.keys_at("etcd-3"))
+        self.start("etcd-1")
+        self.await_serving(*ALL)
+
+    def test_two_empty_members_found_nothing_beside_one_with_data_but_three_do(self):
+        self.found()
+        self.crash("etcd-2", "etcd-3")
+        for name in ("etcd-2", "etcd-3"):
+            shutil.rmtree(self.disk(name))
+        self.start("etcd-2", "etcd-3")
+        wait_until(lambda: self.output("etcd-2").count("waits with no data") > 1 or self.keys_at("etcd-2") == {}, "a verdict")
+        self.assertFalse((self.disk("etcd-2") / "member").exists())
+
+        self.crash("etcd-1")
+        shutil.rmtree(self.disk("etcd-1"))
+        self.written = {}
+        self.start("etcd-1")
+        self.await_serving(*ALL)
+
+    def test_an_operator_may_go_on_from_the_only_member_with_data(self):
+        self.found()
+        self.crash("etcd-1")
+        self.start("etcd-1")  # Forcing keeps only what the member's disk knows to be committed, and this sees to that.
+        self.await_serving(*ALL)
+        self.crash("etcd-1")
+        forced = [*self.members["etcd-1"]["command"], "--force-new-cluster"]
+        self.await_serving("etcd-2")
+        self.assertIn("the other members are working", weir(*forced[1:]).stderr)
+
+        self.crash("etcd-2", "etcd-3")
+        for name in ("etcd-2", "etcd-3"):
+            shutil.rmtree(self.disk(name))
+        self.start("etcd-2", "etcd-3")
+        self.processes["etcd-1"] = self.spawn(*forced)
+        self.await_serving(*ALL)
+        self.assert_is_back("etcd-2")
+
+    def test_two_of_three_found_a_new_etcd_and_the_third_joins_later(self):
+        self.start("etcd-3", "etcd-1")
+        self.write("etcd-1", "first")
+        self.start("etcd-2")
+        self.assert_is_back("etcd-2")
+
+    def go_back_without_the_first(self, writes_since):
+        """The others return with old disks and go on from there. Then the first returns with what they have lost."""
+        self.found()
+        self.crash(*ALL)
+        for name in ALL[1:]:
+            self.back_up(name)
+        kept = dict(self.written)
+        self.start(*ALL)
+        self.await_serving(*ALL)
+        self.write("etcd-1", "lost")
+        self.crash(*ALL)
+        self.written = kept
+        for name in ALL[1:]:
+            self.restore(name)
+        for _ in range(3):  # So that their term is beyond that of the first.
+            self.crash(*ALL[1:])
+            self.start(*ALL[1:])
+            self.await_serving(*ALL[1:])
+        self.write("etcd-2", "since", writes_since)
+        self.start("etcd-1")
+        self.assert_is_back("etcd-1")
+        self.assertTrue((self.disk("etcd-1") / "set-aside" / "wal").exists())
+
+    def test_a_member_with_a_longer_history_than_the_majoritys_rejoins(self):
+        self.go_back_without_the_first(writes_since=1)
+
+    def test_a_member_with_a_shorter_but_different_history_rejoins(self):
+        self.go_back_without_the_first(writes_since=60)
+
+
+if __name__ == "__main__":
+    unittest.main()
