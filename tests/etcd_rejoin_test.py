@@ -46,20 +46,21 @@ class LoneMember(EtcdTest):
         self.assert_is_back(name)
 
     def test_with_damaged_files(self):
-        name = self.follower_with_values_in_its_database()
+        name = self.follower()
         for pattern, damage in (("snap/db", self.alter_a_value), ("snap/db", lambda file: os.truncate(file, 10_000)),
                                 ("wal/*.wal", self.alter_a_log_entry)):
             self.write(name, "more")
-            self.crash(name)
+            self.crash_with_its_database_saved(name)
+            set_aside = self.output(name).count("etcd_data_unfit")
             damage(next((self.disk(name) / "member").glob(pattern)))
             self.start(name)
             self.await_serving(name)
-        self.assertEqual(self.output(name).count("etcd_data_unfit"), 3)
+            self.assertEqual(self.output(name).count("etcd_data_unfit"), set_aside + 1, self.output(name)[-3000:])
         self.assert_is_back(name)
 
     def test_with_a_damaged_value_and_killed_and_then_paused_during_its_trial(self):
-        name = self.follower_with_values_in_its_database()
-        self.crash(name)
+        name = self.follower()
+        self.crash_with_its_database_saved(name)
         self.alter_a_value(self.disk(name) / "member" / "snap" / "db")
         self.start(name)
         trial = self.await_trial(name)
@@ -89,13 +90,11 @@ class LoneMember(EtcdTest):
         self.await_serving(name)
         self.assertEqual(self.ids(), ids)
 
-    def follower_with_values_in_its_database(self):
-        """A restart leaves them there, where no checksum covers them."""
-        name = self.follower()
-        self.crash(name)
-        self.start(name)
+    def crash_with_its_database_saved(self, name):
+        """etcd saves its database, where no checksum covers the values, only now and then, or when asked for a hash."""
         self.await_serving(name)
-        return name
+        wait_until(lambda: self.ask(name, "maintenance/hash"), f"{name} to save its database")
+        self.crash(name)
 
     def alter_a_value(self, file):
         contents = file.read_bytes()
