@@ -12,6 +12,7 @@ struct ClusterPlan {
   Settings settings;
   Fabric::Conditions network;
   Duration flush_time = 1ms;
+  std::string operator_hash;  ///< Unless it is empty, the cluster has firms, and clients need credentials.
   /// For each site, how many brokers its first host has, its second, and so on, starting over when the list runs out.
   /// The brokers of a site that is not listed have a host each.
   std::vector<std::vector<std::uint32_t>> brokers_on_host;

@@ -94,9 +94,11 @@ json::object gauges_of(Roles& roles) {
           {"edge_summary_entries", roles.edge.intake().summary().entries()},
           {"relays", roles.relays.size()},
           {"client_connections", roles.door.connections()},
+          {"lookups_waiting", roles.door.lookups_waiting()},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"recording_bytes", roles.edge.recorded_bytes()},
           {"peer_links", roles.host.peers.count()},
+          {"detours", roles.host.peers.detours()},
           {"journal_segments", roles.host.journal.segment_count()},
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
 }
@@ -144,6 +146,25 @@ json::array news_of(const Context& context) {
       if (const Duration age = context.now - when; age < kFresh)
         news.push_back({{"number", number}, {"age_ms", age / 1ms}, {"what", what}, {"detail", detail}});
   return news;
+}
+
+/// The peers that this broker wants and cannot reach. It cannot tell whether they are dead, so `weir status` names a
+/// broken link only if the peer has answered it too.
+json::array unreachable_of(Roles& roles) {
+  const Context& context = roles.host.context;
+  const Peers& peers = roles.host.peers;
+  const bool holds_a_log = std::ranges::any_of(
+      roles.logs.replicas(), [&](const auto& held) { return held.second->placement().names(context.self); });
+  json::array list;
+  for (const auto& [peer, is_needed, via] : peers.unreachable()) {
+    std::string harm;
+    if (is_needed && via == kNoBroker)
+      harm = "no other broker forwards for it, so what needs that broker waits";
+    else if (holds_a_log && peers.linked_peers() < 2)
+      harm = "it reaches too few other brokers to replace a log's partner";
+    list.push_back({{"peer", context.name_of(peer)}, {"via", context.name_of(via)}, {"harm", harm}});
+  }
+  return list;
 }
 
 /// Copies that share a machine are a problem where that could be otherwise. Where it could not, the operator has chosen
@@ -209,6 +230,7 @@ json::object report_of(Roles& roles) {
           {"warnings", json::value_from(findings.warnings)},
           {"logs", logs_of(roles)},
           {"links", links_of(roles)},
+          {"unreachable", unreachable_of(roles)},
           {"counters", counters_of(context)},
           {"gauges", gauges_of(roles)},
           {"timings", timings_of(context.timings)},

@@ -158,7 +158,7 @@ bool Core::Parts::handle(Link& link, const wire::Ended& ended) {
 
 void Core::Parts::lose(Link& link, const Error& verdict, bool timed_out) {
   const std::unique_ptr<Link> lost = links.remove(link);
-  book.note_failure(link.address, timed_out && !link.welcomed, now);
+  book.note_failure(link.address, now);
   questions.on_link_lost(link, verdict, timed_out);
   const std::map<wire::Channel, Channel*> orphans(link.channels.begin(), link.channels.end());
   for (const auto& [number, channel] : orphans) {
@@ -216,8 +216,14 @@ Buffer& Core::Parts::output_for(Channel& channel) {
 
 void Core::Parts::finish_closing(Channel& channel) {
   auto* session = dynamic_cast<SessionChannel*>(&channel);
-  if (!session) return end(channel, {Code::closed, "the publisher is closed"});
-  if (session->temporary()) session->erase();  // Any other says goodbye in send().
+  if (session) {
+    if (session->temporary()) session->erase();  // Any other says goodbye in send().
+    return;
+  }
+  const auto& publisher = static_cast<const PublisherChannel&>(channel);
+  if (const Attempt& current = channel.search.current; current.link && publisher.has_unreported_refusal())
+    publisher.report_refusals(links.output(*current.link), current.number);
+  end(channel, {Code::closed, "the publisher is closed"});
 }
 
 void Core::Parts::leave_if_deaf(Channel& channel) {
@@ -259,6 +265,7 @@ Instant Core::end_turn() {
   while (Link* link = parts.links.find_silent(now)) {
     parts.lose(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"}, /*timed_out=*/true);
   }
+  while (Link* link = parts.links.find_overdue(now)) parts.finder.on_overdue(*link);
   if (std::exchange(parts.announced, parts.received) != parts.received) {
     parts.on_checkpoint ? parts.on_checkpoint(parts.received) : confirm(parts.received);
   }

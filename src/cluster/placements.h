@@ -37,12 +37,16 @@ class Placements {
 
   /// Reads the placement again soon. Call it as often as you like: reads are spaced out while nothing changes.
   void refresh(LogId log);
+  /// Whether refresh() would read it now.
+  bool is_refresh_due(LogId log) { return !known_[log].reading && known_[log].next_read <= context_.now; }
   /// The logs whose refresh has failed since the last call. Their holders may know more than we do.
   std::set<LogId> take_unanswered() { return std::exchange(unanswered_, {}); }
   /// Reads it now, and says whether the directory answered.
   void read(LogId log, std::function<void(bool reached)> done);
   /// When the latest successful read began.
   Instant read_at(LogId log) { return known_[log].read_at; }
+  /// How long that read took.
+  Duration read_took(LogId log) { return known_[log].read_took; }
 
   /// Tries to replace the placement of revision `next.revision` with `next`. Call it until of(log) has moved on.
   void propose(LogId log, const Placement& next);
@@ -51,7 +55,7 @@ class Placements {
   struct Known {
     Placement placement;
     Instant read_at, next_read, next_swap;
-    Duration spacing{};
+    Duration spacing{}, read_took{};
     bool reading = false, swapping = false;
   };
 

@@ -190,9 +190,10 @@ std::string Plan::etcd_file(std::size_t index) const {
                           .data = inventory_.data / name,
                           .program = inventory_.etcd_program};
   // Failover waits for etcd's elections, and pre-vote keeps a returning member from causing one.
-  config.options = {
-      "--heartbeat-interval=50",         "--election-timeout=400", "--pre-vote=true", "--auto-compaction-mode=periodic",
-      "--auto-compaction-retention=10m", "--snapshot-count=10000", "--logger=zap",    "--log-level=warn"};
+  config.options = {"--heartbeat-interval=50", "--election-timeout=400", "--pre-vote=true",
+                    // Brokers never read old revisions, and clients can make new ones as fast as their quotas allow.
+                    "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
+                    "--quota-backend-bytes=4294967296", "--snapshot-count=10000", "--logger=zap", "--log-level=warn"};
   for (std::size_t other = 0; other < inventory_.etcd.size(); ++other)
     if (other != index) config.others.push_back({inventory_.name_of_etcd(other), inventory_.etcd[other].client});
   if (is_secure()) config.security = HostFolder("..").tls_files(name);
