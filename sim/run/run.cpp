@@ -35,8 +35,9 @@ class Run {
       nemesis_.heal();
     }
     // Summaries must drain and logs be trimmed in spite of a broken link, too.
-    if (random_.percent(10) && cluster_.machines().size() >= 3 && recover()) broken_link();
-    if (!stuck_ && recover()) finish();
+    std::set<std::string> still_broken;
+    if (random_.percent(10) && cluster_.machines().size() >= 3 && recover()) still_broken = broken_link();
+    if (!stuck_ && recover()) finish(still_broken);
 
     History& history = cluster_.history();
     Violations found = check_all(history, !stuck_);
@@ -52,7 +53,10 @@ class Run {
     for (Machine* machine : cluster_.machines())
       if (random_.percent(40)) machine->drive().back_up();
     const bool spare_broker = cluster_.machines().size() >= 3;
-    if (random_.percent(8) && spare_broker) return broken_link();
+    if (random_.percent(8) && spare_broker) {
+      broken_link();
+      return;
+    }
     if (random_.percent(6)) return long_path();
     if (!cluster_.plan().brokers_on_host.empty() && random_.percent(30) && lose_host()) return;
     const auto draw = random_.below(100);
@@ -130,13 +134,13 @@ class Run {
   }
 
   /// Waits until the cluster is whole and any one host may be lost. Returns false if there is only one host.
-  bool await_copies_apart() {
+  bool await_copies_apart(const std::set<std::string>& still_broken = {}) {
     bool has_several_hosts = false;
     const auto obstacle = [&] {
       const Census census = cluster_.census();
       has_several_hosts = census.has_several_hosts();
       const std::string why = census.why_not_whole();
-      return why.empty() && has_several_hosts ? census.why_not_apart() : why;
+      return why.empty() && has_several_hosts ? census.why_not_apart(still_broken) : why;
     };
     return await("copies_apart", obstacle) && has_several_hosts;
   }
@@ -154,11 +158,13 @@ class Run {
   }
 
   /// While one link stays broken, clients are answered and every log comes to have two copies that can talk.
-  void broken_link() {
+  /// Returns the names of the link's two ends.
+  std::set<std::string> broken_link() {
     begin("broken_link");
-    nemesis_.break_one_link();
+    const std::set<std::string> ends = nemesis_.break_one_link();
     expect_progress("with one link broken");
     recover();
+    return ends;
   }
 
   void long_path() {
@@ -245,7 +251,7 @@ class Run {
   }
 
   /// With nothing failing and nothing sent, all debts are paid, and then the cluster lets go of everything.
-  void finish() {
+  void finish(const std::set<std::string>& still_broken) {
     workload_.set_running(false);
     world_.note("nemesis", "FINISHES");
     const auto settled = [this] {
@@ -261,8 +267,11 @@ class Run {
       return entries == 0 || cluster_.plan().settings.summary_policy == "flood" ? ""
                                                                                 : fmt::format("{} remain", entries);
     });
-    await_copies_apart();
+    await_copies_apart(still_broken);
     await("logs_trimmed", [this] { return untrimmed(); });
+    if (still_broken.empty()) return;
+    nemesis_.heal();
+    await_copies_apart();
   }
 
   std::string untrimmed() {
