@@ -35,8 +35,9 @@ class Run {
       nemesis_.heal();
     }
     // Summaries must drain and logs be trimmed in spite of a broken link, too.
-    if (random_.percent(10) && cluster_.machines().size() >= 3 && recover()) broken_link();
-    if (!stuck_ && recover()) finish();
+    std::set<std::string> still_broken;
+    if (random_.percent(10) && cluster_.machines().size() >= 3 && recover()) still_broken = broken_link();
+    if (!stuck_ && recover()) finish(still_broken);
 
     History& history = cluster_.history();
     Violations found = check_all(history, !stuck_);
@@ -57,8 +58,12 @@ class Run {
       return etcd_goes_back();
     }
     const bool spare_broker = cluster_.machines().size() >= 3;
-    if (random_.percent(8) && spare_broker) return broken_link();
+    if (random_.percent(8) && spare_broker) {
+      broken_link();
+      return;
+    }
     if (random_.percent(6)) return long_path();
+    if (!cluster_.plan().brokers_on_host.empty() && random_.percent(30) && lose_host()) return;
     const auto draw = random_.below(100);
     if (draw < 20) return begin("damaged_disk"), damage_disk();
     if (draw < 30 && spare_broker) return begin("dead_for_good"), kill_for_good();
@@ -111,6 +116,40 @@ class Run {
     random_.percent(50) ? nemesis_.storm(false) : world_.run_for(silence_);
   }
 
+  /// A host loses its power and the disks of all its brokers, and returns empty or never. Does nothing, and returns
+  /// false, if the cluster has no other host.
+  bool lose_host() {
+    if (!await_copies_apart()) return false;
+    begin("host_lost");
+    const std::vector<Machine*> lost = cluster_.on_host_of(any_machine());
+    const bool is_for_good = cluster_.machines().size() >= lost.size() + 2 && random_.percent(40);
+    for (Machine* machine : lost) {
+      machine->crash(Crash::power_cut);
+      machine->drive().damage(Damage::emptied);
+      machine->gone = is_for_good;
+    }
+    if (is_for_good) {
+      nemesis_.storm(false);  // As when one broker is dead for good.
+      return true;
+    }
+    world_.run_for(random_.scaled(1ms, 3 * silence_));
+    for (Machine* machine : lost) machine->start();
+    nemesis_.storm(true);
+    return true;
+  }
+
+  /// Waits until the cluster is whole and any one host may be lost. Returns false if there is only one host.
+  bool await_copies_apart(const std::set<std::string>& still_broken = {}) {
+    bool has_several_hosts = false;
+    const auto obstacle = [&] {
+      const Census census = cluster_.census();
+      has_several_hosts = census.has_several_hosts();
+      const std::string why = census.why_not_whole();
+      return why.empty() && has_several_hosts ? census.why_not_apart(still_broken) : why;
+    };
+    return await("copies_apart", obstacle) && has_several_hosts;
+  }
+
   /// One broker is silent for as long as it takes the rest to carry on without it.
   void outage() {
     Machine& machine = any_machine();
@@ -124,11 +163,13 @@ class Run {
   }
 
   /// While one link stays broken, clients are answered and every log comes to have two copies that can talk.
-  void broken_link() {
+  /// Returns the names of the link's two ends.
+  std::set<std::string> broken_link() {
     begin("broken_link");
-    nemesis_.break_one_link();
+    const std::set<std::string> ends = nemesis_.break_one_link();
     expect_progress("with one link broken");
     recover();
+    return ends;
   }
 
   void long_path() {
@@ -275,7 +316,7 @@ class Run {
   }
 
   /// With nothing failing and nothing sent, all debts are paid, and then the cluster lets go of everything.
-  void finish() {
+  void finish(const std::set<std::string>& still_broken) {
     workload_.set_running(false);
     world_.note("nemesis", "FINISHES");
     const auto settled = [this] {
@@ -291,7 +332,11 @@ class Run {
       return entries == 0 || cluster_.plan().settings.summary_policy == "flood" ? ""
                                                                                 : fmt::format("{} remain", entries);
     });
+    await_copies_apart(still_broken);
     await("logs_trimmed", [this] { return untrimmed(); });
+    if (still_broken.empty()) return;
+    nemesis_.heal();
+    await_copies_apart();
   }
 
   std::string untrimmed() {
@@ -338,6 +383,8 @@ Outcome run(const RunOptions& options) {
   ClusterPlan plan = draw_plan(world.random());
   plan.settings.planted = options.planted;
   world.note("plan", "{}", describe(plan));
+  for (const auto& sizes : plan.brokers_on_host)
+    world.note("plan", "a site's hosts have {} brokers in turn", fmt::join(sizes, ", "));
   Violations violations = Run(world, std::move(plan)).play();
   return {std::move(violations), world.counts(), world.digest()};
 }
