@@ -80,6 +80,10 @@ class CatchingUp : public Story {
     cut_between_sites();
     const Serials owed = publish_bulk(feed, "red", 3000);
     for (const char* name : slow_edges) broker(name).host().lag = 40ms;
+    // The direct link comes back first. By a detour through a slow edge, events would come no faster than they leave.
+    const std::uint64_t links_back = count("peer_up");
+    cluster->mend({&primary().host()}, {&relay().host()});
+    until([&] { return count("peer_up") > links_back; }, "the relay's link to the primary");
     release_all();
     for (Subscriber* desk : all) until_it_has(*desk, owed);
   }
