@@ -18,10 +18,20 @@ Publisher& App::publisher(std::string name, std::optional<Predicate> advertiseme
 }
 
 void App::pause_reading(bool paused) {
+  is_reading_ = !paused;
   if (alive()) core_->pause_reading(paused), wake();
 }
 
+void App::set_confirming(bool confirms) {
+  confirms_ = confirms;
+  if (confirms && withheld_) post([this, checkpoint = *std::exchange(withheld_, {})] { on_checkpoint(checkpoint); });
+}
+
 void App::on_checkpoint(Checkpoint checkpoint) {
+  if (!confirms_) {
+    withheld_ = std::max(withheld_.value_or(checkpoint), checkpoint);
+    return;
+  }
   const auto confirm = [this, checkpoint] { core_->confirm(confirmed_ = std::max(confirmed_, checkpoint)); };
   if (confirm_delay_ == 0ns) return confirm();
   world().after(world().random().between(confirm_delay_ / 2, confirm_delay_), [this, confirm] { post(confirm); });

@@ -113,6 +113,10 @@ class App final : public Process {
   /// It takes up to this long to finish with what it was given, and so to confirm a checkpoint.
   void set_confirm_delay(Duration delay) { confirm_delay_ = delay; }
   void pause_reading(bool paused);
+  /// While it does not, it goes on reading, but confirms no checkpoint.
+  void set_confirming(bool confirms);
+  /// Whether it is running, and reads and confirms as fast as it can.
+  bool is_attentive() const { return running() && is_reading_ && !reads_slowly() && confirms_; }
 
  private:
   void begin_turn(Instant now) override { core_->begin_turn(now); }
@@ -125,6 +129,8 @@ class App final : public Process {
   History& history_;
   Duration confirm_delay_{};
   Checkpoint confirmed_{};
+  std::optional<Checkpoint> withheld_;
+  bool is_reading_ = true, confirms_ = true;
   std::deque<Publisher> publishers_;
   std::deque<Subscriber> subscribers_;
   std::unique_ptr<client::Core> core_;

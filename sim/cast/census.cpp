@@ -12,11 +12,14 @@ void Census::add(const std::string& broker, std::string_view report) {
   const json::object said = json::parse(report).as_object();
   if (!said.at("ready").as_bool()) unready.push_back(broker);
   if (said.contains("draining") && said.at("draining").as_bool()) draining.insert(broker);
+  if (const json::value* warned = said.if_contains("warnings"))
+    for (const json::value& warning : warned->as_array()) warnings.push_back(json::value_to<std::string>(warning));
   for (const json::value& log : said.at("logs").as_array()) {
     const auto text = [&](std::string_view key) { return json::value_to<std::string>(log.at(key)); };
     const auto number = [&](std::string_view key) { return log.at(key).to_number<std::uint64_t>(); };
     logs[text("log")].push_back({broker, text("role"), text("partner"), number("epoch"), log.at("complete").as_bool(),
-                                 log.at("settled").as_bool(), number("entries_kept"), number("snapshot_bytes")});
+                                 log.at("settled").as_bool(), number("entries_kept"), number("snapshot_bytes"),
+                                 number("head"), number("trimmed")});
   }
   for (const char* kind : {"counters", "gauges"})
     for (const auto& [name, value] : said.at(kind).as_object()) totals[name] += value.to_number<std::uint64_t>();

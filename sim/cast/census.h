@@ -14,11 +14,13 @@ struct Census {
     std::uint64_t epoch = 0;
     bool complete = false, settled = false;
     std::uint64_t entries_kept = 0, snapshot_bytes = 0;
+    std::uint64_t head = 0, trimmed = 0;
   };
 
   std::map<std::string, std::vector<Copy>> logs;  ///< By name.
   std::vector<std::string> unready;               ///< Brokers that should be serving, and do not say that they are.
   std::set<std::string> draining;
+  std::vector<std::string> warnings;
   std::map<std::string, std::uint64_t> totals;  ///< Of each counter and gauge.
   std::size_t expected_logs = 0;
 

@@ -145,6 +145,17 @@ Violations check_answers(const History& history) {
   return found;
 }
 
+Violations check_own_fault(const History& history) {
+  Violations found;
+  for (const SessionLife& session : history.sessions) {
+    const bool expired = std::ranges::count(session.tenures, Code::session_expired, &Tenure::ending) > 0;
+    if (expired && session.time_at_fault < history.least_fault_for_expiry)
+      found.push_back({"own_fault", fmt::format("{} expired, though its application was at fault for only {} ms",
+                                                session.name, session.time_at_fault / 1ms)});
+  }
+  return found;
+}
+
 Violations check_fencing(const History& history) {
   Violations found;
   std::set<std::uint64_t> delivered;
@@ -182,7 +193,7 @@ Violations check_all(const History& history, bool finished) {
   Violations all;
   for (const Violations& found :
        {check_genuine(history), check_once(history), check_order(history), check_answers(history),
-        check_fencing(history), check_exact_and_no_loss(history, finished),
+        check_own_fault(history), check_fencing(history), check_exact_and_no_loss(history, finished),
         finished ? check_answered(history) : Violations{}})
     all.insert(all.end(), found.begin(), found.end());
   return all;

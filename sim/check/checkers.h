@@ -30,6 +30,9 @@ Violations check_exact_and_no_loss(const History& history, bool finished);
 /// "answers": they come in turn, bad events are refused and good ones are not, and nothing ends without cause.
 Violations check_answers(const History& history);
 
+/// "own_fault": a session expires only if its own application has been at fault for long enough.
+Violations check_own_fault(const History& history);
+
 /// "fencing": once a later process has a name, nothing that an earlier one sends takes effect.
 Violations check_fencing(const History& history);
 

@@ -6,6 +6,7 @@
 #include <limits>
 #include <map>
 
+#include "base/time.h"
 #include "sim/check/predicate.h"
 #include "weir/client_options.h"
 
@@ -73,6 +74,8 @@ struct SessionLife {
   /// The story excuses this session ending so. Once it has, it is owed only what an acknowledgement vouched for.
   std::optional<Code> may_end_with;
   bool over = false;
+  /// For how long in all its application was missing, inattentive or out of the brokers' reach.
+  Duration time_at_fault{};
 };
 
 struct History {
@@ -83,6 +86,7 @@ struct History {
   std::vector<Moment> disks_lost;  ///< The same for each disk that was damaged.
   std::uint32_t flushes_before_delivery = 1;
   bool disk_was_full = false;
+  Duration least_fault_for_expiry{};  ///< No session with less `time_at_fault` may expire.
   /// Complaints about answers, which are judged as they come.
   std::vector<std::string> answers_out_of_turn;
   Moment latest = 0;

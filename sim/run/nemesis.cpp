@@ -16,7 +16,7 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(kill_app, 4),           KIND(pause_app, 2),         KIND(stop_reading, 2),
       KIND(reopen_name, 2),        KIND(usurp_name, 2),        KIND(erase_session, 1),
       KIND(drain_briefly, 1),      KIND(cut_anyhow, 4),        KIND(stall_links, 4),
-      KIND(back_up_disk, 1),
+      KIND(back_up_disk, 1),       KIND(stop_confirming, 2),
   };
 #undef KIND
   const unsigned share = random_.one_of({20, 50, 100});
@@ -322,6 +322,12 @@ Nemesis::Undo Nemesis::stop_reading() {
   App& app = *seat().app;
   app.pause_reading(true);
   return [&app] { app.pause_reading(false); };
+}
+
+Nemesis::Undo Nemesis::stop_confirming() {
+  App& app = *seat().app;
+  app.set_confirming(false);
+  return [&app] { app.set_confirming(true); };
 }
 
 Nemesis::Undo Nemesis::reopen_name() {

@@ -61,6 +61,7 @@ class Nemesis {
   Undo kill_app();
   Undo pause_app();
   Undo stop_reading();
+  Undo stop_confirming();
   Undo reopen_name();
   Undo usurp_name();
   Undo erase_session();

@@ -64,6 +64,13 @@ ClusterPlan draw_plan(Random& random) {
   return plan;
 }
 
+bool can_expire(const ClusterPlan& plan) { return plan.settings.session_limit != kNoSessionLimit; }
+
+Duration least_fault_for_expiry(const ClusterPlan& plan) {
+  constexpr int kFastestClock = 5;
+  return plan.settings.session_limit / kFastestClock;
+}
+
 std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(

@@ -10,6 +10,11 @@ inline constexpr Duration kNoSessionLimit = 1000h;
 /// A cluster of any shape, with its limits shrunk until what is rare in production is common.
 ClusterPlan draw_plan(Random& random);
 
+/// Whether the plan lets a session of the workload expire.
+bool can_expire(const ClusterPlan& plan);
+/// For how long the application of such a session must have been at fault, in the world's time.
+Duration least_fault_for_expiry(const ClusterPlan& plan);
+
 std::string describe(const ClusterPlan& plan);
 
 }  // namespace weir::sim

@@ -2,6 +2,7 @@
 
 #include "sim/run/nemesis.h"
 #include "sim/run/plan.h"
+#include "sim/run/silent_round.h"
 
 namespace weir::sim {
 namespace {
@@ -29,6 +30,7 @@ class Run {
       world_.run_for(random_.scaled(10ms, 500ms));
       if (!recover()) break;
       if (random_.percent(12) && !swamp()) break;
+      if (random_.percent(can_expire(cluster_.plan()) ? 25 : 1) && !host_silent_client()) break;
       play_round();
       // Half of the runs end in silence, where no later event can reveal a gap that a broker has missed.
       if (rounds == 1 && random_.percent(50)) workload_.set_running(false);
@@ -67,6 +69,12 @@ class Run {
     begin("swamped");
     workload_.swamp_one();
     world_.run_for(random_.scaled(100ms, 4s));
+    return recover();
+  }
+
+  bool host_silent_client() {
+    begin("silent_client");
+    stuck_ = play_silent_round(cluster_, random_);
     return recover();
   }
 

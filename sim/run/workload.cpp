@@ -22,6 +22,10 @@ Workload::Workload(Cluster& cluster)
     feeds_.push_back({fmt::format("feed{}", feeds), &random_.pick(seats_)});
   for (auto desks = random_.between(1, 6); desks > 0; --desks) add_desk();
   revive();
+  if (can_expire(cluster.plan())) {
+    cluster.history().least_fault_for_expiry = least_fault_for_expiry(cluster.plan());
+    watch_for_faults();
+  }
   repeat(random_.scaled(10ms, 200ms), &Workload::publish_some);
   repeat(random_.scaled(30ms, 500ms), &Workload::change_some);
   repeat(random_.scaled(100ms, 1s), &Workload::race);
@@ -39,7 +43,7 @@ void Workload::repeat(Duration mean_gap, void (Workload::*action)()) {
 
 void Workload::add_desk() {
   SessionLife& life = cluster_.new_session(fmt::format("desk{}", desks_.size() + 1));
-  if (cluster_.plan().settings.session_limit != kNoSessionLimit) life.may_end_with = Code::session_expired;
+  if (can_expire(cluster_.plan())) life.may_end_with = Code::session_expired;
   desks_.push_back({&life, &random_.pick(seats_)});
 }
 
@@ -69,6 +73,28 @@ void Workload::revive() {
     // A process that left before it heard of its session's end never will, so its successor must be told instead.
     if (!desk.life->over || !desk.subscriber->ending()) open(desk);
   }
+}
+
+/// No broker can tell a client that is cut off from one that has left, so trouble on its own links counts too.
+bool Workload::has_trouble(const Desk& desk) {
+  if (!desk.subscriber || !desk.subscriber->active() || !desk.subscriber->app().is_attentive()) return true;
+  const Host& host = desk.subscriber->app().host();
+  const Fabric& fabric = cluster_.fabric();
+  const auto is_cut_from = [&](Machine* machine) {
+    return fabric.is_cut(host, machine->host()) || fabric.is_cut(machine->host(), host);
+  };
+  return host.lag > 0s || std::ranges::any_of(cluster_.machines(), is_cut_from);
+}
+
+void Workload::watch_for_faults() {
+  constexpr Duration kStep = 10ms;
+  for (Desk& desk : desks_) {
+    if (desk.life->over) continue;
+    // A fault lasts until the client has found its broker again.
+    desk.is_at_fault = has_trouble(desk) || (desk.is_at_fault && desk.subscriber->broker().empty());
+    if (desk.is_at_fault) desk.life->time_at_fault += kStep;
+  }
+  cluster_.world().after(kStep, [this] { watch_for_faults(); });
 }
 
 bool Workload::all_present() const {

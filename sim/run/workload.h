@@ -48,6 +48,7 @@ class Workload {
     std::map<SubscriptionId, Predicate> believed;  ///< As it will be if all that was sent succeeds.
     std::set<SubscriptionId> maybe_live;
     bool erasing = false;
+    bool is_at_fault = false;
   };
 
   void repeat(Duration mean_gap, void (Workload::*action)());
@@ -55,6 +56,9 @@ class Workload {
   void open(Feed& feed);
   void open(Desk& desk);
   Desk* free_desk();
+  /// Keeps each session's `time_at_fault` up to date from now on.
+  void watch_for_faults();
+  bool has_trouble(const Desk& desk);
 
   void publish_some();
   void change_some();

@@ -62,6 +62,13 @@ std::uint64_t Drive::used_bytes() const {
   return used;
 }
 
+std::uint64_t Drive::free_bytes() const {
+  if (!capacity_) return free_bytes_;
+  std::uint64_t stored = 0;
+  for (const auto& [segment, bytes] : files_) stored += bytes.size();
+  return std::min(free_bytes_, *capacity_ - std::min(*capacity_, stored));
+}
+
 std::size_t Drive::segment_count() const {
   return std::ranges::count_if(files_, [this](const auto& file) { return !is_being_removed(file.first); });
 }

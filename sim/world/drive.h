@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "ports/disk.h"
 #include "sim/world/world.h"
@@ -24,6 +25,9 @@ class Drive : public Disk {
   void set_slow(Duration extra_flush_time) { extra_flush_time_ = extra_flush_time; }
   void set_free(std::uint64_t bytes) { free_bytes_ = bytes; }
   void set_full(bool full) { set_free(full ? 0 : kPlenty); }
+  /// From now on, what is free falls and rises with what is stored.
+  void set_capacity(std::uint64_t bytes) { capacity_ = bytes; }
+  void make_roomy() { capacity_.reset(); }
   /// Takes the copy that Damage::rolled_back restores.
   void back_up() { backup_ = files_; }
   /// Only while unmounted.
@@ -41,7 +45,7 @@ class Drive : public Disk {
   void append(std::uint64_t segment, Buffer bytes) override;
   void remove(std::uint64_t segment) override;
   void flush(std::uint64_t token) override;
-  std::uint64_t free_bytes() const override { return free_bytes_; }
+  std::uint64_t free_bytes() const override;
 
  private:
   static constexpr std::uint64_t kPlenty = std::uint64_t{1} << 40;
@@ -60,6 +64,7 @@ class Drive : public Disk {
   World& world_;
   Duration flush_time_, extra_flush_time_{}, busy_until_{};
   std::uint64_t free_bytes_ = kPlenty;
+  std::optional<std::uint64_t> capacity_;
   Files files_, backup_;  ///< Only what would survive a power cut.
   std::deque<Write> unflushed_;
   std::uint64_t flushed_writes_ = 0, mounts_ = 0, lowest_appendable_ = 0, write_offset_ = 0;

@@ -30,6 +30,7 @@ class Process : public Network {
   void set_clock_rate(int percent);
   /// After each frame it reads nothing for this long a byte.
   void set_reading_time(Duration per_byte) { reading_time_ = per_byte, next_read_ = {}, wake(); }
+  bool reads_slowly() const { return reading_time_ > Duration{}; }
 
   // ---- For the fabric and the other ports ----
 

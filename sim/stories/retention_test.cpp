@@ -1,0 +1,318 @@
+// When a session is ended for being away or behind, and when it is not.
+
+#include "sim/cast/silent_client.h"
+#include "sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::AllOf;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+using Stall = SilentClient::Stall;
+
+class Retention : public Story {
+ protected:
+  static constexpr std::uint64_t kRoom = 1 << 20;
+
+  Subscriber& reader(std::string name, std::string_view near = "b5") {
+    Subscriber& desk = subscriber(std::move(name), near);
+    acknowledged(desk.subscribe(1, topic_is("red")));
+    return desk;
+  }
+  Subscriber& absentee(std::string name, std::string_view near = "b5") {
+    Subscriber& desk = reader(std::move(name), near);
+    desk.app().kill();
+    return desk;
+  }
+  void shrink(Machine& machine) { machine.drive().set_capacity(plan.settings.disk_reserve_bytes + kRoom); }
+  void shrink_all() {
+    for (Machine* machine : cluster->machines()) shrink(*machine);
+  }
+  /// Publishes about that share of kRoom, a hundredth each second. Every event must be acknowledged.
+  void fill(Publisher& feed, int percent) {
+    for (int second = 0; second < percent; ++second) {
+      publish_bulk(feed, "red", 9);
+      pass(1s);
+    }
+  }
+  /// Returns false if the disks took three times kRoom.
+  bool fill_until_refused(Publisher& feed) {
+    cluster->history().disk_was_full = true;
+    for (std::uint64_t bytes = 0; bytes < 3 * kRoom; bytes += 10'000) {
+      if (answered(feed.publish({.topic = "red", .payload_bytes = 10'000})).refused()) return true;
+      pass(1s);
+    }
+    return false;
+  }
+  /// The checkers then see to it that nothing was missed.
+  void expect_whole(Subscriber& desk) {
+    ASSERT_TRUE(desk.active()) << desk.name();
+    acknowledged(desk.unsubscribe(1));
+  }
+  void expect_expired(Subscriber& absent) {
+    absent.life().may_end_with = Code::session_expired;
+    EXPECT_EQ(ending_of(successor(absent)), Code::session_expired);
+  }
+  std::uint64_t expired() { return cluster->census().totals["session_expired"]; }
+  void cut_sites_apart() {
+    std::vector<Host*> sites[2];
+    for (Host& host : cluster->fabric().hosts()) sites[host.site].push_back(&host);
+    cluster->cut(sites[0], sites[1]);
+  }
+};
+
+// ---- Time limits count only what is the session's own fault ----
+
+TEST_F(Retention, SparesClientsThatWereTurnedAwayWhileEtcdWasDown) {
+  plan.settings.session_limit = 10s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = reader("desk", "b4");
+
+  // The group's backup holds no stream, so fences go on passing while the group waits for etcd.
+  cluster->etcd().set_down(true);
+  edge().crash();
+  edge().start();
+  until([&] { return desk.broker().empty(); }, "the client to be turned away");
+  fill(feed, 30);
+  // The client loses the race with its edge's next look at the clock.
+  desk.app().pause();
+  cluster->etcd().set_down(false);
+  until_whole();
+  pass(3s);
+  desk.app().resume();
+  expect_whole(desk);
+}
+
+TEST_F(Retention, SparesASessionWhoseGroupCannotSave) {
+  plan.settings.session_limit = 10s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = reader("desk", "b4");
+
+  cluster->etcd().set_down(true);  // So that the log cannot move to a better disk.
+  edge().drive().set_slow(80s);
+  const Change& change = desk.modify(1, everything());
+  fill(feed, 40);
+  edge().drive().set_slow({});
+  cluster->etcd().set_down(false);
+  pass(90s);
+  acknowledged(change);
+  expect_whole(desk);
+}
+
+TEST_F(Retention, SparesASessionThatIsGainingOnWhatAnOutageLeftItToRead) {
+  plan.settings.session_limit = 10s;
+  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.network.window_bytes = 16 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = reader("desk");
+  desk.app().set_reading_time(35us);  // About three times as fast as fill() publishes.
+
+  cut_sites_apart();
+  fill(feed, 100);
+  release_all();
+  fill(feed, 70);
+  expect_whole(desk);
+}
+
+TEST_F(Retention, SparesAnAbsentSessionWhileItsNameCannotBeLookedUp) {
+  plan.settings.session_limit = 20s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = absentee("desk");
+  cluster->etcd().set_down(true);
+  fill(feed, 60);
+  cluster->etcd().set_down(false);
+  expect_whole(successor(desk));
+}
+
+TEST_F(Retention, EndsASessionThatReadsMoreSlowlyThanItsEventsCome) {
+  plan.settings.session_limit = 10s;
+  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.network.window_bytes = 16 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = reader("desk");
+  desk.life().may_end_with = Code::session_expired;
+  desk.app().set_reading_time(220us);
+  fill(feed, 60);
+  EXPECT_EQ(desk.ending(), Code::session_expired);
+}
+
+TEST_F(Retention, EndsASessionThatKeepsComingBackAndNeverConfirms) {
+  plan.settings.session_limit = 10s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber* desk = &reader("desk");
+  desk->life().may_end_with = Code::session_expired;
+  App& app = desk->app();
+  app.set_confirming(false);
+  for (int visit = 0; visit < 100 && !desk->ending(); ++visit) {
+    desk->drop();
+    desk = &app.subscriber(desk->life());
+    publish_bulk(feed, "red", 1);
+    pass(400ms);
+    for (Socket* socket : cluster->fabric().open_sockets())
+      if (socket->host == &app.host()) cluster->fabric().reset(*socket);
+  }
+  EXPECT_EQ(desk->ending(), Code::session_expired);
+}
+
+class NeverConfirming : public Retention, public testing::WithParamInterface<Stall> {};
+INSTANTIATE_TEST_SUITE_P(, NeverConfirming,
+                         testing::Values(Stall::first_change, Stall::later_change, Stall::routine_checkpoint));
+
+TEST_P(NeverConfirming, EndsAtTheTimeLimit) {
+  plan.settings.session_limit = 5s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& neighbour = reader("neighbour");
+  SilentClient silent(*cluster, edge(), "silent");
+  ASSERT_TRUE(silent.fall_silent(GetParam()));
+  fill(feed, 30);
+  EXPECT_TRUE(silent.has_expired());
+  until([&] { return primary().drive().used_bytes() < 100'000; }, "the log to be trimmed");
+  expect_whole(neighbour);
+}
+
+TEST_P(NeverConfirming, EndsBeforeItHasFilledTheDisks) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& neighbour = reader("neighbour");
+  SilentClient silent(*cluster, edge(), "silent");
+  ASSERT_TRUE(silent.fall_silent(GetParam()));
+  fill(feed, 150);
+  EXPECT_TRUE(silent.has_expired());
+  expect_whole(neighbour);
+}
+
+// ---- Without a time limit ----
+
+TEST_F(Retention, KeepsANamedSessionThroughALunchBreakButNotATemporaryOne) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber &named = absentee("named"), &temporary = reader("~temporary");
+  temporary.life().may_end_with = Code::session_expired;
+  temporary.app().pause();
+  for (int minute = 0; minute < 60; ++minute) {
+    publish_bulk(feed, "red", 5);
+    pass(1min);
+  }
+  expect_whole(successor(named));
+  temporary.app().resume();
+  EXPECT_EQ(ending_of(temporary), Code::session_expired);
+}
+
+TEST_F(Retention, WarnsAndThenEndsOnlyTheOldestSessionInTheCluster) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& present = reader("present");
+  Subscriber& oldest = absentee("oldest");
+  fill(feed, 15);
+  Subscriber& younger = absentee("younger", "a4");
+  EXPECT_THAT(cluster->census().warnings, testing::IsEmpty());
+
+  fill(feed, 20);
+  EXPECT_THAT(cluster->census().warnings, Contains(AllOf(HasSubstr("oldest"), HasSubstr(kStream))));
+  EXPECT_EQ(expired(), 0);
+
+  for (int percent = 35; percent < 100 && expired() == 0; ++percent) fill(feed, 1);
+  pass(30s);
+  EXPECT_EQ(expired(), 1);
+  expect_expired(oldest);
+  expect_whole(successor(younger));
+  expect_whole(present);
+  pass(10s);
+  EXPECT_THAT(cluster->census().warnings, testing::IsEmpty());
+}
+
+TEST_F(Retention, HeedsTheBackupsDiskToo) {
+  begin();
+  shrink(backup());
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(feed, 120);
+  EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+  expect_expired(absent);
+}
+
+TEST_F(Retention, KeepsUpWithManySessionsThatLeftOneAfterAnother) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  App& firm = app_near("b5");
+  for (int number = 0; number < 400; ++number) {
+    SessionLife& life = cluster->new_session(fmt::format("desk{}", number));
+    life.over = true;  // None comes back for what it is owed.
+    Subscriber& desk = firm.subscriber(life);
+    acknowledged(desk.subscribe(1, topic_is("blue")));
+    desk.drop();
+    publish_bulk(feed, "red", 3);
+    pass(250ms);
+  }
+  EXPECT_THAT(expired(), AllOf(testing::Gt(0), testing::Lt(300)));
+}
+
+TEST_F(Retention, EndsNoSessionThatHasNoFilters) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& idle = reader("idle");
+  acknowledged(idle.unsubscribe(1));
+  idle.app().kill();
+  fill(feed, 150);
+  Subscriber& again = successor(idle);
+  ASSERT_TRUE(again.active());
+  acknowledged(again.subscribe(1, topic_is("red")));
+  until_received(again, feed.publish({"red"}));
+}
+
+TEST_F(Retention, EndsNobodyWhenSomethingElseHasFilledTheDisks) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(feed, 30);
+  for (Machine* machine : cluster->machines()) machine->drive().set_full(true);
+  pass(60s);
+  for (Machine* machine : cluster->machines()) machine->drive().set_full(false);
+  expect_whole(successor(absent));
+}
+
+TEST_F(Retention, EndsNobodyWhileALogCanMoveOffADiskThatFilledAllAtOnce) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(feed, 30);
+  primary().drive().set_free(plan.settings.disk_reserve_bytes);
+  pass(60s);
+  EXPECT_NE(holder(kStream, "primary").name(), primary().name());
+  expect_whole(successor(absent));
+}
+
+TEST_F(Retention, EndsNobodyWhileASiteThatIsCutOffHoldsTheLogsBack) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& far = reader("far");
+  Subscriber& absent = absentee("absent", "a4");
+  pass(30s);
+  cut_sites_apart();
+  EXPECT_TRUE(fill_until_refused(feed));
+  pass(30s);
+  EXPECT_EQ(expired(), 0);
+
+  Subscriber& again = app_near("a4").subscriber(absent.life());
+  absent.life().may_end_with = Code::session_expired;  // From here on it does hold the logs back.
+  release_all();
+  expect_whole(far);
+  until([&] { return again.opened() || again.left(); }, "the session to open");
+}
+
+}  // namespace
+}  // namespace weir::sim
