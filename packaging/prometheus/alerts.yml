@@ -25,8 +25,19 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Streams on {{ $labels.instance }} refuse events for lack of disk"}
 
+      - alert: WeirRetentionFilling
+        expr: weir_retention_used_ratio >= 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its room for events"}
+
+      - alert: WeirSessionsAtRisk
+        expr: weir_sessions_at_risk > 0 and on () max(weir_retention_used_ratio) >= 0.8
+        labels: {severity: critical}
+        annotations: {summary: "Sessions on {{ $labels.instance }} hold back a stream that is nearly out of room"}
+
       - alert: WeirSessionsEnded
-        expr: increase(weir_notices_total{what=~"data_lost|session_expired"}[10m]) > 0
+        expr: increase(weir_notices_total{what=~"data_lost|session_expired|stored_filter_invalid"}[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "Sessions on {{ $labels.instance }} were ended with {{ $labels.what }}"}
 

@@ -26,6 +26,26 @@ tests:
           - exp_labels: {severity: warning, instance: a1, what: session_expired}
             exp_annotations: {summary: Sessions on a1 were ended with session_expired}
 
+  - name: an absent session is a warning at half of the room, and urgent before it is ended
+    interval: 1m
+    input_series:
+      - {series: 'weir_retention_used_ratio{instance="a1"}', values: 0.3 0.4 0.5 0.6 0.7 0.8}
+      - {series: 'weir_retention_used_ratio{instance="b1"}', values: 0.1x5}
+      - {series: 'weir_sessions_at_risk{instance="b1"}', values: 0 0 1 1 1 1}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: WeirRetentionFilling, exp_alerts: []}
+      - eval_time: 3m
+        alertname: WeirRetentionFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a1}
+            exp_annotations: {summary: a1 has used 60% of its room for events}
+      - {eval_time: 4m, alertname: WeirSessionsAtRisk, exp_alerts: []}
+      - eval_time: 5m
+        alertname: WeirSessionsAtRisk
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: b1}
+            exp_annotations: {summary: Sessions on b1 hold back a stream that is nearly out of room}
+
   - name: two slow changes in a hundred are too many
     interval: 1m
     input_series:

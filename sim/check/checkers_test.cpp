@@ -51,6 +51,16 @@ class Checkers : public testing::Test {
   History history;
 };
 
+TEST_F(Checkers, CatchAnExpiryThatWasNotTheSessionsFault) {
+  history.least_fault_for_expiry = 2s;
+  history.sessions[0].may_end_with = subscriber().ending = Code::session_expired;
+  subscriber().left = history.now();
+  history.sessions[0].time_at_fault = 1s;
+  EXPECT_THAT(broken(), ElementsAre("own_fault"));
+  history.sessions[0].time_at_fault = 2s;
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Checkers, AcceptAFaithfulDelivery) {
   publish("red");
   subscribe("red");

@@ -1,5 +1,7 @@
 #include "sim/run/plan.h"
 
+#include "log/space_budget.h"
+
 namespace weir::sim {
 namespace {
 
@@ -26,7 +28,7 @@ Settings draw_settings(Random& random) {
   settings.flush_tick = random.scaled(100us, 20ms);
   settings.checkpoint = random.scaled(10ms, 300ms);
   settings.floor_tick = random.scaled(100ms, 1s);
-  settings.session_limit = random.percent(10) ? random.scaled(300ms, 3s) : kNoSessionLimit;
+  settings.session_limit = random.percent(10) ? random.scaled(300ms, 3s) : kNoTimeLimit;
 
   settings.acknowledge_before_flush = random.percent(5);
   settings.summary_policy = random.one_of({"merged", "merged", "exact", "flood"});
@@ -61,26 +63,41 @@ ClusterPlan draw_plan(Random& random) {
   plan.flush_time = random.scaled(200us, 10ms);
   // Taken from a draw that is made anyway, so that the other seeds keep their stories.
   if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 2;
+  if (random.percent(20)) plan.settings.when_full = "refuse-publishes";
+  if (random.percent(8))
+    plan.settings.retention_bytes = plan.settings.segment_bytes * random.scaled(8, 64) + (32 << 10);
+  if (random.percent(3))
+    plan.settings.log_index_bytes = SpaceBudget::kIndexBytesPerRecord * random.scaled(2000, 20'000);
   return plan;
 }
 
-bool can_expire(const ClusterPlan& plan) { return plan.settings.session_limit != kNoSessionLimit; }
+bool has_little_room(const ClusterPlan& plan) {
+  const Settings ample;
+  return plan.settings.retention_bytes < ample.retention_bytes || plan.settings.log_index_bytes < ample.log_index_bytes;
+}
+
+bool can_expire(const ClusterPlan& plan) {
+  return plan.settings.session_limit != kNoTimeLimit ||
+         (has_little_room(plan) && plan.settings.when_full == "end-sessions");
+}
 
 Duration least_fault_for_expiry(const ClusterPlan& plan) {
   constexpr int kFastestClock = 5;
-  return plan.settings.session_limit / kFastestClock;
+  const Duration to_make_room = has_little_room(plan) ? 10 * plan.settings.floor_tick : kNoTimeLimit;
+  return std::min(plan.settings.session_limit, to_make_room) / kFastestClock;
 }
 
 std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(
       "brokers {}, {} streams, {} lanes, {} groups each, {} summaries, fan-out {}; silence {:.3}s, settle {:.3}s, "
-      "session limit {:.3}s; bytes: segment {}, cache {}, unsaved {}, chunk {}, link {}, client {}, edge {}, hold {}, "
+      "session limit {:.3}s, when full {}; bytes: retention {}, index {}, segment {}, cache {}, unsaved {}, chunk {}, "
+      "link {}, client {}, edge {}, hold {}, "
       "window {}",
       fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
-      s.summary_policy, s.relay_fanout, seconds(s.silence), seconds(s.settle), seconds(s.session_limit),
-      s.segment_bytes, s.cache_bytes, s.unsaved_bytes, s.chunk_bytes, s.link_backlog_bytes, s.client_backlog_bytes,
-      s.edge_backlog_bytes, s.hold_bytes, plan.network.window_bytes);
+      s.summary_policy, s.relay_fanout, seconds(s.silence), seconds(s.settle), seconds(s.session_limit), s.when_full,
+      s.retention_bytes, s.log_index_bytes, s.segment_bytes, s.cache_bytes, s.unsaved_bytes, s.chunk_bytes,
+      s.link_backlog_bytes, s.client_backlog_bytes, s.edge_backlog_bytes, s.hold_bytes, plan.network.window_bytes);
 }
 
 }  // namespace weir::sim

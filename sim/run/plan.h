@@ -4,12 +4,11 @@
 
 namespace weir::sim {
 
-/// A session limit that no run reaches, even with its clock jumps.
-inline constexpr Duration kNoSessionLimit = 1000h;
-
 /// A cluster of any shape, with its limits shrunk until what is rare in production is common.
 ClusterPlan draw_plan(Random& random);
 
+/// Whether the brokers may become full without any fault of their disks.
+bool has_little_room(const ClusterPlan& plan);
 /// Whether the plan lets a session of the workload expire.
 bool can_expire(const ClusterPlan& plan);
 /// For how long the application of such a session must have been at fault, in the world's time.

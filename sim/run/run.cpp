@@ -23,6 +23,7 @@ class Run {
         nemesis_(cluster_, workload_) {}
 
   Violations play() {
+    cluster_.history().disk_was_full = has_little_room(cluster_.plan());
     workload_.set_running(true);
     // Some clusters are struck while they are still forming.
     if (random_.percent(10)) nemesis_.storm(true), nemesis_.heal();
@@ -30,7 +31,8 @@ class Run {
       world_.run_for(random_.scaled(10ms, 500ms));
       if (!recover()) break;
       if (random_.percent(12) && !swamp()) break;
-      if (random_.percent(can_expire(cluster_.plan()) ? 25 : 1) && !host_silent_client()) break;
+      if (random_.percent(cluster_.plan().settings.session_limit != kNoTimeLimit ? 25 : 1) && !host_silent_client())
+        break;
       play_round();
       // Half of the runs end in silence, where no later event can reveal a gap that a broker has missed.
       if (rounds == 1 && random_.percent(50)) workload_.set_running(false);
@@ -74,7 +76,7 @@ class Run {
 
   bool host_silent_client() {
     begin("silent_client");
-    stuck_ = play_silent_round(cluster_, random_);
+    stuck_ = play_silent_round(cluster_, workload_, random_);
     return recover();
   }
 

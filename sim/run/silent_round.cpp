@@ -12,8 +12,9 @@ constexpr Duration kTimeToTakeNotice = 25s;
 
 class SilentRound {
  public:
-  SilentRound(Cluster& cluster, Random& random)
+  SilentRound(Cluster& cluster, Workload& workload, Random& random)
       : cluster_(cluster),
+        workload_(workload),
         world_(cluster.world()),
         settings_(cluster.plan().settings),
         client_(cluster, *random.pick(cluster.machines()), fmt::format("silent{}", cluster.history().sessions.size())),
@@ -33,8 +34,14 @@ class SilentRound {
     // Something must follow the point at which the last session stalled, or that one would hold nothing back.
     if (!publish(0)) return Violation{"progress", "a publish was not answered beside a silent client"};
     const Census before = cluster_.census();
-    if (settings_.session_limit != kNoSessionLimit) return await_trimming(before);
+    if (settings_.session_limit != kNoTimeLimit) return await_trimming(before);
     return fill_the_disks();
+  }
+
+  /// A subscriber of the workload that closes meanwhile is started again, so that only the silent client is at fault.
+  void pass(Duration time) {
+    workload_.revive();
+    world_.run_for(time);
   }
 
   /// Returns null if there was no answer.
@@ -70,9 +77,11 @@ class SilentRound {
   std::optional<Violation> fill_the_disks() {
     constexpr std::uint64_t kMostRoom = 2 << 20;
     constexpr int kEventsToFill = 128, kEventsInATick = 4;
-    world_.run_for(kTimeToTakeNotice);
+    for (Duration waited{}; waited < kTimeToTakeNotice; waited += 1s) pass(1s);
     const std::uint64_t room = room_for(cluster_.census());
-    if (room > kMostRoom || cluster_.history().disk_was_full) return std::nullopt;
+    if (room > kMostRoom || has_little_room(cluster_.plan())) return std::nullopt;
+    const bool keeps_sessions = settings_.when_full == "refuse-publishes";
+    cluster_.history().disk_was_full |= keeps_sessions;
     world_.count("round.small_disks");
     for (Machine* machine : cluster_.machines())
       machine->drive().set_capacity(settings_.disk_reserve_bytes + machine->drive().used_bytes() + room);
@@ -80,13 +89,17 @@ class SilentRound {
     for (int sent = 0; sent < 3 * kEventsToFill / 2; ++sent) {
       const Publication* event = publish(room / kEventsToFill);
       if (!event) return Violation{"progress", "a publish was not answered beside a silent client"};
+      if (event->refused() && keeps_sessions) break;
       if (event->refused()) return Violation{"room", "a client that never confirms got a publish refused"};
-      world_.run_for((settings_.floor_tick + 2 * settings_.heartbeat) / kEventsInATick);
+      pass((settings_.floor_tick + 2 * settings_.heartbeat) / kEventsInATick);
     }
+    if (keeps_sessions && client_.has_expired())
+      return Violation{"room", "a session was ended, though the operator prefers to refuse publishes"};
     return std::nullopt;
   }
 
   Cluster& cluster_;
+  Workload& workload_;
   World& world_;
   const Settings& settings_;
   SilentClient client_;
@@ -95,8 +108,8 @@ class SilentRound {
 
 }  // namespace
 
-std::optional<Violation> play_silent_round(Cluster& cluster, Random& random) {
-  return SilentRound(cluster, random).play();
+std::optional<Violation> play_silent_round(Cluster& cluster, Workload& workload, Random& random) {
+  return SilentRound(cluster, workload, random).play();
 }
 
 }  // namespace weir::sim

@@ -1,5 +1,6 @@
 // When a session is ended for being away or behind, and when it is not.
 
+#include "log/space_budget.h"
 #include "sim/cast/silent_client.h"
 #include "sim/stories/story.h"
 
@@ -9,7 +10,6 @@ namespace {
 using testing::AllOf;
 using testing::Contains;
 using testing::HasSubstr;
-using testing::Not;
 using Stall = SilentClient::Stall;
 
 class Retention : public Story {
@@ -130,6 +130,33 @@ TEST_F(Retention, SparesAnAbsentSessionWhileItsNameCannotBeLookedUp) {
   expect_whole(successor(desk));
 }
 
+TEST_F(Retention, SparesASessionWhoseConfirmationsWaitBehindItsOwnPublishes) {
+  plan.settings.session_limit = 5s;
+  plan.settings.unsaved_bytes = 4 << 10;
+  plan.shape.groups_per_broker = 2;  // So that one of a1's groups has a backup other than the stream's.
+  begin();
+  Publisher& far_feed = publisher("far-feed", "b1");
+  std::vector<Subscriber*> desks{&reader("desk1", "a1"), &reader("desk2", "a1")};
+  std::vector<Publisher*> feeds;
+  for (Subscriber* desk : desks) feeds.push_back(&desk->app().publisher(desk->name() + "-feed"));
+  for (Publisher* feed : feeds) acknowledged(feed->publish({"blue"}));
+
+  cluster->etcd().set_down(true);
+  backup().drive().set_slow(80s);
+  for (int event = 0; event < 20; ++event) {
+    for (Publisher* feed : feeds) feed->publish({.topic = "blue", .payload_bytes = 1000});
+    pass(10ms);
+  }
+  for (int second = 0; second < 30; ++second) {
+    far_feed.publish({"red"});
+    pass(1s);
+  }
+  backup().drive().set_slow({});
+  cluster->etcd().set_down(false);
+  pass(90s);
+  for (Subscriber* desk : desks) expect_whole(*desk);
+}
+
 TEST_F(Retention, EndsASessionThatReadsMoreSlowlyThanItsEventsCome) {
   plan.settings.session_limit = 10s;
   plan.settings.client_backlog_bytes = 16 << 10;
@@ -218,11 +245,11 @@ TEST_F(Retention, WarnsAndThenEndsOnlyTheOldestSessionInTheCluster) {
   Subscriber& younger = absentee("younger", "a4");
   EXPECT_THAT(cluster->census().warnings, testing::IsEmpty());
 
-  fill(feed, 20);
+  fill(feed, 30);
   EXPECT_THAT(cluster->census().warnings, Contains(AllOf(HasSubstr("oldest"), HasSubstr(kStream))));
   EXPECT_EQ(expired(), 0);
 
-  for (int percent = 35; percent < 100 && expired() == 0; ++percent) fill(feed, 1);
+  for (int percent = 45; percent < 100 && expired() == 0; ++percent) fill(feed, 1);
   pass(30s);
   EXPECT_EQ(expired(), 1);
   expect_expired(oldest);
@@ -271,6 +298,30 @@ TEST_F(Retention, EndsNoSessionThatHasNoFilters) {
   ASSERT_TRUE(again.active());
   acknowledged(again.subscribe(1, topic_is("red")));
   until_received(again, feed.publish({"red"}));
+}
+
+TEST_F(Retention, CountsTheMemoryThatIndexesTheLogs) {
+  plan.settings.log_index_bytes = 2000 * SpaceBudget::kIndexBytesPerRecord;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(feed, 300);
+  expect_expired(absent);
+}
+
+TEST_F(Retention, RefusesPublishesInsteadIfTheOperatorPrefers) {
+  plan.settings.when_full = "refuse-publishes";
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  EXPECT_TRUE(fill_until_refused(feed));
+  pass(10min);
+  EXPECT_THAT(cluster->census().warnings, Contains(AllOf(HasSubstr("absent"), HasSubstr("refused"))));
+
+  expect_whole(successor(absent));
+  pass(10s);
+  acknowledged(feed.publish({"red"}));
 }
 
 TEST_F(Retention, EndsNobodyWhenSomethingElseHasFilledTheDisks) {

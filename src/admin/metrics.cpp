@@ -51,6 +51,8 @@ constexpr Plain kPlain[] = {
     {"gauges", "peer_links", "peer_links", "Connections to other brokers."},
     {"gauges", "journal_segments", "journal_segments", "Files of the journal on disk."},
     {"gauges", "disk_nearly_full", "disk_nearly_full", "1 while publishes are refused for lack of disk."},
+    {"gauges", "retention_used_percent", "retention_used_ratio", "Share in use of the room for events. At 1, sessions are ended.", 100},
+    {"gauges", "sessions_at_risk", "sessions_at_risk", "Sessions here that hold back a stream that is short of room."},
     {"shell", "processor_us", "processor_seconds_total", "Processor time of the whole process.", 1e6},
     {"shell", "resident_bytes", "resident_bytes", "Memory in use."},
     {"shell", "allocated_bytes", "allocated_bytes", "The part of it that holds data, and is not spare."},
@@ -79,8 +81,9 @@ constexpr std::pair<std::string_view, std::string_view> kTimings[] = {
 // clang-format on
 
 /// Written even at zero, since Prometheus sees no increase in a series' first sample, and alerts rest on these.
-constexpr std::string_view kAlarmingNotices[] = {"took_over",       "peer_down", "session_fell_behind",
-                                                 "session_expired", "data_lost", "publisher_held_back"};
+constexpr std::string_view kAlarmingNotices[] = {
+    "took_over", "peer_down",           "session_fell_behind",  "session_expired",
+    "data_lost", "publisher_held_back", "stored_filter_invalid"};
 
 class Exposition {
  public:

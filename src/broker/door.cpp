@@ -276,6 +276,8 @@ void Door::redirect(Seat seat, LogId log) {
 void Door::work() {
   if (!slowed_.empty()) resume_slowed();
   if (!context_.chores) return;
+  for (const auto& [log, stream] : logs_.streams())
+    for (const ConnectionId connection : stream.inlet.held_back()) edge_.note_unread(connection);
   if (firms_) recount_if_changed(), cut_hoarders();
   if (std::exchange(neighbours_revision_, context_.roster_revision) != context_.roster_revision) name_new_neighbours();
   // Either way a client hears something at least once in two rounds of chores.

@@ -98,6 +98,8 @@ json::object gauges_of(Roles& roles) {
           {"recording_bytes", roles.edge.recorded_bytes()},
           {"peer_links", roles.host.peers.count()},
           {"journal_segments", roles.host.journal.segment_count()},
+          {"retention_used_percent", roles.host.journal.space().used_percent},
+          {"sessions_at_risk", roles.edge.retention().sessions_at_risk()},
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
 }
 
@@ -106,7 +108,7 @@ json::array slowest_of(const Edge& edge) {
   std::vector<std::tuple<Duration, std::string_view, std::string_view>> lagging;
   for (const auto& [log, group] : edge.groups())
     for (const auto& [number, record] : group.registry().sessions())
-      if (const Duration lag = edge.lag_of(record.cursor); lag > Duration{})
+      if (const Duration lag = edge.retention().lag_of(Retention::held_by(group, record)); lag > Duration{})
         lagging.emplace_back(lag, record.name, state_of(group.attached(number)));
   std::ranges::sort(lagging, std::greater<>{});
   json::array slowest;
@@ -149,6 +151,7 @@ json::array news_of(const Context& context) {
 Findings findings_of(Roles& roles) {
   Findings findings;
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  roles.edge.retention().add_to(findings);
   return findings;
 }
 

@@ -22,7 +22,7 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
     host.peers.cut(from, "it spoke of a log that is not in our roster yet");
   };
   const bool understood =
-      wire::dispatch<Batch, Advertisement, Dismiss>(frame, to_child) ||
+      wire::dispatch<Batch, Advertisement, Dismiss, ShortOfRoom>(frame, to_child) ||
       wire::dispatch<Fence, Entries, Steered, More, Floors, Strands, Pause, Detach>(frame, to_parent) ||
       replication::dispatch(frame, to_replica) ||
       wire::dispatch<Attach, Rerun>(frame, [&](const auto& message) { attach(from, message); }) ||

@@ -16,6 +16,9 @@ struct PlantedBugs {
   bool acknowledge_with_one_copy = false;
 };
 
+/// For a time limit that is not set.
+inline constexpr Duration kNoTimeLimit = Duration::max();
+
 /// What an operator may tune, and the simulator shrinks. No promise depends on any of these.
 struct Settings {
   Duration heartbeat = 150ms;
@@ -28,7 +31,13 @@ struct Settings {
   Duration events_first = 150ms;  ///< How long changes and housekeeping may wait while a broker is short of time.
   Duration checkpoint = 250ms;    ///< Least time between a connection's routine checkpoints.
   Duration floor_tick = 1s;       ///< How often session groups tell the streams what may be trimmed.
-  Duration session_limit = 5min;  ///< A session absent or behind for longer is ended.
+
+  Duration session_limit = kNoTimeLimit;    ///< A session away or behind for longer, by its own fault, is ended.
+  Duration temporary_session_limit = 5min;  ///< The same, for a session whose name starts with `~`.
+  /// What gives way when the events kept for sessions would fill a disk: "end-sessions" or "refuse-publishes".
+  std::string when_full = "end-sessions";
+  std::uint64_t retention_bytes = ~std::uint64_t{0};  ///< A broker whose journal is this large counts as full.
+  std::uint64_t log_index_bytes = 1 << 30;            ///< So does one whose logs' entries take this much memory.
 
   /// How many of its two disks an event must be on before subscribers get it. journal/flush-policy.md has the choice.
   std::uint32_t flushes_before_delivery = 1;

@@ -41,6 +41,17 @@ Setter time(Duration Tuning::*field, Duration least = 0s) {
   };
 }
 
+Setter time_limit(Duration Tuning::*field) {
+  return [=](Tuning& tuning, std::string_view text) -> Complaint {
+    if (text == "none") {
+      tuning.*field = kNoTimeLimit;
+      return std::nullopt;
+    }
+    const Complaint complaint = time(field, 1ms)(tuning, text);
+    return complaint ? Complaint(*complaint + R"(, or "none")") : std::nullopt;
+  };
+}
+
 Setter size(std::uint64_t Tuning::*field, std::uint64_t least = 1024) {
   return [=](Tuning& tuning, std::string_view text) -> Complaint {
     if (const auto bytes = quantity(text, kSizeUnits, least, 1e15)) return tuning.*field = *bytes, std::nullopt;
@@ -82,7 +93,11 @@ const std::map<std::string_view, Setter>& setters() {
       {"flush_tick", time(&Tuning::flush_tick)},
       {"checkpoint", time(&Tuning::checkpoint, 1ms)},
       {"floor_tick", time(&Tuning::floor_tick, 1ms)},
-      {"session_limit", time(&Tuning::session_limit, 1ms)},
+      {"session_limit", time_limit(&Tuning::session_limit)},
+      {"temporary_session_limit", time(&Tuning::temporary_session_limit, 1ms)},
+      {"when_full", one_of(&Tuning::when_full, {"end-sessions", "refuse-publishes"})},
+      {"retention_bytes", size(&Tuning::retention_bytes, 1 << 20)},
+      {"log_index_bytes", size(&Tuning::log_index_bytes, 16 << 20)},
       {"flushes_before_delivery", count(&Tuning::flushes_before_delivery, 0, 2)},
       {"acknowledge_before_flush", yes_or_no(&Tuning::acknowledge_before_flush)},
       {"summary_policy", one_of(&Tuning::summary_policy, {"merged", "exact", "flood"})},
@@ -159,6 +174,10 @@ Result<Tuning> tuning_with(const Overrides& overrides) {
   if (tuning.silence < 2 * tuning.heartbeat) {
     return Error{Code::invalid_config,
                  "'silence' must be at least twice 'heartbeat', or healthy brokers will seem dead"};
+  }
+  if (tuning.retention_bytes / 8 < tuning.segment_bytes) {
+    return Error{Code::invalid_config,
+                 "'retention_bytes' must be at least eight times 'segment_bytes', since only whole segments are freed"};
   }
   return tuning;
 }

@@ -5,6 +5,8 @@
 namespace weir {
 namespace {
 
+static_assert(sizeof(Chain::Entry) <= SpaceBudget::kIndexBytesPerRecord);
+
 template <class Run>
 auto find_in(Run& run, Position position) {
   // Within an epoch positions count up by one.
@@ -34,9 +36,19 @@ Bytes Chain::body(const Entry& entry) {
 }
 
 std::uint64_t Chain::bytes() const {
-  std::uint64_t sum = snapshot_bytes_;
-  for (auto entry = after(trimmed_); entry != end(); ++entry) sum += entry->location.length;
+  std::uint64_t sum = snapshot_bytes_ + entry_bytes_;
+  for (auto entry = run_.begin(), kept = after(trimmed_); entry != kept; ++entry) sum -= entry->location.length;
   return sum;
+}
+
+Position Chain::last_entry_within(std::uint64_t segment) const {
+  if (segment == 0) return 0;
+  const auto is_within = [&](const Entry& entry) { return entry.location.segment <= segment; };
+  const Iterator kept = after(trimmed_), in_order = std::max(kept, after(out_of_order_to_));
+  // History that was fetched from another holder lies in the journal newest first, so it has to be searched in turn.
+  for (Iterator entry = std::partition_point(in_order, end(), is_within); entry != kept;)
+    if (is_within(*--entry)) return entry->position;
+  return 0;
 }
 
 std::string Chain::stored_snapshot() {
@@ -49,6 +61,7 @@ std::string Chain::stored_snapshot() {
 void Chain::restore(const Record& record, Location location) {
   note_saved(record.saved);
   Entry entry{record.previous, record.position, location};
+  if (record.kind == Record::Kind::entry || record.kind == Record::Kind::older_entry) entry_bytes_ += location.length;
   if (record.kind == Record::Kind::draft_part || record.kind == Record::Kind::draft_end) {
     restore_draft(record, location);
   } else if (record.kind == Record::Kind::snapshot) {
@@ -92,6 +105,7 @@ Chain::Entry Chain::write(Record::Kind kind, Position previous, Position positio
   entry.cached.append(1, '+').append(body);  // The extra byte tells an empty body from an evicted one.
   cache_.push_back({position, entry.location});
   cached_bytes_ += entry.location.length;
+  entry_bytes_ += entry.location.length;
   return entry;
 }
 
@@ -135,7 +149,7 @@ void Chain::adopt_snapshot(Position position, std::vector<Location> records) {
     head_ = position;
   }
   rejoin();
-  for (; !run_.empty() && run_.front().position <= trimmed_; run_.pop_front()) journal_.release(run_.front().location);
+  for (; !run_.empty() && run_.front().position <= trimmed_; run_.pop_front()) release(run_.front());
 }
 
 void Chain::set_aside(Entry entry) {
@@ -191,8 +205,13 @@ void Chain::evict(std::size_t keep_bytes) {
   }
 }
 
+void Chain::release(const Entry& entry) {
+  entry_bytes_ -= entry.location.length;
+  journal_.release(entry.location);
+}
+
 void Chain::release(Run& run) {
-  for (const Entry& entry : run) journal_.release(entry.location);
+  for (const Entry& entry : run) release(entry);
   run.clear();
 }
 

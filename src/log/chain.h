@@ -43,8 +43,10 @@ class Chain {
   Bytes body(const Entry& entry);
   Position snapshot_position() const { return snapshot_position_; }
   std::size_t snapshot_bytes() const { return snapshot_bytes_; }
-  /// What a new copy would take on disk. It goes through every entry.
+  /// What a new copy would take on disk.
   std::uint64_t bytes() const;
+  /// How far the log must be trimmed to let go of that segment and all before it. Zero if it has been.
+  Position last_entry_within(std::uint64_t segment) const;
   /// The snapshot found at start.
   std::string stored_snapshot();
 
@@ -87,6 +89,7 @@ class Chain {
   void rejoin();
   /// Only once the copy is complete, since until then any of them may be needed.
   void drop_other_branches();
+  void release(const Entry& entry);
   void release(Run& run);
   void release(std::vector<Location>& records);
 
@@ -96,6 +99,7 @@ class Chain {
   Position out_of_order_to_ = 0;            ///< Entries after this one lie in the journal in their own order.
   std::vector<Location> snapshot_, draft_;  ///< A snapshot is one record, or a draft's parts and then its end.
   std::size_t snapshot_bytes_ = 0;
+  std::uint64_t entry_bytes_ = 0;  ///< Of all entries that have not been released.
   Run run_;
   std::vector<Run> aside_;
   std::deque<Cached> cache_;

@@ -63,6 +63,28 @@ class ChainTest : public testing::Test {
   MemoryDisk disk;
 };
 
+TEST_F(ChainTest, SaysHowFarItMustBeTrimmedToLetGoOfASegment) {
+  Process process(disk);
+  Chain& chain = process.chain;
+  const std::string body(90, 'x');  // Each takes a segment of its own.
+  chain.write_snapshot(position_at(1, 2), "");
+  chain.prepend(position_at(1, 1), body);
+  chain.prepend(0, body);
+  chain.append(position_at(1, 3), body);
+  chain.append(position_at(1, 4), body);
+  EXPECT_EQ(chain.last_entry_within(1), 0);
+  EXPECT_EQ(chain.last_entry_within(2), position_at(1, 2));
+  EXPECT_EQ(chain.last_entry_within(3), position_at(1, 2));
+  EXPECT_EQ(chain.last_entry_within(4), position_at(1, 3));
+
+  chain.trim(position_at(1, 3));
+  EXPECT_EQ(chain.last_entry_within(4), 0);
+  const std::uint64_t last_entry = chain.after(position_at(1, 3))->location.length;
+  EXPECT_EQ(chain.bytes(), chain.snapshot_bytes() + last_entry);
+  chain.write_snapshot(chain.head(), "");
+  EXPECT_EQ(chain.bytes(), chain.snapshot_bytes() + last_entry);
+}
+
 TEST_F(ChainTest, ComesBackAfterARestart) {
   write({"a", "", "c"});
   Process process(disk);

@@ -54,10 +54,18 @@ void Copy::work() {
     complete_at_ = host_.journal.written();
   }
   chain_->evict(context.roster.is_stream(id_) ? context.settings.cache_bytes : 0);
+  if (context.chores && context.roster.is_stream(id_)) assess_shortage();
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
   if (context.priority.events_first()) return;
   if (context.chores && !draft_ && chain_->wants_snapshot(context.settings.segment_bytes)) draft_ = Draft{};
   if (draft_) compact();
+}
+
+void Copy::assess_shortage() {
+  const SpaceBudget::Assessment& space = host_.journal.space();
+  if (std::exchange(assessed_, space) == space) return;
+  shortage_ = {chain_->last_entry_within(space.remove_soon), chain_->last_entry_within(space.remove_now)};
+  if (shortage_.trim_soon) shortage_.used_percent = space.used_percent;
 }
 
 void Copy::compact() {

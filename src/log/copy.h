@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/shortage.h"
 #include "cluster/peers.h"
 #include "cluster/placements.h"
 #include "log/chain.h"
@@ -37,10 +38,13 @@ class Copy {
   Position flushed() const { return flushed_; }
   /// Whether a restart would find no hole below the head.
   bool is_complete_on_disk() const { return complete_at_ && *complete_at_ <= host_.journal.flushed(); }
+  /// How far this broker needs the log trimmed. Only a stream has one, since a session group keeps no history.
+  const Shortage& shortage() const { return shortage_; }
   void work();
 
  private:
   void compact();
+  void assess_shortage();
 
   Host& host_;
   const LogId id_;
@@ -56,6 +60,8 @@ class Copy {
   Position flushed_;
   std::optional<Journal::Mark> complete_at_;
   std::deque<std::pair<Position, Journal::Mark>> unflushed_;
+  Shortage shortage_;
+  SpaceBudget::Assessment assessed_;  ///< What that was worked out from.
 };
 
 }  // namespace weir

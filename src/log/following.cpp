@@ -49,7 +49,8 @@ void Following::work() {
                           has_tail_on_disk ? copy_.flushed() : 0,
                           round_,
                           has_tail_on_disk && copy_.is_complete_on_disk(),
-                          host.journal.is_nearly_full()};
+                          host.journal.is_nearly_full(),
+                          copy_.shortage()};
   if (progress == told_) return;
   // Nothing in a session group waits for an entry to be merely committed, so that news can ride with the flush's.
   Progress but_for_head = progress;

@@ -36,6 +36,7 @@ void Journal::load(const std::function<void(const Record&, Location)>& found) {
     const std::string bytes = disk_.read(segment, 0, kWholeSegment);
     for (Location at{segment}; const auto record = parse(Bytes(bytes).substr(at.offset), at); at.offset += at.length) {
       ++live_records_[segment];
+      budget_.add_record(segment, at.length, /*is_growth=*/false);
       found(*record, at);
     }
     start_segment();
@@ -65,6 +66,7 @@ Location Journal::write(const Record& record) {
   written_ = end_of(at);
   bytes_written_ += at.length;
   ++live_records_[segment_];
+  budget_.add_record(segment_, at.length, /*is_growth=*/record.kind != Record::Kind::older_entry);
   return at;
 }
 
@@ -86,6 +88,7 @@ bool Journal::fetch(Location location) {
 void Journal::release(Location location) {
   if (location.segment == 0) return;
   --live_records_.at(location.segment);
+  budget_.release_record();
   if (location.segment != segment_) retire_if_unused(location.segment);
 }
 
@@ -110,8 +113,14 @@ void Journal::on_flushed(Mark mark) {
 }
 
 void Journal::work() {
-  for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front())
+  for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front()) {
     disk_.remove(doomed_.front().first);
+    budget_.remove_segment(doomed_.front().first);
+  }
+  if (context_.now >= next_assessment_) {
+    next_assessment_ = context_.now + context_.settings.floor_tick;
+    budget_.assess(disk_.free_bytes(), live_records_);
+  }
   // One flush at a time: whatever is written meanwhile shares the next.
   if (requested_ == written_ || flushed_ < requested_) return;
   const Duration tick = context_.settings.flush_tick;

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "base/position.h"
 #include "cluster/context.h"
+#include "log/space_budget.h"
 #include "ports/disk.h"
 
 namespace weir {
@@ -52,11 +53,10 @@ class Journal {
   std::uint64_t unflushed_bytes() const { return bytes_written_ - bytes_flushed_; }
   std::uint64_t segments_since(Location location) const { return segment_ - location.segment; }
   std::size_t segment_count() const { return live_records_.size(); }
-  /// What is free beyond the reserve.
-  std::uint64_t spare_bytes() const {
-    const std::uint64_t free = disk_.free_bytes();
-    return free - std::min(free, context_.settings.disk_reserve_bytes);
-  }
+  /// How much more may be written before publishes are refused.
+  std::uint64_t spare_bytes() const { return budget_.spare_bytes(disk_.free_bytes()); }
+  /// Which segments would have to go, to keep well clear of that.
+  const SpaceBudget::Assessment& space() const { return budget_.assessment(); }
   bool is_nearly_full() const { return spare_bytes() == 0; }
 
   /// Subscribers are waiting for what has been written, so the next flush should come sooner.
@@ -83,6 +83,8 @@ class Journal {
   bool is_awaited_ = false;
   std::map<std::uint64_t, std::uint64_t> live_records_;  ///< By segment.
   std::deque<std::pair<std::uint64_t, Mark>> doomed_;
+  SpaceBudget budget_{context_.settings};
+  Instant next_assessment_;
 };
 
 }  // namespace weir

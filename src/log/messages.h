@@ -6,6 +6,7 @@
 //
 // until either says Part, or their link dies.
 
+#include "base/shortage.h"
 #include "cluster/placements.h"
 #include "wire/frame.h"
 #include "wire/peer_type.h"
@@ -74,6 +75,7 @@ struct Progress {
   Position head, flushed;
   std::uint64_t round;
   bool complete, disk_nearly_full;
+  Shortage shortage;
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };

@@ -35,6 +35,8 @@ class Replica {
   /// Whether we have been without a partner for so long that clients are better off asking elsewhere.
   bool is_stranded() const;
   bool is_disk_nearly_full() const;
+  /// How far the log's two holders need it trimmed.
+  Shortage shortage() const;
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
   void append(Bytes body, std::function<void()> saved = {});
   Position committed() const { return committed_; }

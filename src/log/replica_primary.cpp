@@ -51,6 +51,13 @@ bool Replica::is_disk_nearly_full() const {
   return copy_.host().journal.is_nearly_full() || (backup_ && backup_->progress().disk_nearly_full);
 }
 
+Shortage Replica::shortage() const {
+  Shortage shortage = worse_of(copy_.shortage(), backup_ ? backup_->progress().shortage : Shortage{});
+  // The log is moving off the full disk, which will make room at no session's cost.
+  if (recruit_ && is_disk_nearly_full()) shortage.trim_now = 0;
+  return shortage;
+}
+
 void Replica::lead() {
   keep_backup();
   if (proposal_ && recruit_ && backup_) keep_proposed_recruit();

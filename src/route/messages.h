@@ -2,6 +2,7 @@
 
 // A flow carries events from a parent (a stream's primary, or a relay) to a child (a relay, or an edge).
 
+#include "base/shortage.h"
 #include "cluster/placements.h"
 #include "wire/frame.h"
 #include "wire/peer_type.h"
@@ -91,6 +92,7 @@ struct Floor {
   LogId group;
   Stream stream;
   Position position;
+  Position after_ending;  ///< What it would be if the group ended the sessions that are away or not keeping up.
 };
 
 struct Floors {
@@ -123,6 +125,14 @@ struct Advertisement {
   Id flow;
   std::uint64_t version;
   Bytes terms;
+};
+
+/// Sent once in each `floor_tick` while a stream's holders are short of room. Relays pass it on to every edge.
+struct ShortOfRoom {
+  static constexpr auto kType = PeerType::short_of_room;
+  Id flow;
+  Stream stream;
+  Shortage shortage;
 };
 
 /// The parent is not, or is no longer, what the child took it for.

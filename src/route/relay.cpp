@@ -89,6 +89,12 @@ void Relay::consume(const flow::Batch& batch) {
   if (batch.lost || gathered.events.bytes() > context_.settings.chunk_bytes) hand_out(gathered);
 }
 
+void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
+  for_each_child([&](const Subscriber& child) {
+    if (child.strands & strand_of(stream)) peers_.send(child.link, flow::ShortOfRoom{child.flow, stream, shortage});
+  });
+}
+
 void Relay::hand_out(Gathered& gathered) {
   if (!gathered.span) return;
   const flow::Batch batch = *std::exchange(gathered.span, std::nullopt);

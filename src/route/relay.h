@@ -47,6 +47,7 @@ class Relay : public Parent, private Consumer {
   };
 
   void consume(const flow::Batch& batch) override;
+  void on_shortage(flow::Stream stream, const Shortage& shortage) override;
   void beat();
   void hand_out(Gathered& gathered);
   void send(Subscriber& child, flow::Stream stream, bool lost = false);

@@ -40,6 +40,7 @@ class ChildEnd {
 
   virtual void on(const flow::Batch& batch) = 0;
   virtual void on(const flow::Advertisement&) {}
+  virtual void on(const flow::ShortOfRoom&) {}
   void on(const flow::Dismiss&);
 
  protected:

@@ -10,6 +10,7 @@ class Consumer {
   virtual ~Consumer() = default;
   /// The batch's marker is the latest fence that has passed on its stream. Events at or before `from` are repeats.
   virtual void consume(const flow::Batch& batch) = 0;
+  virtual void on_shortage(flow::Stream, const Shortage&) {}
 };
 
 /// One stream's way into a broker. Batches may come from any parent and overlap or leave gaps; a gap is replayed
@@ -25,6 +26,7 @@ class Tap {
 
   /// The batch's events were chosen by a summary that is known to cover the fence `covered`.
   void on(flow::Batch batch, flow::FenceNumber covered);
+  void on(const Shortage& shortage) { consumer_.on_shortage(stream_, shortage); }
   void work();
 
  private:

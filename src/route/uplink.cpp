@@ -12,6 +12,10 @@ void Uplink::on(const flow::Batch& batch) {
   if (carries(batch.stream) && taps_[batch.stream]) taps_[batch.stream]->on(batch, covered_by(batch));
 }
 
+void Uplink::on(const flow::ShortOfRoom& message) {
+  if (message.stream < taps_.size() && taps_[message.stream]) taps_[message.stream]->on(message.shortage);
+}
+
 void Uplink::send_entry(Summary::EntryId entry, const Term& term) {
   encoded_.clear();
   flow::write_put(encoded_, entry, term);

@@ -22,6 +22,7 @@ class Uplink : public ChildEnd {
   void send_floors(const std::vector<flow::Floor>& floors);
 
   void on(const flow::Batch& batch) override;
+  void on(const flow::ShortOfRoom& message) override;
 
  protected:
   /// The latest fence that the choice of this batch's events is sure to have allowed for. A primary has no rival.

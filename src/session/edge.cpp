@@ -17,10 +17,11 @@ Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
       on_erased_(std::move(on_erased)),
       intake_(board, *this),
       dispatcher_(context_, network, intake_.summary()),
-      catch_up_(board, dispatcher_, intake_, *this) {}
+      catch_up_(board, dispatcher_, intake_, *this),
+      retention_(board, intake_, *this) {}
 
 void Edge::lead(Replica& replica) {
-  groups_.try_emplace(replica.id(), replica, clock_, [this](const auto& sessions) {
+  groups_.try_emplace(replica.id(), replica, [this](const auto& sessions) {
     to_close_.insert(to_close_.end(), sessions.begin(), sessions.end());
   });
   count_usage();
@@ -29,6 +30,7 @@ void Edge::lead(Replica& replica) {
 void Edge::stop_leading(LogId group) {
   send_elsewhere(groups_.at(group));
   groups_.erase(group);
+  retention_.forget(group);
 }
 
 Session* Edge::find(Seat seat) const {

@@ -3,12 +3,13 @@
 #include "route/intake.h"
 #include "session/catch_up.h"
 #include "session/group.h"
+#include "session/retention.h"
 
 namespace weir {
 
 /// The broker's subscribers: the sessions of every group that it leads, fed by one intake.
 /// docs/architecture.md follows a change through it.
-class Edge : private Consumer, private CatchUp::Listener {
+class Edge : private Consumer, private CatchUp::Listener, private Retention::Sessions {
  public:
   /// The directory's tie from a session's name to its group.
   struct Tie {
@@ -40,6 +41,8 @@ class Edge : private Consumer, private CatchUp::Listener {
 
   /// Whether events have gone to the connection so lately that it needs no heartbeat.
   bool was_recently_written(ConnectionId connection) const;
+  /// The broker is not reading from the connection just now, so its sessions are not to blame for confirming late.
+  void note_unread(ConnectionId connection);
 
   // ---- For the door (edge_quotas.cpp) ----
 
@@ -54,8 +57,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   std::size_t filters() const { return dispatcher_.size(); }
   std::size_t recorded_bytes() const { return catch_up_.recorded_bytes(); }
   std::size_t backlog_bytes() const { return backlog_bytes_; }
-  /// How long ago, roughly, the edge was where that cursor is.
-  Duration lag_of(const Cut& cursor) const;
+  const Retention& retention() const { return retention_; }
 
  private:
   using State = Session::State;
@@ -71,8 +73,9 @@ class Edge : private Consumer, private CatchUp::Listener {
   // edge.cpp
   Session* find(Seat seat) const;
   const Cut& cut();
-  Cut reached(const Session& session);
+  Cut reached(const Session& session) override;
   void consume(const flow::Batch& batch) override;
+  void on_shortage(flow::Stream stream, const Shortage& shortage) override { retention_.on_shortage(stream, shortage); }
   void deliver();
   void beat();
 
@@ -82,10 +85,12 @@ class Edge : private Consumer, private CatchUp::Listener {
   void displace(Session& holder, const wire::Open& open);
   void finish_opening(Session& session);
   void join(int& budget);
+  static Error reason_for_bad_filter(wire::SubscriptionId id, const Error& error);
   void gather_crowd();
   void on_caught_up(Session& session) override;
   void end(Session& session, Error why);
   void end_for_good(Group& group, const Registry::Session& record, Code code);
+  void expire(Group& group, const Registry::Session& record) override;
   void on_events_lost(Session& session) override;
   void stop_delivering(Session& session);
   void remove(Session& session);
@@ -114,11 +119,10 @@ class Edge : private Consumer, private CatchUp::Listener {
   // edge_quotas.cpp
   /// If it returns false, the session has been dealt with.
   bool check_entitlement(Session& session, const Registry::Session& record);
-  bool is_temporary(std::string_view name) const;
+  bool is_temporary(std::string_view name) const override;
   /// If it returns false, the session has been ended.
   bool queue_change(Session& session, Change request);
   Error charge(const Session& session, const Change& change);
-  void enforce_lag_quotas(Group& group);
 
   // edge_upkeep.cpp
   bool has_room(const Line& line) const override;
@@ -127,8 +131,6 @@ class Edge : private Consumer, private CatchUp::Listener {
   void do_chores();
   void checkpoint_lines();
   void checkpoint(Line& line);
-  void tick_clock();
-  void expire_sessions(Group& group);
 
   Context& context_;
   Network& network_;
@@ -136,6 +138,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   Intake intake_;
   Dispatcher dispatcher_;
   CatchUp catch_up_;
+  Retention retention_;
   std::map<LogId, Group> groups_;
   std::map<ConnectionId, Line> lines_;
   boost::unordered_flat_map<Seat, Session*> seats_;
@@ -157,12 +160,6 @@ class Edge : private Consumer, private CatchUp::Listener {
   std::size_t backlog_bytes_ = 0;
   ConnectionId last_routine_{};
   Instant next_routine_;
-
-  /// The time that counts against sessions. It stops while fences do not get through.
-  Duration clock_{};
-  Instant next_tick_;
-  flow::FenceNumber tick_fence_ = 0;
-  std::deque<std::pair<Duration, Cut>> history_;
 };
 
 }  // namespace weir

@@ -179,7 +179,9 @@ void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at
       dispatcher_.set_phase(change.replaces, Phase::leaving);
     }
   }
-  if (session.window) claim(session, Claim::Kind::window, session.sent = at);
+  if (!session.window) return;
+  if (!session.logged) session.first_window = at;
+  claim(session, Claim::Kind::window, session.sent = at);
 }
 
 void Edge::log_window(Session& session, const Cut& cut) {
@@ -250,7 +252,7 @@ void Edge::send_checkpoints() {
     if (found == lines_.end()) continue;
     Line& line = found->second;
     if (std::exchange(line.has_unconfirmed, false)) {
-      line.awaiting.push_back({++checkpoints_, std::exchange(line.gathering, {})});
+      line.awaiting.push_back({++checkpoints_, std::exchange(line.gathering, {}), context_.now});
       wire::write(network_.output(connection), wire::Checkpoint{checkpoints_});
       continue;
     }

@@ -106,16 +106,4 @@ Error Edge::charge(const Session& session, const Change& change) {
   return {};
 }
 
-void Edge::enforce_lag_quotas(Group& group) {
-  if (context_.accounts.empty() || !group.is_accepting()) return;
-  group.flush();
-  for (const auto& [number, record] : group.registry().sessions()) {
-    const Account* account = context_.accounts.owner_of(record.name);
-    const Duration limit = account ? 1s * Duration::rep(account->firm.quotas.lag_seconds) : 0s;
-    if (limit == 0s || record.ended != Code::ok || clock_ - group.led_since() <= limit) continue;
-    const bool is_away = !group.attached(number) && clock_ - group.away_since(number) > limit;
-    if (is_away || lag_of(record.cursor) > limit) end_for_good(group, record, Code::session_expired);
-  }
-}
-
 }  // namespace weir

@@ -9,7 +9,9 @@ namespace weir {
 Error Edge::reason_for(Code code) {
   switch (code) {
     case Code::session_expired:
-      return {code, "the session was away or behind for too long, and has missed events; delete it to start afresh"};
+      return {code,
+              "the session was away or behind for longer than its time limit, or than the disks had room for, "
+              "and has missed events; delete it to start afresh"};
     case Code::data_lost:
       return {code, "both copies of a log that the session needs were lost; delete it to start afresh"};
     case Code::entitlement_changed:
@@ -28,6 +30,14 @@ Error Edge::reason_for_absence(bool log_was_lost, bool was_temporary) {
   if (log_was_lost) return reason_for(Code::data_lost);
   if (!was_temporary) return reason_for(Code::session_deleted);
   return {Code::session_expired, "the temporary session expired, or was deleted, while its process was out of touch"};
+}
+
+/// The session's record is left as it is, so that it can still be resumed, with nothing lost, by a broker that does
+/// accept the filter.
+Error Edge::reason_for_bad_filter(wire::SubscriptionId id, const Error& error) {
+  return {Code::invalid_filter,
+          "the session cannot go on, because this broker does not accept the stored filter of subscription " +
+              std::to_string(id) + " (" + error.message + "); delete the session to start afresh"};
 }
 
 void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
@@ -94,7 +104,8 @@ void Edge::finish_opening(Session& session) {
   wire::write(out, wire::Opened{session.channel, session.group->id(), outcomes.taken});
   outcomes.answer(out, session.channel, session.client_has, outcomes.taken);
   session.answered = outcomes.taken;
-  session.sent = session.logged = session.record().cursor;
+  // One without filters is owed nothing, and the logs may have been trimmed beyond its cursor. It starts as a new one.
+  if (!session.record().selectors.empty()) session.sent = session.logged = session.record().cursor;
   session.state = State::joining;
   to_install_.push_back(&session);
   catch_up_.expect(session);
@@ -110,11 +121,16 @@ void Edge::join(int& budget) {
     for (std::size_t installed = session.versions.size(); installed > 0; --installed) ++next;
     for (; next != selectors.end(); ++next) {
       if (--budget < 0) return;
-      const auto parsed = session.compile(next->selector);
-      const Filter filter = parsed ? *parsed : Filter();
-      const Version version = session.versions[next->id] = dispatcher_.announce(session, next->id, filter);
-      dispatcher_.index(version, filter, Dispatcher::Phase::steady);
+      const auto filter = session.compile(next->selector);
+      if (!filter) {
+        context_.notice("stored_filter_invalid", session.record().name);
+        end(session, reason_for_bad_filter(next->id, filter.error()));
+        break;
+      }
+      const Version version = session.versions[next->id] = dispatcher_.announce(session, next->id, *filter);
+      dispatcher_.index(version, *filter, Dispatcher::Phase::steady);
     }
+    if (session.state != State::joining) continue;
     session.join_fence = intake_.request_fence();
     to_join_.push_back(to_install_.front());
     wake(session);
@@ -171,7 +187,7 @@ void Edge::disconnect(ConnectionId connection) {
 /// The client is told only once the log has shown that we are not a deposed primary, judging by a stale registry.
 void Edge::end(Session& session, Error why) {
   stop_delivering(session);
-  session.group->detach(session, clock_);
+  session.group->detach(session);
   session.group->then([this, session = SessionRef(&session), why = std::move(why)] {
     if (session->state == State::gone) return;
     wire::write(network_.output(session->line->connection), wire::Ended{session->channel, why.code, why.message});
@@ -190,6 +206,8 @@ void Edge::end_for_good(Group& group, const Registry::Session& record, Code code
   if (Session* session = group.attached(record.number)) end(*session, reason_for(code));
 }
 
+void Edge::expire(Group& group, const Registry::Session& record) { end_for_good(group, record, Code::session_expired); }
+
 void Edge::on_events_lost(Session& session) { end_for_good(*session.group, session.record(), Code::data_lost); }
 
 void Edge::stop_delivering(Session& session) {
@@ -207,7 +225,7 @@ void Edge::stop_delivering(Session& session) {
 void Edge::remove(Session& session) {
   const SessionRef keep = &session;
   stop_delivering(session);
-  session.group->detach(session, clock_);
+  session.group->detach(session);
   session.state = State::gone;
   seats_.erase(session.seat());
   session.line->sessions.erase(session.channel);

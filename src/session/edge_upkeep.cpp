@@ -6,6 +6,8 @@ namespace weir {
 namespace {
 /// With many connections each is checkpointed less often, which only makes a replay after a failover longer.
 constexpr Duration kLeastBetweenRoutineCheckpoints = 3ms;
+/// A replay starts only while no more than one part in this many of the allowed backlog is unread.
+constexpr std::size_t kShareOfBacklogForReplays = 8;
 }  // namespace
 
 std::size_t Edge::backlog_limit() const {
@@ -14,12 +16,16 @@ std::size_t Edge::backlog_limit() const {
   return std::min<std::size_t>(settings.client_backlog_bytes, settings.edge_backlog_bytes / lines_.size());
 }
 
-bool Edge::has_room(const Line& line) const { return network_.backlog(line.connection) <= backlog_limit() / 8; }
+bool Edge::has_room(const Line& line) const {
+  return network_.backlog(line.connection) <= backlog_limit() / kShareOfBacklogForReplays;
+}
 
 void Edge::check_backlog(Line& line) {
   backlog_bytes_ -= line.backlog;
   backlog_bytes_ += line.backlog = network_.backlog(line.connection);
-  if (line.backlog <= backlog_limit()) return;
+  const std::size_t limit = backlog_limit();
+  if (line.backlog > limit / kShareOfBacklogForReplays) line.backed_up_at = context_.now;
+  if (line.backlog <= limit) return;
   for (const auto& [channel, session] : line.sessions) {
     if (session->state != State::live && session->state != State::catching_up) continue;
     if (!session->logged && !session->window) continue;  // It has never had a filter, so is owed nothing.
@@ -33,21 +39,16 @@ bool Edge::was_recently_written(ConnectionId connection) const {
   return line != lines_.end() && context_.now - line->second.written_at < context_.settings.heartbeat;
 }
 
+void Edge::note_unread(ConnectionId connection) {
+  if (const auto line = lines_.find(connection); line != lines_.end()) line->second.unread_at = context_.now;
+}
+
 void Edge::do_chores() {
   for (auto& [connection, line] : lines_)
     if (line.backlog) check_backlog(line);
   for (const auto& [id, group] : groups_)
     if (group.replica().is_stranded()) send_elsewhere(group);
-  if (context_.now < next_tick_) return;
-  next_tick_ = context_.now + context_.settings.floor_tick;
-  tick_clock();
-  for (auto& [id, group] : groups_) {
-    expire_sessions(group);
-    enforce_lag_quotas(group);
-    group.find_floor(*cut(), [&, id = id](const Positions& floor) {
-      for (flow::Stream stream = 0; stream < floor.size(); ++stream) intake_.add_floor({id, stream, floor[stream]});
-    });
-  }
+  retention_.work(groups_, cut());
 }
 
 /// Goes round the lines at an even pace, in whatever turns there are: all at once would make one long turn.
@@ -76,37 +77,6 @@ void Edge::checkpoint(Line& line) {
     if (Cut cut = reached(*session); is_short_of(*session->logged, *cut))
       claim(*session, Claim::Kind::routine, std::move(cut));
   }
-}
-
-void Edge::tick_clock() {
-  const bool has_sessions =
-      std::ranges::any_of(groups_, [](const auto& group) { return !group.second.registry().sessions().empty(); });
-  if (!has_sessions) return history_.clear();
-  if (intake_.passed() < tick_fence_) return;
-  tick_fence_ = intake_.request_fence();
-  clock_ += context_.settings.floor_tick;
-  history_.emplace_back(clock_, cut());
-  while (history_.size() > 1 && clock_ - history_[1].first >= context_.settings.session_limit) history_.pop_front();
-}
-
-void Edge::expire_sessions(Group& group) {
-  const Duration limit = context_.settings.session_limit;
-  if (clock_ - group.led_since() <= limit || !group.is_accepting() || history_.empty()) return;
-  group.flush();
-  const auto& [then, old_cut] = history_.front();
-  for (const auto& [number, record] : group.registry().sessions()) {
-    if (record.ended != Code::ok) continue;
-    const bool is_away = !group.attached(number) && clock_ - group.away_since(number) > limit;
-    const bool lags = record.cursor && clock_ - then >= limit && is_short_of(*record.cursor, *old_cut);
-    if (is_away || lags) end_for_good(group, record, Code::session_expired);
-  }
-}
-
-Duration Edge::lag_of(const Cut& cursor) const {
-  if (!cursor) return {};
-  const auto first_missed =
-      std::ranges::partition_point(history_, [&](const auto& sample) { return !is_short_of(*cursor, *sample.second); });
-  return first_missed == history_.end() ? Duration{} : clock_ - first_missed->first;
 }
 
 }  // namespace weir

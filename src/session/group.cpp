@@ -4,10 +4,9 @@ namespace weir {
 
 const Registry::Session& Session::record() const { return group->registry().at(number); }
 
-Group::Group(Replica& replica, Duration clock, OnWindowsSaved on_windows_saved)
+Group::Group(Replica& replica, OnWindowsSaved on_windows_saved)
     : replica_(replica),
       registry_(static_cast<const Registry&>(replica.machine())),
-      led_since_(clock),
       on_windows_saved_(std::move(on_windows_saved)) {}
 
 void Group::note_reached(Session& session, const Cut& cut) {
@@ -41,30 +40,18 @@ Session* Group::attached(Registry::Number number) const {
   return found == attached_.end() ? nullptr : found->second;
 }
 
-void Group::detach(Session& session, Duration clock) {
+void Group::attach(Session& session) {
+  attached_.emplace(session.number, &session).second;
+}
+
+void Group::detach(Session& session) {
   if (!session.number) return;
   attached_.erase(session.number);
-  left_at_[std::exchange(session.number, 0)] = clock;
+  departed_.insert(std::exchange(session.number, 0));
 }
 
-Duration Group::away_since(Registry::Number number) const {
-  const auto found = left_at_.find(number);
-  return found == left_at_.end() ? led_since_ : found->second;
-}
-
-void Group::find_floor(Positions floor, std::function<void(const Positions&)> report) {
-  if (!is_accepting()) return;
-  flush();
-  std::erase_if(left_at_, [&](const auto& left) { return !registry_.sessions().contains(left.first); });
-  // A session that gets its first cursor later gets it from a fence, which is beyond anything that we have seen.
-  for (const auto& [number, record] : registry_.sessions()) {
-    const Session* session = record.cursor ? nullptr : attached(number);
-    if (const Cut& cursor = session ? session->sent : record.cursor) lower(floor, *cursor);
-  }
-  // The cursors may not be saved yet, and a successor would resume from the older ones.
-  if (!floor_.empty()) report(floor_);
-  if (floor == floor_) return;
-  then([this, floor = std::move(floor)] { floor_ = floor; });
+void Group::save_floor(Positions floor) {
+  if (floor != floor_) then([this, floor = std::move(floor)] { floor_ = floor; });
 }
 
 }  // namespace weir

@@ -1,18 +1,19 @@
 #pragma once
 
+#include <set>
+
 #include "log/scribe.h"
 #include "route/messages.h"
 #include "session/session.h"
 
 namespace weir {
 
-/// A session group that this broker leads: gathers a turn's notes into one entry, and works out the group's floor.
+/// A session group that this broker leads: gathers a turn's notes into one entry, and knows which sessions are open.
 class Group {
  public:
   using OnWindowsSaved = std::function<void(const std::vector<SessionRef>&)>;
 
-  /// `clock` reads the time that counts against sessions.
-  Group(Replica& replica, Duration clock, OnWindowsSaved on_windows_saved);
+  Group(Replica& replica, OnWindowsSaved on_windows_saved);
 
   LogId id() const { return replica_.id(); }
   Replica& replica() const { return replica_; }
@@ -34,14 +35,16 @@ class Group {
   void limit_entry(std::size_t bytes);
 
   Session* attached(Registry::Number number) const;
-  void attach(Session& session) { attached_[session.number] = &session; }
-  void detach(Session& session, Duration clock);
-  /// On the sessions' clock: since when that one has been away, or since when we have led, if that is later.
-  Duration away_since(Registry::Number number) const;
-  Duration led_since() const { return led_since_; }
+  std::size_t attached_count() const { return attached_.size(); }
+  void attach(Session& session);
+  void detach(Session& session);
+  /// The sessions that have been detached since the last call.
+  std::set<Registry::Number> take_departed() { return std::exchange(departed_, {}); }
 
-  /// Passes `report` a cut at or below which no session of this group is, or ever will be, owed anything.
-  void find_floor(Positions edge, std::function<void(const Positions&)> report);
+  /// A cut at or below which no session of this group is, or ever will be, owed anything. Empty until there is one.
+  const Positions& saved_floor() const { return floor_; }
+  /// Makes that the floor once all noted so far is saved. Until then a successor would resume from older cursors.
+  void save_floor(Positions floor);
 
  private:
   void end_entry();
@@ -49,10 +52,9 @@ class Group {
   Replica& replica_;
   Scribe scribe_{replica_};
   const Registry& registry_;
-  const Duration led_since_;
   const OnWindowsSaved on_windows_saved_;
   std::map<Registry::Number, Session*> attached_;
-  std::map<Registry::Number, Duration> left_at_;
+  std::set<Registry::Number> departed_;
 
   Buffer notes_;
   Cut at_;

@@ -58,7 +58,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   std::uint64_t last_event = 0;
   Group* group = nullptr;
   Registry::Number number = 0;  ///< Zero unless it is attached to its group.
-  Cut logged;                   ///< The last cursor that was noted in the group's log.
+  Cut logged;                   ///< The last cursor noted in the group's log. Null until a change, if it has no filter.
 
   Account* account = nullptr;  ///< Null in a cluster without security.
   /// Its subscriptions as they will be when all admitted changes have taken effect.
@@ -81,6 +81,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   bool is_ahead_of_sent = false;        ///< The client may also have later events, up to its landmark.
   const Positions* replayed = nullptr;  ///< How far its replay has got.
   Cut joined;                           ///< What the edge pulls has covered its filters from here on.
+  Cut first_window;                     ///< Until `logged` is set: the cut that its open window will be logged with.
   Buffer held;                          ///< Whole frames.
 
   bool is_active() const { return state != State::ending && state != State::gone; }
@@ -129,10 +130,13 @@ struct Line {
   struct Checkpoint {
     std::uint64_t number;
     std::vector<Claim> claims;
+    Instant sent_at;
   };
   std::vector<Claim> gathering;
   std::deque<Checkpoint> awaiting;
   Instant written_at;
+  Instant backed_up_at = Instant::min();  ///< When the client last had too much unread to be sent a replay.
+  Instant unread_at = Instant::min();     ///< When the broker was last seen not to be reading from it.
 };
 
 inline Seat Session::seat() const { return {line->connection, channel}; }

@@ -19,6 +19,8 @@ class Inlet {
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stranded(); }
   const Ledger& ledger() const { return ledger_; }
   std::size_t publishers() const { return channels_.size(); }
+  /// The connections that are not being read, because the log cannot keep up with their events.
+  const std::set<ConnectionId>& held_back() const { return paused_; }
 
   /// Only while is_accepting(). The account is null in a cluster without security.
   void open(Seat seat, const wire::Open& open, Account* account);

@@ -33,10 +33,9 @@ void Outlet::on(Child& child, const flow::Steered& steered) {
 }
 
 void Outlet::on(Child&, const flow::Floors& floors) {
-  floors_.resize(context_.roster.log_count());
+  floors_.set_groups(context_.roster.shape.streams, context_.roster.log_count());
   for (const flow::Floor& floor : floors.floors)
-    if (LogId{floor.stream} == replica_.id() && raw(floor.group) < floors_.size())
-      floors_[raw(floor.group)] = std::max(floors_[raw(floor.group)], floor.position);
+    if (LogId{floor.stream} == replica_.id()) floors_.note(floor, context_.now);
 }
 
 void Outlet::place_markers(Reading& child) {
@@ -150,7 +149,9 @@ void Outlet::work() {
     for (Reading* child : together_) flush(*child);
   }
   if (!replays.empty()) advance(replays);
-  if (context_.chores) trim();
+  if (!context_.chores) return;
+  trim();
+  announce_shortage();
 }
 
 /// Reads one chunk in all, so that however many replays there are, live events wait no longer than that.
@@ -182,8 +183,26 @@ void Outlet::trim() {
   }
   const Roster& roster = context_.roster;
   if (*roster_ != Freshness::fresh || roster_size_ > roster.members.size()) return;
-  floors_.resize(roster.log_count());
-  replica_.trim(*std::min_element(floors_.begin() + roster.shape.streams, floors_.end()));
+  floors_.set_groups(roster.shape.streams, roster.log_count());
+  // Each holder lets go of trimmed entries in one turn, so the hours that one session may have held go in steps.
+  constexpr std::ptrdiff_t kMostEntriesAtOnce = 32 << 10;
+  const Chain& chain = replica_.chain();
+  const Chain::Iterator first = chain.after(chain.trimmed());
+  const bool is_long = chain.end() - first > kMostEntriesAtOnce;
+  replica_.trim(is_long ? std::min(floors_.lowest(), first[kMostEntriesAtOnce].position) : floors_.lowest());
+}
+
+void Outlet::announce_shortage() {
+  const Settings& settings = context_.settings;
+  Shortage shortage = replica_.shortage();
+  if (shortage.trim_soon <= replica_.chain().trimmed() || context_.now < next_announcement_) return;
+  next_announcement_ = context_.now + settings.floor_tick;
+  // If something else holds the stream back too, such as a site that is cut off, ending sessions would be for nothing.
+  const Instant lately = context_.now - 2 * settings.floor_tick - 8 * settings.heartbeat;
+  if (floors_.lowest_after_ending(lately) < shortage.trim_now) shortage.trim_now = 0;
+  for (const auto& child : audience_.children())
+    if (child && !static_cast<const Reading&>(*child).until)
+      peers_.send(child->link, flow::ShortOfRoom{child->flow, raw(replica_.id()), shortage});
 }
 
 }  // namespace weir

@@ -3,6 +3,7 @@
 #include "cluster/membership.h"
 #include "log/replica.h"
 #include "route/parent.h"
+#include "stream/group_floors.h"
 #include "stream/ledger.h"
 
 namespace weir {
@@ -48,6 +49,7 @@ class Outlet : public Parent {
   void flush(Reading& child);
   void send(Reading& child, bool lost = false);
   void trim();
+  void announce_shortage();
 
   Membership& membership_;
   Replica& replica_;
@@ -57,7 +59,8 @@ class Outlet : public Parent {
   std::vector<Reading*> readers_, together_;
   std::size_t next_replay_ = 0;
 
-  std::vector<Position> floors_;  ///< By log.
+  GroupFloors floors_;
+  Instant next_announcement_;
   std::uint32_t roster_size_ = 0;
   enum class Freshness { stale, reading, fresh };
   std::shared_ptr<Freshness> roster_ = std::make_shared<Freshness>();

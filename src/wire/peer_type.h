@@ -40,6 +40,7 @@ enum class PeerType : std::uint8_t {
   batch = 128,
   advertisement,
   dismiss,
+  short_of_room,
 };
 
 }  // namespace weir::wire

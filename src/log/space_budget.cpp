@@ -1,0 +1,76 @@
+#include "log/space_budget.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace weir {
+namespace {
+
+/// The margin holds the growth of this many ticks. Ending a session takes under half of that, even after a failover.
+constexpr std::size_t kTicksOfMargin = 60;
+/// The disk reports the space of a removed segment a little late, so room counts as lost only after this many ticks.
+constexpr std::size_t kTicksToConfirmALoss = 4;
+/// Some file systems report no limit at all, and the sums here must not overflow.
+constexpr std::uint64_t kLargestDisk = std::uint64_t{1} << 56;
+
+std::uint64_t less_or_zero(std::uint64_t amount, std::uint64_t taken) { return amount - std::min(amount, taken); }
+
+}  // namespace
+
+void SpaceBudget::add_record(std::uint64_t segment, std::uint64_t bytes, bool is_growth) {
+  segment_bytes_.try_emplace(segment_bytes_.end(), segment)->second += bytes;
+  bytes_ += bytes;
+  ++records_;
+  if (is_growth) grown_ += bytes;
+}
+
+void SpaceBudget::remove_segment(std::uint64_t segment) {
+  if (const auto removed = segment_bytes_.extract(segment)) bytes_ -= removed.mapped();
+}
+
+std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
+  free_bytes = std::min(free_bytes, kLargestDisk);
+  return std::min(less_or_zero(bytes_ + free_bytes, settings_.disk_reserve_bytes), settings_.retention_bytes);
+}
+
+std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
+  if (records_ * kIndexBytesPerRecord >= settings_.log_index_bytes) return 0;
+  return less_or_zero(room(free_bytes), bytes_);
+}
+
+void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records) {
+  readings_.push_front({room(free_bytes), grown_});
+  if (readings_.size() > kTicksOfMargin + 1) readings_.pop_back();
+  std::uint64_t room = 0;
+  for (const Reading& reading : readings_ | std::views::take(kTicksToConfirmALoss)) room = std::max(room, reading.room);
+
+  assessment_ = {};
+  // Something else has filled the disk, and no trimming would make it fit for use.
+  if (room < 2 * settings_.segment_bytes) return;
+  const std::uint64_t margin = std::clamp(grown_ - readings_.back().grown, room / 10, room / 2);
+  const std::uint64_t most_bytes = room - margin;
+  const std::uint64_t most_records =
+      std::max<std::uint64_t>(settings_.log_index_bytes / kIndexBytesPerRecord * 9 / 10, 1);
+  const auto percent_of_budget = [&](std::uint64_t bytes, std::uint64_t records) {
+    return std::max(100 * bytes / most_bytes, 100 * records / most_records);
+  };
+  assessment_.used_percent = std::min<std::uint64_t>(percent_of_budget(bytes_, records_), 1000);
+  if (assessment_.used_percent < 50) return;
+
+  std::uint64_t bytes = 0, records = 0;
+  for (const auto& [segment, size] : segment_bytes_ | std::views::reverse) {
+    const auto live = live_records.find(segment);
+    if (live == live_records.end()) continue;  // It is about to be removed.
+    const bool is_being_written = segment == segment_bytes_.rbegin()->first;
+    bytes += size;
+    records += live->second;
+    const std::uint64_t percent = is_being_written ? 0 : percent_of_budget(bytes, records);
+    if (percent >= 50 && !assessment_.remove_soon) assessment_.remove_soon = segment;
+    if (percent >= 100) {
+      assessment_.remove_now = segment;
+      return;
+    }
+  }
+}
+
+}  // namespace weir

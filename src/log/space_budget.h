@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "cluster/settings.h"
+
+namespace weir {
+
+/// Works out how much of its journal a broker can afford to keep, and so which segments have to go. The Journal owns
+/// it, and tells it of every record and segment. It does no I/O.
+///
+/// Two things run out: the disk, or `retention_bytes` of it, and the memory that indexes the records. The budget stops
+/// short of either by a margin, so that there is time to end sessions and trim before publishes are refused.
+class SpaceBudget {
+ public:
+  /// The memory that a live record takes in the index of its log.
+  static constexpr std::uint64_t kIndexBytesPerRecord = 68;
+
+  /// Segments are named rather than amounts, so that asking again before a trim has taken effect asks for no more.
+  struct Assessment {
+    std::uint64_t remove_soon = 0;  ///< The newest segment that lies beyond half of the budget, or zero.
+    std::uint64_t remove_now = 0;   ///< The newest that lies beyond all of it, or zero.
+    std::uint32_t used_percent = 0;
+
+    friend bool operator==(const Assessment&, const Assessment&) = default;
+  };
+
+  explicit SpaceBudget(const Settings& settings) : settings_(settings) {}
+
+  /// `is_growth` is false for history that is only being read at start, or copied from another broker.
+  void add_record(std::uint64_t segment, std::uint64_t bytes, bool is_growth);
+  void release_record() { --records_; }
+  void remove_segment(std::uint64_t segment);
+
+  /// How much more may be written before publishes are refused, if the disk has that much free.
+  std::uint64_t spare_bytes(std::uint64_t free_bytes) const;
+
+  /// Call it once in each `floor_tick`. `live_records` has the count for each segment.
+  void assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records);
+  const Assessment& assessment() const { return assessment_; }
+
+ private:
+  struct Reading {
+    std::uint64_t room;   ///< How large the journal could become.
+    std::uint64_t grown;  ///< What `grown_` was.
+  };
+
+  std::uint64_t room(std::uint64_t free_bytes) const;
+
+  const Settings& settings_;
+  std::map<std::uint64_t, std::uint64_t> segment_bytes_;
+  std::uint64_t bytes_ = 0, records_ = 0, grown_ = 0;
+  std::deque<Reading> readings_;  ///< Newest first.
+  Assessment assessment_;
+};
+
+}  // namespace weir

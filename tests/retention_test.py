@@ -1,0 +1,113 @@
+"""A session is ended only for its own fault, and no session can keep the logs from being trimmed."""
+
+import json
+import re
+import unittest
+
+import hostile_client_test as raw
+from harness import http_get, stop, wait_until, weir
+
+SMALL_DISKS = ("--set", "retention_bytes=4MiB", "--set", "segment_bytes=64KiB", "--set", "floor_tick=100ms")
+BATCH = [{"n": 1, "$payload": "x" * 10_000}] * 5
+
+
+class RetentionTest(raw.RawClient):
+    def metric(self, name):
+        """Its highest value, on any broker."""
+        texts = [http_get(broker["http"], "/metrics")[1] for broker in self.brokers.values()]
+        return max((float(value) for text in texts for value in re.findall(rf"^{re.escape(name)} (\S+)$", text, re.M)),
+                   default=0)
+
+    def expired(self):
+        return self.metric('weir_notices_total{what="session_expired"}')
+
+    def status(self):
+        result = weir("status", "--server", self.brokers["a1"]["client"])
+        return result.stdout + result.stderr
+
+    def trimmed_and_head(self):
+        report = json.loads(http_get(self.brokers["a1"]["http"], "/status")[1])
+        stream = next(log for log in report["logs"] if log["log"] == "stream-0")
+        return stream["trimmed"], stream["head"]
+
+    def leave(self, name):
+        subscriber = self.subscribe("a1", name, "n > 0")
+        stop(subscriber.process)
+
+    def publish_until_warned(self, name):
+        """Keeps the room a little over half used. Returns how many events that took, which must all be acknowledged."""
+        published = 0
+
+        def is_warned():
+            nonlocal published
+            if self.metric("weir_retention_used_ratio") < 0.6:
+                self.publish("a1", BATCH)
+                published += len(BATCH)
+                self.await_round()
+            is_named = re.search(f"session {name} .* keeps stream-0 from being trimmed", self.status())
+            return is_named and self.metric("weir_sessions_at_risk") == 1
+
+        wait_until(is_warned, f"a warning about {name}")
+        return published
+
+    def await_round(self):
+        """Waits for a fence that is sent for the sake of retention, so that publishing keeps to the brokers' pace."""
+        fences = self.metric("weir_fences_total")
+        wait_until(lambda: self.metric("weir_fences_total") > fences, "another round")
+
+
+class Room(RetentionTest):
+    def start(self, *settings):
+        self.up("--brokers", 2, "--sites", 1, "--streams", 1, *SMALL_DISKS, *settings)
+        self.await_health()
+
+    def test_the_oldest_absent_session_is_named_and_then_ended_and_no_publish_is_refused(self):
+        self.start()
+        self.leave("oldest")
+        self.publish_until_warned("oldest")
+        self.leave("younger")
+        missed = 0
+        while not self.expired():
+            self.publish("a1", BATCH)
+            missed += len(BATCH)
+            self.await_round()
+        self.assertEqual(self.resume("a1", "oldest").next()["code"], "session_expired")
+        self.assertEqual(len(self.resume("a1", "younger").events(missed)), missed)
+
+    def test_an_operator_may_have_publishes_refused_instead(self):
+        self.start("--set", "when_full=refuse-publishes")
+        self.leave("absent")
+        saved = self.publish_until_warned("absent")
+        lines = "".join(json.dumps(event) + "\n" for event in BATCH)
+        while True:
+            self.assertLess(saved, 1000, "4 MiB of room has taken 10 MB")
+            answers = weir("pub", "--server", self.brokers["a1"]["client"], "--name", "feed", "--json", stdin=lines).stdout
+            saved += answers.count('"ack"')
+            if "disk_full" in answers:
+                break
+        for _ in range(30):
+            self.await_round()
+        self.assertEqual(len(self.resume("a1", "absent").events(saved)), saved)
+        wait_until(lambda: not self.metric("weir_disk_nearly_full"), "the logs to be trimmed")
+        self.publish("a1", BATCH)
+
+
+class NeverConfirming(RetentionTest):
+    def test_a_first_change_that_is_never_confirmed_does_not_hold_the_logs_back(self):
+        self.up_and_greet("session_limit=5s")
+        self.open(1, raw.SUBSCRIBER, b"reader")
+        self.open(2, raw.SUBSCRIBER, b"newcomer")
+        self.wire.sendall(raw.frame(raw.CHANGE, 1, 1, 0, 0, 0, b"n > 0"))
+        self.next(raw.ANSWERED)
+        self.publish("a1", [{"n": 1}])
+        self.next(raw.CHECKPOINT)
+        self.wire.sendall(raw.frame(raw.CHANGE, 2, 1, 0, 0, 0, b"m > 0"))
+        wait_until(lambda: self.metric("weir_subscriptions") == 2, "the change to wait for its confirmation")
+        self.publish("a1", [{"n": 2}])
+        head = self.trimmed_and_head()[1]
+        wait_until(lambda: self.trimmed_and_head()[0] >= head, "the stream to be trimmed")
+        self.assertEqual(self.resume("a1", "newcomer").next()["code"], "session_expired")
+
+
+if __name__ == "__main__":
+    unittest.main()
