@@ -1,5 +1,6 @@
 #include "session/catch_up.h"
 
+#include "base/check.h"
 #include "session/group.h"
 
 namespace weir {
@@ -45,6 +46,7 @@ void CatchUp::expect(const Session& session) {
 }
 
 void CatchUp::fall_behind(Session& session, Cut sent) {
+  WEIR_CHECK(sent && session.is_active() && session.join_fence != 0);
   dispatcher_.discard_held(session);
   session.sent = std::move(sent);
   session.is_ahead_of_sent |= session.window > 0;
@@ -75,6 +77,7 @@ void CatchUp::start(const Cut& now, bool far) {
   cohort.replays.resize(now->size());
   cohort.last_delivery = board_.context.now;
   for (const SessionRef& member : cohort.members) {
+    WEIR_CHECK(member->state == State::behind && !member->replayed && member->held.empty());
     lower(cohort.cursor, *member->sent);
     if (member->joined && is_short_of(*member->sent, *member->joined)) raise(cohort.joined, *member->joined);
     const Cut& landmark = member->landmark.cut;
@@ -133,6 +136,8 @@ std::unique_ptr<Replay> CatchUp::replay_for(Cohort& cohort, flow::Stream stream,
 }
 
 void CatchUp::deliver(Cohort& cohort, const flow::Batch& batch) {
+  // A gap here would be a silent loss, and a step back would repeat events.
+  WEIR_CHECK(batch.from <= cohort.cursor[batch.stream] && cohort.cursor[batch.stream] < batch.to);
   if (batch.lost)
     for (const SessionRef& member : cohort.members)
       if (cohort.has(member) && (*member->sent)[batch.stream] < batch.to) listener_.on_events_lost(*member);
@@ -184,6 +189,7 @@ bool CatchUp::advance(Cohort& cohort) {
   const Cut level = cut_at(cohort.cursor);
   for (const SessionRef& member : cohort.members) {
     if (!cohort.has(member)) continue;
+    WEIR_CHECK(member->state == State::catching_up);
     member->replayed = nullptr;
     member->sent = level;
     listener_.on_caught_up(*member);

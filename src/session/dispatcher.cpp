@@ -1,5 +1,6 @@
 #include "session/dispatcher.h"
 
+#include "base/check.h"
 #include "base/prefetch.h"
 
 namespace weir {
@@ -28,6 +29,8 @@ Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Fi
 }
 
 void Dispatcher::index(Version version, const Filter& filter, Phase phase, Version like) {
+  WEIR_CHECK(versions_[version].phase == Phase::announced && versions_[version].handle == kNone);
+  WEIR_CHECK(like == kNoVersion || versions_[like].handle != kNone);
   versions_[version].handle =
       like == kNoVersion ? index_.add(filter, version) : index_.add_beside(versions_[like].handle, filter, version);
   versions_[version].phase = phase;
@@ -179,6 +182,7 @@ void Dispatcher::deliver_live() {
 }
 
 void Dispatcher::deliver_replayed(const flow::Batch& batch, const Positions& cursor) {
+  WEIR_CHECK(gathered_.empty());
   const std::uint64_t events = event_;
   events_.add(batch);
   dispatch([&](const flow::Event& event, Session& session) {
@@ -206,11 +210,13 @@ void Dispatcher::hold(Session& session, const flow::Event& event) {
 }
 
 void Dispatcher::release(Session& session) {
+  WEIR_CHECK(session.window == 0 && (session.held.empty() || session.state == State::live));
   if (!session.held.empty()) output(*session.line).append(session.held.view());
   discard_held(session);
 }
 
 void Dispatcher::discard_held(Session& session) {
+  WEIR_CHECK(held_bytes_ >= session.held.size());
   held_bytes_ -= session.held.size();
   session.held.release();
   session.is_holding = false;
@@ -221,6 +227,7 @@ void Dispatcher::forget(Line& line) {
 }
 
 void Dispatcher::end_turn() {
+  WEIR_CHECK(open_frames_.empty());
   for (Line* line : written_) line->output = nullptr;
   written_.clear();
   if (context_.puts_off()) return;
@@ -229,6 +236,7 @@ void Dispatcher::end_turn() {
     if (done == kMostInATurn) return context_.wake_at(context_.now);
     if (done % kTogether == 0) prefetch_index(std::span(retired_).last(std::min(kTogether, retired_.size())));
     const Version version = retired_.back();
+    WEIR_CHECK(versions_[version].phase == Phase::retired);
     withdraw(version);
     if (versions_[version].handle != kNone) index_.remove(versions_[version].handle);
     free_.push_back(version);

@@ -2,6 +2,8 @@
 
 #include "session/edge.h"
 
+#include "base/check.h"
+
 namespace weir {
 namespace {
 
@@ -21,6 +23,7 @@ Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
       retention_(board, intake_, *this) {}
 
 void Edge::lead(Replica& replica) {
+  WEIR_CHECK(!groups_.contains(replica.id()));
   groups_.try_emplace(replica.id(), replica, [this](const auto& sessions) {
     to_close_.insert(to_close_.end(), sessions.begin(), sessions.end());
   });
@@ -29,6 +32,7 @@ void Edge::lead(Replica& replica) {
 
 void Edge::stop_leading(LogId group) {
   send_elsewhere(groups_.at(group));
+  WEIR_CHECK(groups_.at(group).attached_count() == 0);
   groups_.erase(group);
   retention_.forget(group);
 }
@@ -49,6 +53,7 @@ const Cut& Edge::cut() {
 Cut Edge::reached(const Session& session) {
   if (session.state == State::live && !session.is_holding) return cut();
   if (!session.replayed) return session.sent;
+  WEIR_CHECK(session.state == State::catching_up && session.sent);
   Positions positions = *session.sent;
   raise(positions, *session.replayed);
   return cut_at(std::move(positions));

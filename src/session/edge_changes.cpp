@@ -4,6 +4,8 @@
 
 #include "session/edge.h"
 
+#include "base/check.h"
+
 namespace weir {
 namespace {
 using Phase = Dispatcher::Phase;
@@ -163,6 +165,8 @@ void Edge::check_landmark(Session& session, int& budget) {
 }
 
 void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at, int& budget) {
+  WEIR_CHECK(session.window == 0 && session.admitted <= session.changes.size());
+  WEIR_CHECK(session.state == State::live || session.state == State::behind);
   const std::size_t most = std::min(session.admitted, kMostChangesInAWindow);
   for (std::size_t bytes = 0; session.window < most && bytes < kMostBytesInAWindow; ++session.window, --budget) {
     Change& change = session.changes[session.window];
@@ -185,6 +189,7 @@ void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at
 }
 
 void Edge::log_window(Session& session, const Cut& cut) {
+  WEIR_CHECK(session.window > 0 && session.window <= session.admitted);
   Group& group = *session.group;
   const Registry::Number number = session.number;
   group.note_reached(session, cut);
@@ -220,6 +225,7 @@ void Edge::prefetch_versions(const Change& change) {
 
 void Edge::close_window(Session& session) {
   if (!session.is_active()) return;
+  WEIR_CHECK(session.window > 0 && session.window <= session.admitted && session.logged);
   const std::uint64_t after = session.answered;
   session.admitted -= session.window;
   const std::span window(session.changes.data(), std::exchange(session.window, 0));
@@ -284,6 +290,7 @@ void Edge::settle(const Claim& claim) {
   Session& session = *claim.session;
   if (!session.number) return;
   if (claim.kind == Claim::Kind::window) return log_window(session, claim.cut);
+  WEIR_CHECK(claim.kind == Claim::Kind::routine || session.state == State::ending);
   if (claim.cut && session.logged) session.group->note_reached(session, claim.cut);
   if (claim.kind == Claim::Kind::farewell) end(session, {Code::closed, "closed"});
 }

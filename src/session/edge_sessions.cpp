@@ -4,6 +4,8 @@
 
 #include "session/edge.h"
 
+#include "base/check.h"
+
 namespace weir {
 
 Error Edge::reason_for(Code code) {
@@ -44,6 +46,7 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   take_arrivals();
   if (find(seat)) return;
   Group& group = groups_.at(log);
+  WEIR_CHECK(group.is_accepting());
   Line& line = lines_[seat.connection];
   line.connection = seat.connection;
   Session& session = *(line.sessions[seat.channel] = new Session);
@@ -99,6 +102,7 @@ void Edge::displace(Session& holder, const wire::Open& open) {
 
 void Edge::finish_opening(Session& session) {
   if (session.state != State::opening) return;
+  WEIR_CHECK(session.record().ended == Code::ok && session.changes.empty() && session.versions.empty());
   const Outcomes& outcomes = session.record().outcomes;
   Buffer& out = network_.output(session.line->connection);
   wire::write(out, wire::Opened{session.channel, session.group->id(), outcomes.taken});
@@ -117,6 +121,7 @@ void Edge::join(int& budget) {
     if (session.state != State::joining) continue;
     // Its record cannot change meanwhile, so it can be installed in slices, carrying on by count.
     const auto& selectors = session.record().selectors;
+    WEIR_CHECK(session.admitted == 0 && session.versions.size() <= selectors.size());
     auto next = selectors.begin();
     for (std::size_t installed = session.versions.size(); installed > 0; --installed) ++next;
     for (; next != selectors.end(); ++next) {
@@ -139,6 +144,7 @@ void Edge::join(int& budget) {
   for (; !to_join_.empty() && to_join_.front()->join_fence <= passed; to_join_.pop_front()) {
     Session& session = *to_join_.front();
     if (session.state != State::joining) continue;
+    WEIR_CHECK(session.join_fence != 0 && session.window == 0);
     const bool is_owed = session.sent && !session.record().selectors.empty();
     session.joined = cut();
     if (!crowd_) crowd_ = Crowd{context_.now};
@@ -158,6 +164,8 @@ void Edge::gather_crowd() {
 }
 
 void Edge::on_caught_up(Session& session) {
+  WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
+  WEIR_CHECK(!session.replayed && !session.is_holding && session.window == 0);
   session.state = State::live;
   session.is_ahead_of_sent = false;
   session.joined = nullptr;
@@ -180,12 +188,14 @@ void Edge::disconnect(ConnectionId connection) {
   Line& line = found->second;
   while (!line.sessions.empty()) remove(*line.sessions.rbegin()->second);
   dispatcher_.forget(line);
+  WEIR_CHECK(backlog_bytes_ >= line.backlog);
   backlog_bytes_ -= line.backlog;
   lines_.erase(found);
 }
 
 /// The client is told only once the log has shown that we are not a deposed primary, judging by a stale registry.
 void Edge::end(Session& session, Error why) {
+  WEIR_CHECK(session.state != State::gone && why.code != Code::ok);
   stop_delivering(session);
   session.group->detach(session);
   session.group->then([this, session = SessionRef(&session), why = std::move(why)] {
@@ -196,6 +206,7 @@ void Edge::end(Session& session, Error why) {
 }
 
 void Edge::end_for_good(Group& group, const Registry::Session& record, Code code) {
+  WEIR_CHECK(record.ended == Code::ok);
   context_.notice(name_of(code), record.name);
   if (code == Code::session_expired && is_temporary(record.name)) {
     group.note(Registry::Erased{record.number});
@@ -223,6 +234,7 @@ void Edge::stop_delivering(Session& session) {
 }
 
 void Edge::remove(Session& session) {
+  WEIR_CHECK(find(session.seat()) == &session);
   const SessionRef keep = &session;
   stop_delivering(session);
   session.group->detach(session);

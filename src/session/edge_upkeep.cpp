@@ -2,6 +2,8 @@
 
 #include "session/edge.h"
 
+#include "base/check.h"
+
 namespace weir {
 namespace {
 /// With many connections each is checkpointed less often, which only makes a replay after a failover longer.
@@ -44,6 +46,7 @@ void Edge::note_unread(ConnectionId connection) {
 }
 
 void Edge::do_chores() {
+  WEIR_CHECK(dispatcher_.gathered_bytes() == 0);  // Or cut() would be ahead of what sessions have been sent.
   for (auto& [connection, line] : lines_)
     if (line.backlog) check_backlog(line);
   for (const auto& [id, group] : groups_)

@@ -1,5 +1,7 @@
 #include "session/group.h"
 
+#include "base/check.h"
+
 namespace weir {
 
 const Registry::Session& Session::record() const { return group->registry().at(number); }
@@ -10,6 +12,7 @@ Group::Group(Replica& replica, OnWindowsSaved on_windows_saved)
       on_windows_saved_(std::move(on_windows_saved)) {}
 
 void Group::note_reached(Session& session, const Cut& cut) {
+  WEIR_CHECK(cut && session.number != 0 && session.group == this);
   if (at_ != cut) note(Registry::At{*(at_ = cut)});
   note(Registry::Reached{session.number});
   session.logged = cut;
@@ -41,11 +44,14 @@ Session* Group::attached(Registry::Number number) const {
 }
 
 void Group::attach(Session& session) {
-  attached_.emplace(session.number, &session).second;
+  WEIR_CHECK(session.number != 0 && session.group == this);
+  const bool was_free = attached_.emplace(session.number, &session).second;
+  WEIR_CHECK(was_free);
 }
 
 void Group::detach(Session& session) {
   if (!session.number) return;
+  WEIR_CHECK(attached(session.number) == &session);
   attached_.erase(session.number);
   departed_.insert(std::exchange(session.number, 0));
 }

@@ -1,5 +1,6 @@
 #include "session/registry.h"
 
+#include "base/check.h"
 #include "base/prefetch.h"
 
 namespace weir {
@@ -68,6 +69,7 @@ const Registry& Registry::current() const {
   Registry& self = const_cast<Registry&>(*this);
   self.prefetch_sessions(unread_.view());
   self.read(unread_.view());
+  WEIR_CHECK(by_number_.size() == sessions_.size());
   unread_.capacity() > 4 * kMostUnreadBytes ? self.unread_.release() : self.unread_.clear();
   return *this;
 }
