@@ -8,8 +8,8 @@ namespace {
 
 /// The margin holds the growth of this many ticks. Ending a session takes under half of that, even after a failover.
 constexpr std::size_t kTicksOfMargin = 60;
-/// The disk reports the space of a removed segment a little late, so room counts as lost only after this many ticks.
-constexpr std::size_t kTicksToConfirmALoss = 4;
+/// Within this many ticks the disk reports the space of a removed segment, and logs begin to move off a full disk.
+constexpr std::size_t kTicksOfDoubt = 3;
 /// Some file systems report no limit at all, and the sums here must not overflow.
 constexpr std::uint64_t kLargestDisk = std::uint64_t{1} << 56;
 
@@ -25,7 +25,10 @@ void SpaceBudget::add_record(std::uint64_t segment, std::uint64_t bytes, bool is
 }
 
 void SpaceBudget::remove_segment(std::uint64_t segment) {
-  if (const auto removed = segment_bytes_.extract(segment)) bytes_ -= removed.mapped();
+  const auto removed = segment_bytes_.extract(segment);
+  if (!removed) return;
+  bytes_ -= removed.mapped();
+  removed_ += removed.mapped();
 }
 
 std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
@@ -38,11 +41,18 @@ std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
   return less_or_zero(room(free_bytes), bytes_);
 }
 
+std::uint64_t SpaceBudget::room_to_plan_for() const {
+  const auto recent = readings_ | std::views::take(kTicksOfDoubt + 1);
+  const std::uint64_t latest = readings_.front().room, best = std::ranges::max(recent, {}, &Reading::room).room;
+  // Publishes are refused already, so it is worth a moment to see whether the logs move away at no session's cost.
+  if (latest <= bytes_) return best;
+  return std::min(best, latest + removed_ - recent.back().removed);
+}
+
 void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records) {
-  readings_.push_front({room(free_bytes), grown_});
+  readings_.push_front({room(free_bytes), grown_, removed_});
   if (readings_.size() > kTicksOfMargin + 1) readings_.pop_back();
-  std::uint64_t room = 0;
-  for (const Reading& reading : readings_ | std::views::take(kTicksToConfirmALoss)) room = std::max(room, reading.room);
+  const std::uint64_t room = room_to_plan_for();
 
   assessment_ = {};
   // Something else has filled the disk, and no trimming would make it fit for use.

@@ -42,15 +42,18 @@ class SpaceBudget {
 
  private:
   struct Reading {
-    std::uint64_t room;   ///< How large the journal could become.
-    std::uint64_t grown;  ///< What `grown_` was.
+    std::uint64_t room;     ///< How large the journal could become.
+    std::uint64_t grown;    ///< What `grown_` was.
+    std::uint64_t removed;  ///< What `removed_` was.
   };
 
   std::uint64_t room(std::uint64_t free_bytes) const;
+  /// The latest reading of room, or more if that may be too low, or may soon cease to matter.
+  std::uint64_t room_to_plan_for() const;
 
   const Settings& settings_;
   std::map<std::uint64_t, std::uint64_t> segment_bytes_;
-  std::uint64_t bytes_ = 0, records_ = 0, grown_ = 0;
+  std::uint64_t bytes_ = 0, records_ = 0, grown_ = 0, removed_ = 0;
   std::deque<Reading> readings_;  ///< Newest first.
   Assessment assessment_;
 };

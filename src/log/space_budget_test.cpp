@@ -59,6 +59,16 @@ TEST_F(ASpaceBudget, AsksForNoMoreWhileTheDiskHasYetToReportWhatWasFreed) {
   EXPECT_EQ(assess(2).remove_now, 0);
 }
 
+TEST_F(ASpaceBudget, HeedsALossOfRoomAtOnceUnlessTheLogsWillMoveBecauseOfIt) {
+  write(40);
+  EXPECT_EQ(assess(10).remove_now, 0);
+  free_bytes = settings.disk_reserve_bytes + 1000;
+  EXPECT_EQ(assess().remove_now, 4);
+  free_bytes = settings.disk_reserve_bytes;
+  EXPECT_EQ(assess(2).remove_now, 0);
+  EXPECT_EQ(assess().remove_now, 4);
+}
+
 TEST_F(ASpaceBudget, AsksForNothingIfThatWouldNotMakeRoom) {
   write(3);
   free_bytes = 0;
