@@ -1,0 +1,83 @@
+# When a session is ended
+
+## The problem
+
+A session that was away or behind for `session_limit`, 5 minutes by default, was ended. An independent check found three
+faults in that.
+
+- **Sessions paid for the cluster's failures.** One clock for the whole edge ran whenever fences passed. It went on while a
+  group could not save (`hung-disk`), and while a group turned its clients away for want of etcd (`expired-by-outage`).
+- **Not everything that held back trimming could be ended.** The floor counted the open window of a session's first change,
+  but expiry looked only at logged cursors (`pinned-floor`).
+- **Five minutes is less than a lunch break**, and was applied on empty disks too.
+
+The faults went into the simulator first. On the old brokers 53 of seeds 1 to 1,000 failed: 24 because a client that never
+confirms kept a stream from being trimmed, 28 because such a client got publishes refused on small disks, and one (461) because
+a session expired whose application had never been at fault. Of the first 20 scripted stories, 13 failed. The other seven hold what
+was already true, such as that a slow reader is ended.
+
+## Whose fault it is
+
+Only the last of these was built. The others were ruled out on paper.
+
+| Option | Why not |
+|---|---|
+| Stop the edge's clock for more reasons | After an outage a healthy client is minutes behind, and is charged while it reads. With 3,000 connections a routine checkpoint comes only every 9 s, so a cursor's age is not the client's doing either |
+| Excuse any time in which the broker is not waiting for the client, and charge the rest of the lag | A client that pauses for the right share of the time loses ground for ever and is never charged |
+| Measure progress in time, from the edge's history of cuts | A restarted edge has no history, and that is just when its sessions have most to read |
+| **A timer for each session, and a backlog in entries that is excused** | Chosen |
+
+A group's round ends only when a fence has passed and the group's log has saved what it held, so an idle group writes nothing
+for it. A round is held against a session only once the next has ended too. What the cluster failed to send is excused, and a
+session whose backlog is within that, and moving, is not charged.
+
+The floor and the timers now ask one function what a session holds. That showed two more things. A session without filters held
+the floor though it is owed nothing. And, by reading only, a first window could be logged with an older cut than the one that the
+floor had kept for it, if its connection backed up meanwhile.
+
+## Who makes room
+
+The streams know about disks and the edges know about sessions, so a stream says how far it must be trimmed, down the flows that
+exist already.
+
+| Option | Why not |
+|---|---|
+| End the session with the lowest floor, look again, and repeat | One session every few ticks. A firm that leaves a thousand sessions a moment apart outruns it |
+| Each stream sheds its share of the excess bytes | The logs share segments, so the disk is freed late and all at once. Meanwhile each look asks for more |
+| **Name the newest segment that must go, and ask each stream for its last entry in it** | Chosen. Asking twice asks for no more, and the records of session groups that lie between are counted |
+
+Each floor comes with a second position: what it would be without the sessions that are at fault. A stream asks for sessions to
+be ended only if those positions, from all groups, are far enough. So a site that is cut off gets publishes refused, as before, and
+gets nobody ended.
+
+Moving a log to a larger disk before ending anybody was not built. The copy takes longest just when the margin is smallest, and
+the log would move home again once trimmed. Logs still move off a disk that is full, and nobody is ended while they do.
+
+## What else grows
+
+| | |
+|---|---|
+| The index of entries | 64 bytes each. Measured at 100,000 events a second on 3 brokers: 420 to 510 entries a second for each stream. It counts as room, through `log_index_bytes` |
+| The edge's history of cuts | Older samples are thinned. A day takes under 400 |
+| `Chain::bytes()` | It went through every entry, at every round of chores while a log had nowhere to move. It is now a running sum |
+| Letting go of an hour's entries | At most 32,768 at each round of chores |
+| Restart and replay | In proportion to what is kept, which `retention_bytes` can bound. With 6 million events kept, 577 MiB on each broker, the cluster was healthy 1.8 s after a restart, and the absent session, which wanted only the last event, had it in 0.6 s. An hour at full load was not run |
+
+## Measured
+
+The machine was very busy throughout, with a load of about 200 on 32 cores.
+
+- `pinned-floor`: both sessions expired, the disks stayed at 356 MiB, and nothing was refused. With both of its time limits
+  removed, the six disks of 400 MiB reached 1,081 MiB together, the same two sessions were ended, and nothing was refused.
+- `expired-by-outage`: none of 12 sessions ended in six outages. `hung-disk`: none of 4.
+- A twentieth of the full load on 3 brokers for 15 s, twice each. The brokers' processor time was 7.96 s and 7.40 s before, and
+  7.19 s and 7.96 s after. Delivery p99 was 25.1 ms and 22.5 ms before, and 23.0 ms and 22.5 ms after.
+
+## Wrong guesses
+
+- A loss of disk room counted only after four ticks, because the disk reports freed space late. In seed 13370 a disk shrank to five
+  seconds of traffic, and filled first. Now only what was just removed is given that benefit.
+- Seeds 5056, 5123 and 5717 ended a session of the workload to make room. The brokers were right: it had closed just before the
+  silent client's round, which did not start it again. The round now does.
+- The first end-to-end test filled 60% of the room and waited for the warning. The margin follows the last minute's growth, so
+  the share in use fell below half again once publishing stopped.
