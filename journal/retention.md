@@ -67,6 +67,8 @@ the log would move home again once trimmed. Logs still move off a disk that is f
 
 The machine was very busy throughout, with a load of about 200 on 32 cores.
 
+- Seeds 1 to 22,000 and 500,001 to 515,000 pass. The first 22,000 had 2,234 silent clients and 495 rounds with small disks, and
+  608 sessions were ended to make room.
 - `pinned-floor`: both sessions expired, the disks stayed at 356 MiB, and nothing was refused. With both of its time limits
   removed, the six disks of 400 MiB reached 1,081 MiB together, the same two sessions were ended, and nothing was refused.
 - `expired-by-outage`: none of 12 sessions ended in six outages. `hung-disk`: none of 4.
