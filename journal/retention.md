@@ -83,3 +83,17 @@ The machine was very busy throughout, with a load of about 200 on 32 cores.
   silent client's round, which did not start it again. The round now does.
 - The first end-to-end test filled 60% of the room and waited for the warning. The margin follows the last minute's growth, so
   the share in use fell below half again once publishing stopped.
+
+## Found in review
+
+Each has a story that failed before it was mended.
+
+- **A flood excused a client that never confirms.** Time did not count while a connection was held back for publishing too fast, and a
+  client can keep that up for ever. Now it is excused only while the stream has been congested for longer than `silence` without a break.
+- **An outage of etcd excused an absence from time limits, but not from being ended for room.** The same went for the first seconds after
+  any outage. A session that is away now earns up to 10 s of grace while it might not be let back in.
+- **The warning did not say when the index, and not the disk, was running out**, so an operator would have added disk in vain.
+
+The default `log_index_bytes` has room for 14.2 million entries. Nine brokers hold two streams each, and three after a crash. At 1,000
+entries a second, twice the rate measured above, that is 118 and 79 minutes. Eighty brokers hold at most one each, which is 237 minutes.
+So an hour's absence is survived, by arithmetic, but a night's is not, however large the disks, unless that setting is raised.

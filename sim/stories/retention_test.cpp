@@ -189,6 +189,24 @@ TEST_F(Retention, EndsASessionThatKeepsComingBackAndNeverConfirms) {
   EXPECT_EQ(desk->ending(), Code::session_expired);
 }
 
+TEST_F(Retention, EndsASessionThatNeverConfirmsWhileItsConnectionFloodsAHealthyStream) {
+  plan.settings.session_limit = 5s;
+  plan.settings.unsaved_bytes = 4 << 10;
+  plan.flush_time = 100ms;
+  begin();
+  Subscriber& desk = reader("desk", "a1");
+  desk.life().may_end_with = Code::session_expired;
+  Publisher& flood = desk.app().publisher("flood");
+  acknowledged(flood.publish({"blue"}));
+  desk.app().set_confirming(false);
+  for (int step = 0; step < 1000 && !desk.ending(); ++step) {
+    flood.publish({.topic = "red", .payload_bytes = 5000});
+    pass(30ms);
+  }
+  EXPECT_EQ(desk.ending(), Code::session_expired);
+  pass(3min);  // For the rest of the flood to be answered.
+}
+
 class NeverConfirming : public Retention, public testing::WithParamInterface<Stall> {};
 INSTANTIATE_TEST_SUITE_P(, NeverConfirming,
                          testing::Values(Stall::first_change, Stall::later_change, Stall::routine_checkpoint));
@@ -305,7 +323,9 @@ TEST_F(Retention, CountsTheMemoryThatIndexesTheLogs) {
   begin();
   Publisher& feed = publisher();
   Subscriber& absent = absentee("absent");
-  fill(feed, 300);
+  fill(feed, 130);
+  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("log_index_bytes")));
+  fill(feed, 170);
   expect_expired(absent);
 }
 
@@ -322,6 +342,34 @@ TEST_F(Retention, RefusesPublishesInsteadIfTheOperatorPrefers) {
   expect_whole(successor(absent));
   pass(10s);
   acknowledged(feed.publish({"red"}));
+}
+
+TEST_F(Retention, EndsNobodyForRoomWhileNamesCannotBeLookedUp) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  pass(30s);
+  cluster->etcd().set_down(true);
+  EXPECT_TRUE(fill_until_refused(feed));
+  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("absent")));
+
+  cluster->etcd().set_down(false);
+  pass(5s);  // A client that has been turned away for long does not try again at once.
+  expect_whole(successor(absent));
+}
+
+TEST_F(Retention, EndsAnAbsentSessionForRoomOnceItHasHadTimeToReturnAfterAnOutage) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  cluster->etcd().set_down(true);
+  EXPECT_TRUE(fill_until_refused(feed));
+  cluster->etcd().set_down(false);
+  pass(30s);
+  acknowledged(feed.publish({"red"}));
+  expect_expired(absent);
 }
 
 TEST_F(Retention, EndsNobodyWhenSomethingElseHasFilledTheDisks) {

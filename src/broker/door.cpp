@@ -276,8 +276,12 @@ void Door::redirect(Seat seat, LogId log) {
 void Door::work() {
   if (!slowed_.empty()) resume_slowed();
   if (!context_.chores) return;
-  for (const auto& [log, stream] : logs_.streams())
+  for (const auto& [log, stream] : logs_.streams()) {
+    // A client that is held back from a healthy stream has only its own flood to blame, and could keep that up for
+    // ever.
+    if (!stream.inlet.is_stalled()) continue;
     for (const ConnectionId connection : stream.inlet.held_back()) edge_.note_unread(connection);
+  }
   if (firms_) recount_if_changed(), cut_hoarders();
   if (std::exchange(neighbours_revision_, context_.roster_revision) != context_.roster_revision) name_new_neighbours();
   // Either way a client hears something at least once in two rounds of chores.

@@ -151,6 +151,9 @@ json::array news_of(const Context& context) {
 Findings findings_of(Roles& roles) {
   Findings findings;
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)
+    findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
+                                "% of its room in memory; more disk will not help, but raising log_index_bytes will");
   roles.edge.retention().add_to(findings);
   return findings;
 }

@@ -57,6 +57,7 @@ class Journal {
   std::uint64_t spare_bytes() const { return budget_.spare_bytes(disk_.free_bytes()); }
   /// Which segments would have to go, to keep well clear of that.
   const SpaceBudget::Assessment& space() const { return budget_.assessment(); }
+  std::uint64_t index_percent() const { return budget_.index_percent(); }
   bool is_nearly_full() const { return spare_bytes() == 0; }
 
   /// Subscribers are waiting for what has been written, so the next flush should come sooner.

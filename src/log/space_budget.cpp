@@ -31,6 +31,10 @@ void SpaceBudget::remove_segment(std::uint64_t segment) {
   removed_ += removed.mapped();
 }
 
+std::uint64_t SpaceBudget::most_records() const {
+  return std::max<std::uint64_t>(settings_.log_index_bytes / kIndexBytesPerRecord * 9 / 10, 1);
+}
+
 std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
   free_bytes = std::min(free_bytes, kLargestDisk);
   return std::min(less_or_zero(bytes_ + free_bytes, settings_.disk_reserve_bytes), settings_.retention_bytes);
@@ -59,10 +63,8 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
   if (room < 2 * settings_.segment_bytes) return;
   const std::uint64_t margin = std::clamp(grown_ - readings_.back().grown, room / 10, room / 2);
   const std::uint64_t most_bytes = room - margin;
-  const std::uint64_t most_records =
-      std::max<std::uint64_t>(settings_.log_index_bytes / kIndexBytesPerRecord * 9 / 10, 1);
   const auto percent_of_budget = [&](std::uint64_t bytes, std::uint64_t records) {
-    return std::max(100 * bytes / most_bytes, 100 * records / most_records);
+    return std::max(100 * bytes / most_bytes, 100 * records / most_records());
   };
   assessment_.used_percent = std::min<std::uint64_t>(percent_of_budget(bytes_, records_), 1000);
   if (assessment_.used_percent < 50) return;

@@ -36,6 +36,9 @@ class SpaceBudget {
   /// How much more may be written before publishes are refused, if the disk has that much free.
   std::uint64_t spare_bytes(std::uint64_t free_bytes) const;
 
+  /// How much of the budget for the index is in use. The assessment has the larger of this and the disk's share.
+  std::uint64_t index_percent() const { return 100 * records_ / most_records(); }
+
   /// Call it once in each `floor_tick`. `live_records` has the count for each segment.
   void assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records);
   const Assessment& assessment() const { return assessment_; }
@@ -47,6 +50,7 @@ class SpaceBudget {
     std::uint64_t removed;  ///< What `removed_` was.
   };
 
+  std::uint64_t most_records() const;
   std::uint64_t room(std::uint64_t free_bytes) const;
   /// The latest reading of room, or more if that may be too low, or may soon cease to matter.
   std::uint64_t room_to_plan_for() const;

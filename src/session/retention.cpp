@@ -115,6 +115,8 @@ void Retention::end_round(Group& group, Watch& watch, const Cut& edge) {
                            (was_absent && could_have_returned(group, watch, standing, limit));
       standing.has_returned |= session != nullptr;
     }
+    const bool is_shut_out = !session && !round.was_at_fault;
+    standing.grace = std::clamp(standing.grace + (is_shut_out ? length : -length), Duration{}, kTimeToReturn);
     round.unconfirmed = entries_between(held, *edge);
     round.unsent = is_served ? entries_between(sessions_.reached(*session), *edge) : round.unconfirmed;
     round.has_advanced = held && standing.held && is_short_of(*standing.held, *held);
@@ -139,9 +141,9 @@ bool Retention::is_waiting_for_client(const Session& session, const Watch& watch
 
 bool Retention::could_have_returned(const Group& group, const Watch& watch, const Standing& standing, Duration limit) {
   if (!standing.has_returned && watch.served_for <= kTimeToReturn) return false;
-  // A new process finds its session through the directory, so that must answer throughout the last of the time allowed.
+  // A new process finds its session through the directory, so that must answer whenever the session's end is near.
   const Duration used = std::max(standing.timer.away(), standing.timer.behind());
-  if (used + kTimeToReturn < limit) return true;
+  if (used + kTimeToReturn < limit && shortages_.empty()) return true;
   placements_.refresh(group.id());
   return placements_.read_at(group.id()) >= watch.began - context_.settings.settle;
 }
@@ -159,11 +161,11 @@ Duration Retention::time_limit_of(const Registry::Session& record) const {
   return limit;
 }
 
-bool Retention::make_room(Group& group, const Registry::Session& record, const Positions& held) {
+bool Retention::make_room(Group& group, const Registry::Session& record, const Positions& held, bool may_end) {
   std::optional<Risk> risk;
   for (const auto& [stream, notice] : shortages_) {
     if (stream >= held.size()) continue;
-    if (held[stream] < notice.shortage.trim_now && context_.settings.when_full == "end-sessions") {
+    if (may_end && held[stream] < notice.shortage.trim_now && context_.settings.when_full == "end-sessions") {
       context_.notice("room_made",
                       fmt::format("on {} by ending {}", context_.roster.name_of(LogId{stream}), record.name));
       sessions_.expire(group, record);
@@ -187,9 +189,10 @@ void Retention::report_floor(Group& group, const Watch& watch, const Cut& edge) 
     const bool has_fallen_behind =
         is_serving && standing != watch.standings.end() &&
         standing->second.timer.behind() >= kRoundsToFallBehind * context_.settings.floor_tick;
-    if (has_fallen_behind && make_room(group, record, *held)) continue;
+    const bool may_end = has_fallen_behind && standing->second.grace == Duration{};
+    if (has_fallen_behind && make_room(group, record, *held, may_end)) continue;
     lower(floor, *held);
-    if (!has_fallen_behind) lower(after_ending, *held);
+    if (!may_end) lower(after_ending, *held);
   }
   const Positions& saved = group.saved_floor();
   for (flow::Stream stream = 0; stream < saved.size(); ++stream)

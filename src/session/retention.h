@@ -48,6 +48,9 @@ class Retention {
     FaultTimer timer;
     Cut held;                   ///< In the last round.
     bool has_returned = false;  ///< Its client has been here since the group last failed to serve.
+    /// While this is above zero, it is not ended to make room. It rises while the session is away and might not be let
+    /// back in, and falls otherwise, since the longer a client has been turned away, the longer it waits to try again.
+    Duration grace{};
   };
   /// What is known of one group.
   struct Watch {
@@ -77,8 +80,8 @@ class Retention {
   bool is_waiting_for_client(const Session& session, const Watch& watch) const;
   bool could_have_returned(const Group& group, const Watch& watch, const Standing& standing, Duration limit);
   Duration time_limit_of(const Registry::Session& record) const;
-  /// Returns true if it has ended the session.
-  bool make_room(Group& group, const Registry::Session& record, const Positions& held);
+  /// Ends the session if `may_end` and a stream needs that, and returns true. Otherwise it may note it as at risk.
+  bool make_room(Group& group, const Registry::Session& record, const Positions& held, bool may_end);
   void report_floor(Group& group, const Watch& watch, const Cut& edge);
 
   Context& context_;

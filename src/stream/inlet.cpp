@@ -228,6 +228,7 @@ void Inlet::recall_those_awaiting_room() {
 }
 
 void Inlet::work() {
+  if (!replica_.is_congested()) uncongested_at_ = context_.now;
   if (reserve_used_ > 0 && !replica_.is_disk_nearly_full()) recall_those_awaiting_room();
   if (replica_.can_append()) append();
   if (replica_.is_stranded()) send_all_elsewhere();

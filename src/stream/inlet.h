@@ -19,6 +19,8 @@ class Inlet {
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stranded(); }
   const Ledger& ledger() const { return ledger_; }
   std::size_t publishers() const { return channels_.size(); }
+  /// Whether the log has had too much unsaved for longer than any flood of events could cause on healthy disks.
+  bool is_stalled() const { return context_.now - uncongested_at_ > context_.settings.silence; }
   /// The connections that are not being read, because the log cannot keep up with their events.
   const std::set<ConnectionId>& held_back() const { return paused_; }
 
@@ -64,6 +66,7 @@ class Inlet {
   Channels channels_;
   std::set<ConnectionId> paused_;
   std::uint64_t reserve_used_ = 0;  ///< By events that could not be refused, since a disk became full.
+  Instant uncongested_at_ = context_.now;
 
   // The entry being gathered.
   Buffer notes_, events_, entry_;
