@@ -113,7 +113,7 @@ void Edge::admit(Session& session, Change& change) {
 }
 
 void Edge::open_windows(int& budget) {
-  if (context_.chores && (catch_up_.has_waiting() || catch_up_.is_replaying())) wake_those_behind();
+  if (context_.chores && (catch_up_.has_waiting() || catch_up_.has_cohorts())) wake_those_behind();
   const flow::FenceNumber passed = fenced_.empty() ? 0 : intake_.passed();
   for (; !fenced_.empty() && fenced_.front().first <= passed; fenced_.pop_front())
     to_wake_.emplace_back(std::move(fenced_.front().second))->prefetch();
@@ -258,8 +258,8 @@ void Edge::send_checkpoints() {
     if (found == lines_.end()) continue;
     Line& line = found->second;
     if (std::exchange(line.has_unconfirmed, false)) {
-      line.awaiting.push_back({++checkpoints_, std::exchange(line.gathering, {}), context_.now});
-      wire::write(network_.output(connection), wire::Checkpoint{checkpoints_});
+      line.awaiting.push_back({++line.last_checkpoint, std::exchange(line.gathering, {}), context_.now});
+      wire::write(network_.output(connection), wire::Checkpoint{line.last_checkpoint});
       continue;
     }
     // With nothing delivered since the last checkpoint, that one's answer will do, even if it has already come.

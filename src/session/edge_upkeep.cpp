@@ -22,12 +22,14 @@ bool Edge::has_room(const Line& line) const {
   return network_.backlog(line.connection) <= backlog_limit() / kShareOfBacklogForReplays;
 }
 
+bool Edge::is_full(const Line& line) const { return network_.backlog(line.connection) > backlog_limit(); }
+
 void Edge::check_backlog(Line& line) {
   backlog_bytes_ -= line.backlog;
   backlog_bytes_ += line.backlog = network_.backlog(line.connection);
   const std::size_t limit = backlog_limit();
   if (line.backlog > limit / kShareOfBacklogForReplays) line.backed_up_at = context_.now;
-  if (line.backlog <= limit) return;
+  if (line.backlog <= limit || catch_up_.pause_for(line)) return;
   for (const auto& [channel, session] : line.sessions) {
     if (session->state != State::live && session->state != State::catching_up) continue;
     if (!session->logged && !session->window) continue;  // It has never had a filter, so is owed nothing.
