@@ -92,6 +92,8 @@ Each has a story that failed before it was mended.
   client can keep that up for ever. Now it is excused only while the stream has been congested for longer than `silence` without a break.
 - **An outage of etcd excused an absence from time limits, but not from being ended for room.** The same went for the first seconds after
   any outage. A session that is away now earns up to 10 s of grace while it might not be let back in.
+  The first version gave 20 s after any stall, however short, and the end-to-end test, whose margin is 6 s, had publishes refused. The grace
+  is now as long as the outage was.
 - **The warning did not say when the index, and not the disk, was running out**, so an operator would have added disk in vain.
 
 The default `log_index_bytes` has room for 14.2 million entries. Nine brokers hold two streams each, and three after a crash. At 1,000

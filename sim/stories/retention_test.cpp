@@ -133,7 +133,8 @@ TEST_F(Retention, SparesAnAbsentSessionWhileItsNameCannotBeLookedUp) {
 TEST_F(Retention, SparesASessionWhoseConfirmationsWaitBehindItsOwnPublishes) {
   plan.settings.session_limit = 5s;
   plan.settings.unsaved_bytes = 4 << 10;
-  plan.shape.groups_per_broker = 2;  // So that one of a1's groups has a backup other than the stream's.
+  plan.settings.pending_bytes = 7 << 10;  // So that a few waiting events stop a connection from being read.
+  plan.shape.groups_per_broker = 2;       // So that one of a1's groups has a backup other than the stream's.
   begin();
   Publisher& far_feed = publisher("far-feed", "b1");
   std::vector<Subscriber*> desks{&reader("desk1", "a1"), &reader("desk2", "a1")};
@@ -192,6 +193,7 @@ TEST_F(Retention, EndsASessionThatKeepsComingBackAndNeverConfirms) {
 TEST_F(Retention, EndsASessionThatNeverConfirmsWhileItsConnectionFloodsAHealthyStream) {
   plan.settings.session_limit = 5s;
   plan.settings.unsaved_bytes = 4 << 10;
+  plan.settings.pending_bytes = 7 << 10;  // So that a few waiting events stop a connection from being read.
   plan.flush_time = 100ms;
   begin();
   Subscriber& desk = reader("desk", "a1");

@@ -87,7 +87,7 @@ void Retention::begin_round(Group& group, Watch& watch) {
 
 void Retention::end_round(Group& group, Watch& watch, const Cut& edge) {
   WEIR_CHECK(group.is_accepting());
-  const Duration length = context_.settings.floor_tick;
+  const Duration length = context_.settings.floor_tick, elapsed = context_.now - watch.began;
   watch.served_for = watch.is_disrupted ? Duration{} : watch.served_for + length;
   const std::set<Registry::Number> departed = group.take_departed();
   const auto& records = group.registry().sessions();
@@ -106,17 +106,19 @@ void Retention::end_round(Group& group, Watch& watch, const Cut& edge) {
     const bool has_left = departed.contains(number);
     const bool is_served = session && session->state != Session::State::opening && session->logged;
 
+    const bool was_absent = !session || has_left;
+    const bool was_shut_out = was_absent && (watch.is_disrupted || is_name_out_of_reach(group, watch, standing, limit));
+    standing.grace = std::clamp(standing.grace + (was_shut_out ? elapsed : -elapsed), Duration{}, kTimeToReturn);
+
     FaultTimer::Round round{.length = length, .was_present = session || has_left};
     if (watch.is_disrupted) {
       standing.has_returned = false;
     } else {
-      const bool was_absent = !session || has_left;
-      round.was_at_fault = (session && is_waiting_for_client(*session, watch)) ||
-                           (was_absent && could_have_returned(group, watch, standing, limit));
+      const bool has_had_time = standing.has_returned || watch.served_for > kTimeToReturn;
+      round.was_at_fault =
+          (session && is_waiting_for_client(*session, watch)) || (was_absent && !was_shut_out && has_had_time);
       standing.has_returned |= session != nullptr;
     }
-    const bool is_shut_out = !session && !round.was_at_fault;
-    standing.grace = std::clamp(standing.grace + (is_shut_out ? length : -length), Duration{}, kTimeToReturn);
     round.unconfirmed = entries_between(held, *edge);
     round.unsent = is_served ? entries_between(sessions_.reached(*session), *edge) : round.unconfirmed;
     round.has_advanced = held && standing.held && is_short_of(*standing.held, *held);
@@ -139,13 +141,12 @@ bool Retention::is_waiting_for_client(const Session& session, const Watch& watch
   return context_.now - since >= context_.settings.floor_tick + context_.settings.silence;
 }
 
-bool Retention::could_have_returned(const Group& group, const Watch& watch, const Standing& standing, Duration limit) {
-  if (!standing.has_returned && watch.served_for <= kTimeToReturn) return false;
-  // A new process finds its session through the directory, so that must answer whenever the session's end is near.
+/// A new process may need the directory to find its session. That is checked only when the session's end may be near.
+bool Retention::is_name_out_of_reach(const Group& group, const Watch& watch, const Standing& standing, Duration limit) {
   const Duration used = std::max(standing.timer.away(), standing.timer.behind());
-  if (used + kTimeToReturn < limit && shortages_.empty()) return true;
+  if (used + kTimeToReturn < limit && shortages_.empty()) return false;
   placements_.refresh(group.id());
-  return placements_.read_at(group.id()) >= watch.began - context_.settings.settle;
+  return placements_.read_at(group.id()) < watch.began - context_.settings.settle;
 }
 
 Duration Retention::time_limit_of(const Registry::Session& record) const {

@@ -78,7 +78,7 @@ class Retention {
   void begin_round(Group& group, Watch& watch);
   void end_round(Group& group, Watch& watch, const Cut& edge);
   bool is_waiting_for_client(const Session& session, const Watch& watch) const;
-  bool could_have_returned(const Group& group, const Watch& watch, const Standing& standing, Duration limit);
+  bool is_name_out_of_reach(const Group& group, const Watch& watch, const Standing& standing, Duration limit);
   Duration time_limit_of(const Registry::Session& record) const;
   /// Ends the session if `may_end` and a stream needs that, and returns true. Otherwise it may note it as at risk.
   bool make_room(Group& group, const Registry::Session& record, const Positions& held, bool may_end);
