@@ -99,3 +99,7 @@ Each has a story that failed before it was mended.
 The default `log_index_bytes` has room for 14.2 million entries. Nine brokers hold two streams each, and three after a crash. At 1,000
 entries a second, twice the rate measured above, that is 118 and 79 minutes. Eighty brokers hold at most one each, which is 237 minutes.
 So an hour's absence is survived, by arithmetic, but a night's is not, however large the disks, unless that setting is raised.
+
+Once the simulator also drew long paths, `own_fault` failed in 5 of seeds 1 to 8,000 (1358, 2147, 3641, 3673 and 5782). In each the client
+was 250 ms to 1 s from its broker, and the time limit was less than one and a half round trips. The checker now counts a long path between a client
+and its own broker as the client's trouble, as it already did a cut or a delay there. A long path between brokers still excuses no expiry.

@@ -83,7 +83,12 @@ bool Workload::has_trouble(const Desk& desk) {
   const auto is_cut_from = [&](Machine* machine) {
     return fabric.is_cut(host, machine->host()) || fabric.is_cut(machine->host(), host);
   };
-  return host.lag > 0s || std::ranges::any_of(cluster_.machines(), is_cut_from);
+  // A long path counts only if it leads to its own broker, or if it is looking for one.
+  const auto is_far_from = [&, broker = desk.subscriber->broker()](Machine* machine) {
+    return Fabric::distance(host, machine->host()) > 0s && (broker.empty() || broker == machine->name());
+  };
+  return host.lag > 0s || std::ranges::any_of(cluster_.machines(), is_cut_from) ||
+         std::ranges::any_of(cluster_.machines(), is_far_from);
 }
 
 void Workload::watch_for_faults() {
