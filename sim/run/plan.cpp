@@ -12,6 +12,13 @@ std::vector<std::uint32_t> draw_sites(Random& random) {
   return sites;
 }
 
+/// Hosts of one size, or of several.
+std::vector<std::uint32_t> draw_hosts(Random& random) {
+  std::vector<std::uint32_t> sizes(random.between(1, 3));
+  for (std::uint32_t& brokers : sizes) brokers = random.between(1, 4);
+  return sizes;
+}
+
 Shape draw_shape(Random& random, std::uint32_t sites) {
   const std::uint32_t lanes = sites * random.one_of({1, 1, 1, 2});
   return {sites, lanes * random.one_of({1, 1, 2}), lanes, random.one_of({1u, 1u, 2u})};
@@ -65,6 +72,9 @@ ClusterPlan draw_plan(Random& random) {
   if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 2;
   plan.network.handshakes = random.one_of({0, 1});
   plan.network.dial_timeout = random.one_of({1s, 120s});
+  if (random.percent(35))
+    while (plan.brokers_on_host.size() < plan.brokers_in_site.size())
+      plan.brokers_on_host.push_back(draw_hosts(random));
   if (random.percent(20)) plan.settings.when_full = "refuse-publishes";
   if (random.percent(8))
     plan.settings.retention_bytes = plan.settings.segment_bytes * random.scaled(8, 64) + (32 << 10);
