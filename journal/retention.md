@@ -103,3 +103,7 @@ So an hour's absence is survived, by arithmetic, but a night's is not, however l
 Once the simulator also drew long paths, `own_fault` failed in 5 of seeds 1 to 8,000 (1358, 2147, 3641, 3673 and 5782). In each the client
 was 250 ms to 1 s from its broker, and the time limit was less than one and a half round trips. The checker now counts a long path between a client
 and its own broker as the client's trouble, as it already did a cut or a delay there. A long path between brokers still excuses no expiry.
+
+Seed 2930 gave each broker 70 kB and put a site 1 s away. Trimming then takes longer than filling, so the brokers stayed full, and logs moved
+from one to the next for as long as the path was long. Every request was answered, and nothing was lost. The brokers were not changed: that is far less
+than the minute of room that they need. If such a seed has publishes refused in that round, it now has to settle only once the path is short again.

@@ -179,9 +179,17 @@ class Run {
 
   void long_path() {
     begin("long_path");
+    const std::size_t earlier = count_refused_for_room();
     nemesis_.lengthen_paths();
     expect_progress("with a long path");
+    // Trimming takes several round trips. Brokers with no room for that much traffic are full for as long as the path
+    // is long, and logs keep moving off them, so the cluster can settle only afterwards.
+    if (has_little_room(cluster_.plan()) && count_refused_for_room() > earlier) nemesis_.heal();
     recover();
+  }
+
+  std::size_t count_refused_for_room() {
+    return std::ranges::count(cluster_.history().events, Code::disk_full, &Publication::code);
   }
 
   void etcd_outage() {
