@@ -103,6 +103,8 @@ json::object gauges_of(Roles& roles) {
           {"peer_links", roles.host.peers.count()},
           {"detours", roles.host.peers.detours()},
           {"journal_segments", roles.host.journal.segment_count()},
+          {"retention_used_percent", roles.host.journal.space().used_percent},
+          {"sessions_at_risk", roles.edge.retention().sessions_at_risk()},
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
 }
 
@@ -111,7 +113,7 @@ json::array slowest_of(const Edge& edge) {
   std::vector<std::tuple<Duration, std::string_view, std::string_view>> lagging;
   for (const auto& [log, group] : edge.groups())
     for (const auto& [number, record] : group.registry().sessions())
-      if (const Duration lag = edge.lag_of(record.cursor); lag > Duration{})
+      if (const Duration lag = edge.retention().lag_of(Retention::held_by(group, record)); lag > Duration{})
         lagging.emplace_back(lag, record.name, state_of(group.attached(number)));
   std::ranges::sort(lagging, std::greater<>{});
   json::array slowest;
@@ -199,6 +201,10 @@ Findings findings_of(Roles& roles) {
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
   if (std::string trouble = roles.directory.trouble(); !trouble.empty())
     findings.problems.push_back(std::move(trouble));
+  if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)
+    findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
+                                "% of its room in memory; more disk will not help, but raising log_index_bytes will");
+  roles.edge.retention().add_to(findings);
   return findings;
 }
 

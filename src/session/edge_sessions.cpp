@@ -4,12 +4,16 @@
 
 #include "session/edge.h"
 
+#include "base/check.h"
+
 namespace weir {
 
 Error Edge::reason_for(Code code) {
   switch (code) {
     case Code::session_expired:
-      return {code, "the session was away or behind for too long, and has missed events; delete it to start afresh"};
+      return {code,
+              "the session was away or behind for longer than its time limit, or than the disks had room for, "
+              "and has missed events; delete it to start afresh"};
     case Code::data_lost:
       return {code, "both copies of a log that the session needs were lost; delete it to start afresh"};
     case Code::entitlement_changed:
@@ -30,10 +34,19 @@ Error Edge::reason_for_absence(bool log_was_lost, bool was_temporary) {
   return {Code::session_expired, "the temporary session expired, or was deleted, while its process was out of touch"};
 }
 
+/// The session's record is left as it is, so that it can still be resumed, with nothing lost, by a broker that does
+/// accept the filter.
+Error Edge::reason_for_bad_filter(wire::SubscriptionId id, const Error& error) {
+  return {Code::invalid_filter,
+          "the session cannot go on, because this broker does not accept the stored filter of subscription " +
+              std::to_string(id) + " (" + error.message + "); delete the session to start afresh"};
+}
+
 void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   take_arrivals();
   if (find(seat)) return;
   Group& group = groups_.at(log);
+  WEIR_CHECK(group.is_accepting());
   Line& line = lines_[seat.connection];
   line.connection = seat.connection;
   Session& session = *(line.sessions[seat.channel] = new Session);
@@ -101,12 +114,14 @@ void Edge::displace(Session& holder, const wire::Open& open) {
 
 void Edge::finish_opening(Session& session) {
   if (session.state != State::opening) return;
+  WEIR_CHECK(session.record().ended == Code::ok && session.changes.empty() && session.versions.empty());
   const Outcomes& outcomes = session.record().outcomes;
   Buffer& out = network_.output(session.line->connection);
   wire::write(out, wire::Opened{session.channel, session.group->id(), outcomes.taken});
   outcomes.answer(out, session.channel, session.client_has, outcomes.taken);
   session.answered = outcomes.taken;
-  session.sent = session.logged = session.record().cursor;
+  // One without filters is owed nothing, and the logs may have been trimmed beyond its cursor. It starts as a new one.
+  if (!session.record().selectors.empty()) session.sent = session.logged = session.record().cursor;
   session.state = State::joining;
   to_install_.push_back(&session);
   catch_up_.expect(session);
@@ -118,15 +133,21 @@ void Edge::join(int& budget) {
     if (session.state != State::joining) continue;
     // Its record cannot change meanwhile, so it can be installed in slices, carrying on by count.
     const auto& selectors = session.record().selectors;
+    WEIR_CHECK(session.admitted == 0 && session.versions.size() <= selectors.size());
     auto next = selectors.begin();
     for (std::size_t installed = session.versions.size(); installed > 0; --installed) ++next;
     for (; next != selectors.end(); ++next) {
       if (--budget < 0) return;
-      const auto parsed = session.compile(next->selector);
-      const Filter filter = parsed ? *parsed : Filter();
-      const Version version = session.versions[next->id] = dispatcher_.announce(session, next->id, filter);
-      dispatcher_.index(version, filter, Dispatcher::Phase::steady);
+      const auto filter = session.compile(next->selector);
+      if (!filter) {
+        context_.notice("stored_filter_invalid", session.record().name);
+        end(session, reason_for_bad_filter(next->id, filter.error()));
+        break;
+      }
+      const Version version = session.versions[next->id] = dispatcher_.announce(session, next->id, *filter);
+      dispatcher_.index(version, *filter, Dispatcher::Phase::steady);
     }
+    if (session.state != State::joining) continue;
     session.join_fence = intake_.request_fence();
     to_join_.push_back(to_install_.front());
     wake(session);
@@ -135,6 +156,7 @@ void Edge::join(int& budget) {
   for (; !to_join_.empty() && to_join_.front()->join_fence <= passed; to_join_.pop_front()) {
     Session& session = *to_join_.front();
     if (session.state != State::joining) continue;
+    WEIR_CHECK(session.join_fence != 0 && session.window == 0);
     const bool is_owed = session.sent && !session.record().selectors.empty();
     session.joined = cut();
     if (!crowd_) crowd_ = Crowd{context_.now};
@@ -154,6 +176,8 @@ void Edge::gather_crowd() {
 }
 
 void Edge::on_caught_up(Session& session) {
+  WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
+  WEIR_CHECK(!session.replayed && !session.is_holding && session.window == 0);
   session.state = State::live;
   session.is_ahead_of_sent = false;
   session.joined = nullptr;
@@ -176,14 +200,16 @@ void Edge::disconnect(ConnectionId connection) {
   Line& line = found->second;
   while (!line.sessions.empty()) remove(*line.sessions.rbegin()->second);
   dispatcher_.forget(line);
+  WEIR_CHECK(backlog_bytes_ >= line.backlog);
   backlog_bytes_ -= line.backlog;
   lines_.erase(found);
 }
 
 /// The client is told only once the log has shown that we are not a deposed primary, judging by a stale registry.
 void Edge::end(Session& session, Error why) {
+  WEIR_CHECK(session.state != State::gone && why.code != Code::ok);
   stop_delivering(session);
-  session.group->detach(session, clock_);
+  session.group->detach(session);
   session.group->then([this, session = SessionRef(&session), why = std::move(why)] {
     if (session->state == State::gone) return;
     wire::write(network_.output(session->line->connection), wire::Ended{session->channel, why.code, why.message});
@@ -192,6 +218,7 @@ void Edge::end(Session& session, Error why) {
 }
 
 void Edge::end_for_good(Group& group, const Registry::Session& record, Code code) {
+  WEIR_CHECK(record.ended == Code::ok);
   context_.notice(name_of(code), record.name);
   if (code == Code::session_expired && is_temporary(record.name)) {
     group.note(Registry::Erased{record.number});
@@ -201,6 +228,8 @@ void Edge::end_for_good(Group& group, const Registry::Session& record, Code code
   }
   if (Session* session = group.attached(record.number)) end(*session, reason_for(code));
 }
+
+void Edge::expire(Group& group, const Registry::Session& record) { end_for_good(group, record, Code::session_expired); }
 
 void Edge::on_events_lost(Session& session) { end_for_good(*session.group, session.record(), Code::data_lost); }
 
@@ -217,9 +246,10 @@ void Edge::stop_delivering(Session& session) {
 }
 
 void Edge::remove(Session& session) {
+  WEIR_CHECK(find(session.seat()) == &session);
   const SessionRef keep = &session;
   stop_delivering(session);
-  session.group->detach(session, clock_);
+  session.group->detach(session);
   session.state = State::gone;
   seats_.erase(session.seat());
   session.line->sessions.erase(session.channel);

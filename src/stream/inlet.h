@@ -21,6 +21,10 @@ class Inlet {
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stranded(); }
   const Ledger& ledger() const { return ledger_; }
   std::size_t publishers() const { return channels_.size(); }
+  /// Whether the log has had too much unsaved for longer than any flood of events could cause on healthy disks.
+  bool is_stalled() const { return context_.now - uncongested_at_ > context_.settings.silence; }
+  /// The channels whose connections are not being read, because too many of their events are waiting.
+  const std::set<Seat>& held_back() const { return paused_; }
 
   /// Only while is_accepting(). The account is null in a cluster without security.
   void open(Seat seat, const wire::Open& open, Account* account);
@@ -74,6 +78,7 @@ class Inlet {
   PublishQueue queue_;
   std::set<Seat> paused_;           ///< Channels with so much in the queue that their connections are not read.
   std::uint64_t reserve_used_ = 0;  ///< By events that could not be refused, since a disk became full.
+  Instant uncongested_at_ = context_.now;
 
   // The entry being gathered.
   Buffer notes_, events_, entry_;
