@@ -161,9 +161,9 @@ class EtcdLossWithSecurity(EtcdDisks, SecureTest):
         stop(self.listen(newcomer, "away").process)
         self.publish("a1", [{"n": 1}])
 
+        self.stop_etcd()  # First, or the last two brokers to die could make a3 a holder, whom their logs would wait for.
         for name in self.brokers:
             self.kill(name)
-        self.stop_etcd()
         self.restore(self.etcd)
         del self.brokers["a3"]  # It stays down, so the operator must be let in before etcd has been rebuilt.
         self.start(self.etcd + list(self.brokers.values()))

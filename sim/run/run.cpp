@@ -153,6 +153,7 @@ class Run {
     bool has_several_hosts = false;
     const auto obstacle = [&] {
       const Census census = cluster_.census();
+      give_up_dead_brokers(census);
       has_several_hosts = census.has_several_hosts();
       const std::string why = census.why_not_whole();
       return why.empty() && has_several_hosts ? census.why_not_apart(still_broken) : why;
