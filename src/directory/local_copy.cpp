@@ -7,8 +7,9 @@ namespace weir::directory {
 namespace {
 
 constexpr std::size_t kMostUpdates = 4096;
-/// A snapshot is written to free at least this many times its own size, as a log's is.
-constexpr std::uint64_t kLeastGain = 64;
+/// A snapshot is written to free at least this many times its own size, as a log's is. Less will do
+/// once the journal has outgrown its room.
+constexpr std::uint64_t kLeastGain = 64, kLeastGainWhenFull = 2;
 
 }  // namespace
 
@@ -73,7 +74,9 @@ void LocalCopy::forget_values() {
 void LocalCopy::compact(std::uint64_t segment_bytes) {
   if (records_.empty()) return;
   const std::uint64_t bytes_held = journal_.segments_since(records_.front()) * segment_bytes;
-  if (records_.size() > kMostUpdates || bytes_held > kLeastGain * snapshot_bytes_) write_snapshot();
+  const bool is_in_the_way = records_.front().segment <= journal_.space().remove_now;
+  const std::uint64_t gain = is_in_the_way ? kLeastGainWhenFull : kLeastGain;
+  if (records_.size() > kMostUpdates || bytes_held > gain * snapshot_bytes_) write_snapshot();
 }
 
 void LocalCopy::write_snapshot() {
