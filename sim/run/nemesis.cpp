@@ -358,13 +358,16 @@ Nemesis::Undo Nemesis::etcd_slow() {
 /// An operator may ask for this at any time, though nothing is wrong with etcd.
 Nemesis::Undo Nemesis::rebuild_etcd() {
   BrokerProcess& process = victim().process();
-  process.ask(R"({"op":"rebuild"})", [&process](std::string reply) {
+  // If a paused broker answers only after the storm, the order would fall into the next round.
+  const auto is_over = std::make_shared<bool>(false);
+  process.ask(R"({"op":"rebuild"})", [&process, is_over](std::string reply) {
+    if (*is_over) return;
     const boost::json::value state = boost::json::parse(reply);
     if (const boost::json::value* generation = state.as_object().if_contains("generation"))
       process.ask(boost::json::serialize(boost::json::object{{"op", "rebuild"}, {"replace", *generation}}),
                   [](std::string) {});
   });
-  return {};
+  return [is_over] { *is_over = true; };
 }
 
 // ---- Clients ----
