@@ -23,7 +23,13 @@ void weir::fuzz(Bytes input) {
   for (std::uint32_t tag = 0; tag < filters.size(); ++tag)
     if (filters[tag].accepts(input)) expected.push_back(tag);
   Event copy;
-  for (const Attribute attribute : EventView(input)) copy.set(attribute.name, attribute.value);
+  for (auto at = EventView(input).begin_values(); at != std::default_sentinel; ++at) {
+    if (at.is_second_value()) {
+      copy.set_second_value(at.name(), (*at).value);
+    } else {
+      copy.set(at.name(), (*at).value);
+    }
+  }
   copy.set_payload(EventView(input).payload());
 
   if (validate_event(input).code != Code::ok) return;

@@ -2,14 +2,19 @@
 
 // An event is a few named, typed attributes and an opaque payload. Encoded, little-endian, it is:
 //
-//   header   4 bytes: the number of attributes in the low 12 bits, the size of the names in the high 20
-//   names    for each attribute: a byte for its type, a byte for the length of its name, and the name
-//   cells    8 bytes for each attribute: the number or boolean, a short string, or where a long string lies
+//   header   4 bytes: the number of values in the low 12 bits, the size of the names in the high 20
+//   names    for each value: a byte for its type, a byte for the length of its attribute's name, and the name
+//   cells    8 bytes for each value: the number or boolean, a short string, or where a long string lies
 //   strings  the long strings, in order
 //   payload  the rest
 //
 // Header and names are the event's *shape*. A feed repeats a few shapes, so a reader that recognises one knows where
 // every value is without looking at a name.
+//
+// An attribute has one value, unless it came as untyped text, such as a STOMP header, that reads as a number or a
+// boolean. Then it has two: the text and that reading, in either order. The second follows the first at once, repeats
+// the name, and has 128 added to its type. Applications are shown the first, and a selector's test takes whichever is
+// of its own kind.
 
 #include <algorithm>
 #include <bit>
@@ -46,6 +51,7 @@ static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::size_t kHeaderBytes = 4, kCellBytes = 8;
 inline constexpr int kCountBits = 12;
+inline constexpr std::uint8_t kSecondValue = 128;
 
 /// A string's cell has its length in the top byte and its text below, padded with zeros. If the top byte is
 /// kLongString instead, the rest is a length and, above it, an offset from the first long string.
@@ -58,7 +64,10 @@ inline constexpr std::uint64_t kSpanMask = (1 << kOffsetShift) - 1;
 /// Reads an encoded event in place. Safe on any bytes: malformed ones read as an event with less in it.
 class EventView {
  public:
-  class Iterator;
+  template <bool kSkipsSecondValues>
+  class BasicIterator;
+  using Iterator = BasicIterator<true>;
+  using ValueIterator = BasicIterator<false>;
 
   EventView() = default;
   EventView(std::string_view bytes) : bytes_(bytes) {
@@ -71,16 +80,23 @@ class EventView {
   }
 
   std::string_view bytes() const { return bytes_; }
-  std::size_t size() const { return count_; }
+  /// The number of attributes.
+  std::size_t size() const;
   Iterator begin() const;
   std::default_sentinel_t end() const { return {}; }
   std::optional<Value> find(std::string_view name) const;
+  /// A string attribute's value, or the exact text from which a number or a boolean was read.
+  std::optional<std::string_view> find_text(std::string_view name) const;
   std::string_view payload() const;
+
+  /// For readers that test values: these include the second value of an attribute that has two.
+  std::size_t value_count() const { return count_; }
+  ValueIterator begin_values() const;
 
   /// Equal in events that have the same names and types in the same order.
   std::string_view shape() const { return {bytes_.data(), cells_}; }
 
-  /// For readers that know the shape: the attribute at `index`, which is below size(), undecoded or decoded.
+  /// For readers that know the shape: the value at `index`, which is below value_count(), undecoded or decoded.
   std::uint64_t cell(std::size_t index) const {
     std::uint64_t cell;
     std::memcpy(&cell, cell_address(index), sizeof cell);
@@ -118,25 +134,34 @@ class EventView {
 };
 
 /// Yields each Attribute in the order in which it was set.
-class EventView::Iterator {
+template <bool kSkipsSecondValues>
+class EventView::BasicIterator {
  public:
   using value_type = Attribute;
   using difference_type = std::ptrdiff_t;
 
-  explicit Iterator(const EventView& event) : event_(event) {}
+  explicit BasicIterator(const EventView& event) : event_(event) {}
 
   std::size_t index() const { return index_; }
-  Type type() const { return static_cast<Type>(event_.bytes_[at_]); }
+  Type type() const { return static_cast<Type>(type_byte() & ~event_format::kSecondValue); }
+  bool is_second_value() const { return type_byte() & event_format::kSecondValue; }
   std::string_view name() const { return {event_.bytes_.data() + at_ + 2, name_size()}; }
   Attribute operator*() const { return {name(), event_.value(index_, type())}; }
 
-  Iterator& operator++() { return at_ += 2 + name_size(), ++index_, *this; }
+  BasicIterator& operator++() {
+    do {
+      at_ += 2 + name_size();
+      ++index_;
+    } while (kSkipsSecondValues && *this != std::default_sentinel && is_second_value());
+    return *this;
+  }
   void operator++(int) { ++*this; }
   bool operator==(std::default_sentinel_t) const {
     return index_ >= event_.count_ || at_ + 2 > event_.cells_ || at_ + 2 + name_size() > event_.cells_;
   }
 
  private:
+  std::uint8_t type_byte() const { return static_cast<std::uint8_t>(event_.bytes_[at_]); }
   std::size_t name_size() const { return static_cast<std::uint8_t>(event_.bytes_[at_ + 1]); }
 
   EventView event_;
@@ -144,10 +169,23 @@ class EventView::Iterator {
 };
 
 inline EventView::Iterator EventView::begin() const { return Iterator(*this); }
+inline EventView::ValueIterator EventView::begin_values() const { return ValueIterator(*this); }
+
+inline std::size_t EventView::size() const {
+  std::size_t attributes = 0;
+  for (Iterator at = begin(); at != end(); ++at) ++attributes;
+  return attributes;
+}
 
 inline std::optional<Value> EventView::find(std::string_view name) const {
-  for (Iterator at = begin(); at != end(); ++at)
+  for (ValueIterator at = begin_values(); at != end(); ++at)
     if (at.name() == name) return value(at.index(), at.type());
+  return std::nullopt;
+}
+
+inline std::optional<std::string_view> EventView::find_text(std::string_view name) const {
+  for (ValueIterator at = begin_values(); at != end(); ++at)
+    if (at.type() == Type::string && at.name() == name) return text(at.index());
   return std::nullopt;
 }
 
@@ -157,7 +195,7 @@ inline std::string_view EventView::payload() const {
   bool may_have_strings = false;
   for (std::size_t index = 0; index < count_; ++index) may_have_strings |= cell(index) >> kTopByte == kLongString;
   std::size_t strings = 0;
-  for (Iterator at = begin(); may_have_strings && at != end(); ++at)
+  for (ValueIterator at = begin_values(); may_have_strings && at != end(); ++at)
     if (at.type() == Type::string && cell(at.index()) >> kTopByte >= kLongString)
       strings += cell(at.index()) & kSpanMask;
   return tail(strings);
@@ -179,6 +217,13 @@ class Event {
     const std::uint64_t cell = std::visit([this](auto held) { return make_cell(held); }, value);
     cells_.append(reinterpret_cast<const char*>(&cell), sizeof cell);
     return changed();
+  }
+  /// For gateways: follows set() with the attribute's second value. See the top of this file.
+  Event& set_second_value(std::string_view name, Value value) {
+    const std::size_t type_at = names_.size();
+    set(name, value);
+    names_[type_at] = static_cast<char>(value.index() | event_format::kSecondValue);
+    return *this;
   }
   Event& set_payload(std::string_view payload) { return payload_.assign(payload), changed(); }
   Event& clear() { return names_.clear(), cells_.clear(), strings_.clear(), payload_.clear(), changed(); }

@@ -7,6 +7,7 @@
 #include "admin/fields.h"
 #include "cli/client_flags.h"
 #include "jsonl/read.h"
+#include "stomp/attributes.h"
 
 namespace weir::cli {
 namespace {
@@ -15,6 +16,7 @@ using namespace admin;
 
 struct ExplainFlags : ClientFlags {
   std::string session, publisher, event;
+  bool as_stomp = false;
 };
 
 void print_for_people(const boost::json::value& explanation) {
@@ -33,12 +35,27 @@ void print_for_people(const boost::json::value& explanation) {
                                                            : "not be delivered");
 }
 
+/// The event that a SEND with those headers would make.
+Result<std::string> as_sent_over_stomp(EventView headers) {
+  stomp::Frame send{"SEND"};
+  for (const auto [name, value] : headers) {
+    if (type_of(value) != Type::string)
+      return Error{Code::invalid_event, fmt::format("with --stomp, write the value of \"{}\" as a string", name)};
+    send.headers.push_back({std::string(name), std::string(std::get<Bytes>(value))});
+  }
+  Event event;
+  stomp::make_event(send, event);
+  return std::string(event.bytes());
+}
+
 int run(const ExplainFlags& flags) {
   jsonl::EventReader reader;
   const Result<EventView> event = reader.read(flags.event);
   if (!event) return fail(event.error());
+  const Result<std::string> bytes = flags.as_stomp ? as_sent_over_stomp(*event) : std::string(event->bytes());
+  if (!bytes) return fail(bytes.error());
   Observer cluster(flags.options(), kSurveyTimeout);
-  const Reply explanation = explain(cluster, {flags.session, std::string(event->bytes()), flags.publisher});
+  const Reply explanation = explain(cluster, {flags.session, *bytes, flags.publisher});
   if (!explanation) return fail(explanation.error());
   flags.json ? fmt::print("{}\n", boost::json::serialize(*explanation)) : print_for_people(*explanation);
   return 0;
@@ -52,6 +69,7 @@ const Registration registration(
       command.option("--session", flags.session, "The session's name").value_name("NAME").required();
       command.option("--publisher", flags.publisher, "Follow this publisher's stream (default: the first that fits)")
           .value_name("NAME");
+      command.flag("--stomp", flags.as_stomp, "EVENT holds the headers of a STOMP SEND, each as a string");
       command.examples(R"(weir explain --session alarms '{"room": "lab", "celsius": 21.5}')");
       command.run([&] { return run(flags); });
     });

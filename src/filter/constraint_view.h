@@ -17,7 +17,9 @@ struct ConstraintView {
   static ConstraintView read(Reader& in);
   void encode(Buffer& out) const;
 
-  /// `value` is the attribute's, if the event has it.
+  /// The attribute's value, if the event has one of the type that the facet needs.
+  std::optional<Value> value_in(const EventView& event) const;
+  bool holds_in(const EventView& event) const { return holds(value_in(event)); }
   bool holds(const std::optional<Value>& value) const;
   bool admits(Key key) const;
 };

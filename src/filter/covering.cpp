@@ -3,6 +3,7 @@
 
 #include "filter/constraint_view.h"
 #include "filter/term.h"
+#include "filter/untyped.h"
 
 namespace weir {
 namespace {
@@ -39,6 +40,14 @@ bool all_hold(const Constraint& strings, const Constraint& test, bool expected) 
          });
 }
 
+/// Whether `strings` spells its strings out, and none of them reads as a number or boolean that passes `test`.
+bool no_reading_holds(const Constraint& strings, const Constraint& test) {
+  return strings.dimension.facet == Facet::text && std::ranges::all_of(strings.keys, [&](const Key& key) {
+           const std::optional<Bytes> text = text_of(key);
+           return text && !ConstraintView::of(test).holds(read_untyped(*text));
+         });
+}
+
 // Both constraints are on one attribute.
 bool implies(const Constraint& narrow, const Constraint& wide) {
   if (narrow.dimension == wide.dimension)
@@ -56,7 +65,10 @@ bool excludes(const Constraint& a, const Constraint& b) {
     return a.interval.high < b.interval.low || b.interval.high < a.interval.low;
   }
   if (is_presence(a) || is_presence(b)) return !ConstraintView::of(is_presence(a) ? a : b).admits(1);
-  return type_needed(a) != type_needed(b) || all_hold(a, b, false) || all_hold(b, a, false);
+  if (type_needed(a) == type_needed(b)) return all_hold(a, b, false) || all_hold(b, a, false);
+  // Untyped text can be a string and also a number, or a string and also a boolean.
+  if (type_needed(a) == Facet::text) return no_reading_holds(a, b);
+  return type_needed(b) != Facet::text || no_reading_holds(b, a);
 }
 
 Interval span_of(const Constraint& constraint) {

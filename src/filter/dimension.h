@@ -29,7 +29,14 @@ enum class Facet : std::uint8_t {
   order,     ///< The six bytes of a string that follow the first `length`, as a number that sorts alike. Intervals.
 };
 
+inline bool can_have_value(Type type, Facet facet) {
+  if (facet == Facet::presence) return true;
+  if (facet == Facet::number) return type == Type::integer || type == Type::real;
+  return type == (facet == Facet::boolean ? Type::boolean : Type::string);
+}
+
 /// One view of one attribute. An event that lacks the attribute, or holds another type, has no value there.
+/// One attribute can have a value both as a string and as a number or boolean (weir/event.h).
 struct Dimension {
   std::string attribute;
   Facet facet = Facet::number;

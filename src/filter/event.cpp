@@ -5,6 +5,8 @@
 #include <array>
 #include <cmath>
 
+#include "filter/untyped.h"
+
 namespace weir {
 namespace {
 
@@ -47,6 +49,28 @@ bool is_string_cell(std::uint64_t cell, std::size_t& string_bytes) {
   return top == kLongString && rest >> kOffsetShift == offset && size >= kLongString;
 }
 
+/// Whether one of the values is text and the other is what that reads as.
+bool are_text_and_reading(const Value& first, const Value& second) {
+  const bool is_text_first = type_of(first) == Type::string;
+  const Bytes* text = std::get_if<Bytes>(is_text_first ? &first : &second);
+  return text && read_untyped(*text) == (is_text_first ? second : first);
+}
+
+/// Without this check a publisher could have subscribers shown one value while filters and entitlements saw another.
+[[gnu::noinline]] Error validate_second_values(const EventView& event) {
+  std::optional<Attribute> first;
+  for (auto at = event.begin_values(); at != event.end(); ++at) {
+    if (!at.is_second_value()) {
+      first = *at;
+      continue;
+    }
+    if (!first || first->name != at.name() || !are_text_and_reading(first->value, (*at).value))
+      return invalid(at.name(), "has a second value that does not go with its first");
+    first.reset();
+  }
+  return {};
+}
+
 }  // namespace
 
 Error validate_event(Bytes bytes) {
@@ -54,27 +78,29 @@ Error validate_event(Bytes bytes) {
     return {Code::event_too_large,
             fmt::format("the event has {} bytes; the limit is {}", bytes.size(), kMaxEventBytes)};
   const EventView event(bytes);
-  if (event.size() > kMaxAttributes)
+  if (event.value_count() > kMaxAttributes && event.size() > kMaxAttributes)
     return {Code::event_too_large, fmt::format("the event has more than {} attributes", kMaxAttributes)};
 
   NameSet names;
   std::size_t count = 0, shape_bytes = kHeaderBytes, string_bytes = 0;
-  for (auto at = event.begin(); at != event.end(); ++at, ++count) {
+  bool has_second_values = false;
+  for (auto at = event.begin_values(); at != event.end(); ++at, ++count) {
     const Bytes name = at.name();
     const std::uint64_t cell = event.cell(count);
     shape_bytes += 2 + name.size();
     if (name.empty())
       return {Code::invalid_event, fmt::format("an attribute's name must have 1 to {} bytes", kMaxAttributeNameBytes)};
-    if (!names.add(name)) return invalid(name, "is given twice");
+    has_second_values |= at.is_second_value();
+    if (!at.is_second_value() && !names.add(name)) return invalid(name, "is given twice");
     if (at.type() == Type::real && std::isnan(std::bit_cast<double>(cell))) return invalid(name, "is NaN");
     if (at.type() > Type::boolean || (at.type() == Type::boolean && cell > 1) ||
         (at.type() == Type::string && !is_string_cell(cell, string_bytes)))
       return invalid(name, "is not encoded properly");
   }
-  if (count != event.size() || shape_bytes != event.shape().size() ||
+  if (count != event.value_count() || shape_bytes != event.shape().size() ||
       shape_bytes + count * kCellBytes + string_bytes > bytes.size())
     return {Code::invalid_event, "the event is not encoded properly"};
-  return {};
+  return has_second_values ? validate_second_values(event) : Error{};
 }
 
 }  // namespace weir

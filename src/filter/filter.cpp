@@ -58,7 +58,7 @@ bool Filter::accepts(EventView event) const {
     bool accepted = true;
     for (std::uint64_t count = in.varint(); count > 0; --count) {
       const ConstraintView constraint = ConstraintView::read(in);
-      accepted = accepted && constraint.holds(event.find(constraint.attribute));
+      accepted = accepted && constraint.holds_in(event);
     }
     if (accepted) return true;
   }

@@ -21,7 +21,7 @@ double gap_to(const Constraint& range, const std::optional<Value>& value) {
 bool Nearest::consider(const Term& term) {
   Distance distance;
   for (const Constraint& constraint : term.constraints) {
-    const std::optional<Value> value = event_.find(constraint.dimension.attribute);
+    const std::optional<Value> value = ConstraintView::of(constraint).value_in(event_);
     if (ConstraintView::of(constraint).holds(value)) continue;
     ++(constraint.is_set() ? distance.sets : distance.ranges);
     if (!constraint.is_set()) distance.gap += gap_to(constraint, value);
@@ -34,9 +34,8 @@ bool Nearest::consider(const Term& term) {
 
 Term Nearest::unmet() const {
   Term unmet = term_.value_or(Term{});
-  std::erase_if(unmet.constraints, [&](const Constraint& constraint) {
-    return ConstraintView::of(constraint).holds(event_.find(constraint.dimension.attribute));
-  });
+  std::erase_if(unmet.constraints,
+                [&](const Constraint& constraint) { return ConstraintView::of(constraint).holds_in(event_); });
   return unmet;
 }
 

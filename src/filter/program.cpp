@@ -47,12 +47,12 @@ bool holds(const Step& step, const Literal& value) {
 }
 
 bool passes_test(const Step& step, const EventView& event) {
-  for (auto at = event.begin(); at != event.end(); ++at) {
+  for (auto at = event.begin_values(); at != event.end(); ++at) {
     if (!same_bytes(at.name(), step.attribute)) continue;
     if (step.op == Op::present) return !step.negated;
     const Literal value =
         at.type() == Type::string ? Literal{.text = event.text(at.index())} : Literal::of((*at).value);
-    return value.type == step.type && holds(step, value) != step.negated;
+    if (value.type == step.type) return holds(step, value) != step.negated;  // If not, a second value may be.
   }
   return step.op == Op::present && step.negated;
 }

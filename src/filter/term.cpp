@@ -32,6 +32,12 @@ bool ConstraintView::holds(const std::optional<Value>& value) const {
   return false;
 }
 
+std::optional<Value> ConstraintView::value_in(const EventView& event) const {
+  for (auto at = event.begin_values(); at != event.end(); ++at)
+    if (at.name() == attribute && can_have_value(at.type(), facet)) return (*at).value;
+  return std::nullopt;
+}
+
 Term& Term::set(Constraint constraint) {
   Keys& keys = constraint.keys;
   std::sort(keys.begin(), keys.end());
@@ -50,9 +56,8 @@ const Constraint* Term::find(const Dimension& dimension) const {
 }
 
 bool Term::accepts(EventView event) const {
-  return std::ranges::all_of(constraints, [&](const Constraint& constraint) {
-    return ConstraintView::of(constraint).holds(event.find(constraint.dimension.attribute));
-  });
+  return std::ranges::all_of(
+      constraints, [&](const Constraint& constraint) { return ConstraintView::of(constraint).holds_in(event); });
 }
 
 }  // namespace weir

@@ -9,12 +9,6 @@ namespace {
 
 constexpr std::size_t kMostLayoutsTried = 24;
 
-bool can_have_value(Type type, Facet facet) {
-  if (facet == Facet::presence) return true;
-  if (facet == Facet::number) return type == Type::integer || type == Type::real;
-  return type == (facet == Facet::boolean ? Type::boolean : Type::string);
-}
-
 }  // namespace
 
 void Readout::read(std::span<const EventView> events) {
@@ -46,7 +40,7 @@ void Readout::sight_attributes() {
   for (std::size_t first = 0, end = 0; first < events_.size(); first = end) {
     const Bytes shape = events_[first].shape();
     for (++end; end < events_.size() && same_bytes(events_[end].shape(), shape);) ++end;
-    for (auto at = events_[first].begin(); at != events_[first].end(); ++at) {
+    for (auto at = events_[first].begin_values(); at != events_[first].end(); ++at) {
       Attribute* attribute = names_.find(at.name());
       if (!attribute) continue;
       if (attribute->sightings.empty()) attributes_.push_back(attribute);

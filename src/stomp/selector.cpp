@@ -2,16 +2,18 @@
 
 #include <fmt/format.h>
 
-#include <span>
-
-#include "filter/filter.h"
-#include "filter/lexer.h"
+#include "filter/parser.h"
 #include "stomp/attributes.h"
+#include "stomp/jms_names.h"
 
 namespace weir::stomp {
 namespace {
 
-// ---- Destinations ----
+/// Only parses, which takes time in proportion to the text. Compiling is left to the broker, under the firm's quotas.
+Error check_syntax(Bytes selector) {
+  Buffer program;
+  return parse_selector(selector, program);
+}
 
 std::string quoted(Bytes text) {
   std::string literal = "'";
@@ -57,91 +59,14 @@ Result<std::string> condition_on(Bytes destination) {
     return Error{Code::invalid_request, "the wildcard > is supported only at the end, and not together with *"};
 
   const std::string like = fmt::format("{} LIKE {} ESCAPE '!'", kDestination, quoted(pattern.text));
-  if (!Filter::parse(like)) return Error{Code::invalid_request, "a destination with wildcards must be UTF-8 text"};
+  if (check_syntax(like).code != Code::ok)
+    return Error{Code::invalid_request, "a destination with wildcards must be UTF-8 text"};
   if (pattern.has_tail)
     return fmt::format("({} OR {} = {})", like, kDestination, quoted(destination.substr(0, destination.size() - 2)));
   // With no dot to spare, no % can have swallowed one.
   std::string one_segment_more = "%";
   for (std::size_t dots = 0; dots < pattern.segments; ++dots) one_segment_more += ".%";
   return fmt::format("{} AND {} NOT LIKE '{}'", like, kDestination, one_segment_more);
-}
-
-// ---- Selectors ----
-
-struct Word {
-  Token token;
-  Bytes source;                  ///< With the space that follows it.
-  std::optional<Value> reading;  ///< Of a string that would not be one in a header.
-};
-
-std::vector<Word> words_of(Bytes selector) {
-  std::vector<Word> words;
-  for (Lexer lexer(selector); lexer.token() != Token::end;) {
-    Word word{lexer.token()};
-    if (word.token == Token::literal && lexer.value().type == Facet::text) {
-      if (const Value value = read_value(lexer.value().text); type_of(value) != Type::string) word.reading = value;
-    }
-    const std::size_t start = lexer.place();
-    lexer.advance();
-    word.source = selector.substr(start, lexer.token() == Token::end ? Bytes::npos : lexer.place() - start);
-    words.push_back(word);
-  }
-  return words;
-}
-
-/// The test of one attribute with which `words` begin.
-std::span<const Word> first_test(std::span<const Word> words) {
-  std::size_t length = 0;
-  for (bool in_range = false, in_list = false; length < words.size(); ++length) {
-    const Token token = words[length].token;
-    if (token == Token::or_ || (token == Token::and_ && !std::exchange(in_range, false)) ||
-        (token == Token::close && !std::exchange(in_list, false)))
-      break;
-    in_range |= token == Token::between;
-    in_list |= token == Token::open;
-  }
-  return words.first(length);
-}
-
-/// Joins to a test of equality its twins for numbers and booleans. For any value all of them but one are unknown. OR
-/// lets that one's truth through and AND its falsity, which is what counts under a NOT.
-std::string widen_test(std::span<const Word> test, bool is_negated) {
-  const auto find = [&](Token token) { return std::ranges::find(test, token, &Word::token); };
-  const auto has = [&](Token token) { return find(token) != test.end(); };
-  std::string text, numbers, booleans;
-  for (const Word& word : test) {
-    text += word.source;
-    if (!word.reading) continue;
-    std::string& list = type_of(*word.reading) == Type::boolean ? booleans : numbers;
-    list += (list.empty() ? "" : ", ") + spell(*word.reading);
-  }
-  const bool is_equality = has(Token::equal) || has(Token::unequal) || has(Token::in);
-  if (!is_equality || (numbers.empty() && booleans.empty())) return text;
-  for (const std::string& list : {numbers, booleans}) {
-    if (list.empty()) continue;
-    text += fmt::format(" {} {} {}IN ({})", is_negated ? "AND" : "OR", find(Token::name)->source,
-                        has(Token::unequal) || has(Token::not_) ? "NOT " : "", list);
-  }
-  return "(" + text + ")";
-}
-
-/// The selector must be well formed.
-std::string widen(Bytes selector) {
-  const std::vector<Word> words = words_of(selector);
-  std::string text;
-  std::vector<bool> groups_negated{false};
-  bool is_negated = false;
-  for (std::span rest(words); !rest.empty();) {
-    const Token token = rest.front().token;
-    const bool is_test = token == Token::name || token == Token::literal;
-    const std::span taken = is_test ? first_test(rest) : rest.first(1);
-    text += is_test ? widen_test(taken, is_negated) : std::string(taken.front().source);
-    if (token == Token::open) groups_negated.push_back(is_negated);
-    if (token == Token::close) groups_negated.pop_back();
-    is_negated = token == Token::not_ ? !is_negated : groups_negated.back();
-    rest = rest.subspan(taken.size());
-  }
-  return text;
 }
 
 }  // namespace
@@ -162,8 +87,10 @@ Result<std::string> filter_for(Bytes destination, Bytes selector) {
   if (!where) return where;
   if (selector.find_first_not_of(" \t\r\n") == Bytes::npos) return where->empty() ? std::string("TRUE") : *where;
   // Checked alone, so that the caret points into what the client wrote and no stray parenthesis can undo ours.
-  if (const auto parsed = Filter::parse(selector); !parsed) return parsed.error();
-  return where->empty() ? widen(selector) : fmt::format("{} AND ({})", *where, widen(selector));
+  if (Error error = check_syntax(selector); error.code != Code::ok) return error;
+  const Result<std::string> translated = translate_jms_names(selector);
+  if (!translated || where->empty()) return translated;
+  return fmt::format("{} AND ({})", *where, *translated);
 }
 
 }  // namespace weir::stomp

@@ -8,8 +8,6 @@
 namespace weir::stomp {
 
 /// The native filter for a SUBSCRIBE frame's destination and selector, which may be empty.
-///
-/// A STOMP client cannot tell 42 from '42', so `order = '42'` is widened to take the number as well.
 Result<std::string> filter_for(Bytes destination, Bytes selector);
 
 /// Refuses what promises more than a topic does, such as a queue.

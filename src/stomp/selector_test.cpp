@@ -28,7 +28,7 @@ std::string reached_by(Bytes destination) {
 }
 
 TEST(Selector, AQuotedNumberFindsTheHeaderThatLooksLikeIt) {
-  EXPECT_EQ(taken_by("x = 7"), "7");
+  EXPECT_EQ(taken_by("x = 7"), "7 007");
   EXPECT_EQ(taken_by("x = '7'"), "7");
   EXPECT_EQ(taken_by("'7'=\"x\""), "7");
   EXPECT_EQ(taken_by("x = '007'"), "007");
@@ -39,8 +39,43 @@ TEST(Selector, AQuotedNumberFindsTheHeaderThatLooksLikeIt) {
 TEST(Selector, AndSoDoesItsNegation) {
   for (const Bytes selector : {"x <> '7'", "x NOT IN ('7')", "NOT x = '7'", "NOT (one = 2 OR (x = '7'))",
                                "NOT NOT x <> '7'", "NOT one = 2 AND x <> '7'", "NOT (NOT (one = 1) OR x IN ('7'))"})
-    EXPECT_EQ(taken_by(selector), "007 8 abc") << selector;
+    EXPECT_EQ(taken_by(selector), "007 8 abc true") << selector;
   EXPECT_EQ(taken_by("NOT x <> '7'"), "7");
+}
+
+bool takes(Bytes selector, std::vector<Header> headers) {
+  Event event;
+  make_event({"SEND", std::move(headers)}, event);
+  return Filter::parse(*filter_for("*", selector))->accepts(event.view());
+}
+
+TEST(Selector, JmsFieldsAreTheHeadersThatCarryThem) {
+  const std::vector<Header> headers{{"priority", "7"},      {"type", "12"},     {"correlation-id", "007"},
+                                    {"persistent", "true"}, {"expires", "900"}, {"timestamp", "800"}};
+  for (const Bytes selector :
+       {"JMSPriority > 4", "6<JMSPriority", "JMSType = '12'", "JMSCorrelationID LIKE '00%'",
+        "JMSDeliveryMode = 'PERSISTENT'", "JMSExpiration BETWEEN 1 AND 900 AND(JMSTimestamp IN (800))",
+        "\"JMSType\" IS NULL", "type <> 'JMSType' AND TRUE"}) {
+    EXPECT_TRUE(takes(selector, headers)) << selector;
+    EXPECT_FALSE(takes("NOT (" + std::string(selector) + ")", headers)) << selector;
+  }
+}
+
+TEST(Selector, JmsFieldsHaveTheirDefaultsUnderNotToo) {
+  for (const Bytes selector :
+       {"JMSPriority = 4", "JMSPriority NOT BETWEEN 5 AND 9", "JMSPriority IS NOT NULL", "NOT JMSPriority > 4",
+        "JMSExpiration = 0", "JMSDeliveryMode <> 'PERSISTENT'", "JMSDeliveryMode LIKE '%ENT'", "JMSType IS NULL"}) {
+    EXPECT_TRUE(takes(selector, {})) << selector;
+    EXPECT_FALSE(takes("NOT (" + std::string(selector) + ")", {})) << selector;
+  }
+  EXPECT_FALSE(takes("JMSPriority = 4", {{"priority", "5"}}));
+  EXPECT_TRUE(takes("JMSDeliveryMode = 'NON_PERSISTENT'", {{"persistent", "false"}}));
+  EXPECT_FALSE(takes("JMSType = 'a' OR NOT JMSType = 'a'", {}));
+}
+
+TEST(Selector, JmsFieldsThatNoHeaderCarriesAreRefused) {
+  for (const Bytes selector : {"JMSMessageID = 'a'", "x = 1 OR JMSRedelivered = TRUE", "JMSDeliveryMode = 2"})
+    EXPECT_EQ(filter_for("*", selector).error().code, Code::invalid_filter) << selector;
 }
 
 TEST(Selector, WildcardsStandForWholeSegments) {
