@@ -7,8 +7,9 @@ namespace weir {
 namespace {
 
 const std::string kPrefix = "firms/";
-/// Anyone can offer a wrong credential, so this bounds the work that strangers can give the directory.
-constexpr std::size_t kMostChecks = 16;
+// Anyone can offer a wrong credential, so these bound the work that strangers can give the directory, and how many of
+// them are kept waiting. A credential that the broker knows is never held up by them.
+constexpr std::size_t kMostFirmsChecked = 16, kMostOfThemUnknown = 8, kMostWaitingForAFirm = 128, kMostWaiting = 256;
 
 const Error kUnreachable{Code::unavailable, "etcd did not answer"};
 /// The same for a firm that does not exist, so that it tells nothing of which do.
@@ -61,12 +62,39 @@ void Register::check(std::string credential, Verdict verdict) {
   if (credential.empty()) return verdict(Error{Code::unauthenticated, "this cluster needs a credential"});
   const std::string firm(firm_of(credential));
   if (firm.empty()) return verdict(kUnknown);
-  if (checks_ == kMostChecks) return verdict(Error{Code::unavailable, "too many credentials are being checked"});
-  ++checks_;
-  refresh(firm, [this, credential = std::move(credential), verdict = std::move(verdict)](bool reached) {
-    --checks_;
-    if (Account* account = recognise(credential)) return verdict(account);
-    verdict(reached ? kUnknown : kUnreachable);
+  const auto found = checks_.find(firm);
+  const bool is_being_read = found != checks_.end();
+  const bool has_room = is_being_read ? found->second.size() < kMostWaitingForAFirm : has_room_to_read(firm);
+  if (!has_room || waiting_ == kMostWaiting)
+    return verdict(Error{Code::unavailable, "too many credentials are being checked"});
+  ++waiting_;
+  checks_[firm].push_back({std::move(credential), std::move(verdict)});
+  if (!is_being_read) read_for_checks(firm);
+}
+
+/// Made-up names cannot use all the room, so they do not keep out a new credential of a firm that is known.
+bool Register::has_room_to_read(const std::string& firm) const {
+  const auto is_unknown = [this](const auto& check) { return !accounts_.named(check.first); };
+  return checks_.size() < kMostFirmsChecked &&
+         (accounts_.named(firm) || std::cmp_less(std::ranges::count_if(checks_, is_unknown), kMostOfThemUnknown));
+}
+
+/// One read judges all the credentials that were offered before it began. Later ones may be newer than what it finds.
+void Register::read_for_checks(const std::string& firm) {
+  refresh(firm, [this, firm, count = checks_.at(firm).size()](bool reached) {
+    std::deque<Check>& waiting = checks_.at(firm);
+    for (std::size_t judged = 0; judged < count; ++judged) {
+      const Check check = std::move(waiting.front());
+      waiting.pop_front();
+      --waiting_;
+      Account* const account = recognise(check.credential);
+      check.verdict(account ? Result<Account*>(account) : reached ? kUnknown : kUnreachable);
+    }
+    if (waiting.empty()) {
+      checks_.erase(firm);
+    } else {
+      read_for_checks(firm);
+    }
   });
 }
 

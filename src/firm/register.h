@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <list>
+#include <map>
 
 #include "firm/account.h"
 #include "ports/directory.h"
@@ -35,13 +37,22 @@ class Register {
     std::function<void(Error)> done;  ///< Null once it has been called.
   };
 
+  /// A credential that waits for the directory's word.
+  struct Check {
+    std::string credential;
+    Verdict verdict;
+  };
+
+  bool has_room_to_read(const std::string& firm) const;
+  void read_for_checks(const std::string& firm);
   void adopt(const std::string& name, const Directory::Value& value);
 
   Directory& directory_;
   Accounts& accounts_;
   const std::string operator_hash_;
   const OnChanged on_changed_;
-  std::size_t checks_ = 0;
+  std::map<std::string, std::deque<Check>> checks_;  ///< By firm. One read is under way for each.
+  std::size_t waiting_ = 0;                          ///< In all of them.
   std::list<Write> writes_;
 };
 

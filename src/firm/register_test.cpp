@@ -93,6 +93,18 @@ TEST_F(RegisterTest, StrangersCanGiveTheDirectoryOnlySoMuchWork) {
   EXPECT_EQ(check(operator_), Code::ok);
 }
 
+TEST_F(RegisterTest, WrongCredentialsDoNotKeepOutOneThatIsNew) {
+  store({{hash_of(acme_)}});
+  ASSERT_EQ(check(acme_), Code::ok);
+  for (int stranger = 0; stranger < 100; ++stranger) {
+    firms_.check(new_credential("made-up-" + std::to_string(stranger)), [](auto) {});
+    firms_.check(new_credential("acme"), [](auto) {});
+  }
+  const std::string issued = new_credential("acme");
+  store({{hash_of(acme_), hash_of(issued)}});
+  EXPECT_EQ(check(issued), Code::ok);
+}
+
 TEST(Account, ASecondsWorthOfChangesMayComeAtOnceHoweverLongTheWait) {
   Account account{.firm{.quotas{.changes_per_second = 100}}};
   const auto spend_all = [&](Duration at) {
