@@ -5,7 +5,7 @@ set(Boost_USE_STATIC_LIBS ON)  # Here, because the first folder to ask for a lib
 include(cmake/Weir.cmake)
 
 # Each folder is a library that may use only those named before it.
-foreach(folder base filter match summary wire ports tls firm cluster log route stream session broker client stomp jsonl admin os heap http etcd gateway console server deploy bench cli)
+foreach(folder base filter match summary wire ports tls firm cluster log route stream session broker client stomp jsonl admin os heap accept http etcd gateway console server deploy bench cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
     add_subdirectory(src/${folder})
   endif()

@@ -60,9 +60,9 @@ class SilentCluster final : public Host {
     std::vector<Client*>& all;
   };
 
-  std::unique_ptr<Native> dial(ClientOptions options) override {
+  Result<std::unique_ptr<Native>> dial(ClientOptions options) override {
     options.servers = {"broker:1"};
-    return std::make_unique<Client>(std::move(options), clients_);
+    return std::unique_ptr<Native>(std::make_unique<Client>(std::move(options), clients_));
   }
   void wake() override {}
   std::string borrow_name() override { return "borrowed"; }

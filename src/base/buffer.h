@@ -60,6 +60,8 @@ class Buffer {
   char* data() { return memory_.get() + begin_; }
   std::size_t size() const { return end_ - begin_; }
   std::size_t capacity() const { return capacity_; }
+  /// The memory that cannot be given back until it has been emptied.
+  std::size_t bytes_held() const { return empty() ? 0 : capacity_; }
   bool empty() const { return begin_ == end_; }
   Bytes view() const { return {memory_.get() + begin_, size()}; }
 

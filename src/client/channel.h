@@ -84,7 +84,8 @@ class Channel {
  protected:
   template <class Options>
   Channel(Options& options, std::size_t window_requests, Identity identity, Agenda& agenda)
-      : name_(options.name),
+      : outbox_(options.window_bytes),
+        name_(options.name),
         identity_(identity),
         agenda_(agenda),
         window_requests_(std::max<std::size_t>(window_requests, 1)),

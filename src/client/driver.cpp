@@ -10,13 +10,6 @@
 namespace weir::client {
 namespace {
 
-/// An empty buffer keeps no more memory than this.
-constexpr std::size_t kKeptBytes = 128 << 10;
-
-void trim(Buffer& buffer) {
-  if (buffer.empty() && buffer.capacity() > kKeptBytes) buffer.release();
-}
-
 std::uint64_t fresh_seed() {
   thread_local std::random_device device("/dev/urandom");
   return std::uint64_t{device()} << 32 | device();
@@ -129,6 +122,25 @@ void Driver::flush(Connection& connection) {
   const std::uint32_t in = connection.paused ? 0u : EPOLLIN,
                       out = connection.socket.has_to_send(connection.output) ? EPOLLOUT : 0u;
   watch(connection, connection.closed ? 0 : in && !out ? Reactor::kArrivals : in | out);
+}
+
+void Driver::trim(Buffer& buffer) const {
+  if (buffer.empty() && buffer.capacity() > kept_bytes_) buffer.release();
+}
+
+std::size_t Driver::buffered_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& connection : connections_) {
+    bytes += connection->output.bytes_held() + connection->partial.bytes_held();
+    if (const tls::Stream* tls = connection->socket.tls()) bytes += tls->outgoing().bytes_held();
+  }
+  return bytes;
+}
+
+std::size_t Driver::incomplete_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& connection : connections_) bytes += connection->partial.size();
+  return bytes;
 }
 
 void Driver::watch(Connection& connection, std::uint32_t events) {

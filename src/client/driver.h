@@ -20,6 +20,13 @@ class Driver final : public Reactor::Actor, private Network {
   Core& core() { return reactor_.wake(*this), core_; }
   void wake() { reactor_.wake(*this); }
 
+  /// For a process that holds many clients for others: the memory that its connections' buffers take.
+  std::size_t buffered_bytes() const;
+  /// How much of it is frames that have begun to arrive.
+  std::size_t incomplete_bytes() const;
+  /// An empty buffer keeps no more memory than this.
+  void keep_at_most(std::size_t bytes) { kept_bytes_ = bytes; }
+
  private:
   struct Connection {
     Connection(ConnectionId id, std::string_view address, const tls::Context& tls) : id(id), socket(address, tls) {}
@@ -42,6 +49,7 @@ class Driver final : public Reactor::Actor, private Network {
   void fail(Connection& connection);
   std::optional<Error> verdict_on(const Connection& connection) const;
   void flush(Connection& connection);
+  void trim(Buffer& buffer) const;
   void watch(Connection& connection, std::uint32_t events);
   Connection* find(ConnectionId id) const;
 
@@ -57,6 +65,7 @@ class Driver final : public Reactor::Actor, private Network {
   std::uint64_t last_id_ = 0;
   Instant due_ = kNever;
   Buffer discarded_;
+  std::size_t kept_bytes_ = 128 << 10;
   bool has_trusted_ = false;  ///< Some broker has proved itself.
   const Result<tls::Context> tls_;
   Core core_;

@@ -4,8 +4,6 @@
 
 namespace weir::client {
 
-/// An empty outbox keeps no more memory than this after a burst.
-constexpr std::size_t kKeptBytes = 256 << 10;
 constexpr std::size_t kBytesAhead = 256;
 
 void Outbox::push(Request request, Bytes body, bool sized) {
@@ -45,7 +43,7 @@ Request Outbox::pop() {
   bodies_.consume(first.bytes);
   if (sent_ > answered_) sent_bytes_ -= first.bytes;
   sent_ = std::max(sent_, ++answered_);
-  if (requests_.empty() && bodies_.capacity() > kKeptBytes) bodies_.release();
+  if (requests_.empty() && bodies_.capacity() > kept_bytes_) bodies_.release();
   return first;
 }
 

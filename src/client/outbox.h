@@ -21,6 +21,9 @@ struct Request {
 /// their place in the line.
 class Outbox {
  public:
+  /// When empty it keeps only a small part of the memory that a full window takes.
+  explicit Outbox(std::size_t window_bytes) : kept_bytes_(std::min<std::size_t>(window_bytes / 128, 256 << 10)) {}
+
   struct Refusal {
     std::uint64_t after = 0;  ///< The number of the request before it.
     Request request;
@@ -66,6 +69,7 @@ class Outbox {
   std::deque<Request> requests_;
   std::list<Refusal> refusals_;
   Buffer bodies_;
+  std::size_t kept_bytes_;
   std::uint64_t answered_ = 0, sent_ = 0, ever_sent_ = 0;
   std::size_t sent_bytes_ = 0;
 };

@@ -124,6 +124,8 @@ void Reactor::poll(Duration timeout) {
 /// An actor that has both something to send and something to read gets one turn, and so makes one write.
 void Reactor::wake_to_read(Actor& actor, int fd) {
   if (actor.readable_fd_ >= 0) run(actor);
+  if (actor.readable_fd_ >= 0 && actor.readable_fd_ != fd)
+    report_again(actor.readable_fd_);  // It was not allowed to run.
   actor.readable_fd_ = fd;
   wake(actor);
 }
@@ -159,9 +161,12 @@ void Reactor::run_awake() {
 
 void Reactor::run(Actor& actor) {
   actor.list_base_hook::unlink();
-  if (actor.retired_) return;
+  Supervisor* const supervisor = actor.supervisor_;
+  if (actor.retired_ || (supervisor && !supervisor->may_run(actor))) return;
   in_turn_ = true;
-  actor.due_ = actor.turn(now(), std::exchange(actor.readable_fd_, -1));
+  const Instant start = now();
+  actor.due_ = actor.turn(start, std::exchange(actor.readable_fd_, -1));
+  if (supervisor) supervisor->on_ran(now() - start);
   in_turn_ = false;
   // An alarm that is too early is moved when it rings, which is cheaper than moving it after every frame.
   if (actor.due_ < actor.alarm_) set_alarm(actor);

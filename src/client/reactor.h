@@ -23,6 +23,17 @@ class Reactor {
   using Uncounted = boost::intrusive::constant_time_size<false>;
 
  public:
+  class Actor;
+
+  /// For a process that runs actors for others, and must share its time between them.
+  class Supervisor {
+   public:
+    virtual ~Supervisor() = default;
+    /// If it says no, it must wake the actor later. What the actor had to read is remembered.
+    virtual bool may_run(Actor& actor) = 0;
+    virtual void on_ran(Duration taken) = 0;
+  };
+
   class Actor : public boost::intrusive::list_base_hook<Unlinking>, public boost::intrusive::set_base_hook<Unlinking> {
    public:
     virtual ~Actor() = default;
@@ -33,11 +44,15 @@ class Reactor {
     /// actors a turn is mostly a chain of cache misses, and this way they pass during others' system calls.
     virtual void warm_up(int /*step*/) const {}
 
+    /// The supervisor must last until the actor has been retired, and has finished any turn.
+    void answer_to(Supervisor& supervisor) { supervisor_ = &supervisor; }
+
     bool operator<(const Actor& other) const { return alarm_ < other.alarm_; }
 
    private:
     friend Reactor;
     Instant alarm_ = kNever, due_ = kNever;  ///< The alarm may be the earlier.
+    Supervisor* supervisor_ = nullptr;
     int readable_fd_ = -1;
     bool retired_ = false;
   };

@@ -101,6 +101,7 @@ const std::map<std::string_view, Setter>& setters() {
       {"pending_bytes", size(&Tuning::pending_bytes)},
       {"most_sessions", count(&Tuning::most_sessions, 1, 1'000'000'000)},
       {"most_publishers", count(&Tuning::most_publishers, 1, 1'000'000'000)},
+      {"stomp_bytes", size(&Tuning::stomp_bytes, 32 << 20)},
       {"flush_on_thread", yes_or_no(&Tuning::flush_on_thread)},
       {"courier_writes", count(&Tuning::courier_writes, 1, 1'000'000)},
       {"client_pace_us", count(&Tuning::client_pace_us, 0, 100'000)},

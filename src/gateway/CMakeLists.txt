@@ -1,1 +1,1 @@
-weir_library(gateway USES weir_stomp weir_os weir_firm)
+weir_library(gateway USES weir_stomp weir_accept weir_firm)

@@ -1,31 +1,28 @@
 #pragma once
 
-#include <deque>
-#include <map>
-
+#include "accept/by_source.h"
 #include "client/reactor.h"
+#include "gateway/firms.h"
 #include "gateway/gateway.h"
+#include "os/log_limiter.h"
 
 namespace weir::gateway {
 
 /// What all of a gateway's visits share.
 struct Commons {
-  /// A native client's connections to a broker or two, and the other end of one of them.
-  static constexpr std::size_t kDescriptorsPerClient = 2;
-
   Options options;
   Figures& figures;
   std::shared_ptr<client::Reactor> reactor = std::make_shared<client::Reactor>();
   Buffer input;  ///< Where every visit reads to.
-  std::size_t descriptors = 0;
-  /// Each name counts against its firm's quota, so no firm is given more than it has had in use at once.
-  struct Names {
-    std::size_t made = 0;
-    std::deque<std::string> spare;
-  };
-  std::map<std::string, Names> names;  ///< By firm.
 
-  bool has_room_for(std::size_t more) const { return descriptors + more <= options.most_descriptors; }
+  /// Visits that have not authenticated. They are bounded in number and size, so are charged to nobody, and together
+  /// they have the time of one firm. Their descriptors are kept apart from the firms'.
+  accept::BySource strangers;
+  TimeShare strangers_time;
+  const std::size_t most_strangers = std::min<std::size_t>(options.most_descriptors / 8, 2048);
+
+  Firms firms{options.most_descriptors - most_strangers, options.most_bytes, static_cast<bool>(options.tls)};
+  os::LogLimiter shed_lines, refusal_lines;
 };
 
 }  // namespace weir::gateway

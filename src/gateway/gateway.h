@@ -3,8 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "os/descriptor.h"
-#include "tls/context.h"
+#include "accept/acceptor.h"
 #include "weir/client_options.h"
 
 namespace weir::gateway {
@@ -12,20 +11,30 @@ namespace weir::gateway {
 /// Written by the gateway's thread, and read by any.
 struct Figures {
   std::atomic<std::uint64_t> connections, accepted, turned_away, events_taken, messages_sent, errors_sent;
+  std::atomic<std::uint64_t> descriptors, held_bytes, cut_for_memory;
 };
 
 struct Options {
+  /// Asks the broker whether a credential is good. It is called on the gateway's thread, and may answer on any.
+  /// The verdict comes with `on_seen` if the broker knows the credential, and otherwise once etcd has answered.
+  using Authenticate =
+      std::function<void(std::string credential, std::function<void()> on_seen, std::function<void(Error)> verdict)>;
+
   std::string broker;     ///< The name of the broker that it runs in.
   ClientOptions cluster;  ///< How to reach that broker as a native client.
   tls::Context tls;       ///< For callers, if the cluster is secure.
-  std::size_t most_descriptors = 0;
+  Authenticate authenticate;
+  std::size_t most_descriptors = 0, most_bytes = 0;
 };
 
 /// Serves STOMP on a thread of its own. To the broker beside it, it is only some more native clients.
 class Gateway {
  public:
-  Gateway(os::Descriptor listener, Options options, Figures& figures);
+  Gateway(Options options, Figures& figures);
   ~Gateway();
+
+  /// For an Acceptor, which passes each connection to this gateway once it has said something.
+  accept::Listener listener(os::Descriptor socket);
 
  private:
   class Porter;

@@ -21,10 +21,18 @@ using boost::system::error_code;
 
 namespace {
 
+/// Of those that have authenticated, and as many again of those that have not.
 constexpr std::size_t kMostVisits = 128;
 constexpr std::size_t kMostBodyBytes = 1 << 20;
 constexpr Duration kCallerPatience = 10s;
 constexpr Duration kHandlerPatience = 3s;
+
+accept::Opening judge_head(Bytes bytes) {
+  // The parser refuses a head that is longer than this.
+  constexpr std::size_t kMostHeadBytes = 8 << 10;
+  const bool has_ended = bytes.find("\n\r\n") != Bytes::npos || bytes.find("\n\n") != Bytes::npos;
+  return has_ended || bytes.size() > kMostHeadBytes ? accept::Opening::complete : accept::Opening::incomplete;
+}
 
 std::string credential_in(const std::string& authorization) {
   const std::size_t space = authorization.find(' ');
@@ -41,26 +49,35 @@ std::string credential_in(const std::string& authorization) {
 
 struct Server::Parts {
   Handler handler;
-  tls::Context tls;
-  std::size_t visits = 0;
+  accept::BySource::Id last_id = 0;
+  std::map<accept::BySource::Id, std::weak_ptr<Visit>> visits;
+  accept::BySource strangers, authenticated;
   /// Shared with every Respond, since one may outlive the server.
   std::shared_ptr<asio::io_context> io = std::make_shared<asio::io_context>(1);
-  tcp::acceptor acceptor{*io};
-  asio::steady_timer pause{*io};
+  asio::executor_work_guard<asio::io_context::executor_type> keep_running = asio::make_work_guard(*io);
   std::thread thread;
 
-  void accept();
+  void take(accept::Arrival& arrival);
+  void make_room(const accept::BySource& among);
 };
 
 /// One connection, which takes one request at a time.
 class Server::Visit : public std::enable_shared_from_this<Visit> {
  public:
-  Visit(Parts& parts, tcp::socket socket) : parts_(parts), socket_(std::move(socket)), timer_(*parts.io) {}
+  Visit(Parts& parts, accept::BySource::Id id, tcp::socket socket, accept::Arrival& arrival)
+      : parts_(parts), id_(id), source_(arrival.source), socket_(std::move(socket)), timer_(*parts.io) {
+    if (arrival.tls) socket_.adopt(arrival.tls->release());
+    input_.commit(asio::buffer_copy(input_.prepare(arrival.bytes.size()), asio::buffer(arrival.bytes)));
+  }
 
-  void start() {
-    allow(kCallerPatience);
-    socket_.secure(parts_.tls, {},
-                   [self = shared_from_this()](error_code failure) { failure ? self->close() : self->read(); });
+  void close() {
+    handling_ = false;
+    timer_.cancel();
+    error_code ignored;
+    socket_.socket().close(ignored);
+    parts_.strangers.remove(source_, id_);
+    parts_.authenticated.remove(source_, id_);
+    parts_.visits.erase(id_);
   }
 
   void read() {
@@ -81,12 +98,18 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
   }
 
   void handle() {
+    if (!socket_.socket().is_open()) return;  // It was closed to make room after the request had been read.
     auto& message = parser_->get();
     const std::string target(message.target());
     const std::size_t mark = std::min(target.find('?'), target.size());
     Request request{std::string(message.method_string()), target.substr(0, mark),
                     target.substr(std::min(mark + 1, target.size())), std::move(message.body()),
                     credential_in(std::string(message[beast::http::field::authorization]))};
+    request.on_authenticated = [io = parts_.io, weak = weak_from_this()] {
+      asio::post(*io, [weak] {
+        if (const auto self = weak.lock()) self->count_as_authenticated();
+      });
+    };
     handling_ = true;
     allow(kHandlerPatience);
     parts_.handler(std::move(request),
@@ -114,43 +137,55 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
     });
   }
 
-  void close() {
-    timer_.cancel();
-    if (!socket_.socket().is_open()) return;
-    error_code ignored;
-    socket_.socket().close(ignored);
-    --parts_.visits;
+  void count_as_authenticated() {
+    if (!socket_.socket().is_open() || std::exchange(is_authenticated_, true)) return;
+    parts_.strangers.remove(source_, id_);
+    parts_.authenticated.add(source_, id_);
+    parts_.make_room(parts_.authenticated);
   }
 
   Parts& parts_;
+  const accept::BySource::Id id_;
+  const accept::Source source_;
   Transport socket_;
   asio::steady_timer timer_;
   beast::flat_buffer input_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   beast::http::response<beast::http::string_body> output_;
   std::uint64_t requests_ = 0;
-  bool handling_ = false;
+  bool handling_ = false, is_authenticated_ = false;
 };
 
-void Server::Parts::accept() {
-  acceptor.async_accept([this](error_code failure, tcp::socket socket) {
-    if (failure) {  // Most likely out of descriptors, which trying again at once would not mend.
-      pause.expires_after(100ms);
-      return pause.async_wait([this](error_code) { accept(); });
-    }
-    if (visits < kMostVisits) {
-      ++visits;
-      std::make_shared<Visit>(*this, std::move(socket))->start();
-    }
-    accept();
-  });
+void Server::Parts::take(accept::Arrival& arrival) {
+  tcp::socket socket(*io);
+  error_code failure;
+  socket.assign(tcp::v6(), *arrival.socket, failure);  // Asio only takes the size of an address from the protocol.
+  if (failure) return;
+  arrival.socket.release();
+  const auto visit = std::make_shared<Visit>(*this, ++last_id, std::move(socket), arrival);
+  visits.emplace(last_id, visit);
+  strangers.add(arrival.source, last_id);
+  visit->read();
+  make_room(strangers);
 }
 
-Server::Server(os::Descriptor listener, tls::Context tls, Handler handler) : parts_(std::make_unique<Parts>()) {
+void Server::Parts::make_room(const accept::BySource& among) {
+  // An open visit always has its timer running, which keeps it alive.
+  if (among.size() > kMostVisits) std::shared_ptr(visits.at(among.first_to_drop()))->close();
+}
+
+accept::Listener Server::listener(os::Descriptor socket, tls::Context tls) {
+  return {.socket = std::move(socket),
+          .tls = std::move(tls),
+          .caller = "an HTTP client",
+          .judge = judge_head,
+          .on_arrival = [&parts = *parts_](std::shared_ptr<accept::Arrival> arrival) {
+            asio::post(*parts.io, [&parts, arrival = std::move(arrival)] { parts.take(*arrival); });
+          }};
+}
+
+Server::Server(Handler handler) : parts_(std::make_unique<Parts>()) {
   parts_->handler = std::move(handler);
-  parts_->tls = std::move(tls);
-  parts_->acceptor.assign(tcp::v6(), listener.release());  // Asio only takes the size of a peer's address from this.
-  parts_->accept();
   parts_->thread = std::thread([&io = *parts_->io] {
     os::name_this_thread("weir-http");
     io.run();

@@ -28,6 +28,9 @@ class Transport {
     tls_->async_handshake(SSL_is_server(tls_->native_handle()) ? tls_->server : tls_->client, std::move(done));
   }
 
+  /// Takes over OpenSSL's state for a connection whose handshake is done.
+  void adopt(ssl_st* established) { tls_.emplace(socket_, established); }
+
   template <class Buffers, class Done>
   void async_read_some(const Buffers& into, Done&& done) {
     tls_ ? tls_->async_read_some(into, std::forward<Done>(done))

@@ -36,6 +36,7 @@ struct Tuning : Settings {
   std::uint32_t courier_writes = 12;  ///< A turn with this many clients or peers to write to leaves that to a thread.
   std::uint32_t strain_percent = 70;  ///< A loop that works for more of the time lets events go first.
   std::uint32_t client_pace_us = 12'000;  ///< Least time between writes to clients, when there are many to write to.
+  std::uint64_t stomp_bytes = 1 << 30;    ///< Of the STOMP gateway's connections, subscriptions and buffers.
   bool flush_on_thread = false;           ///< Every flush goes through the disk's thread.
 };
 

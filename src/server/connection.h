@@ -26,7 +26,6 @@ struct Connection {
   bool closed = false;    ///< The protocol is done with it, and it goes when the turn ends.
   bool paused = false;
   bool unreported = false;  ///< `input` may hold whole frames.
-  bool has_spoken = false;
   bool queued_to_read = false, queued_to_write = false;
 
   std::size_t backlog() const { return with_courier + output.size() + (tls ? tls->outgoing().size() : 0); }

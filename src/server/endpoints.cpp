@@ -12,6 +12,7 @@ namespace json = boost::json;
 using Response = http::Server::Response;
 
 constexpr std::string_view kReport = R"({"op":"report"})";
+constexpr Duration kReadinessLasts = 200ms;
 
 json::object object_in(std::string_view text) {
   json::error_code failure;
@@ -21,11 +22,25 @@ json::object object_in(std::string_view text) {
 
 }  // namespace
 
-void Endpoints::answer(const http::Server::Request& request, http::Server::Respond respond) {
-  if (request.path == "/healthz" || request.path == "/readyz") return route(request, std::move(respond));
-  authenticate_(request.credential, [this, request, respond](Result<Rights> rights) {
+void Endpoints::answer(std::shared_ptr<const http::Server::Request> request, http::Server::Respond respond) {
+  if (request->path == "/healthz" || request->path == "/readyz") return route(*request, std::move(respond));
+  authenticate_(request->credential, [this, request, respond](Result<Rights> rights) {
     if (!rights) return respond({rights.error().code == Code::unavailable ? 503 : 401, rights.error().message + '\n'});
-    rights->administer ? route(request, respond) : respond({403, "that takes the right to administer\n"});
+    if (!rights->administer) return respond({403, "that takes the right to administer\n"});
+    request->on_authenticated();
+    route(*request, respond);
+  });
+}
+
+/// Anyone may ask, and a report takes the event loop a while to make, so one answer serves for a moment.
+void Endpoints::answer_readiness(http::Server::Respond respond) {
+  const auto answer = [this, respond] { respond(is_ready_ ? Response{200, "ready\n"} : Response{503, "not ready\n"}); };
+  const Instant now = Instant::clock::now();
+  if (now < readiness_known_until_) return answer();
+  readiness_known_until_ = now + kReadinessLasts;
+  ask_(kReport, [this, answer](std::string report) {
+    is_ready_ = object_in(report)["ready"] == true;
+    answer();
   });
 }
 
@@ -33,11 +48,7 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
   if (console_.answer(request, respond)) return;
   if (request.method != "GET" && request.method != "HEAD") return respond({405, "only GET is allowed\n"});
   if (request.path == "/healthz") return respond({200, "ok\n"});
-  if (request.path == "/readyz") {
-    return ask_(kReport, [respond](std::string report) {
-      respond(object_in(report)["ready"] == true ? Response{200, "ready\n"} : Response{503, "not ready\n"});
-    });
-  }
+  if (request.path == "/readyz") return answer_readiness(std::move(respond));
   if (request.path == "/status") {
     return ask_(kReport, [respond](std::string report) { respond({200, report + '\n', "application/json"}); });
   }
@@ -49,7 +60,8 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
   respond({404, "try /, /healthz, /readyz, /metrics or /status\n"});
 }
 
-void add_shell_figures(const EventLoop& loop, const gateway::Figures& stomp, json::object& report) {
+void add_shell_figures(const EventLoop& loop, const accept::Figures& acceptor, const gateway::Figures& stomp,
+                       json::object& report) {
   const Durations& turns = loop.turns();
   const TcpNetwork::Counters& counters = loop.network().counters();
   report["shell"] = json::object{{"processor_us", os::processor_time().count()},
@@ -68,14 +80,17 @@ void add_shell_figures(const EventLoop& loop, const gateway::Figures& stomp, jso
                                  {"bytes_written", counters.bytes_written},
                                  {"accepted", counters.accepted},
                                  {"turned_away", counters.turned_away},
-                                 {"accept_failures", counters.accept_failures},
-                                 {"tls_failures", counters.tls_failures},
-                                 {"dropped_for_garbage", counters.dropped_for_garbage},
-                                 {"dropped_for_silence", counters.dropped_for_silence}};
+                                 {"accept_failures", acceptor.accept_failures.load()},
+                                 {"newcomers", acceptor.waiting.load()},
+                                 {"newcomers_evicted", acceptor.evicted.load()},
+                                 {"tls_failures", counters.tls_failures + acceptor.tls_failures},
+                                 {"dropped_for_garbage", counters.dropped_for_garbage + acceptor.dropped_for_garbage},
+                                 {"dropped_for_silence", acceptor.dropped_for_silence.load()}};
   report["stomp"] =
       json::object{{"connections", stomp.connections.load()},     {"accepted", stomp.accepted.load()},
                    {"turned_away", stomp.turned_away.load()},     {"events_taken", stomp.events_taken.load()},
-                   {"messages_sent", stomp.messages_sent.load()}, {"errors_sent", stomp.errors_sent.load()}};
+                   {"messages_sent", stomp.messages_sent.load()}, {"errors_sent", stomp.errors_sent.load()},
+                   {"held_bytes", stomp.held_bytes.load()},       {"cut_for_memory", stomp.cut_for_memory.load()}};
 }
 
 }  // namespace weir::server

@@ -20,17 +20,21 @@ class Endpoints {
       : ask_(std::move(ask)), authenticate_(std::move(authenticate)), console_(std::move(own_broker)) {}
 
   /// Call it on the loop's thread. All but /healthz and /readyz takes the right to administer.
-  void answer(const http::Server::Request& request, http::Server::Respond respond);
+  void answer(std::shared_ptr<const http::Server::Request> request, http::Server::Respond respond);
 
  private:
   void route(const http::Server::Request& request, http::Server::Respond respond);
+  void answer_readiness(http::Server::Respond respond);
 
   Ask ask_;
   Authenticate authenticate_;
   console::Console console_;
+  bool is_ready_ = false;
+  Instant readiness_known_until_;
 };
 
 /// Adds what the process, its event loop and its gateway have done to a broker's report.
-void add_shell_figures(const EventLoop& loop, const gateway::Figures& stomp, boost::json::object& report);
+void add_shell_figures(const EventLoop& loop, const accept::Figures& acceptor, const gateway::Figures& stomp,
+                       boost::json::object& report);
 
 }  // namespace weir::server

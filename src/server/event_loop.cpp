@@ -67,7 +67,7 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   protocol.begin_turn(start);
   if (has_mail) inbox_.run_all();
   // Clients wait for a regular turn, or there would be no pace at all: each answer would start the next round.
-  network_.report_input(protocol, start, /*from_clients=*/!is_early_);
+  network_.report_input(protocol, /*from_clients=*/!is_early_);
   const Instant read = Instant::clock::now();
   const Instant next = protocol.end_turn();
   const Instant worked = Instant::clock::now();

@@ -31,7 +31,7 @@ class EventLoop {
   const Durations& turns() const { return turns_; }
 
   /// From any thread. The task runs within a turn.
-  void post(Inbox::Task task) { inbox_.post(std::move(task)); }
+  void post(os::Inbox::Task task) { inbox_.post(std::move(task)); }
   /// An eventfd that brings on a turn when it is rung.
   int bell() const { return inbox_.bell(); }
   /// From any thread, or a signal handler.
@@ -46,7 +46,7 @@ class EventLoop {
   bool rest_until(Instant end, const Protocol& protocol);
 
   Poller poller_;
-  Inbox inbox_;
+  os::Inbox inbox_;
   TcpNetwork network_;
   Pacer pacer_;
   Strain strain_;

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
-#include <sys/resource.h>
 
 #include <fstream>
 #include <map>
@@ -44,7 +43,10 @@ class EventLoopTest : public testing::Test, public Protocol {
     loop.emplace(options, pace);
     auto listener = os::listen_on({"127.0.0.1", 0});
     address = os::local_address(*listener);
-    network().listen(std::move(*listener), Port::client);
+    std::vector<accept::Listener> listeners;
+    listeners.push_back(network().listener(std::move(*listener), Port::client));
+    if (!needs_first_frame) listeners[0].judge = [](Bytes) { return accept::Opening::complete; };
+    acceptor.emplace(std::move(listeners), accept::Acceptor::Options{[] { return 1000; }, patience}, figures);
   }
 
   TcpNetwork& network() { return loop->network(); }
@@ -75,7 +77,11 @@ class EventLoopTest : public testing::Test, public Protocol {
     frames[id].emplace_back(frame);
   }
 
+  bool needs_first_frame = false;
+  Duration patience = 10s;
   std::optional<EventLoop> loop;
+  accept::Figures figures;
+  std::optional<accept::Acceptor> acceptor;
   os::Address address;
   std::function<void(ConnectionId, Bytes)> react;
   std::function<void()> work;
@@ -241,25 +247,30 @@ TEST_F(EventLoopTest, DialsAHostByNameFromItsOwnAddress) {
   os::Endpoint caller{.length = sizeof caller.storage};
   os::Descriptor socket;
   ASSERT_TRUE(run_until([&] {
-    if (!socket) socket = os::Descriptor(accept(**listener, reinterpret_cast<sockaddr*>(&caller), &caller.length));
+    if (!socket) socket = os::Descriptor(::accept(**listener, reinterpret_cast<sockaddr*>(&caller), &caller.length));
     return bool(socket);
   }));
   EXPECT_EQ(caller.address().host, "127.9.9.9");
 }
 
 TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAQuietSpeakerIsNot) {
-  start({.first_frame_patience = 1s});
-  const auto [speaker, speaker_in] = connect();
-  network().output(speaker).append(framed("hello"));
-  ConnectionId vandal, vandal_in;
-  std::tie(vandal, vandal_in) = connect();
-  network().output(vandal).append("GET / HTTP/1.1\r\n\r\n");
-  ConnectionId mute, mute_in;
-  std::tie(mute, mute_in) = connect();
-  ASSERT_TRUE(run_until([&] { return closed.contains(vandal_in) && closed.contains(mute_in); }));
-  EXPECT_FALSE(closed.contains(speaker_in));
+  needs_first_frame = true;
+  patience = 1s;
+  start();
+  const auto call = [&](Bytes words) {
+    const ConnectionId id = network().dial(address.text());
+    network().output(id).append(words);
+    return id;
+  };
+  const ConnectionId speaker = call(framed("hello")), vandal = call("GET / HTTP/1.1\r\n\r\n"),
+                     late_vandal = call(framed("hello") + "GET / HTTP/1.1\r\n\r\n"), mute = call("");
+  ASSERT_TRUE(
+      run_until([&] { return closed.contains(vandal) && closed.contains(late_vandal) && closed.contains(mute); }));
+  EXPECT_FALSE(closed.contains(speaker));
+  EXPECT_EQ(accepted.size(), 2);
+  EXPECT_EQ(figures.dropped_for_garbage, 1);
   EXPECT_EQ(network().counters().dropped_for_garbage, 1);
-  EXPECT_EQ(network().counters().dropped_for_silence, 1);
+  EXPECT_EQ(figures.dropped_for_silence, 1);
 }
 
 TEST_F(EventLoopTest, AFloodingClientDoesNotStarveAnother) {
@@ -281,26 +292,6 @@ TEST_F(EventLoopTest, ClientsBeyondTheLimitAreTurnedAway) {
   const ConnectionId extra = network().dial(address.text());
   ASSERT_TRUE(run_until([&] { return closed.contains(extra); }));
   EXPECT_EQ(accepted.size(), 1);
-}
-
-TEST_F(EventLoopTest, AcceptingResumesAfterDescriptorsRanOut) {
-  start();
-  settle();
-  network().dial(address.text());
-  rlimit usual;
-  getrlimit(RLIMIT_NOFILE, &usual);
-  // The undefined-behaviour sanitizer needs descriptors too, so they run out only for the one call.
-  const auto report_input_with_no_descriptors = [&] {
-    const rlimit none{0, usual.rlim_max};
-    network().note({.events = EPOLLIN, .data = {.u64 = TcpNetwork::kFirstTag}});
-    setrlimit(RLIMIT_NOFILE, &none);
-    network().report_input(*this, Instant::clock::now());
-    setrlimit(RLIMIT_NOFILE, &usual);
-  };
-  report_input_with_no_descriptors();
-  EXPECT_EQ(network().counters().accept_failures, 1);
-  EXPECT_NE(network().due(), kNever);
-  EXPECT_TRUE(run_until([&] { return !accepted.empty(); }));
 }
 
 TEST_F(EventLoopTest, RunsEveryTaskThatOtherThreadsPost) {

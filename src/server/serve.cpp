@@ -51,12 +51,17 @@ Result<Claims> claim_patiently(const Config& config) {
 /// The gateway's share of the files that the process may have open.
 std::size_t files_for_stomp() { return os::raise_open_file_limit() / 4; }
 
+/// Those that are kept from the client port: for peers, HTTP, newcomers, the disk and etcd.
+std::size_t files_in_reserve() {
+  return std::min<std::size_t>((os::raise_open_file_limit() - files_for_stomp()) / 2, 1024);
+}
+
 TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& listener, Tls tls) {
   const std::size_t files = os::raise_open_file_limit() - files_for_stomp();
-  const std::size_t reserve = std::min<std::size_t>(files / 2, 640);
+  const std::size_t reserve = files_in_reserve();
   return {.source = os::Endpoint::numeric({os::local_address(listener).host, 0}),
           .most_connections = files - reserve,
-          .more_for_peers = reserve / 2,
+          .more_for_peers = reserve * 5 / 16,
           .client_pace = 1us * tuning.client_pace_us,
           .most_extra_client_rest = tuning.heartbeat * 2 / 3,  // Or clients might take it for silence.
           .courier_writes = tuning.courier_writes,
@@ -64,16 +69,36 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
           .tls = std::move(tls)};
 }
 
-BrokerOptions broker_options(const Config& config, const EventLoop& loop, const gateway::Figures& stomp,
-                             Allegiance allegiance) {
+/// Newcomers may have the files that established connections are not using, and a part of the reserve in any case.
+accept::Acceptor::Options acceptor_options(const TcpNetwork& network, const gateway::Figures& stomp) {
+  static constexpr std::size_t kMostNewcomers = 32'768;
+  const std::size_t reserve = files_in_reserve(), shared = os::raise_open_file_limit() - reserve;
+  return {.room = [&network, &stomp, reserve, shared] {
+    const std::size_t in_use = network.connections() + stomp.descriptors;
+    return std::min(shared - std::min(shared, in_use) + reserve / 8, kMostNewcomers);
+  }};
+}
+
+/// Logs a broker's notices, but only some of those that anyone can cause. The broker counts them all.
+auto notice_logger() {
+  return [limiters = std::map<std::string_view, os::LogLimiter>{{"client_turned_away", {}}, {"client_expelled", {}}}](
+             std::string_view what, std::string_view detail) mutable {
+    const auto limiter = limiters.find(what);
+    if (limiter == limiters.end()) return os::log(what, detail);
+    if (const auto line = limiter->second.pass(detail, Instant::clock::now())) os::log(what, *line);
+  };
+}
+
+BrokerOptions broker_options(const Config& config, const EventLoop& loop, const accept::Figures& acceptor,
+                             const gateway::Figures& stomp, Allegiance allegiance) {
   std::random_device random;
   return {.self = config.place.member(),
           .founders = config.founders,
           .settings = config.tuning,
           .seed = std::uint64_t{random()} << 32 | random(),
-          .notice = os::log,
+          .notice = notice_logger(),
           .operator_hash = config.security ? config.security->operator_hash : "",
-          .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(stomp)),
+          .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
           .allegiance = std::move(allegiance)};
 }
 
@@ -81,11 +106,13 @@ ClientOptions as_own_client(const Config& config) {
   return {.servers = {config.place.address.text()}, .ca = config.security ? config.security->files.authority : ""};
 }
 
-gateway::Options gateway_options(const Config& config, const Tls& tls) {
+gateway::Options gateway_options(const Config& config, const Tls& tls, gateway::Options::Authenticate authenticate) {
   return {.broker = config.place.name,
           .cluster = as_own_client(config),
           .tls = tls.for_clients,
-          .most_descriptors = files_for_stomp()};
+          .authenticate = std::move(authenticate),
+          .most_descriptors = files_for_stomp(),
+          .most_bytes = config.tuning.stomp_bytes};
 }
 
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
@@ -96,18 +123,14 @@ class Shell final : public Protocol {
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                     std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
-        broker_(broker_options(config, loop_, stomp_figures_, allegiance(config, cluster)), loop_.network(), disk_,
-                directory_, Instant::clock::now()),
+        broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, allegiance(config, cluster)),
+                loop_.network(), disk_, directory_, Instant::clock::now()),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config)),
-        http_(std::move(claims.http), network.tls.for_clients,
-              [this](http::Server::Request request, http::Server::Respond respond) {
-                loop_.post([=, this] { endpoints_.answer(request, respond); });
-              }),
-        gateway_(std::move(claims.stomp), gateway_options(config, network.tls), stomp_figures_) {
-    loop_.network().listen(std::move(claims.peer), Port::peer);
-    loop_.network().listen(std::move(claims.client), Port::client);
-  }
+        http_(std::bind_front(&Shell::answer_http, this)),
+        gateway_(gateway_options(config, network.tls, std::bind_front(&Shell::authenticate, this)), stomp_figures_),
+        acceptor_(listeners(claims, network.tls), acceptor_options(loop_.network(), stomp_figures_),
+                  acceptor_figures_) {}
 
   EventLoop& loop() { return loop_; }
   /// Why the loop stopped, unless it was asked to.
@@ -125,6 +148,31 @@ class Shell final : public Protocol {
   void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }
 
  private:
+  std::vector<accept::Listener> listeners(Claims& claims, const Tls& tls) {
+    std::vector<accept::Listener> all;
+    all.push_back(loop_.network().listener(std::move(claims.peer), Port::peer));
+    all.push_back(loop_.network().listener(std::move(claims.client), Port::client));
+    all.push_back(gateway_.listener(std::move(claims.stomp)));
+    all.push_back(http_.listener(std::move(claims.http), tls.for_clients));
+    return all;
+  }
+
+  /// From the HTTP server's thread. The request is never copied, since a stranger may have made it large.
+  void answer_http(http::Server::Request request, http::Server::Respond respond) {
+    loop_.post([this, respond, shared = std::make_shared<const http::Server::Request>(std::move(request))] {
+      endpoints_.answer(shared, respond);
+    });
+  }
+
+  /// From the gateway's thread.
+  void authenticate(std::string credential, std::function<void()> on_seen, std::function<void(Error)> verdict) {
+    loop_.post([=, this] {
+      on_seen();
+      broker_.authenticate(credential,
+                           [verdict](Result<Rights> rights) { verdict(rights ? Error{} : rights.error()); });
+    });
+  }
+
   Allegiance allegiance(const Config& config, std::optional<std::uint64_t> labelled) {
     const auto label = [&config, labelled](std::uint64_t cluster) {
       if (labelled) return;
@@ -143,11 +191,13 @@ class Shell final : public Protocol {
   std::optional<Error> failure_;
   FileDisk disk_;
   etcd::EtcdDirectory directory_;
+  accept::Figures acceptor_figures_;
   gateway::Figures stomp_figures_;
   Broker broker_;
   Endpoints endpoints_;
   http::Server http_;
   gateway::Gateway gateway_;
+  accept::Acceptor acceptor_;  ///< Last, because it passes connections to the others.
 };
 
 std::atomic<EventLoop*> running_loop;

@@ -11,9 +11,23 @@ namespace {
 constexpr std::size_t kReadBytes = 256 << 10;
 /// A longer remainder is not worth copying to the shared buffer and back.
 constexpr std::size_t kShortRemainderBytes = 32 << 10;
-/// So that strangers cannot make a secure broker hold much for them.
+/// So that strangers cannot make a broker hold much for them.
 constexpr std::size_t kMostHelloBytes = 4 << 10;
-constexpr int kAcceptsPerTurn = 128;
+constexpr int kArrivalsPerTurn = 32;
+
+accept::Opening judge_first_frame(Bytes bytes) {
+  Bytes frame;
+  const wire::Split split = wire::split_frame(bytes, frame, kMostHelloBytes);
+  if (split == wire::Split::frame) return accept::Opening::complete;
+  return split == wire::Split::incomplete ? accept::Opening::incomplete : accept::Opening::garbage;
+}
+
+std::string tls_is_needed() {
+  Buffer frame;
+  wire::write(frame, wire::Ended{0, Code::unauthenticated,
+                                 "this cluster needs TLS and a credential (WEIR_CA, WEIR_CREDENTIAL)"});
+  return std::string(frame.view());
+}
 
 }  // namespace
 
@@ -31,6 +45,7 @@ Connection& TcpNetwork::add(Port port) {
   }
   const std::uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
+  ++connections_;
   slots_[slot].reset(new Connection{.id = ConnectionId{++serial_ << kSlotBits | slot}, .port = port});
   return *slots_[slot];
 }
@@ -63,44 +78,37 @@ void TcpNetwork::connect(Connection& connection, const std::optional<os::Endpoin
   attach(connection, std::move(socket));
 }
 
-void TcpNetwork::listen(os::Descriptor listener, Port port) {
-  WEIR_CHECK(poller_.add(*listener, EPOLLIN, kFirstTag + listeners_.size()));
-  listeners_.push_back({std::move(listener), port});
+accept::Listener TcpNetwork::listener(os::Descriptor socket, Port port) {
+  const bool is_for_peers = port == Port::peer;
+  return {.socket = std::move(socket),
+          .tls = is_for_peers ? options_.tls.for_peers : options_.tls.for_clients,
+          .caller = is_for_peers ? "a peer" : "a client",
+          .answer_to_plain = is_for_peers ? "" : tls_is_needed(),
+          .judge = judge_first_frame,
+          .on_arrival = [this, port](std::shared_ptr<accept::Arrival> arrival) {
+            inbox_.post([this, port, arrival = std::move(arrival)] { arrivals_[raw(port)].push_back(arrival); });
+          }};
 }
 
-void TcpNetwork::accept_from(Listener& listener, Receiver& receiver, Instant now) {
-  for (int count = 0; count < kAcceptsPerTurn; ++count) {
-    os::Descriptor socket(accept4(*listener.socket, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (!socket) {
-      if (errno == ECONNABORTED) continue;
-      // When out of descriptors or memory, leave the callers in the kernel's queue for a while.
-      counters_.accept_failures += errno != EAGAIN;
-      listener.due = errno == EAGAIN ? kNever : now + 50ms;
-      return;
-    }
-    if (connections() >= options_.most_connections + (listener.port == Port::peer ? options_.more_for_peers : 0)) {
+void TcpNetwork::take_arrivals(Port port, Receiver& receiver) {
+  auto& queue = arrivals_[raw(port)];
+  for (int count = 0; count < kArrivalsPerTurn && !queue.empty(); ++count, queue.pop_front()) {
+    if (connections() >= options_.most_connections + (port == Port::peer ? options_.more_for_peers : 0)) {
       ++counters_.turned_away;
       continue;
     }
+    accept::Arrival& arrival = *queue.front();
     ++counters_.accepted;
-    Connection& connection = add(listener.port);
-    if (const tls::Context& tls = listener.port == Port::peer ? options_.tls.for_peers : options_.tls.for_clients)
-      connection.tls = std::make_unique<tls::Stream>(tls);
-    connection.writable = true;
-    attach(connection, std::move(socket));
-    newcomers_.push_back({connection.id, now + options_.first_frame_patience});
-    receiver.on_accepted(connection.id, listener.port);
-  }
-}
-
-void TcpNetwork::drop_silent(Receiver& receiver, Instant now) {
-  for (; !newcomers_.empty(); newcomers_.pop_front()) {
-    Connection* connection = find(newcomers_.front().id);
-    if (!connection || connection->has_spoken) continue;
-    if (newcomers_.front().deadline > now) return;
-    if (connection->paused) continue;
-    ++counters_.dropped_for_silence;
-    drop(*connection, receiver);
+    counters_.bytes_read += arrival.bytes.size();
+    Connection& connection = add(port);
+    connection.tls = std::move(arrival.tls);
+    connection.input.append(arrival.bytes);
+    connection.writable = connection.unreported = true;
+    attach(connection, std::move(arrival.socket));
+    receiver.on_accepted(connection.id, port);
+    // At once, so that strangers are judged at this pace and never queue in front of established clients.
+    if (!connection.closed) read(connection, receiver);
+    if (!connection.closed) queue_to_read(connection);
   }
 }
 
@@ -117,27 +125,16 @@ void TcpNetwork::drop(Connection& connection, Receiver& receiver) {
   receiver.on_closed(connection.id);
 }
 
-void TcpNetwork::on_tls_failure(Connection& connection) {
+void TcpNetwork::on_tls_failure(const Connection& connection) {
   ++counters_.tls_failures;
-  // Anyone can cause these, and so must not be able to fill the log with them.
-  if (const Instant now = Instant::clock::now(); now >= next_tls_complaint_) {
-    next_tls_complaint_ = now + 1s;
-    os::log("tls_failed",
-            (connection.port == Port::peer ? "with a peer: " : "with a client: ") + connection.tls->failure());
-  }
-  if (connection.port != Port::client || !connection.tls->peer_is_plain()) return;
-  wire::write(
-      connection.tls->outgoing(),
-      wire::Ended{0, Code::unauthenticated, "this cluster needs TLS and a credential (WEIR_CA, WEIR_CREDENTIAL)"});
+  const std::string with = connection.port == Port::peer ? "with a peer: " : "with a client: ";
+  if (const auto line = tls_complaints_.pass(with + connection.tls->failure(), Instant::clock::now()))
+    os::log("tls_failed", *line);
 }
 
 // ---- Input ----
 
 void TcpNetwork::note(const epoll_event& event) {
-  if (event.data.u64 - kFirstTag < listeners_.size()) {
-    listeners_[event.data.u64 - kFirstTag].due = Instant();
-    return;
-  }
   Connection* connection = find(ConnectionId{event.data.u64});
   if (!connection) return;
   if (event.events & (EPOLLERR | EPOLLHUP)) connection->broken = true;
@@ -153,13 +150,12 @@ void TcpNetwork::note(const epoll_event& event) {
 }
 
 Instant TcpNetwork::due(Instant clients_turn) const {
-  if (!to_read_[raw(Port::peer)].empty()) return Instant();
-  Instant due = newcomers_.empty() ? kNever : newcomers_.front().deadline;
-  if (!to_read_[raw(Port::client)].empty()) due = std::min(due, clients_turn);
-  due = std::min(due, next_collection_);
+  const auto has_input = [this](Port port) { return !to_read_[raw(port)].empty() || !arrivals_[raw(port)].empty(); };
+  if (has_input(Port::peer)) return Instant();
+  Instant due = next_collection_;
+  if (has_input(Port::client)) due = std::min(due, clients_turn);
   if (couriers_[raw(Port::client)].has_parcels() || !to_write_[raw(Port::client)].empty())
     due = std::min(due, next_client_writes_);
-  for (const Listener& listener : listeners_) due = std::min(due, listener.due);
   return due;
 }
 
@@ -187,15 +183,13 @@ void TcpNetwork::queue_to_read(Connection& connection) {
   }
 }
 
-void TcpNetwork::report_input(Receiver& receiver, Instant now, bool from_clients) {
+void TcpNetwork::report_input(Receiver& receiver, bool from_clients) {
   expedited_sockets_.clear();
-  for (Listener& listener : listeners_) {
-    if (listener.due <= now) accept_from(listener, receiver, now);
-  }
+  take_arrivals(Port::peer, receiver);
   read_queued(Port::peer, receiver, kNever);
   if (!from_clients) return;
+  take_arrivals(Port::client, receiver);
   read_queued(Port::client, receiver, Instant::clock::now() + options_.client_read_budget);
-  drop_silent(receiver, now);
 }
 
 void TcpNetwork::read_queued(Port port, Receiver& receiver, Instant stop) {
@@ -244,12 +238,9 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
 bool TcpNetwork::report_frames(Connection& connection, Buffer& bytes, Receiver& receiver) {
   const std::size_t limit = connection.port == Port::peer ? wire::kMaxPeerFrameBytes : wire::kMaxClientFrameBytes;
   Bytes rest = bytes.view(), frame;
-  const bool is_stranger = !connection.has_spoken && connection.tls && rest.size() >= wire::kLengthBytes;
-  if (is_stranger && load<std::uint32_t>(rest.data()) > kMostHelloBytes) return false;
   auto split = wire::Split::incomplete;
   while (!is_held_back(connection) && !connection.closed &&
          (split = wire::split_frame(rest, frame, limit)) == wire::Split::frame) {
-    connection.has_spoken = true;
     receiver.on_frame(connection.id, frame);
   }
   bytes.consume(bytes.size() - rest.size());

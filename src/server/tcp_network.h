@@ -1,15 +1,18 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 
+#include "accept/acceptor.h"
+#include "os/inbox.h"
+#include "os/log_limiter.h"
 #include "os/resolver.h"
 #include "ports/network.h"
 #include "server/buffer_pool.h"
 #include "server/client_pace.h"
 #include "server/connection.h"
 #include "server/courier.h"
-#include "server/inbox.h"
 #include "server/poller.h"
 #include "server/security.h"
 
@@ -31,7 +34,6 @@ class TcpNetwork final : public Network {
     std::optional<os::Endpoint> source;  ///< Where outgoing connections come from.
     /// Clients are turned away beyond this, and peers a little later, so that the disk and etcd still get descriptors.
     std::size_t most_connections = 1000, more_for_peers = 0;
-    Duration first_frame_patience = 10s;
     /// Once a turn has spent this long on clients' input, the rest of them go first in the next.
     Duration client_read_budget = 2ms;
     Duration client_pace = 12ms;  ///< Least time between writes to clients, when there are many to write to.
@@ -43,20 +45,20 @@ class TcpNetwork final : public Network {
 
   struct Counters {
     std::uint64_t reads = 0, writes = 0, bytes_read = 0, bytes_written = 0;
-    std::uint64_t accepted = 0, turned_away = 0, accept_failures = 0, dropped_for_garbage = 0, dropped_for_silence = 0;
-    std::uint64_t tls_failures = 0;
+    std::uint64_t accepted = 0, turned_away = 0, dropped_for_garbage = 0, tls_failures = 0;
   };
 
   /// Poller tags below this are free for others.
   static constexpr std::uint64_t kFirstTag = 1;
 
-  TcpNetwork(Poller& poller, Inbox& inbox, Options options) : poller_(poller), inbox_(inbox), options_(options) {}
+  TcpNetwork(Poller& poller, os::Inbox& inbox, Options options) : poller_(poller), inbox_(inbox), options_(options) {}
 
-  void listen(os::Descriptor listener, Port port);
+  /// For an Acceptor, which passes each connection to this network once its first frame has come.
+  accept::Listener listener(os::Descriptor socket, Port port);
 
   // A turn calls these three in this order.
   void note(const epoll_event& event);
-  void report_input(Receiver& receiver, Instant now, bool from_clients = true);
+  void report_input(Receiver& receiver, bool from_clients = true);
   /// Clients may be left for a later turn.
   void send_output(Instant now);
 
@@ -67,7 +69,8 @@ class TcpNetwork final : public Network {
   const std::vector<int>& expedited_sockets() const { return expedited_sockets_; }
 
   const Counters& counters() const { return counters_; }
-  std::size_t connections() const { return slots_.size() - free_slots_.size(); }
+  /// From any thread.
+  std::size_t connections() const { return connections_; }
 
   ConnectionId dial(std::string_view address) override;
   Buffer& output(ConnectionId connection) override;
@@ -79,16 +82,6 @@ class TcpNetwork final : public Network {
   void close(ConnectionId connection) override;
 
  private:
-  struct Listener {
-    os::Descriptor socket;
-    Port port;
-    Instant due = kNever;
-  };
-  struct Newcomer {
-    ConnectionId id;
-    Instant deadline;
-  };
-
   /// A connection's id is a serial number above its place in `slots_`.
   static constexpr int kSlotBits = 24;
   static std::size_t slot_of(ConnectionId id) { return raw(id) & ((1 << kSlotBits) - 1); }
@@ -98,8 +91,7 @@ class TcpNetwork final : public Network {
   Connection& add(Port port);
   void attach(Connection& connection, os::Descriptor socket);
   void connect(Connection& connection, const std::optional<os::Endpoint>& target);
-  void accept_from(Listener& listener, Receiver& receiver, Instant now);
-  void drop_silent(Receiver& receiver, Instant now);
+  void take_arrivals(Port port, Receiver& receiver);
 
   bool is_held_back(const Connection& connection) const;
   void queue_to_read(Connection& connection);
@@ -107,7 +99,7 @@ class TcpNetwork final : public Network {
   void read(Connection& connection, Receiver& receiver);
   bool report_frames(Connection& connection, Buffer& bytes, Receiver& receiver);
   void drop(Connection& connection, Receiver& receiver);
-  void on_tls_failure(Connection& connection);
+  void on_tls_failure(const Connection& connection);
 
   // tcp_network_output.cpp
   void queue_to_write(Connection& connection);
@@ -119,26 +111,26 @@ class TcpNetwork final : public Network {
   bool collect_from_courier(Port port, Instant now);
 
   Poller& poller_;
-  Inbox& inbox_;
+  os::Inbox& inbox_;
   const Options options_;
   os::Resolver resolver_;
-  std::vector<Listener> listeners_;
+  std::array<std::deque<std::shared_ptr<accept::Arrival>>, 2> arrivals_;  ///< By port.
 
   /// An id is a serial number above the index of its slot, so finding a connection takes no hashing.
   std::vector<std::unique_ptr<Connection>> slots_;
   std::vector<std::uint32_t> free_slots_;
   std::uint64_t serial_ = 0;
+  std::atomic<std::size_t> connections_ = 0;
 
   std::array<std::deque<ConnectionId>, 2> to_read_;   ///< By port.
   std::array<std::vector<Connection*>, 2> to_write_;  ///< By port.
-  std::deque<Newcomer> newcomers_;
   std::vector<int> expedited_sockets_;
   Buffer shared_input_, discarded_;
   BufferPool pool_;
   ClientPace client_pace_{options_.client_pace, options_.most_extra_client_rest};
   Instant next_client_writes_, next_collection_ = kNever;
   Counters counters_;
-  Instant next_tls_complaint_;
+  os::LogLimiter tls_complaints_;
   std::array<Courier, 2> couriers_;  ///< By port. Last, so that they are back before any socket closes.
 };
 

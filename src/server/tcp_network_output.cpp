@@ -115,6 +115,7 @@ void TcpNetwork::write(Connection& connection) {
   if (connection.closed) {
     free_slots_.push_back(slot_of(connection.id));
     slots_[free_slots_.back()].reset();
+    --connections_;
   } else if (connection.broken || was_held_back) {
     queue_to_read(connection);
   }

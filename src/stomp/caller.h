@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "client/core.h"
+#include "firm/loan.h"
 #include "stomp/frame.h"
 #include "stomp/line.h"
 
@@ -16,6 +17,9 @@ class Native {
   virtual void wake() = 0;
   /// Wakes it too.
   virtual client::Core& core() = 0;
+  /// The memory that its connections' buffers take, and how much of a frame from the cluster has arrived.
+  virtual std::size_t buffered_bytes() const { return 0; }
+  virtual std::size_t incomplete_bytes() const { return 0; }
 };
 
 /// What is counted for operators.
@@ -26,10 +30,19 @@ class Host {
  public:
   virtual ~Host() = default;
 
-  /// Fills in where the cluster is. Null if there is no room for another client.
-  virtual std::unique_ptr<Native> dial(ClientOptions options) = 0;
+  /// Finds out which firm is calling, before anything is spent on it. The verdict may come at once, or between turns.
+  virtual void authenticate(const std::string& /*credential*/, std::function<void(const Error&)> verdict) {
+    verdict({});
+  }
+  /// Fills in where the cluster is. Fails if there is no room for another client.
+  virtual Result<std::unique_ptr<Native>> dial(ClientOptions options) = 0;
   /// Asks for Conversation::advance() to be called soon.
   virtual void wake() = 0;
+
+  /// Says why not, if the connection may not keep so many bytes more for its subscriptions.
+  virtual Error check_room_to_keep(std::size_t /*bytes*/) { return {}; }
+  /// While the firm's buffers are full, its connections finish what they have begun, and take in little else.
+  virtual bool are_buffers_full() const { return false; }
 
   virtual void count(Happening) {}
 
@@ -41,14 +54,23 @@ class Host {
 /// A frame's `receipt` header.
 using Receipt = std::optional<std::string>;
 
+Frame error_frame(const Error& error, Version version, const Receipt& receipt = {});
+
+/// A receipt that waits for the cluster's answer.
+struct OwedReceipt {
+  Receipt receipt;
+  Loan loan;
+};
+
 /// The STOMP client, as the parts of a conversation see it.
 class Caller {
  public:
   explicit Caller(Host& host) : host(host) {}
 
-  std::unique_ptr<Native> dial(std::function<void(Checkpoint)> on_checkpoint = {});
+  Result<std::unique_ptr<Native>> dial(std::function<void(Checkpoint)> on_checkpoint = {});
 
   void send(Bytes frame);
+  OwedReceipt owe(Receipt receipt);
   /// A RECEIPT if the code is `ok` and one was asked for. Any other code fails the conversation.
   void answer(const Receipt& receipt, Code code = Code::ok, Bytes message = {});
   /// The conversation winds up, and its last frame is the ERROR for the first failure.
@@ -59,6 +81,8 @@ class Caller {
   Line line;
   Version version = Version::v1_0;
   std::string client_id, credential;
+  /// Totals of loans: for subscriptions, and for receipts that are owed.
+  std::uint64_t kept_bytes = 0, receipt_bytes = 0;
 
  private:
   std::optional<Frame> failure_;

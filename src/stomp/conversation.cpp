@@ -39,6 +39,8 @@ Instant Conversation::advance(Instant now) {
   if (stage_ == Stage::over) return kNever;
   subscriptions_.advance(now);  // A frame may be waiting for a feed to go.
   read_frames();
+  has_room_for_large_frame_ |=
+      !waiting_ && partial_frame_bytes() > kSmallFrameBytes && !caller_.host.are_buffers_full();
   const Instant due = keep_time();
   if (stage_ < Stage::parting && (caller_.failure() || (line().has_hung_up() && !waiting_))) part({});
   const Instant feeds_due = subscriptions_.advance(now);
@@ -47,12 +49,37 @@ Instant Conversation::advance(Instant now) {
   return stage_ == Stage::over ? kNever : std::min({due, feeds_due, deadline_});
 }
 
+bool Conversation::wants_input() const {
+  const bool has_room =
+      has_room_for_large_frame_ || partial_frame_bytes() <= kSmallFrameBytes || stage_ >= Stage::parting;
+  return !waiting_ && has_room && !caller_.line.has_hung_up() && caller_.line.backlog() <= kMostBacklog;
+}
+
+std::size_t Conversation::buffered_bytes() const {
+  std::size_t bytes = caller_.line.buffered_bytes() + caller_.receipt_bytes + subscriptions_.buffered_bytes();
+  bytes += decoder_.partial_bytes() + (waiting_ ? waiting_->bytes() : 0);
+  if (has_room_for_large_frame_) bytes += kLargeFrameBytes - std::min(kLargeFrameBytes, partial_frame_bytes());
+  if (native_) bytes += native_->buffered_bytes();
+  if (publisher_) bytes += publisher_->outbox().bytes();
+  return bytes;
+}
+
+void Conversation::shed(const Error& why) {
+  refuse(why);
+  line().shed();
+  waiting_.reset();
+  decoder_ = Decoder(caller_.version, kFrameLimits);
+  has_room_for_large_frame_ = false;
+  subscriptions_.advance(now_);  // After a failure the feeds throw away what they had queued.
+}
+
 void Conversation::read_frames() {
   while (stage_ < Stage::parting && !caller_.failure()) {
     if (!waiting_) {
       auto next = decoder_.next(line().input());
       if (!next) return caller_.fail(next.error(), receipt_of(decoder_.partial()));
       if (!(waiting_ = std::move(*next))) return;
+      has_room_for_large_frame_ = false;
     }
     const Receipt receipt = receipt_of(*waiting_);
     const Result<Step> step = handle(*waiting_, receipt);
@@ -88,13 +115,22 @@ Result<Step> Conversation::connect(const Frame& frame) {
   const auto pulse = Pulse::agree(frame.find("heart-beat").value_or("0,0"), now_);
   if (!pulse) return Error{Code::protocol_error, "heart-beat must be two numbers of milliseconds, such as 1000,1000"};
   if (is_admitted_) return welcome(*version, *pulse), Step::done;
-  if (stage_ == Stage::admitting) return Step::wait;
+  if (stage_ == Stage::greeting) {
+    stage_ = Stage::admitting;
+    caller_.credential = frame.find("passcode").value_or("");
+    caller_.client_id = frame.find("client-id").value_or("");
+    caller_.host.authenticate(caller_.credential, [this](const Error& error) {
+      is_authenticated_ = error.code == Code::ok;
+      if (!is_authenticated_) caller_.fail(error);
+      caller_.host.wake();
+    });
+  }
+  if (!is_authenticated_ || native_) return Step::wait;
 
-  caller_.credential = frame.find("passcode").value_or("");
-  caller_.client_id = frame.find("client-id").value_or("");
-  if (!(native_ = caller_.dial())) return Error{Code::unavailable, "this broker has no room for more STOMP clients"};
-  stage_ = Stage::admitting;
-  // A broker replies to no question, even to refuse it, until it has accepted the credential.
+  auto native = caller_.dial();
+  if (!native) return native.error();
+  native_ = std::move(*native);
+  // A broker replies to no question, even to refuse it, until it is ready and has room for the firm.
   native_->core().ask("{}", kConnectPatience, [this](Result<std::string> reply) {
     is_admitted_ = static_cast<bool>(reply);
     reply ? caller_.host.wake() : caller_.fail(reply.error());
@@ -121,10 +157,12 @@ Result<Step> Conversation::send(const Frame& frame, const Receipt& receipt) {
   if (subscriptions_.are_changing()) return Step::wait;
   if (!publisher_) open_publisher();
   if (publisher_->room() != Queued::yes) return Step::wait;
+  if (caller_.host.are_buffers_full() && !unanswered_.empty()) return Step::wait;
   make_event(frame, event_);
   native_->wake();
   publisher_->publish(event_.bytes());
-  unanswered_.push_back(receipt);
+  if (event_.bytes().size() > kSpareBytes) std::exchange(event_, Event());  // Assigning would keep the memory.
+  unanswered_.push_back(caller_.owe(receipt));
   caller_.host.count(Happening::event_taken);
   return Step::done;
 }
@@ -132,7 +170,7 @@ Result<Step> Conversation::send(const Frame& frame, const Receipt& receipt) {
 void Conversation::open_publisher() {
   const bool is_borrowed = caller_.client_id.empty();
   const auto on_answer = [this](const PublishAnswer& answer) {
-    caller_.answer(unanswered_.front(), answer.code, answer.message);
+    caller_.answer(unanswered_.front().receipt, answer.code, answer.message);
     unanswered_.pop_front();
   };
   const auto on_ended = [this, is_borrowed](const Ending& ending) {

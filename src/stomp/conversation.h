@@ -21,8 +21,15 @@ class Conversation {
   /// Returns when it is next due. Never call it from a native client's callback.
   Instant advance(Instant now);
 
-  /// False while a frame waits for the cluster, which is how a fast publisher is held back.
-  bool wants_input() const { return !waiting_ && !caller_.line.has_hung_up(); }
+  /// Ends it as refuse() does, and frees at once what it was holding for the client.
+  void shed(const Error& why);
+
+  /// False while a frame waits for the cluster or for memory, which is how a fast publisher is held back.
+  bool wants_input() const;
+  /// The memory that its subscriptions take.
+  std::size_t kept_bytes() const { return caller_.kept_bytes; }
+  /// The memory that will be free again once the client has caught up and the cluster has answered.
+  std::size_t buffered_bytes() const;
   /// Nothing remains but to send the output.
   bool is_over() const { return stage_ == Stage::over; }
 
@@ -30,6 +37,7 @@ class Conversation {
   enum class Stage : std::uint8_t { greeting, admitting, talking, parting, over };
 
   void read_frames();
+  std::size_t partial_frame_bytes() const { return decoder_.partial_bytes() + caller_.line.input().size(); }
   Result<Step> handle(const Frame& frame, const Receipt& receipt);
   Result<Step> connect(const Frame& frame);
   void welcome(Version version, const Pulse& pulse);
@@ -41,7 +49,8 @@ class Conversation {
 
   Caller caller_;
   Stage stage_ = Stage::greeting;
-  bool is_admitted_ = false;
+  bool is_authenticated_ = false, is_admitted_ = false;
+  bool has_room_for_large_frame_ = false;  ///< For the one that is arriving.
   Instant now_, deadline_;
   Decoder decoder_{Version::v1_0, kStrangerLimits};
   std::optional<Frame> waiting_;
@@ -52,7 +61,7 @@ class Conversation {
   Subscriptions subscriptions_{caller_};
   std::unique_ptr<Native> native_;  ///< Checks the credential, and publishes.
   client::PublisherChannel* publisher_ = nullptr;
-  std::deque<Receipt> unanswered_;
+  std::deque<OwedReceipt> unanswered_;
   Event event_;
 };
 

@@ -53,6 +53,12 @@ std::optional<Bytes> Frame::find(Bytes name) const {
   return found == headers.end() ? std::nullopt : std::optional<Bytes>(found->value);
 }
 
+std::size_t Frame::bytes() const {
+  std::size_t sum = command.size() + body.size();
+  for (const Header& header : headers) sum += sizeof header + header.name.size() + header.value.size();
+  return sum;
+}
+
 Result<std::optional<Frame>> Decoder::next(Buffer& input) {
   const std::optional<Frame> not_yet;
   if (Error error = read_head(input); error.code != Code::ok) return error;

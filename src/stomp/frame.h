@@ -23,6 +23,8 @@ struct Frame {
   std::string body;
 
   std::optional<Bytes> find(Bytes name) const;
+  /// Roughly the memory that it takes.
+  std::size_t bytes() const;
   bool operator==(const Frame&) const = default;
 };
 
@@ -41,6 +43,8 @@ class Decoder {
 
   /// As much as has been read of the frame in progress.
   const Frame& partial() const { return frame_; }
+  /// How much of the input has gone into that.
+  std::size_t partial_bytes() const { return head_bytes_; }
 
  private:
   Error read_head(Buffer& input);

@@ -1,6 +1,7 @@
 #pragma once
 
 // All that one connection can make the gateway hold or wait for. docs/stomp.md lists these for users.
+// The gateway also adds up what each firm's connections hold (gateway/firms.h).
 
 #include "base/time.h"
 #include "filter/filter.h"
@@ -19,11 +20,19 @@ inline constexpr std::size_t kMostSubscriptions = 65'536, kMostDurables = 64;
 // Beyond these the connection is not read until the cluster has answered.
 inline constexpr std::size_t kMostUnanswered = 16'384, kMostUnansweredBytes = 4 << 20;
 
-// Beyond these the cluster is not read until the client has caught up. The brokers keep what it is owed.
-inline constexpr std::size_t kPauseAtBacklog = 1 << 20, kPauseAtUnacknowledged = 10'000;
+// Beyond these no more MESSAGE frames are made, and the cluster is not read, until the client has caught up. The
+// brokers keep what it is owed.
+inline constexpr std::size_t kPauseAtBacklog = 64 << 10, kPauseAtUnacknowledged = 10'000;
 
-/// Pausing comes too late if one read from the cluster is copied for very many subscriptions. The connection ends.
-inline constexpr std::size_t kMostBacklog = 64 << 20;
+/// Messages alone never come to this, but receipts can. Beyond it the connection is not read.
+inline constexpr std::size_t kMostBacklog = 8 << 20;
+
+/// A frame that has grown beyond this is counted as if it had the greatest size, so that it can always be finished.
+inline constexpr std::size_t kSmallFrameBytes = 64 << 10;
+inline constexpr std::size_t kLargeFrameBytes = kFrameLimits.head_bytes + kFrameLimits.body_bytes;
+
+/// An empty buffer keeps no more memory than this once its connection is idle.
+inline constexpr std::size_t kSpareBytes = 16 << 10;
 
 inline constexpr Duration kConnectPatience = 10s, kFarewellPatience = 20s;
 inline constexpr std::chrono::milliseconds kShortestBeat = 100ms, kLongestBeat = 24h;

@@ -38,7 +38,7 @@ void Line::upgrade() {
 
 void Line::unframe() {
   const websocket::Unframer::Outcome outcome = unframer_.read(framed_, input_);
-  if (outcome.ping && backlog() < kPauseAtBacklog)
+  if (outcome.ping && backlog() < kMostBacklog)
     write([&] { websocket::write(output_, websocket::Opcode::pong, *outcome.ping); });
   if (!outcome.end) return;
   status_ = *outcome.end;
@@ -49,6 +49,17 @@ void Line::unframe() {
 void Line::on_deaf() {
   is_closed_ = true;
   output_.release();
+}
+
+void Line::shed() {
+  framed_.release();
+  input_.release();
+  if (backlog() > 2 * kPauseAtBacklog) on_deaf();
+}
+
+void Line::trim() {
+  for (Buffer* buffer : {&framed_, &input_, &output_})
+    if (buffer->empty() && buffer->capacity() > kSpareBytes) buffer->release();
 }
 
 void Line::send(Bytes frame) {

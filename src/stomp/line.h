@@ -23,9 +23,16 @@ class Line {
   // ---- Toward the conversation ----
 
   Buffer& input() { return input_; }
+  const Buffer& input() const { return input_; }
   /// A whole frame or a heart-beat. Once the line is closed it is thrown away.
   void send(Bytes frame);
   void close();
+
+  /// Throws away the input, and the output too if there is more than a client that reads would have left.
+  void shed();
+  /// Gives back the memory of buffers that are empty.
+  void trim();
+  std::size_t buffered_bytes() const { return framed_.bytes_held() + input_.bytes_held() + output_.bytes_held(); }
 
   bool has_hung_up() const { return has_hung_up_; }
   bool is_closed() const { return is_closed_; }

@@ -31,6 +31,8 @@ class Progress {
   AckMode mode() const { return mode_; }
   /// Messages from the oldest unacknowledged one on.
   std::size_t outstanding() const { return window_.size(); }
+  /// Roughly the memory that they take.
+  std::size_t bytes() const { return window_.size() * (96 + (window_.empty() ? 0 : window_.back().size())); }
   /// Whether something delivered will never be confirmed, unless the client acknowledges it.
   bool is_incomplete() const { return has_dropped_ || !window_.empty(); }
   bool is_holding_back() const { return !marks_.empty(); }

@@ -40,6 +40,7 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   if (!id) return refusal("SUBSCRIBE needs an id header");
   for (const Bytes option : {"activemq.noLocal", "activemq.exclusive", "activemq.retroactive", "browser"})
     if (frame.find(option) == "true") return refusal(fmt::format("{} is not supported", option));
+  if (caller_.host.are_buffers_full() && are_changing()) return Step::wait;
   if (const auto found = live_.find(*id); found != live_.end()) return replace(found->second, frame, receipt);
   if (live_.size() == kMostSubscriptions)
     return Error{Code::quota_exceeded, fmt::format("a connection may have {} subscriptions", kMostSubscriptions)};
@@ -56,12 +57,13 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   const Bytes destination = frame.find(kDestination).value_or("");
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
+  const Subscription subscription{std::string(*id), std::string(destination), *ack};
+  if (Error error = caller_.host.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
   if (!feed) {
     const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack);
     if (!opened) return opened.error();
     feed = *opened;
   }
-  const Subscription subscription{std::string(*id), std::string(destination), *ack};
   live_.emplace(*id, Place{feed, feed->subscribe(subscription, *filter, receipt)});
   return Step::done;
 }
@@ -78,6 +80,10 @@ Result<Step> Subscriptions::replace(Place place, const Frame& frame, const Recei
   const Bytes destination = frame.find(kDestination).value_or(current.destination);
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
+  if (destination.size() > current.destination.size()) {
+    const Error error = caller_.host.check_room_to_keep(destination.size() - current.destination.size());
+    if (error.code != Code::ok) return error;
+  }
   place.feed->replace(place.number, std::string(destination), *filter, receipt);
   return Step::done;
 }
@@ -132,12 +138,21 @@ void Subscriptions::leave_all(bool is_listening) {
 
 Instant Subscriptions::advance(Instant now) {
   Instant due = kNever;
+  const std::uint64_t written = caller_.line.written();
   feeds_.remove_if([&](const auto& feed) {
     const Instant wanted = feed->advance(now);
     feed->is_over() ? forget(*feed) : void(due = std::min(due, wanted));
     return feed->is_over();
   });
+  // The feeds share the room in the connection's output, so they take turns to go first.
+  if (caller_.line.written() != written && !feeds_.empty()) feeds_.splice(feeds_.end(), feeds_, feeds_.begin());
   return due;
+}
+
+std::size_t Subscriptions::buffered_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& feed : feeds_) bytes += feed->buffered_bytes();
+  return bytes;
 }
 
 bool Subscriptions::are_changing() const { return std::ranges::any_of(feeds_, &Feed::is_changing); }
@@ -153,8 +168,8 @@ Result<Feed*> Subscriptions::open(const std::string& name, AckMode ack) {
   if (!name.empty() && feeds_.size() - (find("") != nullptr) >= kMostDurables)
     return Error{Code::quota_exceeded, fmt::format("a connection may have {} durable subscriptions", kMostDurables)};
   auto feed = Feed::open(caller_, name, ack);
-  if (!feed) return Error{Code::unavailable, "this broker has no room for more STOMP subscribers"};
-  return feeds_.emplace_back(std::move(feed)).get();
+  if (!feed) return feed.error();
+  return feeds_.emplace_back(std::move(*feed)).get();
 }
 
 Feed* Subscriptions::find(const std::string& name) const {

@@ -23,6 +23,7 @@ class Subscriptions {
   /// Returns when it is next due.
   Instant advance(Instant now);
 
+  std::size_t buffered_bytes() const;
   bool are_changing() const;
   bool are_over() const { return feeds_.empty(); }
 

@@ -32,6 +32,7 @@ class Stream {
   bool seal_apart(Buffer& plain, Buffer& sealed);
   /// What is ready for the other side. open() may add to it too.
   Buffer& outgoing() { return outgoing_; }
+  const Buffer& outgoing() const { return outgoing_; }
 
   // ---- On a non-blocking socket ----
 
@@ -42,6 +43,9 @@ class Stream {
 
   /// Whether send() would have anything to do.
   bool has_to_send(const Buffer& plain) const { return !outgoing_.empty() || (established_ && !plain.empty()); }
+  bool is_established() const { return established_; }
+  /// Hands OpenSSL's state to one who will do its own I/O, and must free it. The stream is of no more use.
+  ssl_st* release() { return std::exchange(ssl_, nullptr); }
   /// Why the stream is over. Empty if it is not, or if the other side just said goodbye.
   const std::string& failure() const { return failure_; }
   /// The other side's certificate is not from our authority, or not for the host that we meant.

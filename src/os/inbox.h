@@ -9,9 +9,9 @@
 #include "base/check.h"
 #include "os/descriptor.h"
 
-namespace weir::server {
+namespace weir::os {
 
-/// How other threads get work done on the event loop's.
+/// How other threads get work done on the thread of an event loop.
 class Inbox {
  public:
   using Task = std::function<void()>;
@@ -47,9 +47,9 @@ class Inbox {
   }
 
  private:
-  os::Descriptor bell_;
+  Descriptor bell_;
   std::mutex mutex_;
   std::vector<Task> tasks_, running_;
 };
 
-}  // namespace weir::server
+}  // namespace weir::os

@@ -1,0 +1,1 @@
+weir_library(accept USES weir_os weir_tls)

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <unordered_map>
+
+#include "base/time.h"
+#include "client/reactor.h"
+
+namespace weir::gateway {
+
+/// One firm's share of the gateway's thread. Time is dealt in rounds, and a firm gets the same slice of each however
+/// many connections it has. When that is spent, its connections and their native clients wait in line for a later
+/// round, and whatever it overspent is taken from those. A round lasts only while someone has work, so a firm that is
+/// alone loses nothing. This is deficit round robin. It has no clock: its owner says how long each turn took.
+class TimeShare {
+ public:
+  using Actor = client::Reactor::Actor;
+  static constexpr Duration kSlice = 1ms;
+
+  /// Whether the actor may take a turn now. If not it is in line, and a later round wakes it.
+  bool may_run(Actor& actor) {
+    const auto place = places_.find(&actor);
+    const bool is_in_line = place != places_.end();
+    if (spent_ < kSlice && (is_in_line ? place->second->is_called : line_.empty())) {
+      forget(actor);
+      return true;
+    }
+    if (!is_in_line) places_.emplace(&actor, line_.insert(line_.end(), {&actor}));
+    return false;
+  }
+
+  void spend(Duration time) { spent_ += time; }
+
+  /// Wakes those at the head of the line, unless the firm is still in debt.
+  void begin_round(const std::function<void(Actor&)>& wake) {
+    spent_ -= std::min(spent_, kSlice);
+    std::size_t called = 0;
+    for (auto next = line_.begin(); spent_ < kSlice && next != line_.end() && called < kMostCalled; ++next, ++called) {
+      next->is_called = true;
+      wake(*next->actor);
+    }
+  }
+
+  /// Must come before the actor is destroyed.
+  void forget(Actor& actor) {
+    if (const auto place = places_.extract(&actor)) line_.erase(place.mapped());
+  }
+
+  bool has_line() const { return !line_.empty(); }
+
+ private:
+  /// More than a slice has time for.
+  static constexpr std::size_t kMostCalled = 128;
+
+  struct Waiter {
+    Actor* actor;
+    bool is_called = false;
+  };
+
+  Duration spent_{};
+  std::list<Waiter> line_;
+  std::unordered_map<Actor*, std::list<Waiter>::iterator> places_;
+};
+
+}  // namespace weir::gateway
