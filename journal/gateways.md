@@ -24,6 +24,8 @@ socket, which would have kept the conversation from being fuzzed as plain bytes.
 
 ## Headers that read as numbers
 
+This choice gave wrong answers, and has been [replaced](stomp.md#headers).
+
 Three things are wanted at once: `price > 100` takes `price:101.50`; the subscriber gets `101.50` and not `101.5`; and
 `account = '007'` and `order = '42'` work as they do where headers are strings.
 

@@ -1,0 +1,57 @@
+# Floods from strangers
+
+An independent check held a broker's clients for 5 to 10 s by replaying one ClientHello (`handshake-flood`). Handshakes were done
+by the event loop, in the same queue as clients' frames. It also closed `/healthz` with 128 idle sockets and the client port with
+15,000. Each of the three threads that accepted connections had its own limit, and each turned away the newest. All figures here are
+from a shared machine of 32 cores with a load average of 170 to 220.
+
+## Where handshakes are done
+
+Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| A budget for handshakes in each turn | A small one slows a mass reconnect, and a large one delays events. One handshake cannot be split. It is needed three times over |
+| A limit on the rate from each address | Thousands of honest clients may share an address, and the attack used 200 |
+| **One thread that accepts for all ports, and passes on connections that have spoken** | The loops lose their code for accepting, and there is one rule for who waits and who goes |
+
+## Who waits and who goes
+
+- Closing the oldest is not enough: in a flood the oldest is the honest caller on a long path. So it is the oldest of the source that
+  has the most. Sources nest (port, network, host), since counting by host alone gives an attacker with a /24 254 shares, and counting
+  by network alone gives nothing to its neighbour.
+- A crowd of honest callers looks just like a flood. If each new handshake evicted the oldest, none might finish. So a young
+  handshake gives way only to a source that has fewer, and others wait without any TLS state, in whatever descriptors are free.
+- Within a source the newest is served first. A native client gives up after 500 ms, so a long line served in order would do
+  every handshake for a caller who has gone.
+- A mistake: the deadline of 10 s at first ran from `accept`, as it had before. With 4,000 callers at once on this slow machine,
+  1,400 to 2,000 were dropped while they waited for us. The old code dropped them too. Time spent waiting for a first turn is no
+  longer counted.
+
+## What else a stranger could do
+
+`/readyz` made a whole report on the event loop for each request, and a request's body of up to 1 MiB was copied there. A wrong STOMP
+passcode made the gateway do a TLS handshake of its own, to ask the broker. Sixteen wrong credentials at once kept out any that was
+new, and each wrote a line to the log. [The security page](../docs/security.md#before-a-caller-has-authenticated) has what holds now.
+
+## Measured
+
+`handshake-flood` held deliveries for at most 0.06 s and changes for 0.06 s, at 400 handshakes a second.
+
+Then three processes flooded one port after another from 200 addresses, 6 s each, keeping up to 27,000 connections open. Meanwhile new
+callers tried the client, STOMP and HTTP ports, and others paused for 2 s after their handshake, as if on a long path. All got in.
+
+| Flood | Longest delivery | A new caller from elsewhere | From a flooding address, to the same port |
+|---|---|---|---|
+| ClientHellos at the client port | 0.03 s | 0.05 to 0.07 s | 0.08 s |
+| At the STOMP port | 0.06 s | 0.08 to 0.10 s | 0.36 s |
+| At the HTTP port | 0.02 s | 0.08 to 0.35 s | 4.1 s |
+| At the peer port | 0.03 s | 0.13 to 0.33 s | Not tried |
+| Idle sockets at the client port | 0.13 s | 0.06 to 0.09 s | 0.09 s |
+| `/readyz`, pipelined on 8 connections | 0.16 s | 0.06 to 0.08 s | 0.07 s |
+
+| Honest callers at once, old and new side by side | Before | After |
+|---|---|---|
+| 1,000 native, six runs | 4.8 to 6.7 s | 4.1 to 5.7 s |
+| 400 STOMP, four runs | 3.5 to 4.0 s | 3.7 to 4.2 s |
+| 2,400 native, four runs | Over by 10.5 s, and in one pair of runs some were dropped | All got in, in 11.1 to 15.6 s |
