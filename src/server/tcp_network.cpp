@@ -13,7 +13,6 @@ constexpr std::size_t kReadBytes = 256 << 10;
 constexpr std::size_t kShortRemainderBytes = 32 << 10;
 /// So that strangers cannot make a broker hold much for them.
 constexpr std::size_t kMostHelloBytes = 4 << 10;
-constexpr int kArrivalsPerTurn = 32;
 
 accept::Opening judge_first_frame(Bytes bytes) {
   Bytes frame;
@@ -92,21 +91,24 @@ accept::Listener TcpNetwork::listener(os::Descriptor socket, Port port) {
 
 void TcpNetwork::take_arrivals(Port port, Receiver& receiver) {
   auto& queue = arrivals_[raw(port)];
-  for (int count = 0; count < kArrivalsPerTurn && !queue.empty(); ++count, queue.pop_front()) {
+  if (queue.empty()) return;
+  const Instant stop = Instant::clock::now() + options_.client_read_budget / 2;
+  for (bool has_time = true; has_time && !queue.empty(); has_time = Instant::clock::now() < stop) {
+    const std::shared_ptr<accept::Arrival> arrival = std::move(queue.front());
+    queue.pop_front();
     if (connections() >= options_.most_connections + (port == Port::peer ? options_.more_for_peers : 0)) {
       ++counters_.turned_away;
       continue;
     }
-    accept::Arrival& arrival = *queue.front();
     ++counters_.accepted;
-    counters_.bytes_read += arrival.bytes.size();
+    counters_.bytes_read += arrival->bytes.size();
     Connection& connection = add(port);
-    connection.tls = std::move(arrival.tls);
-    connection.input.append(arrival.bytes);
+    connection.tls = std::move(arrival->tls);
+    connection.input.append(arrival->bytes);
     connection.writable = connection.unreported = true;
-    attach(connection, std::move(arrival.socket));
+    attach(connection, std::move(arrival->socket));
     receiver.on_accepted(connection.id, port);
-    // At once, so that strangers are judged at this pace and never queue in front of established clients.
+    // Read at once, so that strangers never take the place of established clients in the queue.
     if (!connection.closed) read(connection, receiver);
     if (!connection.closed) queue_to_read(connection);
   }

@@ -35,6 +35,7 @@ class TcpNetwork final : public Network {
     /// Clients are turned away beyond this, and peers a little later, so that the disk and etcd still get descriptors.
     std::size_t most_connections = 1000, more_for_peers = 0;
     /// Once a turn has spent this long on clients' input, the rest of them go first in the next.
+    /// New connections may take half as long again.
     Duration client_read_budget = 2ms;
     Duration client_pace = 12ms;  ///< Least time between writes to clients, when there are many to write to.
     Duration most_extra_client_rest = 100ms;  ///< When the machine cannot keep up with those writes.
