@@ -36,7 +36,8 @@ new, and each wrote a line to the log. [The security page](../docs/security.md#b
 
 ## Measured
 
-`handshake-flood` held deliveries for at most 0.06 s and changes for 0.06 s, at 400 handshakes a second.
+`handshake-flood` held deliveries for at most 0.06 s and changes for 0.06 s, at 400 handshakes a second. A second run
+gave 0.06 s and 0.03 s, at 600.
 
 Then three processes flooded one port after another from 200 addresses, 6 s each, keeping up to 27,000 connections open. Meanwhile new
 callers tried the client, STOMP and HTTP ports, and others paused for 2 s after their handshake, as if on a long path. All got in.
@@ -52,6 +53,6 @@ callers tried the client, STOMP and HTTP ports, and others paused for 2 s after 
 
 | Honest callers at once, old and new side by side | Before | After |
 |---|---|---|
-| 1,000 native, six runs | 4.8 to 6.7 s | 4.1 to 5.7 s |
-| 400 STOMP, four runs | 3.5 to 4.0 s | 3.7 to 4.2 s |
+| 1,000 native, nine runs | 4.6 to 6.7 s | 4.1 to 5.7 s |
+| 400 STOMP, six runs | 2.7 to 4.4 s | 2.8 to 4.2 s |
 | 2,400 native, four runs | Over by 10.5 s, and in one pair of runs some were dropped | All got in, in 11.1 to 15.6 s |

@@ -69,12 +69,12 @@ uncharged, and it was the waiting connection that would have paused it. Native c
 |---|---|---|
 | 200 connections with 100 subscriptions each, reading as fast as they can, and 100 events of 10 kB: the broker's peak | 4,885 MiB | 321 MiB (437 before the mistake was mended) |
 | Another firm's round trip meanwhile, median and worst | 5.2 s; two were made | 7 ms and 0.56 s (6 ms and 1.4 s) |
-| `stomp-memory` | Killed at 6,000 MiB, in the independent check | 2,301 and 2,118 MiB |
+| `stomp-memory` | Killed at 6,000 MiB, in the independent check | 1,222 MiB (2,301 and 2,118 before that) |
 | One publisher to one subscriber, events a second, three runs | 286,000, 375,000, 435,000 | 268,000, 329,000, 420,000 |
 | The gateway's time for a SEND, and for a MESSAGE | 0.8 to 0.9 µs; 0.5 to 0.6 µs | 0.8 to 1.1 µs; 0.4 to 0.7 µs |
 
-The 2 GB that `stomp-memory` still took were measured without the limits on the edge's own buffers. The edge makes 450 million
-deliveries of that burst, and answered no question for the 45 s that we watched, so we could not read the gateway's count. A
+What `stomp-memory` still takes was measured with no limit on the edge's own buffers. The edge has 450 million matches to write out
+for that burst, and in one run answered no question for the 45 s that we watched, so we could not read the gateway's count. A
 SEND is a little dearer because each numeric header is now stored twice.
 
 Not counted: each native client's table of the last number from each publisher, some 40 bytes for each publisher that it has heard.
