@@ -31,8 +31,12 @@ Only the last option was built.
 ## What else a stranger could do
 
 `/readyz` made a whole report on the event loop for each request, and a request's body of up to 1 MiB was copied there. A wrong STOMP
-passcode made the gateway do a TLS handshake of its own, to ask the broker. Sixteen wrong credentials at once kept out any that was
-new, and each wrote a line to the log. [The security page](../docs/security.md#before-a-caller-has-authenticated) has what holds now.
+passcode made the gateway do a TLS handshake of its own, to ask the broker. [The security page](../docs/security.md#before-a-caller-has-authenticated)
+has what holds now.
+
+Sixteen wrong credentials at once keep out one that is new, until the broker's watch on etcd brings it. We tried sharing one read
+among all who name the same firm, with room kept for firms that the broker knows. It was taken out again: under a flood the answer then
+told whether a firm exists, and the wait that it saved is only that of the watch. [A rate](tenants.md) limits those reads instead.
 
 ## Measured
 

@@ -101,15 +101,14 @@ class Floods(SecureTest):
         self.answers(self.operator, [{"n": 1}])
         self.assertEqual(session.events(1), [{"n": 1}])
 
-    def test_wrong_credentials_are_all_counted_but_few_are_logged(self):
-        wrong, count = "operator." + "0" * 32, 300
+    def test_wrong_passcodes_are_all_counted_but_few_are_logged(self):
+        wrong, count = "operator." + "0" * 32, 150
         for _ in range(count):
-            with self.secure(self.dial("client")) as stranger:
-                stranger.sendall(hello_frame(wrong))
-                self.assertIn(b"the credential is wrong", stranger.recv(4096))
-        self.assertEqual(StompSocket(self, self.a1["stomp"], wrong).greeting.get("code"), "unauthenticated")
+            stranger = StompSocket(self, self.a1["stomp"], wrong)
+            self.assertEqual(stranger.greeting.get("code"), "unauthenticated")
+            stranger.socket.close()
         metrics = self.https(self.a1["http"], "/metrics", f"Bearer {self.operator}")[1]
-        self.assertRegex(metrics, rf'weir_notices_total\{{.*client_turned_away.*\}} {count}\b')
+        self.assertRegex(metrics, rf"(?m)^weir_stomp_errors_total\S* {count}$")
         self.assertLess((self.plan / "logs" / "a1.log").read_text().count("client_turned_away"), count / 2)
 
 

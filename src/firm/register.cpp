@@ -1,5 +1,6 @@
 #include "firm/register.h"
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "firm/credential.h"
 
@@ -7,9 +8,8 @@ namespace weir {
 namespace {
 
 const std::string kPrefix = "firms/";
-// Anyone can offer a wrong credential, so these bound the work that strangers can give the directory, and how many of
-// them are kept waiting. A credential that the broker knows is never held up by them.
-constexpr std::size_t kMostFirmsChecked = 16, kMostOfThemUnknown = 8, kMostWaitingForAFirm = 128, kMostWaiting = 256;
+/// Anyone can offer a wrong credential, so this bounds the work that strangers can give the directory.
+constexpr std::size_t kMostChecks = 16;
 
 const Error kUnreachable{Code::unavailable, "etcd did not answer"};
 /// The same for a firm that does not exist, so that it tells nothing of which do.
@@ -17,11 +17,14 @@ const Error kUnknown{Code::unauthenticated, "the credential is wrong, or has bee
 
 }  // namespace
 
-Register::Register(Directory& directory, Accounts& accounts, std::string operator_hash, OnChanged on_changed)
+Register::Register(Directory& directory, Accounts& accounts, std::string operator_hash, OnChanged on_changed,
+                   MayCheck may_check)
     : directory_(directory),
       accounts_(accounts),
       operator_hash_(std::move(operator_hash)),
-      on_changed_(std::move(on_changed)) {
+      on_changed_(std::move(on_changed)),
+      may_check_(std::move(may_check)) {
+  WEIR_CHECK(!operator_hash_.empty());
   directory_.watch(kPrefix, [this](const std::string& key, const Directory::Value& value) {
     adopt(key.substr(kPrefix.size()), value);
   });
@@ -48,6 +51,8 @@ void Register::adopt(const std::string& name, const Directory::Value& value) {
   const Firm before = std::exchange(account.firm, std::move(firm));
   // A debt that was run up at a low rate could outlast any rise.
   if (account.firm.quotas.publishing != before.quotas.publishing) account.publishing = {};
+  if (account.firm.quotas.lookups_per_second != before.quotas.lookups_per_second)
+    account.lookups = account.placement_reads = {};
   if (known) on_changed_(account, before);
 }
 
@@ -62,39 +67,14 @@ void Register::check(std::string credential, Verdict verdict) {
   if (credential.empty()) return verdict(Error{Code::unauthenticated, "this cluster needs a credential"});
   const std::string firm(firm_of(credential));
   if (firm.empty()) return verdict(kUnknown);
-  const auto found = checks_.find(firm);
-  const bool is_being_read = found != checks_.end();
-  const bool has_room = is_being_read ? found->second.size() < kMostWaitingForAFirm : has_room_to_read(firm);
-  if (!has_room || waiting_ == kMostWaiting)
+  if (checks_ == kMostChecks || !may_check_())
     return verdict(Error{Code::unavailable, "too many credentials are being checked"});
-  ++waiting_;
-  checks_[firm].push_back({std::move(credential), std::move(verdict)});
-  if (!is_being_read) read_for_checks(firm);
-}
-
-/// Made-up names cannot use all the room, so they do not keep out a new credential of a firm that is known.
-bool Register::has_room_to_read(const std::string& firm) const {
-  const auto is_unknown = [this](const auto& check) { return !accounts_.named(check.first); };
-  return checks_.size() < kMostFirmsChecked &&
-         (accounts_.named(firm) || std::cmp_less(std::ranges::count_if(checks_, is_unknown), kMostOfThemUnknown));
-}
-
-/// One read judges all the credentials that were offered before it began. Later ones may be newer than what it finds.
-void Register::read_for_checks(const std::string& firm) {
-  refresh(firm, [this, firm, count = checks_.at(firm).size()](bool reached) {
-    std::deque<Check>& waiting = checks_.at(firm);
-    for (std::size_t judged = 0; judged < count; ++judged) {
-      const Check check = std::move(waiting.front());
-      waiting.pop_front();
-      --waiting_;
-      Account* const account = recognise(check.credential);
-      check.verdict(account ? Result<Account*>(account) : reached ? kUnknown : kUnreachable);
-    }
-    if (waiting.empty()) {
-      checks_.erase(firm);
-    } else {
-      read_for_checks(firm);
-    }
+  ++checks_;
+  refresh(firm, [this, credential = std::move(credential), verdict = std::move(verdict)](bool reached) {
+    WEIR_CHECK(checks_ > 0 && checks_ <= kMostChecks);
+    --checks_;
+    if (Account* account = recognise(credential)) return verdict(account);
+    verdict(reached ? kUnknown : kUnreachable);
   });
 }
 

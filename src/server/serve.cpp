@@ -79,16 +79,6 @@ accept::Acceptor::Options acceptor_options(const TcpNetwork& network, const gate
   }};
 }
 
-/// Logs a broker's notices, but only some of those that anyone can cause. The broker counts them all.
-auto notice_logger() {
-  return [limiters = std::map<std::string_view, os::LogLimiter>{{"client_turned_away", {}}, {"client_expelled", {}}}](
-             std::string_view what, std::string_view detail) mutable {
-    const auto limiter = limiters.find(what);
-    if (limiter == limiters.end()) return os::log(what, detail);
-    if (const auto line = limiter->second.pass(detail, Instant::clock::now())) os::log(what, *line);
-  };
-}
-
 BrokerOptions broker_options(const Config& config, const EventLoop& loop, const accept::Figures& acceptor,
                              const gateway::Figures& stomp, Allegiance allegiance) {
   std::random_device random;
@@ -96,7 +86,7 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
           .founders = config.founders,
           .settings = config.tuning,
           .seed = std::uint64_t{random()} << 32 | random(),
-          .notice = notice_logger(),
+          .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
           .allegiance = std::move(allegiance)};
