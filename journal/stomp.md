@@ -77,4 +77,10 @@ What `stomp-memory` still takes was measured with no limit on the edge's own buf
 for that burst, and in one run answered no question for the 45 s that we watched, so we could not read the gateway's count. A
 SEND is a little dearer because each numeric header is now stored twice.
 
-Not counted: each native client's table of the last number from each publisher, some 40 bytes for each publisher that it has heard.
+Review found that honest readers of large events were cut. With `stomp_bytes=32MiB`, 40 connections that read three events of 1 MiB as
+fast as they could were ended. Every native client read once before any conversation could pause it, and a large frame that had begun
+was then finished whatever it came to. Now a native client asks before each read, and a large frame counts from its start for the copies
+that will be made of it, so the readers take turns. They can still be cut if their firm's buffers stay full for 5 s on end.
+
+Each native client's table of the last number from each publisher counts as memory that is kept. So it makes the gateway refuse new
+connections and subscriptions, but nothing stops the tables of those that are already there from growing.

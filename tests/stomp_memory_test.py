@@ -2,6 +2,7 @@
 
 import json
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 from secure_harness import SecureTest
@@ -48,6 +49,16 @@ class StompMemory(SecureTest):
             for subscription in range(500):
                 message = reader.next()
                 self.assertEqual((message.get("n"), message.get("subscription")), (str(n), str(subscription)), message)
+
+    def test_many_that_read_the_largest_events_take_turns_and_none_is_cut(self):
+        readers = [self.call(self.honest) for _ in range(40)]
+        for reader in readers:
+            self.assertEqual(self.subscribe(reader, 1)[""], "RECEIPT")
+        with ThreadPoolExecutor(len(readers)) as threads:
+            received = threads.map(lambda reader: [reader.next().get("n") for _ in range(3)], readers)
+            self.publish_large(3, MIB)
+            self.assertEqual(list(received), [["0", "1", "2"]] * len(readers))
+        self.assertEqual(self.report()["stomp"]["cut_for_memory"], 0)
 
     def test_connections_that_do_not_read_are_added_up_and_a_durable_one_loses_nothing(self):
         durable = {"id": 1, "destination": "/topic/big", "ack": "client", "activemq.subscriptionName": "s"}

@@ -313,4 +313,6 @@ void Core::confirm(Checkpoint checkpoint) {
 
 void Core::pause_reading(bool paused) { parts_->pause_wanted = paused; }
 
+std::size_t Core::repeats_bytes() const { return parts_->inbox.repeats_bytes(); }
+
 }  // namespace weir::client

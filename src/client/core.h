@@ -43,6 +43,8 @@ class Core {
   /// See ClientOptions::on_checkpoint.
   void confirm(Checkpoint checkpoint);
   void pause_reading(bool paused);
+  /// The memory that it keeps to drop repeats, which grows with the number of publishers that it has heard.
+  std::size_t repeats_bytes() const;
 
  private:
   struct Parts;

@@ -37,6 +37,8 @@ Instant Driver::turn(Instant now, int readable_fd) {
   const bool overdue = now >= due_;
   core_.warm_up(2);
   core_.begin_turn(now);
+  // The pause is applied as this turn ends, and when it is lifted epoll reports the socket again.
+  if (readable_fd >= 0 && may_read_ && !may_read_()) readable_fd = -1;
   for (std::size_t index = 0; index < connections_.size(); ++index) {  // The core may dial meanwhile.
     Connection& connection = *connections_[index];
     if (connection.closed) continue;
@@ -137,9 +139,12 @@ std::size_t Driver::buffered_bytes() const {
   return bytes;
 }
 
-std::size_t Driver::incomplete_bytes() const {
+std::size_t Driver::arriving_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& connection : connections_) bytes += connection->partial.size();
+  for (const auto& connection : connections_) {
+    const Bytes partial = connection->partial.view();
+    if (partial.size() >= wire::kLengthBytes) bytes += load<std::uint32_t>(partial.data());
+  }
   return bytes;
 }
 

@@ -22,8 +22,11 @@ class Driver final : public Reactor::Actor, private Network {
 
   /// For a process that holds many clients for others: the memory that its connections' buffers take.
   std::size_t buffered_bytes() const;
-  /// How much of it is frames that have begun to arrive.
-  std::size_t incomplete_bytes() const;
+  /// The full size of the frames that have begun to arrive.
+  std::size_t arriving_bytes() const;
+  std::size_t repeats_bytes() const { return core_.repeats_bytes(); }
+  /// It is asked at the start of each turn that has input. It may say no only if it has paused the core's reading.
+  void ask_before_reading(std::function<bool()> may_read) { may_read_ = std::move(may_read); }
   /// An empty buffer keeps no more memory than this.
   void keep_at_most(std::size_t bytes) { kept_bytes_ = bytes; }
 
@@ -66,6 +69,7 @@ class Driver final : public Reactor::Actor, private Network {
   Instant due_ = kNever;
   Buffer discarded_;
   std::size_t kept_bytes_ = 128 << 10;
+  std::function<bool()> may_read_;
   bool has_trusted_ = false;  ///< Some broker has proved itself.
   const Result<tls::Context> tls_;
   Core core_;

@@ -26,6 +26,7 @@ class Inbox {
 
   /// Takes the body of a `deliveries` frame. Returns false if it is malformed.
   bool deliver(Link& link, Bytes body);
+  std::size_t repeats_bytes() const { return repeats_.bytes(); }
   void warm_up() const {
     if (columns_ > 0) prefetch(&listeners_.front(), sizeof(Listener));
   }

@@ -44,6 +44,13 @@ class Repeats {
   void clear_column(std::uint32_t column);
   void clear() { *this = {}; }
 
+  /// Roughly the memory that it takes.
+  std::size_t bytes() const {
+    constexpr std::size_t kBytesOfALongName = 96;
+    return slots_.size() * sizeof(Slot) + cells_.size() * sizeof(std::uint64_t) +
+           long_names_.size() * kBytesOfALongName;
+  }
+
  private:
   static constexpr std::size_t kLongestExact = 16, kLeastSlots = 16;
 

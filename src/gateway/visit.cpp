@@ -32,7 +32,9 @@ class RealClient final : public stomp::Native {
   void wake() override { driver_->wake(); }
   client::Core& core() override { return driver_->core(); }
   std::size_t buffered_bytes() const override { return driver_->buffered_bytes(); }
-  std::size_t incomplete_bytes() const override { return driver_->incomplete_bytes(); }
+  std::size_t arriving_bytes() const override { return driver_->arriving_bytes(); }
+  std::size_t repeats_bytes() const override { return driver_->repeats_bytes(); }
+  void ask_before_reading(std::function<bool()> may_read) override { driver_->ask_before_reading(std::move(may_read)); }
 
  private:
   std::shared_ptr<client::Driver> driver_;

@@ -17,9 +17,11 @@ class Native {
   virtual void wake() = 0;
   /// Wakes it too.
   virtual client::Core& core() = 0;
-  /// The memory that its connections' buffers take, and how much of a frame from the cluster has arrived.
+  // These are as in client::Driver.
   virtual std::size_t buffered_bytes() const { return 0; }
-  virtual std::size_t incomplete_bytes() const { return 0; }
+  virtual std::size_t arriving_bytes() const { return 0; }
+  virtual std::size_t repeats_bytes() const { return 0; }
+  virtual void ask_before_reading(std::function<bool()> /*may_read*/) {}
 };
 
 /// What is counted for operators.

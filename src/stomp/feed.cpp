@@ -27,6 +27,11 @@ Result<std::unique_ptr<Feed>> Feed::open(Caller& caller, std::string name, AckMo
   auto native = feed->is_durable() ? caller.dial(on_checkpoint) : caller.dial();
   if (!native) return native.error();
   feed->native_ = std::move(*native);
+  // In a burst all of a firm's native clients may have their turns before any of their conversations has.
+  feed->native_->ask_before_reading([self] {
+    self->pause_if_need_be();
+    return !self->is_paused_;
+  });
   feed->session_ = &feed->native_->core().open_session({.name = feed->name_,
                                                         .window_changes = kMostUnanswered,
                                                         .window_bytes = kMostUnansweredBytes,
@@ -82,16 +87,19 @@ void Feed::erase(Receipt receipt) {
 std::size_t Feed::buffered_bytes() const {
   constexpr std::size_t kBytesOfNews = 256;
   const std::size_t queued = queue_.empty() ? 0 : queue_.bytes() + attributes_.size() + news_.size() * kBytesOfNews;
-  return queued + progress_.bytes() + session_->outbox().bytes() + native_->buffered_bytes();
+  // A large frame counts from its start for the copies that will be made of it: in the queue, as an event and as
+  // output.
+  const std::size_t reserved = is_large_frame_arriving() ? 3 * native_->arriving_bytes() : 0;
+  return queued + reserved + progress_.bytes() + session_->outbox().bytes() + native_->buffered_bytes();
 }
+
+bool Feed::is_large_frame_arriving() const { return native_->arriving_bytes() > kSmallFrameBytes; }
 
 Instant Feed::advance(Instant now) {
   work_through_queue();
   if (const auto safe = progress_.take_safe(caller_.line.sent())) native_->core().confirm(*safe);
-
-  // A large frame that has begun to arrive is finished, since nothing else would free its memory.
-  const bool must_save_memory = caller_.host.are_buffers_full() && native_->incomplete_bytes() < kSmallFrameBytes;
-  pause((!queue_.empty() || must_save_memory) && can_forward());
+  pause_if_need_be();
+  repeats_loan_ = Loan(caller_.kept_bytes, native_->repeats_bytes());
 
   // A clean close needs everything confirmed. Failing that the session is dropped, and the rest comes again next time.
   const bool is_stuck = progress_.is_incomplete() || (caller_.line.is_closed() && progress_.is_holding_back());
@@ -110,6 +118,12 @@ void Feed::on_event(const Delivery& delivery) {
   // The conversation's turn may be some way off.
   if (queue_.bytes() > kPauseAtBacklog) pause(true);
   caller_.host.wake();
+}
+
+void Feed::pause_if_need_be() {
+  // A large frame that has begun to arrive is finished, since nothing else would free its memory.
+  const bool must_save_memory = caller_.host.are_buffers_full() && !is_large_frame_arriving();
+  pause((!queue_.empty() || must_save_memory) && can_forward());
 }
 
 void Feed::pause(bool is_paused) {

@@ -77,6 +77,8 @@ class Feed {
   client::SessionChannel& session() { return native_->wake(), *session_; }
   void change(ChangeOp op, SubscriptionId number, Bytes filter, Change change);
   void keep(SubscriptionId number, Subscription subscription);
+  bool is_large_frame_arriving() const;
+  void pause_if_need_be();
   void pause(bool is_paused);
   void in_turn(std::function<void()> act);
   void work_through_queue();
@@ -95,6 +97,7 @@ class Feed {
   std::map<SubscriptionId, Kept> subscriptions_;
   SubscriptionId last_number_ = 0;
   std::deque<Change> changes_;  ///< Unanswered, in order.
+  Loan repeats_loan_;           ///< For the native client's table of what it has had from each publisher.
   DeliveryQueue queue_;
   std::deque<News> news_;
   std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.
