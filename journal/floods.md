@@ -22,7 +22,7 @@ Only the last option was built.
   by network alone gives nothing to its neighbour.
 - A crowd of honest callers looks just like a flood. If each new handshake evicted the oldest, none might finish. So a young
   handshake gives way only to a source that has fewer, and others wait without any TLS state, in whatever descriptors are free.
-- Within a source the newest is served first. A native client gives up after 500 ms, so a long line served in order would do
+- Within a source the newest is served first. A native client that hears nothing soon turns to another broker, so a long line served in order would do
   every handshake for a caller who has gone.
 - A mistake: the deadline of 10 s at first ran from `accept`, as it had before. With 4,000 callers at once on this slow machine,
   1,400 to 2,000 were dropped while they waited for us. The old code dropped them too. Time spent waiting for a first turn is no
