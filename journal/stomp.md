@@ -81,6 +81,9 @@ Review found that honest readers of large events were cut. With `stomp_bytes=32M
 fast as they could were ended. Every native client read once before any conversation could pause it, and a large frame that had begun
 was then finished whatever it came to. Now a native client asks before each read, and a large frame counts from its start for the copies
 that will be made of it, so the readers take turns. They can still be cut if their firm's buffers stay full for 5 s on end.
+The first version of this made another test fail once. It counted those copies for connections that had been cut, and let closing
+connections and clients whose timers were due read without asking. Just after 30 connections had closed, the gateway counted up to 78 MiB
+of its 32. It now counts up to 9 MiB (20 runs).
 
 Each native client's table of the last number from each publisher counts as memory that is kept. So it makes the gateway refuse new
 connections and subscriptions, but nothing stops the tables of those that are already there from growing.

@@ -262,6 +262,8 @@ void Core::begin_turn(Instant now) { parts_->now = now; }
 Instant Core::end_turn() {
   Parts& parts = *parts_;
   const Instant now = parts.now;
+  // A broker must not be judged silent in a turn in which it was not listened to.
+  if (parts.pause_wanted) parts.links.pause(true, now);
   while (Link* link = parts.links.find_silent(now)) {
     parts.lose(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"}, /*timed_out=*/true);
   }

@@ -38,13 +38,13 @@ Instant Driver::turn(Instant now, int readable_fd) {
   core_.warm_up(2);
   core_.begin_turn(now);
   // The pause is applied as this turn ends, and when it is lifted epoll reports the socket again.
-  if (readable_fd >= 0 && may_read_ && !may_read_()) readable_fd = -1;
+  const bool may_read = !may_read_ || may_read_();
   for (std::size_t index = 0; index < connections_.size(); ++index) {  // The core may dial meanwhile.
     Connection& connection = *connections_[index];
     if (connection.closed) continue;
     if (connection.socket.fd() < 0) {
       fail(connection);
-    } else if ((overdue || connection.socket.fd() == readable_fd) && !connection.paused) {
+    } else if (may_read && (overdue || connection.socket.fd() == readable_fd) && !connection.paused) {
       read(connection);
     }
   }

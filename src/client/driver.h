@@ -25,7 +25,7 @@ class Driver final : public Reactor::Actor, private Network {
   /// The full size of the frames that have begun to arrive.
   std::size_t arriving_bytes() const;
   std::size_t repeats_bytes() const { return core_.repeats_bytes(); }
-  /// It is asked at the start of each turn that has input. It may say no only if it has paused the core's reading.
+  /// It is asked at the start of each turn. It may say no only if it has paused the core's reading.
   void ask_before_reading(std::function<bool()> may_read) { may_read_ = std::move(may_read); }
   /// An empty buffer keeps no more memory than this.
   void keep_at_most(std::size_t bytes) { kept_bytes_ = bytes; }

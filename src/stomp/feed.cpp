@@ -89,7 +89,8 @@ std::size_t Feed::buffered_bytes() const {
   const std::size_t queued = queue_.empty() ? 0 : queue_.bytes() + attributes_.size() + news_.size() * kBytesOfNews;
   // A large frame counts from its start for the copies that will be made of it: in the queue, as an event and as
   // output.
-  const std::size_t reserved = is_large_frame_arriving() ? 3 * native_->arriving_bytes() : 0;
+  // A connection that has been cut must not go on counting for memory that it will never use.
+  const std::size_t reserved = !caller_.failure() && is_large_frame_arriving() ? 3 * native_->arriving_bytes() : 0;
   return queued + reserved + progress_.bytes() + session_->outbox().bytes() + native_->buffered_bytes();
 }
 
@@ -123,7 +124,8 @@ void Feed::on_event(const Delivery& delivery) {
 void Feed::pause_if_need_be() {
   // A large frame that has begun to arrive is finished, since nothing else would free its memory.
   const bool must_save_memory = caller_.host.are_buffers_full() && !is_large_frame_arriving();
-  pause((!queue_.empty() || must_save_memory) && can_forward());
+  // A feed that only reads on in order to close waits for memory too, since many connections may end at once.
+  pause(must_save_memory || (!queue_.empty() && can_forward()));
 }
 
 void Feed::pause(bool is_paused) {
