@@ -39,14 +39,30 @@ constexpr const char* kLeftOver = "left-over";
 Instant now() { return Instant::clock::now(); }
 void wait_a_moment() { std::this_thread::sleep_for(kPoll); }
 
+/// Gives every HTTP request the same refusal, for as long as it lives.
+class Announcement {
+ public:
+  Announcement(os::Descriptor socket, const tls::Context& tls, std::string_view words)
+      : server_([words](http::Server::Request, http::Server::Respond respond) {
+          respond({503, std::string(words)});
+        }) {
+    static constexpr std::size_t kMostNewcomers = 128;
+    std::vector<accept::Listener> listeners;
+    listeners.push_back(server_.listener(std::move(socket), tls));
+    acceptor_.emplace(std::move(listeners), accept::Acceptor::Options{.room = [] { return kMostNewcomers; }}, figures_);
+  }
+
+ private:
+  http::Server server_;
+  accept::Figures figures_;
+  std::optional<accept::Acceptor> acceptor_;
+};
+
 /// Tells the other launchers, at our peer port, why no etcd runs here.
-Result<std::unique_ptr<http::Server>> announce(const Config& config, const tls::Context& tls, std::string_view words) {
+Result<std::unique_ptr<Announcement>> announce(const Config& config, const tls::Context& tls, std::string_view words) {
   auto listener = os::listen_on({config.listen_host, config.self.peer().port});
   if (!listener) return listener.error();
-  const auto answer = [words](http::Server::Request, http::Server::Respond respond) {
-    respond({503, std::string(words)});
-  };
-  return std::make_unique<http::Server>(std::move(*listener), tls, answer);
+  return std::make_unique<Announcement>(std::move(*listener), tls, words);
 }
 
 /// Locks the data folder, if no other launcher has it and no etcd has our ports. This keeps us from judging the data of
