@@ -125,7 +125,7 @@ class Strangers(PlanningTest):
             self.assertRaises(OSError, self.https, address, "/version", identity=stranger)
         everything = json.dumps({"key": "AA==", "range_end": "AA=="}).encode()
         reply = json.loads(self.https(f"{host}:{port}", "/v3/kv/range", identity=member, body=everything)[1])
-        stored = b"".join(base64.b64decode(pair["key"]) + base64.b64decode(pair["value"]) for pair in reply["kvs"])
+        stored = b"".join(base64.b64decode(pair["key"]) + base64.b64decode(pair.get("value", "")) for pair in reply["kvs"])
         self.assertIn(b"firms/acme", stored)
         self.assertNotIn(acme.partition(".")[2].encode(), stored)
 
