@@ -16,7 +16,8 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(kill_app, 4),           KIND(pause_app, 2),         KIND(stop_reading, 2),
       KIND(reopen_name, 2),        KIND(usurp_name, 2),        KIND(erase_session, 1),
       KIND(drain_briefly, 1),      KIND(cut_anyhow, 4),        KIND(stall_links, 4),
-      KIND(back_up_disk, 1),
+      KIND(back_up_disk, 1),       KIND(hung_disk, 3),         KIND(crawling_disk, 2),
+      KIND(all_disks_stall, 1),
   };
 #undef KIND
   const unsigned share = random_.one_of({20, 50, 100});
@@ -266,6 +267,37 @@ Nemesis::Undo Nemesis::slow_disk() {
   Drive& drive = victim().drive();
   drive.set_slow(random_.scaled(20ms, 2s));
   return [&drive] { drive.set_slow({}); };
+}
+
+/// Its writes, its reads, or both.
+Nemesis::Undo Nemesis::hung_disk() {
+  Drive& drive = victim().drive();
+  const bool writes = random_.percent(80);
+  drive.hang_writes(writes);
+  drive.hang_reads(!writes || random_.percent(50));
+  return [&drive] {
+    drive.hang_writes(false);
+    drive.hang_reads(false);
+  };
+}
+
+/// Either each flush is slow, or throughput has collapsed.
+Nemesis::Undo Nemesis::crawling_disk() {
+  Drive& drive = victim().drive();
+  if (random_.percent(50))
+    drive.set_crawling(random_.scaled(100ms, 3s));
+  else
+    drive.set_crawling({}, random_.scaled(1ms, 30ms));
+  return [&drive] { drive.set_crawling({}); };
+}
+
+/// As when they are all on shared storage.
+Nemesis::Undo Nemesis::all_disks_stall() {
+  const std::vector<Machine*> machines = cluster_.machines();
+  for (Machine* machine : machines) machine->drive().hang_writes(true);
+  return [machines] {
+    for (Machine* machine : machines) machine->drive().hang_writes(false);
+  };
 }
 
 Nemesis::Undo Nemesis::full_disk() {

@@ -51,6 +51,9 @@ class Nemesis {
   Undo jump_clock();
   Undo skew_clock();
   Undo slow_disk();
+  Undo hung_disk();
+  Undo crawling_disk();
+  Undo all_disks_stall();
   Undo full_disk();
   Undo back_up_disk();
   Undo etcd_down();

@@ -58,6 +58,7 @@ class Run {
     if (draw < 48) return begin("etcd_outage"), etcd_outage();
     if (draw < 53 && spare_broker) return begin("split_brain"), nemesis_.split_brain();
     if (draw >= 92 && spare_broker) return begin("stalled_move"), stalled_move();
+    if (draw >= 84 && spare_broker) return failing_disk();
     if (draw < 60) begin("join"), cluster_.join(random_.below(cluster_.plan().shape.sites));
     nemesis_.storm(true);
   }
@@ -112,6 +113,37 @@ class Run {
     expect_progress("with one broker silent");
     paused ? machine.process().resume() : cluster_.mend({&machine.host()}, others);
     world_.run_for(random_.scaled(1ms, silence_));
+  }
+
+  /// One disk hangs or crawls for as long as it takes the rest to carry on without it. Its broker stays up.
+  void failing_disk() {
+    begin("failing_disk");
+    Machine& machine = any_machine();
+    Drive& drive = machine.drive();
+    const bool writes_fail = random_.percent(85), crawls = writes_fail && random_.percent(30);
+    const bool reads_hang = !writes_fail || random_.percent(50);
+    world_.note(machine.name(), "DISK FAILS: writes {}, reads {}", crawls ? "crawl" : (writes_fail ? "hang" : "work"),
+                reads_hang ? "hang" : "work");
+    // A disk that merely crawls may keep its logs while the other disks are still in doubt after an earlier round.
+    Census before = cluster_.census();
+    const bool must_lose_logs =
+        writes_fail && (!crawls || before.totals["disk_slow"] + before.totals["disk_recovering"] == 0);
+    drive.hang_writes(writes_fail && !crawls);
+    drive.set_crawling(crawls ? random_.between(1s, Duration(3s)) : 0s);
+    drive.hang_reads(reads_hang);
+
+    expect_progress("with one disk failing");
+    await("failing_disk", [&]() -> std::string {
+      const Census census = cluster_.census();
+      for (const auto& [log, copies] : census.logs)
+        for (const Census::Copy& copy : copies)
+          if (must_lose_logs && copy.broker == machine.name() && copy.role != "spare")
+            return fmt::format("{} is still the {} of {}", copy.broker, copy.role, log);
+      return {};
+    });
+    drive.hang_writes(false);
+    drive.set_crawling({});
+    drive.hang_reads(false);
   }
 
   void etcd_outage() {

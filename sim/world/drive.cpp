@@ -15,6 +15,8 @@ void Drive::unmount(bool power_lost) {
   Random& random = world_.random();
   ++mounts_;
   busy_until_ = {};
+  hung_flush_.reset();
+  has_hung_read_ = false;
   if (!unflushed_.empty()) world_.count("disk.unflushed_writes_at_crash");
   unflushed_.resize(power_lost && random.percent(50) ? 0 : random.below(unflushed_.size() + 1));
   for (Write& write : unflushed_) {
@@ -67,6 +69,7 @@ std::size_t Drive::segment_count() const {
 }
 
 std::string Drive::read(std::uint64_t segment, std::uint64_t offset, std::size_t length) {
+  blocking_reads_ += reads_hang_;
   const auto file = files_.find(segment);
   if (file == files_.end() || offset >= file->second.size() || is_being_removed(segment)) return {};
   return file->second.substr(offset, length);
@@ -74,6 +77,8 @@ std::string Drive::read(std::uint64_t segment, std::uint64_t offset, std::size_t
 
 // Hashed, not drawn, so that asking does not disturb the rest of a seed's story.
 bool Drive::fetch(std::uint64_t segment, std::uint64_t offset, std::size_t) {
+  has_hung_read_ = reads_hang_;
+  if (reads_hang_) return false;
   const std::uint64_t moment = world_.now() / 1ms;
   return ((segment + offset / 1024 + moment) * 0x9e3779b97f4a7c15 >> 61) != 0;
 }
@@ -87,14 +92,34 @@ void Drive::append(std::uint64_t segment, Buffer bytes) {
 void Drive::remove(std::uint64_t segment) { unflushed_.push_back({segment, true, {}}); }
 
 void Drive::flush(std::uint64_t token) {
-  const Duration takes = world_.random().between(flush_time_ / 2, flush_time_ + extra_flush_time_);
+  std::int64_t bytes = 0;
+  for (const Write& write : unflushed_) bytes += write.bytes.size();
+  const Duration takes = world_.random().between(flush_time_ / 2, flush_time_ + extra_flush_time_) +
+                         crawl_for_each_flush_ + crawl_for_each_kib_ * bytes / 1024;
   busy_until_ = std::max(busy_until_, world_.now() + takes);
-  const std::uint64_t through = flushed_writes_ + unflushed_.size();
-  world_.after(busy_until_ - world_.now(), [this, token, through, mount = mounts_] {
-    if (mount != mounts_) return;
-    for (; flushed_writes_ < through; ++flushed_writes_, unflushed_.pop_front()) perform(unflushed_.front());
-    flushed_(token);
+  const Flush flush{token, flushed_writes_ + unflushed_.size()};
+  world_.after(busy_until_ - world_.now(), [this, flush, mount = mounts_] {
+    if (mount == mounts_) end_flush(flush);
   });
+}
+
+void Drive::end_flush(Flush flush) {
+  if (writes_hang_) {
+    hung_flush_ = flush;
+    return;
+  }
+  for (; flushed_writes_ < flush.through; ++flushed_writes_, unflushed_.pop_front()) perform(unflushed_.front());
+  flushed_(flush.token);
+}
+
+void Drive::hang_writes(bool hung) {
+  writes_hang_ = hung;
+  if (const std::optional<Flush> flush = std::exchange(hung_flush_, std::nullopt)) end_flush(*flush);
+}
+
+void Drive::hang_reads(bool hung) {
+  reads_hang_ = hung;
+  has_hung_read_ &= hung;
 }
 
 void Drive::perform(const Write& write) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "ports/disk.h"
 #include "sim/world/world.h"
@@ -22,6 +23,15 @@ class Drive : public Disk {
   // ---- Faults ----
 
   void set_slow(Duration extra_flush_time) { extra_flush_time_ = extra_flush_time; }
+  /// Every flush takes at least this much longer, and longer still for each KiB that it writes.
+  void set_crawling(Duration for_each_flush, Duration for_each_kib = {}) {
+    crawl_for_each_flush_ = for_each_flush;
+    crawl_for_each_kib_ = for_each_kib;
+  }
+  /// While writes hang no flush ends. Those that were held back end when the fault does.
+  void hang_writes(bool hung);
+  /// While reads hang fetch() never succeeds.
+  void hang_reads(bool hung);
   void set_free(std::uint64_t bytes) { free_bytes_ = bytes; }
   void set_full(bool full) { set_free(full ? 0 : kPlenty); }
   /// Takes the copy that Damage::rolled_back restores.
@@ -32,6 +42,8 @@ class Drive : public Disk {
 
   std::uint64_t used_bytes() const;
   std::size_t segment_count() const;
+  /// How often read() was called while reads hung. Each call would have stopped a real broker's event loop.
+  std::uint64_t blocking_reads() const { return blocking_reads_; }
 
   // ---- Disk ----
 
@@ -53,12 +65,22 @@ class Drive : public Disk {
     std::string bytes;
   };
 
+  struct Flush {
+    std::uint64_t token;
+    std::uint64_t through;  ///< How many writes, since the drive was made, are on disk once it has ended.
+  };
+
+  void end_flush(Flush flush);
   void perform(const Write& write);
   bool is_being_removed(std::uint64_t segment) const;
   void tear(Write& write);
 
   World& world_;
   Duration flush_time_, extra_flush_time_{}, busy_until_{};
+  Duration crawl_for_each_flush_{}, crawl_for_each_kib_{};
+  bool writes_hang_ = false, reads_hang_ = false, has_hung_read_ = false;
+  std::optional<Flush> hung_flush_;  ///< The latest.
+  std::uint64_t blocking_reads_ = 0;
   std::uint64_t free_bytes_ = kPlenty;
   Files files_, backup_;  ///< Only what would survive a power cut.
   std::deque<Write> unflushed_;
