@@ -25,6 +25,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Streams on {{ $labels.instance }} refuse events for lack of disk"}
 
+      - alert: WeirDiskFailing
+        expr: weir_disk_slow == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} hangs or crawls"}
+
       - alert: WeirSessionsEnded
         expr: increase(weir_notices_total{what=~"data_lost|session_expired"}[10m]) > 0
         labels: {severity: warning}

@@ -14,6 +14,18 @@ tests:
           - exp_labels: {severity: critical, log: stream-1}
             exp_annotations: {summary: stream-1 would not survive another crash}
 
+  - name: a disk that stays hung is loud, and one that stalls for a moment is not
+    interval: 30s
+    input_series:
+      - {series: 'weir_disk_slow{instance="a1"}', values: 0 0 0 0 1}
+      - {series: 'weir_disk_slow{instance="a2"}', values: 0 0 1 1 1}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: WeirDiskFailing
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a2}
+            exp_annotations: {summary: The disk of a2 hangs or crawls}
+
   - name: the first session to expire is noticed
     interval: 1m
     input_series:

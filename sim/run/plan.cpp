@@ -20,6 +20,7 @@ Settings draw_settings(Random& random) {
   settings.heartbeat = random.between(60ms, Duration(150ms));
   settings.silence = settings.heartbeat * random.between(3, 5);
   settings.settle = random.scaled(200ms, 1500ms);
+  settings.slow_disk = random.scaled(20ms, 200ms);
   settings.edge_tick = random.scaled(100us, 20ms);
   settings.relay_tick = random.scaled(100us, 10ms);
   settings.relay_pace = 4 * settings.relay_tick;

@@ -50,6 +50,7 @@ class Drive : public Disk {
   std::vector<std::uint64_t> segments() override { return found_; }
   std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
   bool fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
+  std::uint64_t read_in_progress() const override { return has_hung_read_ ? 1 : 0; }
   void append(std::uint64_t segment, Buffer bytes) override;
   void remove(std::uint64_t segment) override;
   void flush(std::uint64_t token) override;

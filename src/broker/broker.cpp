@@ -80,6 +80,7 @@ Instant Broker::end_turn() {
   if (context.chores) parts.next_chores = context.now + context.settings.heartbeat;
   parts.membership.work();
   if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
+  if (parts.roles) parts.peers.set_disk_health(parts.journal.disk_health());
   parts.peers.work();
 
   // What one role here tells another need not wait for the next turn.
@@ -99,6 +100,8 @@ Instant Broker::end_turn() {
   }
   context.chores = false;
   if (parts.roles) parts.roles->edge.end_turn();
+  // Until this broker has enrolled, the folder may yet turn out to be another cluster's.
+  if (parts.roles) parts.journal.probe_idle_disk();
   parts.journal.work();
   return std::min(context.next_turn, parts.next_chores);
 }

@@ -23,7 +23,6 @@ Replica* Logs::replica(LogId log) {
 
 /// Those on our disk, and those that we may have to found. Any other that involves us, its holders tell us of.
 void Logs::take_up_ours() {
-  constexpr std::size_t kPossibleFounders = 3;
   const Context& context = host_.context;
   for (; logs_considered_ < context.roster.log_count(); ++logs_considered_) {
     const LogId log{logs_considered_};

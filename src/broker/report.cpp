@@ -98,6 +98,10 @@ json::object gauges_of(Roles& roles) {
           {"recording_bytes", roles.edge.recorded_bytes()},
           {"peer_links", roles.host.peers.count()},
           {"journal_segments", roles.host.journal.segment_count()},
+          {"disk_slow", roles.host.journal.disk_health().is_slow() ? 1 : 0},
+          {"disk_recovering", roles.host.journal.disk_health().state == DiskHealth::State::recovering ? 1 : 0},
+          {"disk_latency_ms", roles.host.journal.disk_health().latency_ms},
+          {"disk_unflushed_bytes", roles.host.journal.unflushed_bytes()},
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
 }
 
@@ -149,6 +153,11 @@ json::array news_of(const Context& context) {
 Findings findings_of(Roles& roles) {
   Findings findings;
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  if (const DiskHealth disk = roles.host.journal.disk_health(); disk.is_slow())
+    findings.problems.push_back("its disk hangs or is very slow: the latest read or flush waited " +
+                                std::to_string(disk.latency_ms) + " ms");
+  else if (!disk.is_healthy())
+    findings.warnings.push_back("its disk was very slow a short while ago, so it is given no logs for now");
   return findings;
 }
 

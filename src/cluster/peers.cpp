@@ -12,6 +12,7 @@ struct Heartbeat {
   static constexpr auto kType = wire::PeerType::heartbeat;
   bool wanted = false, is_answer = false;
   std::uint64_t spare_bytes = 0;
+  DiskHealth disk;
 };
 
 }  // namespace
@@ -22,6 +23,7 @@ struct Peers::Greeting {
   std::uint32_t version = 0;
   BrokerId from = kNoBroker, to = kNoBroker;
   std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
+  DiskHealth disk;
 };
 
 Peers::Peers(Context& context, Network& network)
@@ -96,8 +98,9 @@ void Peers::dial(BrokerId peer, Slot& state) {
 }
 
 void Peers::greet(ConnectionId connection, BrokerId peer) {
-  wire::write(network_.output(connection), Greeting{kMagic, wire::kVersion, context_.self, peer, incarnation_,
-                                                    slot(context_.self).spare_bytes, context_.roster.identity});
+  wire::write(network_.output(connection),
+              Greeting{kMagic, wire::kVersion, context_.self, peer, incarnation_, slot(context_.self).spare_bytes,
+                       context_.roster.identity, disk_of(context_.self)});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = kNoBroker; }
@@ -115,6 +118,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     context_.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
     note_spare_bytes(state, heartbeat.spare_bytes);
+    state.disk = heartbeat.disk;
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.now;
     if (!heartbeat.is_answer) beat(state, /*is_answer=*/true);
   });
@@ -154,6 +158,7 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
            .wanted_at = state.wanted_at,
            .wanted_by_peer_at = context_.now};
   note_spare_bytes(state, greeting.spare_bytes);
+  state.disk = greeting.disk;
 }
 
 void Peers::refuse_foreigner(ConnectionId connection, const Greeting& greeting) {
@@ -249,8 +254,8 @@ void Peers::beat(Slot& state, bool is_answer) {
       context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
   if (context_.now - state.beat_at < (is_answer ? period / 2 : period)) return;
   state.beat_at = context_.now;
-  wire::write(network_.output(state.established),
-              Heartbeat{context_.now - state.wanted_at < kLinger / 2, is_answer, spare_bytes(context_.self)});
+  wire::write(network_.output(state.established), Heartbeat{context_.now - state.wanted_at < kLinger / 2, is_answer,
+                                                            spare_bytes(context_.self), disk_of(context_.self)});
 }
 
 }  // namespace weir

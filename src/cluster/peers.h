@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cluster/context.h"
+#include "cluster/disk_health.h"
 #include "ports/network.h"
 #include "wire/frame.h"
 
@@ -47,6 +48,12 @@ class Peers {
   std::uint64_t spare_bytes(BrokerId peer) const { return slots_[raw(peer)].spare_bytes; }
   /// Whether it is linked, and has lately had nothing to spare.
   bool is_full(BrokerId peer) const;
+  /// Says how our disk is doing. Heartbeats pass that on.
+  void set_disk_health(DiskHealth health) { slot(context_.self).disk = health; }
+  /// As it last told us. Nothing is known against the disk of a broker that is not linked.
+  DiskHealth disk_of(BrokerId peer) const {
+    return raw(peer) < slots_.size() && raw(slots_[raw(peer)].established) ? slots_[raw(peer)].disk : DiskHealth{};
+  }
 
   Buffer& output(Link link);
   std::size_t backlog(Link link) const;
@@ -84,6 +91,7 @@ class Peers {
     bool given_fresh_start = false;
     std::uint64_t spare_bytes = 0;
     Instant full_until;
+    DiskHealth disk;
     std::size_t partial_bytes = 0;
     int failures = 0;
   };

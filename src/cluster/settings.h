@@ -21,6 +21,7 @@ struct Settings {
   Duration heartbeat = 150ms;
   Duration silence = 700ms;       ///< A peer that says nothing for this long is taken for dead.
   Duration settle = 3s;           ///< A peer must be up this long before roles move back to it.
+  Duration slow_disk = 200ms;     ///< A disk whose reads or flushes keep taking longer than this loses its logs.
   Duration edge_tick = 2ms;       ///< Least time between a busy edge's rounds of deliveries.
   Duration relay_tick = 1500us;   ///< Least time between a relay's fences.
   Duration relay_pace = 1500us;   ///< Least time between a relay's rounds of its children, if it has many.

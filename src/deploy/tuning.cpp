@@ -74,6 +74,7 @@ const std::map<std::string_view, Setter>& setters() {
       {"heartbeat", time(&Tuning::heartbeat, 1ms)},
       {"silence", time(&Tuning::silence, 1ms)},
       {"settle", time(&Tuning::settle)},
+      {"slow_disk", time(&Tuning::slow_disk, 10ms)},
       {"edge_tick", time(&Tuning::edge_tick)},
       {"relay_tick", time(&Tuning::relay_tick)},
       {"relay_pace", time(&Tuning::relay_pace, 0ms)},

@@ -7,13 +7,16 @@ namespace weir {
 using namespace replication;
 
 constexpr std::size_t kRepliesAhead = 16;
+constexpr Duration kPauseForReading = 2ms;
 
-void Backfill::work(std::initializer_list<BrokerId> holders) {
+void Backfill::work(std::array<BrokerId, 2> holders) {
   const Host& host = copy_.host();
   const Chain& chain = copy_.chain();
-  if (chain.is_complete() || host.peers.is_alive(asked_)) return;
+  if (chain.is_complete() || host.peers.is_alive(asked_) || !host.context.due(ask_again_at_)) return;
   // History must not crowd the live tail out of the disk.
   if (host.journal.unflushed_bytes() > 8 * host.context.settings.chunk_bytes) return;
+  if (host.peers.disk_of(holders[0]).is_slow() && !host.peers.disk_of(holders[1]).is_slow())
+    std::swap(holders[0], holders[1]);
   for (const BrokerId holder : holders) {
     const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
     const bool just_refused = was_refused_by(holder) && host.context.now - refusal->at < host.context.settings.silence;
@@ -35,7 +38,10 @@ void Backfill::on(Link from, const Fetch& fetch) {
     auto entry = chain.after(fetch.position);
     for (Position next = fetch.position;
          next > std::max(chain.start(), fetch.trimmed) && bytes < copy_.host().context.settings.chunk_bytes;) {
-      if (!chain.fetch(*--entry) && !reply.entries.empty()) break;  // An empty reply would be a refusal.
+      if (!chain.fetch(*--entry)) {
+        reply.is_still_reading = reply.entries.empty();
+        break;
+      }
       reply.entries.push_back({entry->previous, entry->position, std::string(chain.body(*entry))});
       bytes += entry->location.length;
       next = entry->previous;
@@ -55,9 +61,11 @@ void Backfill::on(Link from, const Fetched& fetched) {
   for (const auto& entry : fetched.entries)
     if (entry.position == chain.start() && entry.previous < entry.position && !chain.is_complete())
       chain.prepend(entry.previous, entry.body);
-  if (!fetched.entries.empty()) return;
+  Context& context = copy_.host().context;
+  if (fetched.is_still_reading) context.wake_at(ask_again_at_ = context.now + kPauseForReading);
+  if (!fetched.entries.empty() || fetched.is_still_reading) return;
   std::erase_if(refusals_, [&](const Refusal& refusal) { return refusal.holder == from.peer; });
-  refusals_.push_back({from.peer, asked_for_, copy_.host().context.now});
+  refusals_.push_back({from.peer, asked_for_, context.now});
 }
 
 }  // namespace weir

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "log/copy.h"
@@ -13,8 +14,8 @@ class Backfill {
  public:
   explicit Backfill(Copy& copy) : copy_(copy) {}
 
-  /// Asks the first of `holders` that is up and has not just come back empty-handed.
-  void work(std::initializer_list<BrokerId> holders);
+  /// Asks the first of `holders` that is up and has not just come back empty-handed. A slow disk is asked last.
+  void work(std::array<BrokerId, 2> holders);
   void on(Link from, const replication::Fetch& fetch);
   void on(Link from, const replication::Fetched& fetched);
 
@@ -31,6 +32,7 @@ class Backfill {
   Copy& copy_;
   Link asked_;
   Position asked_for_ = 0;
+  Instant ask_again_at_;
   std::vector<Refusal> refusals_;
 };
 

@@ -182,8 +182,9 @@ bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
          std::ranges::any_of(run_.begin(), last, is_old, &Entry::location);
 }
 
-void Chain::evict(std::size_t keep_bytes) {
+void Chain::evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes) {
   for (; cached_bytes_ > keep_bytes && journal_.is_flushed(cache_.front().location); cache_.pop_front()) {
+    if (cache_.front().position > saved_ && cached_bytes_ <= keep_unsaved_bytes) break;
     cached_bytes_ -= cache_.front().location.length;
     // The same position may have been written again since, and that record may not be on disk yet.
     const auto entry = find_in(run_, cache_.front().position);

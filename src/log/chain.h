@@ -68,7 +68,9 @@ class Chain {
 
   /// Whether a new snapshot would free enough of the disk to pay for itself.
   bool wants_snapshot(std::uint64_t segment_bytes) const;
-  void evict(std::size_t keep_bytes);
+  /// Drops the oldest bodies from memory, once they are on disk, until `keep_bytes` are left. Up to
+  /// `keep_unsaved_bytes` of those that are not yet saved stay in any case.
+  void evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes = 0);
   /// Gives up the whole copy.
   void discard();
 

@@ -18,6 +18,7 @@ struct MemoryDisk : Disk {
     return files.at(segment).substr(offset, length);
   }
   bool fetch(std::uint64_t, std::uint64_t, std::size_t) override { return true; }
+  std::uint64_t read_in_progress() const override { return 0; }
   void append(std::uint64_t segment, Buffer bytes) override { files[segment] += bytes.view(); }
   void remove(std::uint64_t segment) override { files.erase(segment); }
   void flush(std::uint64_t token) override { asked = token; }

@@ -53,7 +53,8 @@ void Copy::work() {
     if (chain_->start() > chain_->trimmed_on_disk()) write_snapshot();  // Or a restart would see a hole.
     complete_at_ = host_.journal.written();
   }
-  chain_->evict(context.roster.is_stream(id_) ? context.settings.cache_bytes : 0);
+  // A partner that reconnects is sent the unsaved entries at once, and that must not have to wait for the disk.
+  chain_->evict(context.roster.is_stream(id_) ? context.settings.cache_bytes : 0, 2 * context.settings.unsaved_bytes);
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
   if (context.priority.events_first()) return;
   if (context.chores && !draft_ && chain_->wants_snapshot(context.settings.segment_bytes)) draft_ = Draft{};

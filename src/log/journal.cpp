@@ -1,5 +1,6 @@
 #include "log/journal.h"
 
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include "base/check.h"
@@ -35,6 +36,7 @@ void Journal::load(const std::function<void(const Record&, Location)>& found) {
     live_records_[segment] = 0;
     const std::string bytes = disk_.read(segment, 0, kWholeSegment);
     for (Location at{segment}; const auto record = parse(Bytes(bytes).substr(at.offset), at); at.offset += at.length) {
+      if (record->kind == Record::Kind::probe) continue;
       ++live_records_[segment];
       found(*record, at);
     }
@@ -109,11 +111,19 @@ void Journal::on_flushed(Mark mark) {
   context_.timings.flush.record(context_.now - flush_began_);
 }
 
+void Journal::probe_idle_disk() {
+  if (written_ == flushed_ && monitor_.wants_probe()) release(write({.kind = Record::Kind::probe}));
+}
+
 void Journal::work() {
   for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front())
     disk_.remove(doomed_.front().first);
   // One flush at a time: whatever is written meanwhile shares the next.
-  if (requested_ == written_ || flushed_ < requested_) return;
+  if (requested_ < written_ && flushed_ == requested_) begin_flush();
+  watch_disk();
+}
+
+void Journal::begin_flush() {
   const Duration tick = context_.settings.flush_tick;
   // A stream's entries are made only once a turn, and turns are paced already.
   if (!context_.due(flush_began_ + (is_awaited_ ? tick / 4 : context_.priority.stretched(tick)))) return;
@@ -122,6 +132,18 @@ void Journal::work() {
   disk_.flush(requested_ = written_);
   bytes_requested_ = bytes_written_;
   flush_began_ = context_.now;
+}
+
+void Journal::watch_disk() {
+  const DiskMonitor::Request flush = flushed_ < requested_ ? requested_ : 0, read = disk_.read_in_progress();
+  const DiskHealth before = monitor_.health();
+  monitor_.observe(context_.now, flush, read);
+  const DiskHealth after = monitor_.health();
+  if (flush || read || after.is_slow()) context_.wake_at(context_.now + context_.settings.slow_disk / 2);
+  if (after.state == before.state) return;
+  if (after.is_slow())
+    context_.notice("disk_became_slow", fmt::format("a read or a flush has waited {} ms", after.latency_ms));
+  if (after.is_healthy()) context_.notice("disk_became_healthy", "this broker takes logs again");
 }
 
 }  // namespace weir

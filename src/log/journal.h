@@ -7,12 +7,13 @@
 #include "base/ids.h"
 #include "base/position.h"
 #include "cluster/context.h"
+#include "log/disk_monitor.h"
 #include "ports/disk.h"
 
 namespace weir {
 
 struct Record {
-  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end };
+  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, probe };
   Kind kind = Kind::entry;
   LogId log = kNoLog;
   Position previous = 0;  ///< For a snapshot or a draft's end: how far the log is trimmed. For a part: its index.
@@ -33,7 +34,8 @@ class Journal {
   /// A point in the journal. All before it is on disk once flushed() has reached it.
   using Mark = std::uint64_t;
 
-  Journal(Context& context, Disk& disk) : context_(context), disk_(disk) {}
+  Journal(Context& context, Disk& disk)
+      : context_(context), disk_(disk), monitor_(context.settings.slow_disk, context.settings.settle) {}
 
   /// Call once, first. Passes every intact record, oldest first. Damage hides the rest of its segment.
   void load(const std::function<void(const Record&, Location)>& found);
@@ -58,6 +60,10 @@ class Journal {
     return free - std::min(free, context_.settings.disk_reserve_bytes);
   }
   bool is_nearly_full() const { return spare_bytes() == 0; }
+  DiskHealth disk_health() const { return monitor_.health(); }
+  /// Writes a record that means nothing if none has been written for a while, so that a disk that hangs is noticed
+  /// before a log needs it, and one that has lost its logs can show that it is well again.
+  void probe_idle_disk();
 
   /// Subscribers are waiting for what has been written, so the next flush should come sooner.
   void hurry() { is_awaited_ = true; }
@@ -68,12 +74,15 @@ class Journal {
 
  private:
   static Mark end_of(Location location) { return location.segment << 32 | (location.offset + location.length); }
+  void begin_flush();
+  void watch_disk();
   void hand_over();
   void start_segment();
   void retire_if_unused(std::uint64_t segment);
 
   Context& context_;
   Disk& disk_;
+  DiskMonitor monitor_;
   std::uint64_t segment_ = 0, offset_ = 0;
   Buffer unsent_;
   Mark written_ = 0, requested_ = 0, flushed_ = 0;

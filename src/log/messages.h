@@ -124,7 +124,8 @@ struct Fetched {
   };
   LogId log;
   Position trimmed;
-  std::vector<Entry> entries;  ///< Newest first. Empty if the holder does not have them.
+  std::vector<Entry> entries;  ///< Newest first. Empty if the holder does not have them, or is still reading them.
+  bool is_still_reading;       ///< It has them, but its disk has not delivered the first yet. Ask again.
 };
 
 template <class Handler>

@@ -10,8 +10,8 @@ namespace weir {
 using namespace replication;
 
 namespace {
-/// When every disk is full, the search for room must not link every broker to every other.
-constexpr std::size_t kMostFullPassedOver = 6;
+/// When every disk is full or slow, the search for a better one must not link every broker to every other.
+constexpr std::size_t kMostPassedOver = 6;
 }  // namespace
 
 Replica::Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine,
@@ -28,6 +28,7 @@ void Replica::work() {
   copy_.work();
   if (proposal_) placements_.propose(id(), *proposal_);
   leading_ ? lead() : stand_by();
+  if (recruit_ && !proposal_ && context_.chores) replace_slow_recruit();
   if (recruit_ && !proposal_) advance_recruit();
   if (context_.chores && placement_.names(context_.self)) keep_links_warm();
 }
@@ -35,11 +36,11 @@ void Replica::work() {
 /// A stand-in is no use in a hurry unless its link is already up.
 void Replica::keep_links_warm() {
   peers_.reach(placement_.partner_of(context_.self));
-  std::size_t wanted = 3, full = 0;
+  std::size_t wanted = 3, passed_over = 0;
   for (const BrokerId holder : holders()) {
     peers_.reach(holder);
     if (peers_.is_down(holder)) continue;
-    if (peers_.is_full(holder) ? ++full > kMostFullPassedOver : --wanted == 0) return;
+    if (is_last_resort(holder) ? ++passed_over > kMostPassedOver : --wanted == 0) return;
   }
 }
 
@@ -85,7 +86,10 @@ void Replica::adopt(const Placement& next) {
     following_.reset();
   }
   if (!trusted_ || next.primary == self) titles_.clear();
-  trusted_&& next.primary == self ? start_epoch() : stop_leading();
+  if (!trusted_ || next.primary != self) return stop_leading();
+  start_epoch();
+  // If the log was handed over to us, our backup was its primary, and has its history whatever state its disk is in.
+  if (!is_our_proposal) backup_was_complete_ = true;
 }
 
 void Replica::enlist(BrokerId candidate) {
@@ -96,21 +100,30 @@ void Replica::enlist(BrokerId candidate) {
   if (enlisted_at_ < since_) enlisted_at_ = context_.now;
 }
 
+bool Replica::is_last_resort(BrokerId broker) const {
+  return peers_.is_full(broker) || !peers_.disk_of(broker).is_healthy();
+}
+
 void Replica::enlist_stand_in() {
   if (!context_.due(next_invite_)) return;
-  std::vector<BrokerId> full;
+  std::vector<BrokerId> passed_over;
   for (const BrokerId holder : holders()) {
     if (holder == context_.self) continue;
-    if (peers_.is_full(holder)) {
-      full.push_back(holder);
-      if (full.size() < kMostFullPassedOver) continue;
-      return enlist(full.front());
+    if (is_last_resort(holder)) {
+      passed_over.push_back(holder);
+      if (passed_over.size() < kMostPassedOver) continue;
+      break;
     }
     enlist(holder);
     // In a hurry take whoever is up, but do not go far afield just because a nearer link is still being dialled.
     if (recruit_ || (!peers_.is_down(holder) && !context_.due(since_ + context_.settings.heartbeat))) return;
   }
-  if (!full.empty()) return enlist(full.front());
+  // A disk that was slow a while ago is better than a full one, which at least answers, and that than a slow one.
+  const auto drawback = [this](BrokerId broker) {
+    const DiskHealth disk = peers_.disk_of(broker);
+    return std::pair(disk.is_slow() ? 1 + std::uint64_t{disk.latency_ms} : 0, peers_.is_full(broker));
+  };
+  if (!passed_over.empty()) return enlist(std::ranges::min(passed_over, {}, drawback));
   // A draining broker is on nobody's list, but is better than no partner at all.
   for (std::uint32_t id = 0; id < context_.roster.members.size() && !recruit_; ++id)
     if (const BrokerId broker{id};
@@ -118,9 +131,11 @@ void Replica::enlist_stand_in() {
       enlist(broker);
 }
 
+/// This also ends any attempt to leave a slow disk.
 void Replica::dismiss_recruit() {
   if (recruit_) std::exchange(recruit_, nullptr)->part(placement_);
   recruit_counts_ = false;
+  evacuation_.reset();
 }
 
 /// A proposal cannot be taken back, and restricts us until it is decided. So none is made to a silent directory.
@@ -138,7 +153,8 @@ void Replica::advance_recruit() {
   }
   const Progress& progress = recruit_->progress();
   // While there is a working backup, it is not given up for anything less than a complete copy.
-  const bool is_ready = backup_ ? progress.complete : recruit_->is_in_step();
+  bool is_ready = backup_ ? progress.complete : recruit_->is_in_step();
+  if (evacuation_) is_ready = may_evacuate_to(*recruit_);
   const bool counted = std::exchange(recruit_counts_, directory_is_answering() && is_ready);
   // Nor for a broker that may have died while we waited for the directory, so it is asked once more.
   if (leading_ && recruit_counts_ && !counted) recruit_->probe(recruit_round_ = confirm());

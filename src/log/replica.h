@@ -9,6 +9,9 @@
 
 namespace weir {
 
+/// So many of a new log's first choices of holder take it up, and may found it.
+inline constexpr std::size_t kPossibleFounders = 3;
+
 /// This broker's part in one replicated log, whichever part that is just now.
 ///
 /// Safety rests on two rules, and on no timeout:
@@ -70,12 +73,19 @@ class Replica {
     std::size_t bytes;
     std::function<void()> saved;
   };
+  /// The primary's attempt to move its own role, or its backup's, off a slow disk.
+  struct Evacuation {
+    BrokerId from, to;
+    Position test_entry;  ///< Appended when the attempt began. `to` shows that its disk works by flushing it.
+    Instant began;
+  };
 
   // Changes of placement (replica.cpp).
   void hear(const Placement& placement);
   void adopt(const Placement& next);
   void enlist(BrokerId candidate);
   void enlist_stand_in();
+  bool is_last_resort(BrokerId broker) const;
   void dismiss_recruit();
   void advance_recruit();
   void propose(BrokerId primary, const Follower& partner);
@@ -93,12 +103,22 @@ class Replica {
   void keep_proposed_recruit();
   Position durable_enough(const replication::Progress& partners) const;
   void commit();
+  void acknowledge();
 
   // Planned moves (replica_moves.cpp).
   void rebalance();
   std::vector<BrokerId> best_holders();
   bool is_draining_a_holder() const;
+  bool is_fit_to_lead(BrokerId backup) const;
   void hand_over();
+
+  // Disks that hang or crawl (replica_disks.cpp).
+  bool is_worth_leaving(BrokerId holder, BrokerId candidate) const;
+  BrokerId find_faster_than(BrokerId slow);
+  void leave_slow_disk();
+  void begin_evacuation();
+  bool may_evacuate_to(const Follower& successor);
+  void replace_slow_recruit();
 
   // As anything else (replica_standby.cpp).
   void stand_by();
@@ -148,6 +168,8 @@ class Replica {
   std::uint64_t round_ = 0, confirmed_ = 0, recruit_round_ = 0;
   std::deque<Unsaved> unsaved_;
   std::size_t unsaved_bytes_ = 0;
+  std::size_t acknowledged_early_ = 0;  ///< How many at the front of `unsaved_`, with `acknowledge_before_flush`.
+  std::optional<Evacuation> evacuation_;
 
   std::optional<Following> following_;
   /// By source, the pairing that it may have proposed. It may die just afterwards, and the other holder recruit us

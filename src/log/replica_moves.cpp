@@ -11,8 +11,8 @@ void Replica::rebalance() {
   if (best.empty()) return;
   if (best[0] == placement_.backup) {
     // A full primary may know of room that we do not, and would hand the log straight back.
-    const bool is_fit = !peers_.is_full(best[0]) || is_draining_a_holder();
-    handing_over_ = is_fit && peers_.is_steady(best[0]) && directory_is_answering();
+    const bool has_room = !peers_.is_full(best[0]) || is_draining_a_holder();
+    handing_over_ = has_room && is_fit_to_lead(best[0]) && peers_.is_steady(best[0]) && directory_is_answering();
   } else if (const BrokerId newcomer = best[0] == context_.self ? best.back() : best[0]; !placement_.names(newcomer)) {
     enlist(newcomer);
   }
@@ -26,18 +26,28 @@ std::vector<BrokerId> Replica::best_holders() {
         best.push_back(holder);
     return best;
   };
+  const auto is_healthy = [this](BrokerId holder) { return peers_.disk_of(holder).is_healthy(); };
   // A broker that the log has left has room again for that very reason, so it takes more than that to get it back.
   std::optional<std::uint64_t> needed;
   const auto has_room = [&](BrokerId holder) {
     if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
-    if (peers_.is_full(holder)) return false;
+    if (is_last_resort(holder)) return false;
     if (!needed) needed = 2 * chain().bytes();
     return peers_.spare_bytes(holder) > *needed;
   };
   if (auto best = first_two(has_room); best.size() == 2) return best;
   // One full disk refuses as many publishes as two, so a move would be for nothing.
-  return first_two(
-      [&](BrokerId holder) { return placement_.names(holder) || is_draining_a_holder() || has_room(holder); });
+  if (!is_draining_a_holder())
+    return first_two([&](BrokerId holder) { return placement_.names(holder) || has_room(holder); });
+  // A drain must go somewhere: to healthy disks if there are any, or else to any that are not far worse than ours.
+  const auto best = first_two([&](BrokerId holder) { return placement_.names(holder) || is_healthy(holder); });
+  if (best.size() == 2) return best;
+  return first_two([&](BrokerId holder) { return !is_worth_leaving(holder, context_.self); });
+}
+
+/// Whether a planned handover may go to this backup, as far as the speed of its disk goes.
+bool Replica::is_fit_to_lead(BrokerId backup) const {
+  return peers_.disk_of(backup).is_healthy() || (is_draining_a_holder() && !is_worth_leaving(backup, context_.self));
 }
 
 bool Replica::is_draining_a_holder() const {

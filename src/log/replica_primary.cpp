@@ -25,7 +25,7 @@ void Replica::stop_leading() {
   notice(trusted_ ? "handed_over" : "deposed");
   handing_over_ = false;
   unsaved_.clear();
-  unsaved_bytes_ = 0;
+  unsaved_bytes_ = acknowledged_early_ = 0;
   on_leading_(false);
 }
 
@@ -60,14 +60,16 @@ void Replica::lead() {
   backup_->probe(round_);
   const bool only_backup_is_missing = backup_->progress().head < durable_enough({});
   if (only_backup_is_missing && context_.roster.is_stream(id())) peers_.expedite(backup_->link());
+  if (!proposal_) leave_slow_disk();
   if (handing_over_) return hand_over();
-  if (context_.chores && !recruit_ && !proposal_ && backup_->progress().complete) rebalance();
+  if (context_.chores && !recruit_ && !evacuation_ && !proposal_ && backup_->progress().complete) rebalance();
 }
 
 void Replica::keep_backup() {
   if (backup_ && backup_->is_gone()) {
     if (peers_.is_alive(backup_->link())) next_invite_ = context_.now + context_.settings.heartbeat / 4;
     backup_.reset();
+    evacuation_.reset();
     since_ = partnered_at_ = context_.now;
   }
   if (backup_) {
@@ -129,12 +131,20 @@ void Replica::commit() {
   const Position flushed = std::min({all.flushed, copy_.flushed(), committed_});
   if (flushed >= epoch_start_) chain().note_saved(flushed);
 
+  acknowledge();
+}
+
+/// An entry counts as unsaved until it is on both disks, even if it was acknowledged sooner. That is what holds writers
+/// back, and so bounds memory, while a disk hangs.
+void Replica::acknowledge() {
   const Position acknowledged = context_.settings.acknowledge_before_flush ? committed_ : chain().saved();
-  while (!unsaved_.empty() && unsaved_.front().position <= acknowledged) {
-    const Unsaved entry = std::move(unsaved_.front());
+  while (acknowledged_early_ < unsaved_.size() && unsaved_[acknowledged_early_].position <= acknowledged) {
+    const std::function<void()> saved = std::exchange(unsaved_[acknowledged_early_++].saved, {});
+    if (saved) saved();
+  }
+  for (; acknowledged_early_ > 0 && unsaved_.front().position <= chain().saved(); --acknowledged_early_) {
+    unsaved_bytes_ -= unsaved_.front().bytes;
     unsaved_.pop_front();
-    unsaved_bytes_ -= entry.bytes;
-    if (entry.saved) entry.saved();
   }
 }
 

@@ -1,6 +1,7 @@
 // A replica while it does not lead: following, taking over, and finding its feet after a restart.
 
 #include <algorithm>
+#include <span>
 
 #include "log/replica.h"
 
@@ -52,6 +53,12 @@ void Replica::found_log() {
   const auto rank = std::ranges::find(choices, context_.self) - choices.begin();
   // A copy with real entries and no placement means that the directory was lost, which is for an operator to judge.
   const bool is_new = placements_.read_at(id()) != Instant{} && chain().head() <= kFirstEntry;
+  // The first entry would never reach a disk that hangs, and meanwhile we would keep our recruit from founding the log.
+  const auto founders = std::span(choices).first(std::min<std::size_t>(choices.size(), kPossibleFounders));
+  const auto is_faster = [this](BrokerId founder) {
+    return peers_.disk_of(context_.self).is_slow() && peers_.reach(founder) && is_worth_leaving(context_.self, founder);
+  };
+  if (std::ranges::any_of(founders, is_faster)) return dismiss_recruit();
   if (recruit_ || !is_new || !context_.due(std::max(next_invite_, since_ + rank * context_.settings.settle))) return;
   if (!chain().is_complete()) copy_.discard();  // Another founder got half-way through recruiting us.
   if (chain().head() == 0) copy_.append(kFirstEntry, {});
@@ -106,6 +113,11 @@ void Replica::on(Link, const Release& release) {
 bool Replica::may_accept(Link from, const Invite& invite) const {
   if (invite.placement.revision < placement_.revision || leading_ || proposal_) return false;
   if (invite.forced) return true;
+  // While the disk hangs, whatever we take on stays in memory. A log's own holders hold back what they send.
+  const Journal& journal = copy_.host().journal;
+  const bool is_backed_up =
+      journal.disk_health().is_slow() && journal.unflushed_bytes() > context_.settings.unsaved_bytes;
+  if (is_backed_up && !placement_.names(context_.self)) return false;
   // After a restart our disk may know of a later epoch than we do, and a deposed primary must not overwrite it.
   if (epoch_of(chain().head()) > invite.placement.epoch) return false;
   // When two invite each other at once, one must not give way, or both would, and again each time they retried.

@@ -9,10 +9,20 @@
 #include <ctime>
 #include <fstream>
 #include <sstream>
+#include <utility>
+
+#include "os/background_log.h"
 
 #pragma weak mallctl
 
 namespace weir::os {
+namespace {
+
+BackgroundLog* background_log = nullptr;  ///< Owned by the LoggingInBackground, if there is one.
+
+void write_to_stderr(std::string_view lines) { std::fwrite(lines.data(), 1, lines.size(), stderr); }
+
+}  // namespace
 
 Error last_error(std::string_view doing) {
   const int number = errno;
@@ -20,7 +30,7 @@ Error last_error(std::string_view doing) {
   return {code, fmt::format("{}: {}", doing, std::generic_category().message(number))};
 }
 
-void log(std::string_view what, std::string_view detail) {
+std::string log_line(std::string_view what, std::string_view detail) {
   timespec now;
   clock_gettime(CLOCK_REALTIME, &now);
   std::tm calendar;
@@ -31,8 +41,19 @@ void log(std::string_view what, std::string_view detail) {
   for (std::size_t at = 0; at + 1 < line.size(); ++at) {
     if (static_cast<unsigned char>(line[at]) < ' ') line[at] = ' ';
   }
-  std::fwrite(line.data(), 1, line.size(), stderr);
+  return line;
 }
+
+void log(std::string_view what, std::string_view detail) {
+  if (background_log) return background_log->add(log_line(what, detail));
+  log_now(what, detail);
+}
+
+void log_now(std::string_view what, std::string_view detail) { write_to_stderr(log_line(what, detail)); }
+
+LoggingInBackground::LoggingInBackground() { background_log = new BackgroundLog(write_to_stderr); }
+
+LoggingInBackground::~LoggingInBackground() { delete std::exchange(background_log, nullptr); }
 
 std::size_t raise_open_file_limit() {
   rlimit limit{};

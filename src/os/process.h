@@ -14,6 +14,18 @@ Error last_error(std::string_view doing);
 
 /// Writes one line to stderr, after the time in UTC. Any thread may call it.
 void log(std::string_view what, std::string_view detail);
+/// The same, but it has been written when this returns. It is for a process's last words.
+void log_now(std::string_view what, std::string_view detail);
+/// The line that those would write.
+std::string log_line(std::string_view what, std::string_view detail);
+
+/// While this exists, log() never waits (os/background_log.h). It must outlive every other thread that logs.
+class LoggingInBackground {
+ public:
+  LoggingInBackground();
+  LoggingInBackground(const LoggingInBackground&) = delete;
+  ~LoggingInBackground();
+};
 
 /// Raises the limit on open files as far as is allowed, and returns it.
 std::size_t raise_open_file_limit();

@@ -23,6 +23,10 @@ class Disk {
   /// Whether read() would now return these bytes without waiting for the device. If not, it soon will.
   virtual bool fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length) = 0;
 
+  /// A number for the piece that fetch() has the device working on, which differs from one piece to the next. It is
+  /// zero if there is none. Cheap to call.
+  virtual std::uint64_t read_in_progress() const = 0;
+
   /// Creates the segment if it is new. Once a higher segment has been appended to, lower ones no longer are.
   virtual void append(std::uint64_t segment, Buffer bytes) = 0;
 

@@ -19,6 +19,11 @@ class SegmentReader {
   std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length);
   /// Whether these bytes have lately been fetched. Sends for them if not, and in any case for what follows.
   bool fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length);
+  /// The number of the request that the thread is working on, or zero.
+  std::uint64_t read_in_progress() const {
+    const std::uint64_t fetched = fetched_;
+    return fetched < requested_ ? fetched + 1 : 0;
+  }
   /// Call it before the segment is removed, since an open file keeps its space.
   void forget(std::uint64_t segment);
 

@@ -26,7 +26,7 @@ bool disk_is_full() { return errno == ENOSPC || errno == EDQUOT; }
 /// After a failed write or sync nobody knows what the file holds. The next process will read it and find out.
 void must(bool succeeded, std::string_view doing) {
   if (succeeded) return;
-  os::log("disk_failed", os::last_error(doing).message);
+  os::log_now("disk_failed", os::last_error(doing).message);
   _exit(1);
 }
 

@@ -174,6 +174,7 @@ std::optional<Error> serve(const Config& config) {
   if (!cluster) return cluster.error();
   const TcpNetwork::Options network = network_options(config.tuning, claims->peer, *tls);
   const os::Undertaker undertaker(*claims->folder);  // No successor may load the folder while a write is under way.
+  const os::LoggingInBackground logging;
   Shell shell(config, std::move(*claims), network, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
                                  network.most_connections, config.place.address.text()));

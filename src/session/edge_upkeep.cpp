@@ -73,6 +73,7 @@ void Edge::checkpoint(Line& line) {
   line.gathering.reserve(line.sessions.size());
   for (const auto& [channel, session] : line.sessions) {
     if (!session->is_active() || session->window || !session->logged) continue;
+    if (session->group->replica().is_congested()) continue;  // While a disk hangs, these would add up in memory.
     if (Cut cut = reached(*session); is_short_of(*session->logged, *cut))
       claim(*session, Claim::Kind::routine, std::move(cut));
   }
