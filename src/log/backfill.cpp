@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace weir {
 
 using namespace replication;
@@ -21,6 +23,7 @@ void Backfill::work(std::array<BrokerId, 2> holders) {
     const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
     const bool just_refused = was_refused_by(holder) && host.context.now - refusal->at < host.context.settings.silence;
     if (holder == host.context.self || just_refused || !(asked_ = host.peers.reach(holder))) continue;
+    WEIR_CHECK(chain.trimmed() < chain.start());
     return host.peers.send(asked_, Fetch{copy_.id(), asked_for_ = chain.start(), chain.trimmed()});
   }
 }
@@ -42,6 +45,7 @@ void Backfill::on(Link from, const Fetch& fetch) {
         reply.is_still_reading = reply.entries.empty();
         break;
       }
+      WEIR_CHECK(entry->position == next);  // The run has no hole.
       reply.entries.push_back({entry->previous, entry->position, std::string(chain.body(*entry))});
       bytes += entry->location.length;
       next = entry->previous;

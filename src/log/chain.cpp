@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace weir {
 namespace {
 
@@ -54,6 +56,9 @@ void Chain::restore(const Record& record, Location location) {
   } else if (record.kind == Record::Kind::snapshot) {
     trim(record.previous);
     adopt_snapshot(record.position, {location});
+  } else if (record.kind == Record::Kind::trimmed) {
+    trim(record.previous);
+    adopt_trimmed_record(location);
   } else if (record.kind == Record::Kind::entry && record.previous == head_) {
     head_ = record.position;
     run_.push_back(std::move(entry));
@@ -96,11 +101,14 @@ Chain::Entry Chain::write(Record::Kind kind, Position previous, Position positio
 }
 
 void Chain::append(Position position, Bytes body) {
+  WEIR_CHECK(position > head_);
+  WEIR_CHECK(run_.empty() || run_.back().position == head_);
   run_.push_back(write(Record::Kind::entry, head_, position, body));
   head_ = position;
 }
 
 void Chain::prepend(Position previous, Bytes body) {
+  WEIR_CHECK(!is_complete() && previous < start());
   out_of_order_to_ = std::max(out_of_order_to_, start());
   run_.push_front(write(Record::Kind::older_entry, previous, start(), body));
   rejoin();
@@ -116,26 +124,37 @@ void Chain::add_to_draft(Bytes part) {
   draft_.push_back(journal_.write({Record::Kind::draft_part, log_, draft_.size(), head_, saved_, part}));
 }
 
-void Chain::end_draft() {
+void Chain::end_draft(Position position) {
   if (draft_.empty()) add_to_draft({});
-  draft_.push_back(journal_.write({Record::Kind::draft_end, log_, trimmed_, head_, saved_, seal_of_draft()}));
-  adopt_snapshot(head_, std::exchange(draft_, {}));
+  draft_.push_back(journal_.write({Record::Kind::draft_end, log_, trimmed_, position, saved_, seal_of_draft()}));
+  adopt_snapshot(position, std::exchange(draft_, {}));
   drop_other_branches();
 }
 
+void Chain::write_trimmed() {
+  adopt_trimmed_record(journal_.write({Record::Kind::trimmed, log_, trimmed_, 0, saved_}));
+}
+
+void Chain::adopt_trimmed_record(Location location) {
+  journal_.release(std::exchange(trimmed_record_, location));
+  trimmed_on_disk_ = trimmed_;
+}
+
 void Chain::adopt_snapshot(Position position, std::vector<Location> records) {
+  WEIR_CHECK(!records.empty());
   release(snapshot_);
   snapshot_ = std::move(records);
   snapshot_bytes_ = 0;
   for (const Location& record : snapshot_) snapshot_bytes_ += record.length;
   snapshot_position_ = position;
-  trimmed_on_disk_ = trimmed_;
+  adopt_trimmed_record({});
   if (position != head_) {
     if (!run_.empty()) aside_.push_back(std::exchange(run_, {}));
     head_ = position;
   }
   rejoin();
   for (; !run_.empty() && run_.front().position <= trimmed_; run_.pop_front()) journal_.release(run_.front().location);
+  WEIR_CHECK(run_.empty() || run_.back().position == head_);
 }
 
 void Chain::set_aside(Entry entry) {
@@ -185,6 +204,7 @@ bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
 void Chain::evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes) {
   for (; cached_bytes_ > keep_bytes && journal_.is_flushed(cache_.front().location); cache_.pop_front()) {
     if (cache_.front().position > saved_ && cached_bytes_ <= keep_unsaved_bytes) break;
+    WEIR_CHECK(cached_bytes_ >= cache_.front().location.length);
     cached_bytes_ -= cache_.front().location.length;
     // The same position may have been written again since, and that record may not be on disk yet.
     const auto entry = find_in(run_, cache_.front().position);
@@ -208,6 +228,7 @@ void Chain::discard() {
   aside_.clear();
   release(snapshot_);
   abandon_draft();
+  adopt_trimmed_record({});
   snapshot_bytes_ = 0;
   head_ = trimmed_ = trimmed_on_disk_ = saved_ = snapshot_position_ = 0;
 }

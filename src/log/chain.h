@@ -59,12 +59,19 @@ class Chain {
   /// Records the state as of `position`, which becomes the head, and lets go of the trimmed entries.
   void write_snapshot(Position position, Bytes state);
   /// A large snapshot is drafted in parts, among other records: written at once, it would hold up every event for tens
-  /// of milliseconds. The parts mean nothing until end_draft() makes them the snapshot as of the head.
+  /// of milliseconds. The parts mean nothing until end_draft() makes them the snapshot as of `position`.
   void add_to_draft(Bytes part);
-  void end_draft();
+  void end_draft(Position position);
   void abandon_draft() { release(draft_); }
+  /// Records how far the log is trimmed. Without that, a restart would take what was trimmed since the snapshot, and
+  /// never fetched, for a hole.
+  void write_trimmed();
   void note_saved(Position position) { saved_ = std::max(saved_, position); }
-  void trim(Position position) { trimmed_ = std::max(trimmed_, position); }
+  /// Only what has been saved is ever trimmed, so this also tells that it was.
+  void trim(Position position) {
+    trimmed_ = std::max(trimmed_, position);
+    note_saved(position);
+  }
 
   /// Whether a new snapshot would free enough of the disk to pay for itself.
   bool wants_snapshot(std::uint64_t segment_bytes) const;
@@ -85,6 +92,7 @@ class Chain {
   void restore_draft(const Record& record, Location location);
   std::string seal_of_draft() const;
   void adopt_snapshot(Position position, std::vector<Location> records);
+  void adopt_trimmed_record(Location location);
   void set_aside(Entry entry);
   void rejoin();
   /// Only once the copy is complete, since until then any of them may be needed.
@@ -97,6 +105,7 @@ class Chain {
   Position head_ = 0, trimmed_ = 0, trimmed_on_disk_ = 0, saved_ = 0, snapshot_position_ = 0;
   Position out_of_order_to_ = 0;            ///< Entries after this one lie in the journal in their own order.
   std::vector<Location> snapshot_, draft_;  ///< A snapshot is one record, or a draft's parts and then its end.
+  Location trimmed_record_;                 ///< Needed until the next snapshot, which says the same.
   std::size_t snapshot_bytes_ = 0;
   Run run_;
   std::vector<Run> aside_;

@@ -38,7 +38,7 @@ struct Process {
   }
   void flush() {
     journal.work();
-    journal.on_flushed(disk.asked);
+    if (disk.asked > journal.flushed()) journal.on_flushed(disk.asked);
     journal.work();
     chain.evict(0);
   }
@@ -130,7 +130,7 @@ TEST_F(ChainTest, ADraftIsTheSnapshotOnlyOnceItHasEnded) {
     process.chain.add_to_draft("first half, ");
     process.chain.append(position_at(1, count_of(process.chain.head()) + 1), "between");
     process.chain.add_to_draft("second half");
-    if (ends) process.chain.end_draft();
+    if (ends) process.chain.end_draft(process.chain.head());
     process.flush();
     Process restarted(disk);
     EXPECT_EQ(restarted.chain.stored_snapshot(), ends ? "first half, second half" : "");
@@ -144,7 +144,7 @@ TEST_F(ChainTest, NoLossOfSegmentsMakesOneSnapshotOutOfTwoDrafts) {
     Process process(disk);
     for (const char* letters : {"abc", "xyz"}) {
       for (const char letter : std::string_view(letters)) process.chain.add_to_draft(part(letter));
-      process.chain.end_draft();
+      process.chain.end_draft(process.chain.head());
     }
     process.journal.work();  // Written, but nothing has been removed yet.
   }

@@ -26,12 +26,15 @@ class Copy {
   Host& host() const { return host_; }
   LogId id() const { return id_; }
   Chain& chain() const { return *chain_; }
+  /// A snapshot from another holder replaces the machine, so only a primary's roles may keep this.
   Machine& machine() const { return *machine_; }
 
   void append(Position position, Bytes body);
-  /// Jumps to another holder's head.
-  void install(Position position, Bytes snapshot);
-  void write_snapshot();
+  /// Takes the next whole parts of another holder's snapshot. The copy stays as it is until that is installed.
+  void receive_snapshot(Bytes parts);
+  /// Jumps to `position`, with the state that has been received. If none has been, that is the state of a new log.
+  void install_snapshot(Position position);
+  void abandon_incoming_snapshot();
   void discard();
   /// The newest entry that is on this disk.
   Position flushed() const { return flushed_; }
@@ -41,18 +44,21 @@ class Copy {
 
  private:
   void compact();
+  void add_to_draft(Bytes parts);
 
   Host& host_;
   const LogId id_;
   const std::unique_ptr<Chain> chain_;
-  const std::unique_ptr<Machine> machine_;
+  std::unique_ptr<Machine> machine_;
   /// A snapshot in the making. A large state cannot be written out in one turn.
   struct Draft {
     Buffer bytes;  ///< Not yet in the journal.
-    std::uint64_t cursor = 0;
+    Machine::Cursor cursor;
     Instant next_part;
   };
+  /// The chain has room for one draft, so at most one of these two is there.
   std::optional<Draft> draft_;
+  std::unique_ptr<Machine> incoming_;  ///< What has been received so far of another holder's snapshot.
   Position flushed_;
   std::optional<Journal::Mark> complete_at_;
   std::deque<std::pair<Position, Journal::Mark>> unflushed_;

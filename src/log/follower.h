@@ -2,6 +2,7 @@
 
 #include "log/copy.h"
 #include "log/messages.h"
+#include "log/outgoing_snapshot.h"
 
 namespace weir {
 
@@ -22,19 +23,23 @@ class Follower {
 
   void on(const replication::Accept& accept);
   void on(const replication::Progress& progress) { progress_ = progress; }
+  void on(const replication::SnapshotAck& ack);
   void on(const replication::Part&) { parted_ = true; }
 
   /// Call for every entry appended to our copy.
   void send(Position previous, Position position, Bytes body);
+  /// Call it in every turn.
+  void work();
   void probe(std::uint64_t round);
   void part(const Placement& placement);
 
  private:
-  void send_snapshot();
+  void begin(bool from_snapshot);
 
   Copy& copy_;
   const Link link_;
   const replication::Ticket ticket_, title_;
+  std::optional<OutgoingSnapshot> snapshot_;  ///< Between Accept and Begin.
   bool begun_ = false, parted_ = false;
   replication::Progress progress_{};
   std::uint64_t round_told_ = 0;

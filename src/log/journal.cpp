@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <limits>
+
 #include "base/check.h"
 #include "base/codec.h"
 
@@ -10,7 +12,10 @@ namespace weir {
 namespace {
 
 // On disk: a 32-bit length, a 64-bit checksum, and that many bytes of Record.
-constexpr std::size_t kHeaderBytes = 12, kWholeSegment = 1u << 31;
+constexpr std::size_t kHeaderBytes = 12;
+/// No record can end beyond this, since places within a segment are 32 bits.
+constexpr std::uint64_t kLastOffset = std::numeric_limits<std::uint32_t>::max();
+constexpr std::size_t kBytesLoadedAtOnce = 4 << 20;
 
 /// Seeded with the place, so that what a recycled file held before can never pass for a record.
 std::uint64_t checksum(Bytes bytes, Location at) {
@@ -31,19 +36,34 @@ std::optional<Record> parse(Bytes bytes, Location& at) {
 }  // namespace
 
 void Journal::load(const std::function<void(const Record&, Location)>& found) {
+  WEIR_CHECK(written_ == 0);
   for (const std::uint64_t segment : disk_.segments()) {
     segment_ = segment;
     live_records_[segment] = 0;
-    const std::string bytes = disk_.read(segment, 0, kWholeSegment);
-    for (Location at{segment}; const auto record = parse(Bytes(bytes).substr(at.offset), at); at.offset += at.length) {
-      if (record->kind == Record::Kind::probe) continue;
-      ++live_records_[segment];
-      found(*record, at);
-    }
+    load_segment(found);
     start_segment();
   }
   if (segment_ == 0) start_segment();
   written_ = requested_ = flushed_ = end_of({segment_});
+}
+
+/// It reads a piece at a time, since a segment may be far larger than the memory that a broker should use.
+void Journal::load_segment(const std::function<void(const Record&, Location)>& found) {
+  Location at{segment_};
+  for (std::uint64_t wanted = kBytesLoadedAtOnce;;) {
+    const std::string piece = disk_.read(segment_, at.offset, std::min(wanted, kLastOffset - at.offset));
+    Bytes rest = piece;
+    for (; const auto record = parse(rest, at); at.offset += at.length) {
+      rest.remove_prefix(at.length);
+      if (record->kind == Record::Kind::probe) continue;
+      ++live_records_[segment_];
+      found(*record, at);
+    }
+    // Go on only if the next record was cut short by the end of the piece, and not by the segment's end or by damage.
+    const std::uint64_t needed = kHeaderBytes + Reader(rest).fixed<std::uint32_t>();
+    if (piece.size() < wanted || needed <= rest.size()) return;
+    wanted = std::max<std::uint64_t>(needed, kBytesLoadedAtOnce);
+  }
 }
 
 void Journal::start_segment() {
@@ -59,6 +79,8 @@ Location Journal::write(const Record& record) {
   unsent_.commit(kHeaderBytes);
   encode(unsent_, record);
   const Bytes bytes = unsent_.view().substr(start + kHeaderBytes);
+  WEIR_CHECK(segment_ != 0);  // The journal has been loaded.
+  WEIR_CHECK(offset_ + kHeaderBytes + bytes.size() <= kLastOffset);
   const Location at{segment_, static_cast<std::uint32_t>(offset_),
                     static_cast<std::uint32_t>(kHeaderBytes + bytes.size())};
   store(unsent_.data() + start, static_cast<std::uint32_t>(bytes.size()));
@@ -71,6 +93,7 @@ Location Journal::write(const Record& record) {
 }
 
 Bytes Journal::read(Location location, std::string& scratch) {
+  WEIR_CHECK(is_flushed(location));
   scratch = disk_.read(location.segment, location.offset, location.length);
   const auto record = parse(scratch, location);
   // If not, stopping hands our logs to their other copies, and the next start repairs this one.
@@ -87,7 +110,9 @@ bool Journal::fetch(Location location) {
 
 void Journal::release(Location location) {
   if (location.segment == 0) return;
-  --live_records_.at(location.segment);
+  std::uint64_t& live_records = live_records_.at(location.segment);
+  WEIR_CHECK(live_records > 0);  // Or a segment that is still needed could be removed.
+  --live_records;
   if (location.segment != segment_) retire_if_unused(location.segment);
 }
 
@@ -106,6 +131,7 @@ void Journal::hand_over() {
 }
 
 void Journal::on_flushed(Mark mark) {
+  WEIR_CHECK(mark == requested_ && mark > flushed_);  // One flush is under way at a time.
   flushed_ = mark;
   bytes_flushed_ = bytes_requested_;
   context_.timings.flush.record(context_.now - flush_began_);
@@ -116,6 +142,7 @@ void Journal::probe_idle_disk() {
 }
 
 void Journal::work() {
+  WEIR_CHECK(flushed_ <= requested_ && requested_ <= written_);
   for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front())
     disk_.remove(doomed_.front().first);
   // One flush at a time: whatever is written meanwhile shares the next.

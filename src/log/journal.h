@@ -13,10 +13,11 @@
 namespace weir {
 
 struct Record {
-  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, probe };
+  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, probe, trimmed };
   Kind kind = Kind::entry;
   LogId log = kNoLog;
-  Position previous = 0;  ///< For a snapshot or a draft's end: how far the log is trimmed. For a part: its index.
+  /// For a snapshot, a draft's end or `trimmed`: how far the log is trimmed. For a part of a draft: its index.
+  Position previous = 0;
   Position position = 0;
   Position saved = 0;  ///< What was known to be on both disks when this was written.
   Bytes body;
@@ -74,6 +75,7 @@ class Journal {
 
  private:
   static Mark end_of(Location location) { return location.segment << 32 | (location.offset + location.length); }
+  void load_segment(const std::function<void(const Record&, Location)>& found);
   void begin_flush();
   void watch_disk();
   void hand_over();

@@ -1,23 +1,37 @@
 #pragma once
 
+#include <memory>
+#include <string>
+
 #include "base/buffer.h"
 #include "base/position.h"
 
 namespace weir {
 
 /// What a log's entries add up to. Every copy applies each entry as it is appended, before it is committed.
+///
+/// The state may be too large to write out or read in one turn, so a snapshot of it is a series of small parts. Entries
+/// go on being applied between one part and the next, and each of those joins the series too. A new machine that reads
+/// the series in order ends up with the state that the writer had at its end.
 class Machine {
  public:
-  virtual ~Machine() = default;
-  /// An empty snapshot is the state of a new log.
-  virtual void reset(Bytes snapshot) = 0;
-  virtual void apply(Position position, Bytes entry) = 0;
-  virtual void write_snapshot(Buffer& out) const = 0;
+  /// How far a snapshot has got. It starts empty, and only the machine knows what it means.
+  struct Cursor {
+    std::uint64_t number = 0;
+    std::string name;
+  };
 
-  /// Adds the next small part of a snapshot to `out`, and returns true after the last. `cursor` starts at zero.
-  /// The caller adds every entry that is applied meanwhile as well, so a machine that takes more than one part must be
-  /// able to read those as part of a snapshot.
-  virtual bool write_snapshot_part(Buffer& out, std::uint64_t& /*cursor*/) const { return write_snapshot(out), true; }
+  virtual ~Machine() = default;
+  /// Another of the same kind, in the state of a new log.
+  virtual std::unique_ptr<Machine> make_empty() const = 0;
+  virtual void apply(Position position, Bytes entry) = 0;
+
+  /// Adds the next part of a snapshot to `out`, and returns true after the last.
+  virtual bool write_snapshot_part(Buffer& out, Cursor& cursor) const = 0;
+  /// Adds an entry that has been applied since the snapshot's first part was written.
+  virtual void write_snapshot_entry(Buffer& out, Position position, Bytes entry) const = 0;
+  /// Takes the next of those parts and entries: any number of them, but only whole ones.
+  virtual void read_snapshot(Bytes parts) = 0;
 };
 
 }  // namespace weir

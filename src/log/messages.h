@@ -2,7 +2,7 @@
 
 // Replication. A source (the primary, or a backup that is taking over) pairs with a follower under a random ticket:
 //
-//     Invite ->   <- Accept   [SnapshotPart...] Begin ->   Append, Probe ->   <- Progress
+//     Invite ->   <- Accept   [SnapshotPart ->   <- SnapshotAck ...]   Begin ->   Append, Probe ->   <- Progress
 //
 // until either says Part, or their link dies.
 
@@ -38,6 +38,16 @@ struct SnapshotPart {
   LogId log;
   Ticket ticket;
   Bytes bytes;
+  bool is_whole;         ///< With those before it, it makes whole parts of the snapshot (log/machine.h).
+  std::uint64_t slices;  ///< How many slices of the state the source has sent, counting the one that this belongs to.
+};
+
+/// The follower has read so many slices, and has room for more.
+struct SnapshotAck {
+  static constexpr auto kType = PeerType::snapshot_ack;
+  LogId log;
+  Ticket ticket;
+  std::uint64_t slices;
 };
 
 /// The follower is in step once it holds the entries (saved, head]: those that may be on no other disk.
@@ -131,7 +141,7 @@ struct Fetched {
 template <class Handler>
 bool dispatch(Bytes frame, Handler&& handle) {
   return wire::dispatch<Append, Progress, Probe, Invite, Accept, SnapshotPart, Begin, Part, News, Offer, Release, Fetch,
-                        Fetched>(frame, handle);
+                        Fetched, SnapshotAck>(frame, handle);
 }
 
 }  // namespace weir::replication

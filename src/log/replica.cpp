@@ -5,6 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
+
 namespace weir {
 
 using namespace replication;
@@ -26,11 +28,38 @@ Replica::Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique
 void Replica::work() {
   if (const Placement& known = placements_.of(id()); known.revision > placement_.revision) adopt(known);
   copy_.work();
+  for (Follower* follower : {backup_.get(), recruit_.get()})
+    if (follower) follower->work();
   if (proposal_) placements_.propose(id(), *proposal_);
   leading_ ? lead() : stand_by();
   if (recruit_ && !proposal_ && context_.chores) replace_slow_recruit();
   if (recruit_ && !proposal_) advance_recruit();
   if (context_.chores && placement_.names(context_.self)) keep_links_warm();
+  if (context_.chores) check_invariants();
+}
+
+/// What must hold between one turn and the next, whatever part this broker has.
+void Replica::check_invariants() const {
+  const Chain& chain = copy_.chain();
+  WEIR_CHECK(chain.trimmed() <= chain.saved());
+  WEIR_CHECK(chain.start() <= chain.head());
+  // We are a source or a follower, and never both.
+  WEIR_CHECK(!following_ || (!leading_ && !recruit_ && !proposal_));
+  WEIR_CHECK(!recruit_counts_ || recruit_);
+  WEIR_CHECK(!proposal_ || proposal_->revision == placement_.revision);
+  WEIR_CHECK(!evacuation_ || (backup_ && (evacuation_->from == context_.self) == !recruit_));
+  if (!leading_) {
+    WEIR_CHECK(!backup_ && !handing_over_);
+    WEIR_CHECK(unsaved_.empty() && unsaved_bytes_ == 0);
+    return;
+  }
+  WEIR_CHECK(trusted_ && placement_.primary == context_.self);
+  WEIR_CHECK(chain.is_complete());
+  WEIR_CHECK(epoch_of(chain.head()) == placement_.epoch);
+  WEIR_CHECK(!backup_ || backup_->link().peer == placement_.backup);
+  WEIR_CHECK(!handing_over_ || backup_);
+  WEIR_CHECK(unsaved_.empty() == (unsaved_bytes_ == 0));
+  WEIR_CHECK(unsaved_.empty() ? chain.saved() == chain.head() : unsaved_.back().position == chain.head());
 }
 
 /// A stand-in is no use in a hurry unless its link is already up.
@@ -62,11 +91,15 @@ void Replica::hear(const Placement& placement) {
 }
 
 void Replica::adopt(const Placement& next) {
+  WEIR_CHECK(next.revision > placement_.revision);
   const BrokerId self = context_.self;
-  const bool is_our_proposal = proposal_ && proposal_->ticket == next.ticket && proposal_->epoch == next.epoch;
+  const bool is_our_proposal = proposal_ && proposal_->ticket == next.ticket && proposal_->epoch == next.epoch &&
+                               proposal_->primary == next.primary && proposal_->backup == next.backup;
   const auto title = titles_.find(next.partner_of(self));
+  const bool can_lead = chain().is_complete() && next.epoch > epoch_of(std::max(chain().head(), chain().saved()));
   const bool we_were_recruited = title != titles_.end() && title->second == next.ticket &&
-                                 (next.backup == self || (next.primary == self && chain().is_complete()));
+                                 next.primary != next.backup &&
+                                 (next.backup == self || (next.primary == self && can_lead));
   placement_ = next;
   proposal_.reset();
   forced_era_.reset();
@@ -77,6 +110,7 @@ void Replica::adopt(const Placement& next) {
 
   if (backup_) std::exchange(backup_, nullptr)->part(placement_);
   if (is_our_proposal && next.primary == self) {
+    WEIR_CHECK(recruit_ && recruit_->link().peer == next.backup);
     backup_ = std::move(recruit_);
     peers_.send(backup_->link(), News{id(), placement_});
   }
@@ -93,6 +127,9 @@ void Replica::adopt(const Placement& next) {
 }
 
 void Replica::enlist(BrokerId candidate) {
+  // Only a broker that holds every committed entry may pass its copy on, or else the founder of a new log.
+  WEIR_CHECK(trusted_ || placement_.revision == 0);
+  WEIR_CHECK(!recruit_ && !proposal_ && !following_);
   const Link link = peers_.reach(candidate);
   if (!link) return;
   recruit_ = std::make_unique<Follower>(copy_, link, placement_, forced_era_.has_value());
@@ -172,6 +209,12 @@ void Replica::advance_recruit() {
 
 void Replica::propose(BrokerId primary, const Follower& partner) {
   const BrokerId self = context_.self, other = partner.link().peer;
+  WEIR_CHECK(trusted_ || placement_.revision == 0);
+  WEIR_CHECK(!proposal_ && chain().is_complete());
+  WEIR_CHECK(primary == self || primary == other);
+  // The partner has all that has been committed, and from now on nothing commits without it.
+  WEIR_CHECK(partner.is_in_step() && (!leading_ || partner.progress().head >= committed_));
+  WEIR_CHECK(&partner == backup_.get() || recruit_counts_);
   Placement next = placement_;
   next.epoch = std::max(placement_.epoch, epoch_of(chain().head())) + 1;
   next.primary = primary;
@@ -206,8 +249,16 @@ void Replica::on(Link from, const Accept& accept) {
 }
 
 void Replica::on(Link from, const Progress& progress) {
-  if (Follower* paired = follower(from, progress.ticket)) return paired->on(progress);
-  peers_.send(from, Part{id(), progress.ticket, placement_});
+  Follower* paired = follower(from, progress.ticket);
+  if (!paired) return peers_.send(from, Part{id(), progress.ticket, placement_});
+  if (progress.flushed > progress.head || progress.head > chain().head() || progress.round > round_)
+    return peers_.cut(from, "it claimed to have what we never sent");
+  paired->on(progress);
+}
+
+void Replica::on(Link from, const SnapshotAck& ack) {
+  if (Follower* paired = follower(from, ack.ticket)) return paired->on(ack);
+  peers_.send(from, Part{id(), ack.ticket, placement_});
 }
 
 void Replica::on(Link from, const Part& part) {

@@ -80,6 +80,8 @@ class Replica {
     Instant began;
   };
 
+  void check_invariants() const;
+
   // Changes of placement (replica.cpp).
   void hear(const Placement& placement);
   void adopt(const Placement& next);
@@ -131,6 +133,7 @@ class Replica {
   void on(Link from, const replication::Accept& accept);
   void on(Link from, const replication::Begin& begin);
   void on(Link from, const replication::Progress& progress);
+  void on(Link from, const replication::SnapshotAck& ack);
   void on(Link from, const replication::Part& part);
   void on(Link from, const replication::Offer& offer);
   void on(Link from, const replication::Release& release);

@@ -8,6 +8,8 @@ namespace weir {
 using namespace replication;
 
 void Replica::start_epoch() {
+  WEIR_CHECK(trusted_ && !following_ && chain().is_complete());
+  WEIR_CHECK(placement_.epoch > epoch_of(chain().head()));  // So no position is ever used twice.
   const bool was_leading = std::exchange(leading_, true);
   handing_over_ = backup_was_complete_ = false;
   partnered_at_ = context_.now;
@@ -32,6 +34,7 @@ void Replica::stop_leading() {
 void Replica::append(Bytes body, std::function<void()> saved) {
   WEIR_CHECK(can_append());
   const Position previous = chain().head(), position = position_at(placement_.epoch, count_of(previous) + 1);
+  WEIR_CHECK(epoch_of(position) == placement_.epoch && count_of(position) != 0);  // Neither part has overflowed.
   copy_.append(position, body);
   if (context_.roster.is_stream(id())) copy_.host().journal.hurry();
   for (Follower* follower : {backup_.get(), recruit_.get()})
@@ -131,6 +134,8 @@ void Replica::commit() {
   const Position flushed = std::min({all.flushed, copy_.flushed(), committed_});
   if (flushed >= epoch_start_) chain().note_saved(flushed);
 
+  WEIR_CHECK(chain().saved() <= committed_ && committed_ <= chain().head());
+  WEIR_CHECK(confirmed_ <= round_);
   acknowledge();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/check.h"
 #include "log/replica.h"
 
 namespace weir {
@@ -40,6 +41,7 @@ void Replica::stand_by() {
 }
 
 void Replica::take_over() {
+  WEIR_CHECK(trusted_ && !following_ && !proposal_);
   if (recruit_ || !chain().is_complete()) return;
   // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
   const BrokerId partner = placement_.partner_of(context_.self);
@@ -68,6 +70,7 @@ void Replica::found_log() {
 }
 
 void Replica::offer() {
+  WEIR_CHECK(!trusted_ && placement_.revision != 0);
   const bool is_member = placement_.names(context_.self);
   const BrokerId judge = is_member ? placement_.partner_of(context_.self) : placement_.primary;
   if (!is_member && chain().head() == 0) return;
@@ -106,6 +109,7 @@ void Replica::on(Link, const Release& release) {
   // The sender may have been deposed, with us as the new backup, and neither of us know it yet.
   if (!is_spare || release.placement.revision != placement_.revision || epoch_of(chain().head()) > placement_.epoch)
     return;
+  WEIR_CHECK(!leading_);
   copy_.discard();
   titles_.clear();  // Should such a placement turn up after all, an empty copy must not be trusted.
 }
@@ -139,6 +143,7 @@ void Replica::on(Link from, const Invite& invite) {
 
 void Replica::on(Link from, const Begin& begin) {
   if (!following_ || !following_->is(from, begin.ticket)) return;
+  if (!following_->expects(begin)) return peers_.cut(from, "it began a pairing out of turn");
   if (begin.from_snapshot) {
     trusted_ = false;
     if (begin.head > kFirstEntry) notice("snapshot_installed");
@@ -161,7 +166,7 @@ Error Replica::force(bool empty) {
     const Position fresh = position_at(std::max(placement_.epoch, epoch_of(chain().head())) + 1, 0);
     chain().trim(fresh);
     chain().note_saved(fresh);
-    copy_.install(fresh, {});
+    copy_.install_snapshot(fresh);
   }
   notice("recovery_forced", empty ? "from nothing" : "from this copy");
   return {};

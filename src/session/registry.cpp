@@ -77,14 +77,6 @@ void Registry::apply(Position, Bytes entry) {
   if (unread_.size() > kMostUnreadBytes) current();
 }
 
-void Registry::reset(Bytes snapshot) {
-  by_number_.clear();
-  by_name_.clear();
-  sessions_.clear();
-  unread_.clear();
-  read(snapshot);
-}
-
 void Registry::restate(Buffer& out, const Session& session) {
   const Number number = session.number;
   wire::write(out, Erased{number});  // Whatever the entries within a snapshot have made of it so far.
@@ -98,15 +90,11 @@ void Registry::restate(Buffer& out, const Session& session) {
   wire::write(out, Reached{number});
 }
 
-void Registry::write_snapshot(Buffer& out) const {
-  for (const auto& [number, session] : sessions()) restate(out, session);
-}
-
-bool Registry::write_snapshot_part(Buffer& out, std::uint64_t& cursor) const {
+bool Registry::write_snapshot_part(Buffer& out, Cursor& cursor) const {
   constexpr std::size_t kSessions = 8, kBytes = 32 << 10;
-  auto next = sessions().lower_bound(cursor);
+  auto next = sessions().lower_bound(cursor.number);
   for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {
-    cursor = next->first;
+    cursor.number = next->first;
     if (count++ == kSessions || out.size() > end) return false;
     restate(out, next->second);
   }

@@ -87,10 +87,11 @@ class Registry : public Machine {
   const Session* find(std::string_view name) const;
   Number unused_number() const { return sessions().empty() ? 1 : sessions_.rbegin()->first + 1; }
 
-  void reset(Bytes snapshot) override;
+  std::unique_ptr<Machine> make_empty() const override { return std::make_unique<Registry>(); }
   void apply(Position, Bytes entry) override;
-  void write_snapshot(Buffer& out) const override;
-  bool write_snapshot_part(Buffer& out, std::uint64_t& cursor) const override;
+  bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
+  void write_snapshot_entry(Buffer& out, Position, Bytes entry) const override { out.append(entry); }
+  void read_snapshot(Bytes parts) override { read(parts); }
 
  private:
   static void restate(Buffer& out, const Session& session);

@@ -20,14 +20,15 @@ TEST(Registry, ShowsEveryEntryToWhoeverLooks) {
   EXPECT_EQ(*registry.at(1).cursor, (Positions{3, 4}));
   registry.apply(3, entry(Registry::Put{1, 5, "x = 2"}));
   Buffer snapshot;
-  registry.write_snapshot(snapshot);
+  Machine::Cursor cursor;
+  ASSERT_TRUE(registry.write_snapshot_part(snapshot, cursor));
   registry.apply(4, entry(Registry::Erased{1}));
   EXPECT_TRUE(registry.sessions().empty());
 
-  registry.apply(5, entry(Registry::Claimed{2, "forgotten", 7}));
-  registry.reset(snapshot.view());
-  EXPECT_EQ(registry.unused_number(), 2u);
-  EXPECT_EQ(registry.at(1).selectors.find(5), "x = 2");
+  Registry restored;
+  restored.read_snapshot(snapshot.view());
+  EXPECT_EQ(restored.unused_number(), 2u);
+  EXPECT_EQ(restored.at(1).selectors.find(5), "x = 2");
 }
 
 }  // namespace

@@ -18,11 +18,11 @@ bool Ledger::advertises(const Term& term) const {
   return std::ranges::any_of(terms_, [&](const Term& advertised) { return covers(advertised, term); });
 }
 
-void Ledger::apply(Position position, Bytes entry) {
-  Bytes notes = StreamEntry::read(entry).notes;
+void Ledger::apply(Position position, Bytes entry) { apply_notes(epoch_of(position), StreamEntry::read(entry).notes); }
+
+void Ledger::apply_notes(Epoch epoch, Bytes notes) {
   for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;)
-    wire::dispatch<Took, Claimed, Refused, Advertised>(note,
-                                                       [&](const auto& read) { apply(epoch_of(position), read); });
+    wire::dispatch<Took, Claimed, Refused, Advertised>(note, [&](const auto& read) { apply(epoch, read); });
 }
 
 void Ledger::apply(Epoch epoch, const Claimed& claimed) {
@@ -61,26 +61,54 @@ void Ledger::apply(Epoch, const Advertised& advertised) {
   for (Reader in(advertised.term); !in.empty();) decode_term(in, terms_.emplace_back());
 }
 
-void Ledger::reset(Bytes snapshot) {
-  publishers_.clear();
-  shares_.clear();
-  advertisement_.clear();
-  terms_.clear();
-  Reader in(snapshot);
-  apply(0, Advertised{in.sized_bytes()});
-  while (!in.empty()) decode(in, publishers_[std::string(in.sized_bytes())]);
-  for (const auto& [name, publisher] : publishers_) {
-    ++shares_[publisher.firm].names;
-    shares_[publisher.firm].refusals += publisher.outcomes.refusals.size();
+bool Ledger::write_snapshot_part(Buffer& out, Cursor& cursor) const {
+  constexpr std::size_t kBytes = 32 << 10;
+  const std::size_t end = out.size() + kBytes;
+  if (cursor.number++ == 0) encode(out, advertisement_);
+  for (auto next = publishers_.lower_bound(cursor.name); next != publishers_.end(); ++next) {
+    if (out.size() > end) {
+      cursor.name = next->first;
+      return false;
+    }
+    encode(out, next->first);
+    encode(out, next->second);
+  }
+  return true;
+}
+
+void Ledger::write_snapshot_entry(Buffer& out, Position position, Bytes entry) const {
+  encode(out, Bytes());
+  encode(out, epoch_of(position));
+  encode(out, StreamEntry::read(entry).notes);
+}
+
+void Ledger::read_snapshot(Bytes parts) {
+  Reader in(parts);
+  if (!in.empty() && !std::exchange(has_begun_snapshot_, true)) apply(0, Advertised{in.sized_bytes()});
+  while (!in.empty()) {
+    if (const Bytes name = in.sized_bytes(); name.empty()) {
+      const Epoch epoch = in.varint();
+      apply_notes(epoch, in.sized_bytes());
+    } else {
+      Publisher publisher;
+      decode(in, publisher);
+      replace_publisher(name, std::move(publisher));
+    }
   }
 }
 
-void Ledger::write_snapshot(Buffer& out) const {
-  encode(out, advertisement_);
-  for (const auto& [name, publisher] : publishers_) {
-    encode(out, name);
-    encode(out, publisher);
+/// The entries within a snapshot may already have made something of this name, from too little to go on.
+void Ledger::replace_publisher(Bytes name, Publisher publisher) {
+  const auto [found, is_new] = publishers_.try_emplace(std::string(name));
+  if (!is_new) {
+    Share& share = shares_[found->second.firm];
+    --share.names;
+    share.refusals -= found->second.outcomes.refusals.size();
   }
+  Share& share = shares_[publisher.firm];
+  ++share.names;
+  share.refusals += publisher.outcomes.refusals.size();
+  found->second = std::move(publisher);
 }
 
 }  // namespace weir

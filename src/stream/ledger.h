@@ -69,11 +69,17 @@ class Ledger : public Machine {
   Bytes advertisement() const { return advertisement_; }
   std::size_t advertised_terms() const { return terms_.size(); }
 
-  void reset(Bytes snapshot) override;
+  std::unique_ptr<Machine> make_empty() const override { return std::make_unique<Ledger>(); }
   void apply(Position position, Bytes entry) override;
-  void write_snapshot(Buffer& out) const override;
+  /// A snapshot is the advertisement, and then any number of items. An item is a publisher's name and all that is known
+  /// of it, or else an empty name, an epoch, and the notes of an entry.
+  bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
+  void write_snapshot_entry(Buffer& out, Position position, Bytes entry) const override;
+  void read_snapshot(Bytes parts) override;
 
  private:
+  void apply_notes(Epoch epoch, Bytes notes);
+  void replace_publisher(Bytes name, Publisher publisher);
   void apply(Epoch epoch, const Claimed& claimed);
   void apply(Epoch, const Took& took);
   void apply(Epoch, const Refused& refused);
@@ -83,6 +89,7 @@ class Ledger : public Machine {
   std::map<std::string, Share, std::less<>> shares_;
   std::string advertisement_;
   std::vector<Term> terms_;
+  bool has_begun_snapshot_ = false;  ///< Whether the start of a snapshot has been read.
 };
 
 }  // namespace weir

@@ -25,6 +25,7 @@ enum class PeerType : std::uint8_t {
   release,
   fetch,
   fetched,
+  snapshot_ack,
   // route/messages.h, from child to parent
   attach = 112,
   entries,
