@@ -17,6 +17,7 @@ struct PlantedBugs {
 };
 
 /// What an operator may tune, and the simulator shrinks. No promise depends on any of these.
+/// Each needs a line with its range in deploy/tuning.cpp, which does not compile without it.
 struct Settings {
   Duration heartbeat = 150ms;
   Duration silence = 700ms;       ///< A peer that says nothing for this long is taken for dead.

@@ -5,11 +5,15 @@
 #include <algorithm>
 
 #include "firm/credential.h"
+#include "wire/frame.h"
 
 namespace weir::deploy {
 namespace {
 
-constexpr std::uint32_t kMostSites = 64;
+/// One frame may carry a position, of up to 14 bytes, for every pair of a stream and a session group.
+constexpr std::uint64_t kMostStreamsTimesGroups = wire::kMaxPeerFrameBytes / 16;
+/// It leaves a third of etcd's limit for brokers that join later.
+constexpr std::size_t kMostRosterBytes = 1 << 20;
 
 server::Place read_place(Table& table) {
   server::Place place;
@@ -37,6 +41,8 @@ Result<Roster> read_founders(Table table) {
   }
   if (roster.members.size() < 2) {
     table.complain("brokers", "must list at least two, since nothing is acknowledged until two hold it");
+  } else if (encoded(roster).size() > kMostRosterBytes) {
+    table.complain("brokers", "have more than 1 MiB of names and hosts, which etcd could not hold; use shorter ones");
   } else if (*sites.rbegin() + 1 != sites.size()) {
     table.complain("brokers", "must number their sites 0, 1, 2... without a gap");
   } else {
@@ -87,9 +93,15 @@ std::string read_name(Table& table, const std::string& key, std::string otherwis
 Shape read_shape(Table& parent, std::uint32_t brokers, std::uint32_t sites) {
   Table table = parent.table("shape");
   Shape shape = Shape::suggested(brokers, sites);
-  shape.streams = table.integer("streams", 1, 1024, shape.streams);
-  shape.lanes = table.integer("lanes", 1, std::min(shape.streams, 64u), std::min(shape.lanes, shape.streams));
+  shape.streams = table.integer("streams", 1, kMostStreams, shape.streams);
+  shape.lanes = table.integer("lanes", 1, std::min(shape.streams, kMostLanes), std::min(shape.lanes, shape.streams));
   shape.groups_per_broker = table.integer("groups_per_broker", 1, 64, shape.groups_per_broker);
+  if (brokers > kMostBrokers || sites > kMostSites) {
+    parent.complain("brokers", fmt::format("must be at most {} in all, in at most {} sites", kMostBrokers, kMostSites));
+  } else if (std::uint64_t{shape.streams} * shape.groups_per_broker * brokers > kMostStreamsTimesGroups) {
+    table.complain("streams", fmt::format("times 'groups_per_broker' must be at most {} with {} brokers",
+                                          kMostStreamsTimesGroups / brokers, brokers));
+  }
   table.refuse_unknown_keys();
   return shape;
 }

@@ -1,9 +1,10 @@
 #include "deploy/broker_file.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include <boost/pfr/tuple_size.hpp>
 #include <fstream>
+#include <regex>
 
 #include "os/scratch_folder.h"
 
@@ -64,9 +65,49 @@ TEST_F(BrokerFile, SettingsHaveUnitsAndTheCommandLinePrevails) {
   EXPECT_EQ(config->tuning.turn_pace_us, 250);
 }
 
-TEST_F(BrokerFile, EverySettingHasAName) {
-  // Settings has `planted`, which has no name, and lacks the five that Tuning adds, which have.
-  EXPECT_EQ(setting_names().size(), boost::pfr::tuple_size_v<Settings> + 4) << "add the new field to tuning.cpp";
+TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesAndNoFurther) {
+  // Each of these leaves the most room for the settings that depend on it.
+  const Overrides roomy{{"heartbeat", "1ms"},    {"silence", "10min"},  {"turn_pace_us", "0"},
+                        {"client_pace_us", "0"}, {"checkpoint", "1ms"}, {"session_limit", "1h"}};
+  const auto complaint_of = [&](std::string_view name, const std::string& value) {
+    Overrides overrides = roomy;
+    overrides[std::string(name)] = value;
+    const auto tuning = tuning_with(overrides);
+    return tuning ? std::string() : tuning.error().message;
+  };
+  std::size_t numbers = 0;
+  for (const std::string_view name : setting_names()) {
+    const std::string complaint = complaint_of(name, "-1");
+    std::smatch range;
+    if (!std::regex_search(complaint, range, std::regex(R"(from (\d+)(\w*) to (\d+)(\w*))"))) continue;
+    SCOPED_TRACE(name);
+    ++numbers;
+    EXPECT_EQ(complaint_of(name, range.str(1) + range.str(2)), "");
+    EXPECT_EQ(complaint_of(name, range.str(3) + range.str(4)), "");
+    EXPECT_EQ(complaint_of(name, std::to_string(std::stoll(range.str(1)) - 1) + range.str(2)), complaint);
+    EXPECT_EQ(complaint_of(name, std::to_string(std::stoll(range.str(3)) + 1) + range.str(4)), complaint);
+    EXPECT_EQ(complaint_of(name, "1e30" + range.str(4)), complaint);
+  }
+  EXPECT_GE(numbers, 32u);
+}
+
+TEST_F(BrokerFile, SettingsThatContradictEachOtherAreRefused) {
+  EXPECT_THAT(complaint(kLeast + "[settings]\nsilence = '300ms'\nturn_pace_us = 100000"), HasSubstr("'turn_pace_us'"));
+  EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat = '5ms'\nsilence = '20ms'"), HasSubstr("'client_pace_us'"));
+  EXPECT_THAT(complaint(kLeast + "settings.session_limit = '100ms'"), HasSubstr("twice 'checkpoint'"));
+}
+
+TEST_F(BrokerFile, AClusterTooLargeForEtcdOrForAFrameIsRefused) {
+  const auto founders = [](int count, const std::string& host) {
+    std::string text = kLeast + "founders.brokers = [";
+    for (int n = 1; n <= count; ++n) text += fmt::format("{{name = 'b{0}', host = '{1}{0}'}},", n, host);
+    return text + "]\n";
+  };
+  EXPECT_EQ(complaint(founders(5000, "host")), "accepted");
+  EXPECT_THAT(complaint(founders(5001, "host")), HasSubstr("at most 5000"));
+  EXPECT_THAT(complaint(founders(2000, std::string(200, 'h'))), HasSubstr("etcd could not hold"));
+  EXPECT_THAT(complaint(founders(100, "host") + "founders.shape = {streams = 1024, groups_per_broker = 64}"),
+              HasSubstr("must be at most 41943 with 100 brokers"));
 }
 
 TEST_F(BrokerFile, EachMistakeIsNamedWithItsPlace) {

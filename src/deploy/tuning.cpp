@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <boost/pfr/core.hpp>
 #include <charconv>
 #include <cmath>
-#include <functional>
 #include <span>
+#include <variant>
+
+#include "log/journal.h"
+#include "wire/frame.h"
 
 namespace weir::deploy {
 namespace {
@@ -13,115 +17,182 @@ namespace {
 using server::Tuning;
 /// What is wrong with a value, or nothing if it was taken.
 using Complaint = std::optional<std::string>;
-using Setter = std::function<Complaint(Tuning&, std::string_view value)>;
+
+constexpr std::uint64_t kKiB = 1 << 10, kMiB = 1 << 20, kGiB = 1 << 30;
+
+/// A number cannot be made a setting without both ends of its range.
+template <class Value>
+struct Ranged {
+  constexpr Ranged(Value Tuning::*field, Value least, Value most) : field(field), least(least), most(most) {}
+
+  Value Tuning::*field;
+  Value least, most;
+};
+using Time = Ranged<Duration>;
+using Size = Ranged<std::uint64_t>;
+using Count = Ranged<std::uint32_t>;
+struct Flag {
+  bool Tuning::*field;
+};
+struct Choice {
+  std::string Tuning::*field;
+  std::span<const std::string_view> choices;
+};
+
+struct Setting {
+  std::string_view name;
+  std::variant<Time, Size, Count, Flag, Choice> rule;
+};
+
+constexpr std::string_view kSummaryPolicies[] = {"merged", "exact", "flood"};
+/// For budgets of memory. It is more than any machine has, and leaves room to multiply them in 64 bits.
+constexpr std::uint64_t kMostMemory = 1024 * kGiB;
+/// A frame between brokers may hold a few chunks and then one more entry, which may be several client frames long.
+constexpr std::uint64_t kLargestChunk = wire::kMaxPeerFrameBytes / 16;
+
+constexpr Setting kSettings[] = {
+    // An idle link is closed after 5 s, unless a heartbeat says that it is wanted. Idle brokers skip every other one.
+    {"heartbeat", Time(&Tuning::heartbeat, 1ms, 1s)},
+    {"silence", Time(&Tuning::silence, 2ms, 10min)},
+    // With none, a broker that keeps failing would be given logs back each time, at once.
+    {"settle", Time(&Tuning::settle, 10ms, 1h)},
+    {"slow_disk", Time(&Tuning::slow_disk, 10ms, 1h)},
+    // Every event or change waits for some of these, and under load for up to 4.5 times as long.
+    {"edge_tick", Time(&Tuning::edge_tick, 0s, 1s)},
+    {"relay_tick", Time(&Tuning::relay_tick, 0s, 1s)},
+    {"relay_pace", Time(&Tuning::relay_pace, 0s, 1s)},
+    {"flush_tick", Time(&Tuning::flush_tick, 0s, 1s)},
+    {"events_first", Time(&Tuning::events_first, 0s, 10s)},
+    // Streams are trimmed only as often as both of these come round.
+    {"checkpoint", Time(&Tuning::checkpoint, 1ms, 1min)},
+    {"floor_tick", Time(&Tuning::floor_tick, 1ms, 1min)},
+    {"session_limit", Time(&Tuning::session_limit, 2ms, 10'000h)},
+    {"flushes_before_delivery", Count(&Tuning::flushes_before_delivery, 0, 2)},
+    {"acknowledge_before_flush", Flag{&Tuning::acknowledge_before_flush}},
+    {"summary_policy", Choice{&Tuning::summary_policy, kSummaryPolicies}},
+    {"relay_fanout", Count(&Tuning::relay_fanout, 0, 100'000)},
+    {"segment_bytes", Size(&Tuning::segment_bytes, kKiB, kLargestSegmentBytes)},
+    {"cache_bytes", Size(&Tuning::cache_bytes, 0, kMostMemory)},
+    // So much may have to be flushed at once, or sent to a partner that reconnects, in one turn.
+    {"unsaved_bytes", Size(&Tuning::unsaved_bytes, kKiB, kGiB)},
+    {"chunk_bytes", Size(&Tuning::chunk_bytes, kKiB, kLargestChunk)},
+    {"link_backlog_bytes", Size(&Tuning::link_backlog_bytes, kKiB, kMostMemory)},
+    {"client_backlog_bytes", Size(&Tuning::client_backlog_bytes, kKiB, kMostMemory)},
+    // A firm whose connections hold twice this is cut off, so with less it could never send the largest frame.
+    {"edge_backlog_bytes", Size(&Tuning::edge_backlog_bytes, wire::kMaxClientFrameBytes, kMostMemory)},
+    {"hold_bytes", Size(&Tuning::hold_bytes, kKiB, kMostMemory)},
+    {"recording_bytes", Size(&Tuning::recording_bytes, kKiB, kMostMemory)},
+    {"replay_cache_bytes", Size(&Tuning::replay_cache_bytes, kKiB, kMostMemory)},
+    {"disk_reserve_bytes", Size(&Tuning::disk_reserve_bytes, 0, 1024 * 1024 * kGiB)},
+    {"pending_bytes", Size(&Tuning::pending_bytes, kKiB, kMostMemory)},
+    {"most_sessions", Count(&Tuning::most_sessions, 1, 1'000'000'000)},
+    {"most_publishers", Count(&Tuning::most_publishers, 1, 1'000'000'000)},
+    // From 100 on, a broker is never short of time.
+    {"strain_percent", Count(&Tuning::strain_percent, 1, 1000)},
+    {"flush_on_thread", Flag{&Tuning::flush_on_thread}},
+    {"courier_writes", Count(&Tuning::courier_writes, 1, 1'000'000)},
+    {"client_pace_us", Count(&Tuning::client_pace_us, 0, 100'000)},
+    {"turn_pace_us", Count(&Tuning::turn_pace_us, 0, 100'000)},
+};
+// The one that is left out is `planted`.
+static_assert(std::size(kSettings) + 1 ==
+                  boost::pfr::tuple_size_v<Settings> + boost::pfr::tuple_size_v<server::ShellSettings>,
+              "every field of Settings and ShellSettings needs a line in kSettings, with its range");
+
+/// What is wrong with settings that are each within their range.
+Complaint check_together(const Tuning& tuning) {
+  if (tuning.silence < 2 * tuning.heartbeat)
+    return "'silence' must be at least twice 'heartbeat', or healthy brokers will seem dead";
+  // Heartbeats wait for the next turn, which under load may be three times as far off.
+  if (4us * tuning.turn_pace_us > tuning.silence)
+    return "'silence' must be at least four times 'turn_pace_us', or busy brokers will seem dead";
+  if (4us * tuning.client_pace_us > tuning.silence)
+    return "'silence' must be at least four times 'client_pace_us', or busy brokers will seem dead to their clients";
+  // A session that keeps up shows that only at each checkpoint.
+  if (tuning.session_limit > 0s && tuning.session_limit < 2 * tuning.checkpoint)
+    return "'session_limit' must be at least twice 'checkpoint', or healthy sessions will seem to be behind";
+  return std::nullopt;
+}
 
 struct Unit {
   std::string_view name;
-  double size;
+  std::uint64_t size;
 };
-constexpr Unit kTimeUnits[] = {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"min", 60e9}, {"h", 3600e9}};
-constexpr Unit kSizeUnits[] = {{"", 1}, {"KiB", 1 << 10}, {"MiB", 1 << 20}, {"GiB", 1 << 30}};
+static_assert(std::is_same_v<Duration, std::chrono::nanoseconds>);
+constexpr Unit kTimeUnits[] = {
+    {"us", 1us / 1ns}, {"ms", 1ms / 1ns}, {"s", 1s / 1ns}, {"min", 1min / 1ns}, {"h", 1h / 1ns}};
+constexpr Unit kSizeUnits[] = {{"", 1}, {"KiB", kKiB}, {"MiB", kMiB}, {"GiB", kGiB}};
 constexpr Unit kNoUnit[] = {{"", 1}};
 
-std::optional<std::uint64_t> quantity(std::string_view text, std::span<const Unit> units, double least, double most) {
-  double number = 0;
-  const auto [end, failure] = std::from_chars(text.begin(), text.end(), number);
-  const auto unit = std::ranges::find(units, std::string_view(end, text.end()), &Unit::name);
-  if (failure != std::errc() || unit == units.end()) return std::nullopt;
-  if (unit->name.empty() && number != std::floor(number)) return std::nullopt;
-  number = std::round(number * unit->size);
-  return number >= least && number <= most ? std::optional<std::uint64_t>(number) : std::nullopt;
+/// A Ranged rule as plain numbers.
+struct Range {
+  std::uint64_t least, most;
+  std::span<const Unit> units;
+  std::string_view what;
+
+  /// In the largest unit that keeps it whole.
+  std::string text_of(std::uint64_t amount) const {
+    const Unit* best = &units.front();
+    for (const Unit& unit : units)
+      if (amount > 0 && amount % unit.size == 0) best = &unit;
+    return fmt::format("{}{}", amount / best->size, best->name);
+  }
+
+  std::optional<std::uint64_t> parse(std::string_view text) const {
+    double number = 0;
+    const auto [end, failure] = std::from_chars(text.begin(), text.end(), number);
+    const auto unit = std::ranges::find(units, std::string_view(end, text.end()), &Unit::name);
+    if (failure != std::errc() || unit == units.end()) return std::nullopt;
+    if (unit->name.empty() && number != std::floor(number)) return std::nullopt;
+    number = std::round(number * unit->size);
+    return number >= least && number <= most ? std::optional<std::uint64_t>(number) : std::nullopt;
+  }
+};
+
+Range range_of(const Time& rule) {
+  return {static_cast<std::uint64_t>(rule.least / 1ns), static_cast<std::uint64_t>(rule.most / 1ns), kTimeUnits,
+          R"(a time such as "150ms" (us, ms, s, min or h))"};
+}
+Range range_of(const Size& rule) {
+  return {rule.least, rule.most, kSizeUnits, R"(a size such as "16MiB" (bytes, KiB, MiB or GiB))"};
+}
+Range range_of(const Count& rule) { return {rule.least, rule.most, kNoUnit, "a whole number"}; }
+
+template <class Value>
+Complaint take(const Ranged<Value>& rule, Tuning& tuning, std::string_view text) {
+  const Range range = range_of(rule);
+  const std::optional<std::uint64_t> amount = range.parse(text);
+  if (!amount)
+    return fmt::format("must be {} from {} to {}", range.what, range.text_of(range.least), range.text_of(range.most));
+  tuning.*rule.field = Value(*amount);
+  return std::nullopt;
 }
 
-Setter time(Duration Tuning::*field, Duration least = 0s) {
-  return [=](Tuning& tuning, std::string_view text) -> Complaint {
-    const auto nanoseconds = quantity(text, kTimeUnits, least / 1ns, 10'000h / 1ns);
-    if (nanoseconds) return tuning.*field = 1ns * *nanoseconds, std::nullopt;
-    return fmt::format(R"(must be a time such as "150ms" (us, ms, s, min or h), from {}ms to 10000h)", least / 1ms);
-  };
+Complaint take(const Flag& rule, Tuning& tuning, std::string_view text) {
+  if (text != "true" && text != "false") return "must be true or false";
+  tuning.*rule.field = text == "true";
+  return std::nullopt;
 }
 
-Setter size(std::uint64_t Tuning::*field, std::uint64_t least = 1024) {
-  return [=](Tuning& tuning, std::string_view text) -> Complaint {
-    if (const auto bytes = quantity(text, kSizeUnits, least, 1e15)) return tuning.*field = *bytes, std::nullopt;
-    return fmt::format(R"(must be a size such as "16MiB" (bytes, KiB, MiB or GiB), of {} bytes or more)", least);
-  };
-}
-
-Setter count(std::uint32_t Tuning::*field, std::uint32_t least, std::uint32_t most) {
-  return [=](Tuning& tuning, std::string_view text) -> Complaint {
-    if (const auto number = quantity(text, kNoUnit, least, most)) return tuning.*field = *number, std::nullopt;
-    return fmt::format("must be a whole number from {} to {}", least, most);
-  };
-}
-
-Setter yes_or_no(bool Tuning::*field) {
-  return [=](Tuning& tuning, std::string_view text) -> Complaint {
-    if (text == "true" || text == "false") return tuning.*field = text == "true", std::nullopt;
-    return "must be true or false";
-  };
-}
-
-Setter one_of(std::string Tuning::*field, std::vector<std::string_view> choices) {
-  return [=](Tuning& tuning, std::string_view text) -> Complaint {
-    if (std::ranges::count(choices, text)) return tuning.*field = text, std::nullopt;
-    return fmt::format("must be one of: {}", fmt::join(choices, ", "));
-  };
-}
-
-const std::map<std::string_view, Setter>& setters() {
-  static const std::map<std::string_view, Setter> kSetters{
-      {"heartbeat", time(&Tuning::heartbeat, 1ms)},
-      {"silence", time(&Tuning::silence, 1ms)},
-      {"settle", time(&Tuning::settle)},
-      {"slow_disk", time(&Tuning::slow_disk, 10ms)},
-      {"edge_tick", time(&Tuning::edge_tick)},
-      {"relay_tick", time(&Tuning::relay_tick)},
-      {"relay_pace", time(&Tuning::relay_pace, 0ms)},
-      {"events_first", time(&Tuning::events_first, 0ms)},
-      {"strain_percent", count(&Tuning::strain_percent, 1, 1000)},
-      {"flush_tick", time(&Tuning::flush_tick)},
-      {"checkpoint", time(&Tuning::checkpoint, 1ms)},
-      {"floor_tick", time(&Tuning::floor_tick, 1ms)},
-      {"session_limit", time(&Tuning::session_limit, 1ms)},
-      {"flushes_before_delivery", count(&Tuning::flushes_before_delivery, 0, 2)},
-      {"acknowledge_before_flush", yes_or_no(&Tuning::acknowledge_before_flush)},
-      {"summary_policy", one_of(&Tuning::summary_policy, {"merged", "exact", "flood"})},
-      {"relay_fanout", count(&Tuning::relay_fanout, 0, 100'000)},
-      {"segment_bytes", size(&Tuning::segment_bytes)},
-      {"cache_bytes", size(&Tuning::cache_bytes, 0)},
-      {"unsaved_bytes", size(&Tuning::unsaved_bytes)},
-      {"chunk_bytes", size(&Tuning::chunk_bytes)},
-      {"link_backlog_bytes", size(&Tuning::link_backlog_bytes)},
-      {"client_backlog_bytes", size(&Tuning::client_backlog_bytes)},
-      {"edge_backlog_bytes", size(&Tuning::edge_backlog_bytes)},
-      {"hold_bytes", size(&Tuning::hold_bytes)},
-      {"recording_bytes", size(&Tuning::recording_bytes)},
-      {"replay_cache_bytes", size(&Tuning::replay_cache_bytes)},
-      {"disk_reserve_bytes", size(&Tuning::disk_reserve_bytes, 0)},
-      {"pending_bytes", size(&Tuning::pending_bytes)},
-      {"most_sessions", count(&Tuning::most_sessions, 1, 1'000'000'000)},
-      {"most_publishers", count(&Tuning::most_publishers, 1, 1'000'000'000)},
-      {"flush_on_thread", yes_or_no(&Tuning::flush_on_thread)},
-      {"courier_writes", count(&Tuning::courier_writes, 1, 1'000'000)},
-      {"client_pace_us", count(&Tuning::client_pace_us, 0, 100'000)},
-      {"turn_pace_us", count(&Tuning::turn_pace_us, 0, 100'000)},
-  };
-  return kSetters;
+Complaint take(const Choice& rule, Tuning& tuning, std::string_view text) {
+  if (!std::ranges::count(rule.choices, text)) return fmt::format("must be one of: {}", fmt::join(rule.choices, ", "));
+  tuning.*rule.field = text;
+  return std::nullopt;
 }
 
 Complaint set(Tuning& tuning, std::string_view name, std::string_view value) {
-  const auto setter = setters().find(name);
-  if (setter == setters().end())
+  const auto setting = std::ranges::find(kSettings, name, &Setting::name);
+  if (setting == std::end(kSettings))
     return fmt::format("is not a setting; these are: {}", fmt::join(setting_names(), ", "));
-  return setter->second(tuning, value);
+  return std::visit([&](const auto& rule) { return take(rule, tuning, value); }, setting->rule);
 }
 
 }  // namespace
 
 std::vector<std::string_view> setting_names() {
   std::vector<std::string_view> names;
-  for (const auto& [name, setter] : setters()) names.push_back(name);
+  for (const Setting& setting : kSettings) names.push_back(setting.name);
+  std::ranges::sort(names);
   return names;
 }
 
@@ -157,10 +228,7 @@ Result<Tuning> tuning_with(const Overrides& overrides) {
       return Error{Code::invalid_config, fmt::format("'{}' {}", name, *complaint)};
     }
   }
-  if (tuning.silence < 2 * tuning.heartbeat) {
-    return Error{Code::invalid_config,
-                 "'silence' must be at least twice 'heartbeat', or healthy brokers will seem dead"};
-  }
+  if (const Complaint complaint = check_together(tuning)) return Error{Code::invalid_config, *complaint};
   return tuning;
 }
 

@@ -12,6 +12,8 @@ namespace weir {
 class Meter {
  public:
   static constexpr Duration kCredit = 1s;
+  /// With a rate of one byte a second, a few thousand large frames would otherwise overflow the clock.
+  static constexpr Duration kMostDebt = 10'000h;
 
   /// A rate of zero is no limit.
   static Duration price_of(std::uint64_t amount, std::uint64_t per_second) {
@@ -23,7 +25,7 @@ class Meter {
 
   void spend(Duration price, Instant now) { owe(price, now), unreported_ += price; }
   /// For what was spent at other brokers.
-  void owe(Duration price, Instant now) { paid_until_ = std::max(paid_until_, now) + price; }
+  void owe(Duration price, Instant now) { paid_until_ = std::min(std::max(paid_until_, now) + price, now + kMostDebt); }
   /// What has been spent here since the last call.
   std::uint64_t take_unreported_ns() { return std::exchange(unreported_, {}) / 1ns; }
 

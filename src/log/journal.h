@@ -23,6 +23,10 @@ struct Record {
   Bytes body;
 };
 
+/// The most that the setting `segment_bytes` may be. Places within a segment are 32 bits, and the record that ends a
+/// segment may run past that size.
+inline constexpr std::uint64_t kLargestSegmentBytes = 1 << 30;
+
 struct Location {
   std::uint64_t segment = 0;  ///< Zero: nowhere.
   std::uint32_t offset = 0, length = 0;

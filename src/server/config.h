@@ -30,14 +30,16 @@ struct Place {
   }
 };
 
-/// The protocol's settings, and those that only the shell has.
-struct Tuning : Settings {
+/// The settings that only the shell has. Each needs a line in deploy/tuning.cpp, which does not compile without it.
+struct ShellSettings {
   std::uint32_t turn_pace_us = 1000;  ///< Least time between the turns of a busy event loop.
   std::uint32_t courier_writes = 12;  ///< A turn with this many clients or peers to write to leaves that to a thread.
   std::uint32_t strain_percent = 70;  ///< A loop that works for more of the time lets events go first.
   std::uint32_t client_pace_us = 12'000;  ///< Least time between writes to clients, when there are many to write to.
   bool flush_on_thread = false;           ///< Every flush goes through the disk's thread.
 };
+
+struct Tuning : Settings, ShellSettings {};
 
 struct Security {
   tls::Files files;
