@@ -176,5 +176,19 @@ TEST_F(ChainTest, FreesSegmentsOnlyOnceTheSnapshotThatReplacesThemIsOnDisk) {
   EXPECT_THAT(restarted.bodies(), ElementsAre("sixth"));
 }
 
+TEST_F(ChainTest, ACopyThatBecameCompleteByTrimmingIsStillCompleteAfterARestart) {
+  {
+    Process process(disk);
+    process.chain.write_snapshot(position_at(1, 5), "state");
+    ASSERT_FALSE(process.chain.is_complete());
+    process.chain.trim(position_at(1, 5));
+    process.chain.write_trimmed();
+    process.flush();
+  }
+  Process process(disk);
+  EXPECT_TRUE(process.chain.is_complete());
+  EXPECT_EQ(process.chain.stored_snapshot(), "state");
+}
+
 }  // namespace
 }  // namespace weir
