@@ -133,6 +133,7 @@ void Chain::end_draft(Position position) {
 
 void Chain::write_trimmed() {
   adopt_trimmed_record(journal_.write({Record::Kind::trimmed, log_, trimmed_, 0, saved_}));
+  drop_other_branches();
 }
 
 void Chain::adopt_trimmed_record(Location location) {

@@ -32,6 +32,9 @@ class Machine {
   virtual void write_snapshot_entry(Buffer& out, Position position, Bytes entry) const = 0;
   /// Takes the next of those parts and entries: any number of them, but only whole ones.
   virtual void read_snapshot(Bytes parts) = 0;
+  /// A part may be large all the same. If read_snapshot() could take a start of `parts` by itself, this gives the
+  /// length of the shortest such start that has at least `bytes`.
+  virtual std::size_t divide_snapshot(Bytes parts, std::size_t /*bytes*/) const { return parts.size(); }
 };
 
 }  // namespace weir

@@ -38,7 +38,7 @@ struct SnapshotPart {
   LogId log;
   Ticket ticket;
   Bytes bytes;
-  bool is_whole;         ///< With those before it, it makes whole parts of the snapshot (log/machine.h).
+  bool is_whole;         ///< With those before it, it makes something that a machine can read (log/machine.h).
   std::uint64_t slices;  ///< How many slices of the state the source has sent, counting the one that this belongs to.
 };
 

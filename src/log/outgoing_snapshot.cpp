@@ -29,13 +29,18 @@ void OutgoingSnapshot::add_entry(Position position, Bytes body) {
   send(entry.view());
 }
 
-/// One part, such as a session with very many filters, may be larger than a frame can be.
 void OutgoingSnapshot::send(Bytes parts) {
   const Host& host = copy_.host();
+  const std::size_t chunk = host.context.settings.chunk_bytes;
   while (!parts.empty()) {
-    const Bytes piece = parts.substr(0, 2 * host.context.settings.chunk_bytes);
-    parts.remove_prefix(piece.size());
-    host.peers.send(link_, replication::SnapshotPart{copy_.id(), ticket_, piece, parts.empty(), sent_});
+    Bytes whole = parts.substr(0, copy_.machine().divide_snapshot(parts, chunk));
+    parts.remove_prefix(whole.size());
+    // What cannot be divided may still be larger than a frame can be.
+    while (!whole.empty()) {
+      const Bytes piece = whole.substr(0, 2 * chunk);
+      whole.remove_prefix(piece.size());
+      host.peers.send(link_, replication::SnapshotPart{copy_.id(), ticket_, piece, whole.empty(), sent_});
+    }
   }
 }
 

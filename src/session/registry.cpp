@@ -77,6 +77,14 @@ void Registry::apply(Position, Bytes entry) {
   if (unread_.size() > kMostUnreadBytes) current();
 }
 
+/// A snapshot can be divided between any two notes, so a session with very many filters is not read in one turn.
+std::size_t Registry::divide_snapshot(Bytes parts, std::size_t bytes) const {
+  Bytes rest = parts, note;
+  while (parts.size() - rest.size() < bytes)
+    if (wire::split_frame(rest, note, rest.size()) != wire::Split::frame) return parts.size();
+  return parts.size() - rest.size();
+}
+
 void Registry::restate(Buffer& out, const Session& session) {
   const Number number = session.number;
   wire::write(out, Erased{number});  // Whatever the entries within a snapshot have made of it so far.

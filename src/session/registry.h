@@ -92,6 +92,7 @@ class Registry : public Machine {
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Position, Bytes entry) const override { out.append(entry); }
   void read_snapshot(Bytes parts) override { read(parts); }
+  std::size_t divide_snapshot(Bytes parts, std::size_t bytes) const override;
 
  private:
   static void restate(Buffer& out, const Session& session);
