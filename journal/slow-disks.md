@@ -1,0 +1,75 @@
+# Slow disks and large snapshots
+
+## A disk that hangs
+
+Nothing watched a flush. With one broker's writes held back and its heartbeats going on, the attack `hung-disk` held a site's
+publishes and changes for as long as it lasted, while `weir status` exited 0.
+
+The simulator had a slow disk, but every fault ended before anything was asked of the cluster. It now draws disks that hang (writes,
+reads or both), crawl, lose their throughput, or all stall together, and a round in which one disk fails until the clients have been
+answered. Before the fix 137 of 1,000 seeds failed: 60 with `progress` (no answer), and 77 with `failing_disk` (it kept its logs).
+
+### Options
+
+Only the last was built. The others fell to the cases named.
+
+| Option | Why not |
+|---|---|
+| The broker exits, or falls silent, when a flush is late | Simplest, but a stall of shared storage stops the whole cluster, and a restart must read the disk that hung |
+| The primary times its backup's progress | It cannot tell a slow disk from a slow link, sees no reads, and knows nothing of a broker that it has yet to choose |
+| A limit on one flush | Low enough for a disk that takes 400 ms each time, it fails over on every hiccup |
+| Each broker judges its own disk, and a log moves only to a much faster one | Chosen |
+
+[disk.md](../docs/disk.md#a-disk-that-hangs-or-crawls) has the rules. They add no way to change a placement: a slow backup is
+replaced by a recruit, and a slow primary hands over first. Three details keep a stall of all disks from becoming a storm of moves.
+
+- An idle disk looks well until its next probe, so the successor must first flush a test entry.
+- When the stall ends, heartbeats say so at different times. Between two disks that were both slow, the difference must last.
+- An overloaded disk looks well as soon as its logs have left. So one that was lately slow is assumed to take a second, and its
+  probation doubles with each relapse.
+
+One case is left: if every disk is so overloaded that a flush takes over 4 s, a log can move to an idle disk, overload that, and move again.
+
+### Found on the way
+
+- A backfill read its first entry on the event loop, since an empty reply meant "I do not have it". A reply can now say "ask again".
+- A partner that reconnected was sent the unsaved entries from the disk. They now stay in memory.
+- The loop wrote its own log lines, often to the same disk. A thread does that now.
+- With `acknowledge_before_flush` nothing held publishers back while a disk hung, so memory grew without limit.
+
+### Afterwards
+
+`hung-disk`, on a busy machine: the longest publish and the longest change took 1.5 s, no delivery took over 38 ms, the broker held no
+logs, and no session ended.
+
+## A snapshot in one turn
+
+A recruit was sent a log's whole state in one turn, and read it and wrote it in one turn. If the log was then trimmed past its history,
+it wrote the whole state once more. Now both ends use the parts that local snapshots already had, and streams have such parts too. The
+second writing became a record of a few bytes.
+
+Pacing by the link's backlog was considered first. It would starve while replays fill the link, and says nothing of the recruit's
+disk. So the recruit acknowledges slices, and 16 may be on their way.
+
+Nine brokers; one group's backup is killed. The figures are each broker's longest turn since it started, in ms, for each run. Where one is
+marked, that turn came before the kill. The machine was very busy, with a load average of over 100 on 32 cores.
+
+| State | | Source | Recruit | Until there were two copies |
+|---|---|---|---|---|
+| 4,000 sessions, 500,000 filters, 43 MB | Before | 39, 47, 53 | 100, 153, 201 | 0.20, 0.27, 0.33 s |
+| | After | 9, 8\*, 9\* | 14\*, 19, 7\* | 0.23, 0.31, 0.18 s |
+| One session, 400,000 filters, 37 MB | Before | 113 | 459 | 0.70 s |
+| | After, read whole | 122\* | 111 | 0.23 s |
+ONE_SESSION_ROW
+
+The source still writes one session in one turn, and holds that much in the link's buffer. A session's filters are kept in a block that
+cannot be entered in the middle, and that is rewritten whenever it is read after a change, so slices would cost more than they save.
+
+**A mistake.** Writing the whole state again had also let go of entries that were set aside. The small record did not, and 5 of 12,000
+seeds kept too many segments (3797, 7615, 9349, 12349, 12499).
+
+## Assertions
+
+`src/log` now asserts its invariants in release builds. Those that concern a whole replica are checked once in each heartbeat, and the
+rest where they apply, at most once for each entry. Several rest on what a partner says, so a `Begin`, `Append`, `Probe` or `Progress`
+whose positions cannot be true now costs its link.
