@@ -35,7 +35,7 @@ One case is left: if every disk is so overloaded that a flush takes over 4 s, a 
 - A backfill read its first entry on the event loop, since an empty reply meant "I do not have it". A reply can now say "ask again".
 - A partner that reconnected was sent the unsaved entries from the disk. They now stay in memory.
 - The loop wrote its own log lines, often to the same disk. A thread does that now.
-- With `acknowledge_before_flush` nothing held publishers back while a disk hung, so memory grew without limit.
+- With `acknowledge_before_flush` nothing held publishers or changes back while a disk hung, so memory grew without limit.
 
 ### Afterwards
 
@@ -60,7 +60,7 @@ marked, that turn came before the kill. The machine was very busy, with a load a
 | | After | 9, 8\*, 9\* | 14\*, 19, 7\* | 0.23, 0.31, 0.18 s |
 | One session, 400,000 filters, 37 MB | Before | 113 | 459 | 0.70 s |
 | | After, read whole | 122\* | 111 | 0.23 s |
-ONE_SESSION_ROW
+| | After, read in pieces | 108, 81 (104, 73 before the kill) | 71, 37 | 0.35, 0.37 s |
 
 The source still writes one session in one turn, and holds that much in the link's buffer. A session's filters are kept in a block that
 cannot be entered in the middle, and that is rewritten whenever it is read after a change, so slices would cost more than they save.

@@ -213,5 +213,17 @@ TEST_F(SlowDisk, WithNowhereToGoHoldsPublishersBackEvenIfNoFlushIsAwaited) {
   hang_all(false);
 }
 
+TEST_F(SlowDisk, WithNowhereToGoHoldsChangesBackEvenIfNoFlushIsAwaited) {
+  plan.settings.acknowledge_before_flush = true;
+  plan.settings.unsaved_bytes = 64 << 10;
+  begin();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  hang_all(true);
+  for (int count = 0; count < 1000; ++count, pass(50ms)) desk.modify(1, topic_is(std::string(1000, 'x')));
+  for (Machine* machine : cluster->machines()) EXPECT_LT(unflushed_bytes_of(*machine), 256u << 10) << machine->name();
+  hang_all(false);
+}
+
 }  // namespace
 }  // namespace weir::sim

@@ -139,10 +139,12 @@ void Replica::commit() {
   acknowledge();
 }
 
-/// An entry counts as unsaved until it is on both disks, even if it was acknowledged sooner. That is what holds writers
-/// back, and so bounds memory, while a disk hangs.
+/// An entry counts as unsaved until it is on both disks, even if it was acknowledged sooner, and nothing is
+/// acknowledged early while there is too much of that. This is what holds writers back, and so bounds memory, while a
+/// disk hangs.
 void Replica::acknowledge() {
-  const Position acknowledged = context_.settings.acknowledge_before_flush ? committed_ : chain().saved();
+  const bool is_early = context_.settings.acknowledge_before_flush && !is_congested();
+  const Position acknowledged = is_early ? committed_ : chain().saved();
   while (acknowledged_early_ < unsaved_.size() && unsaved_[acknowledged_early_].position <= acknowledged) {
     const std::function<void()> saved = std::exchange(unsaved_[acknowledged_early_++].saved, {});
     if (saved) saved();
