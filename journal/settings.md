@@ -8,7 +8,7 @@ anything up to 10^15, and times anything up to 10,000 hours. Each use of each se
 | `segment_bytes` | 1 KiB to 1 GiB | 32-bit offsets, with room for a last record as large as a frame |
 | `chunk_bytes` | 1 KiB to 4 MiB | A 64 MiB frame may hold a few chunks and then one entry, which can be 13 MiB |
 | `unsaved_bytes` | 1 KiB to 1 GiB | A judgement: all of it may be sent in one turn to a partner that reconnects |
-| `edge_backlog_bytes` | 4 MiB or more | A firm that holds twice this is cut off, counting a frame that has partly arrived |
+| `edge_backlog_bytes` | 1 MiB or more | A firm that holds twice this is cut off, counting an event that has partly arrived. The first choice, 4 MiB, was more than needed |
 | Other budgets of memory | up to 1 TiB | Only the arithmetic: they are multiplied by at most 8 |
 | `heartbeat` | 1 ms to 1 s | Links close 5 s after they were last said to be wanted, and idle brokers skip every other heartbeat |
 | `silence` | up to 10 min | A judgement; it reaches clients as 32 bits of milliseconds. At least twice `heartbeat`, and four times `turn_pace_us` and `client_pace_us`, which delay heartbeats |

@@ -78,8 +78,8 @@ constexpr Setting kSettings[] = {
     {"chunk_bytes", Size(&Tuning::chunk_bytes, kKiB, kLargestChunk)},
     {"link_backlog_bytes", Size(&Tuning::link_backlog_bytes, kKiB, kMostMemory)},
     {"client_backlog_bytes", Size(&Tuning::client_backlog_bytes, kKiB, kMostMemory)},
-    // A firm whose connections hold twice this is cut off, so with less it could never send the largest frame.
-    {"edge_backlog_bytes", Size(&Tuning::edge_backlog_bytes, wire::kMaxClientFrameBytes, kMostMemory)},
+    // A firm whose connections hold twice this is cut off, so with less it could never send the largest event.
+    {"edge_backlog_bytes", Size(&Tuning::edge_backlog_bytes, kMiB, kMostMemory)},
     {"hold_bytes", Size(&Tuning::hold_bytes, kKiB, kMostMemory)},
     {"recording_bytes", Size(&Tuning::recording_bytes, kKiB, kMostMemory)},
     {"replay_cache_bytes", Size(&Tuning::replay_cache_bytes, kKiB, kMostMemory)},
