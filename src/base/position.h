@@ -17,4 +17,10 @@ constexpr Epoch epoch_of(Position position) { return position >> kPositionCountB
 constexpr std::uint64_t count_of(Position position) { return position & ((Position{1} << kPositionCountBits) - 1); }
 constexpr Position position_at(Epoch epoch, std::uint64_t count) { return epoch << kPositionCountBits | count; }
 
+/// No log comes near the end of either part. A number from the network that does is refused, or it might soon overflow.
+constexpr bool is_plausible_epoch(Epoch epoch) { return epoch < epoch_of(~Position{0}) - 65'536; }
+constexpr bool is_plausible(Position position) {
+  return is_plausible_epoch(epoch_of(position)) && count_of(position) < count_of(~Position{0}) - (1 << 30);
+}
+
 }  // namespace weir

@@ -24,7 +24,7 @@ void Placements::watch_streams() {
 
 void Placements::learn(LogId log, const Placement& placement) {
   Known& known = known_[log];
-  if (placement.revision <= known.placement.revision) return;
+  if (placement.revision <= known.placement.revision || !is_plausible_epoch(placement.epoch)) return;
   known.placement = placement;
   known.spacing = {};
   known.next_read = known.next_swap = {};

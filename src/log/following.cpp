@@ -29,7 +29,7 @@ void Following::acknowledge_snapshot() {
 }
 
 bool Following::expects(const Begin& begin) const {
-  if (goal_ || begin.trimmed > begin.saved || begin.saved > begin.head) return false;
+  if (goal_ || begin.trimmed > begin.saved || begin.saved > begin.head || !is_plausible(begin.head)) return false;
   return begin.from_snapshot || (slices_read_ == 0 && begin.saved <= copy_.chain().head());
 }
 
@@ -42,7 +42,7 @@ void Following::on(const Begin& begin) {
 
 void Following::on(const Append& append) {
   if (!goal_ || append.previous != copy_.chain().head() || append.position <= append.previous ||
-      append.saved > append.position)
+      append.saved > append.position || !is_plausible(append.position))
     return copy_.host().peers.cut(link_, "it sent an entry out of turn");
   copy_.chain().note_saved(append.saved);
   copy_.append(append.position, append.body);
