@@ -40,7 +40,8 @@ One case is left: if every disk is so overloaded that a flush takes over 4 s, a 
 ### Afterwards
 
 `hung-disk`, on a busy machine: the longest publish and the longest change took 1.5 s, no delivery took over 38 ms, the broker held no
-logs, and no session ended.
+logs, and no session ended. A second run gave 1.4 s and 20 ms. Seeds 1 to 40,000 pass; in the first 20,000 a disk was judged slow 15,578 times.
+What the change costs at full load was not measured. It adds a few comparisons to each turn, and nothing for each event.
 
 ## A snapshot in one turn
 
@@ -57,7 +58,7 @@ marked, that turn came before the kill. The machine was very busy, with a load a
 | State | | Source | Recruit | Until there were two copies |
 |---|---|---|---|---|
 | 4,000 sessions, 500,000 filters, 43 MB | Before | 39, 47, 53 | 100, 153, 201 | 0.20, 0.27, 0.33 s |
-| | After | 9, 8\*, 9\* | 14\*, 19, 7\* | 0.23, 0.31, 0.18 s |
+| | After | 9, 8\*, 9\*, 9\* | 14\*, 19, 7\*, 13 | 0.23, 0.31, 0.18, 0.31 s |
 | One session, 400,000 filters, 37 MB | Before | 113 | 459 | 0.70 s |
 | | After, read whole | 122\* | 111 | 0.23 s |
 | | After, read in pieces | 108, 81 (104, 73 before the kill) | 71, 37 | 0.35, 0.37 s |
@@ -73,3 +74,6 @@ seeds kept too many segments (3797, 7615, 9349, 12349, 12499).
 `src/log` now asserts its invariants in release builds. Those that concern a whole replica are checked once in each heartbeat, and the
 rest where they apply, at most once for each entry. Several rest on what a partner says, so a `Begin`, `Append`, `Probe` or `Progress`
 whose positions cannot be true now costs its link.
+
+The broker's fuzzer was fed 60,000 random corruptions of replication frames. At first some tripped the assertion that a position does not
+wrap, so an epoch or a count near its end is now refused where it arrives. After that none did.
