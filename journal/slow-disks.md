@@ -36,6 +36,9 @@ One case is left: if every disk is so overloaded that a flush takes over 4 s, a 
 - A partner that reconnected was sent the unsaved entries from the disk. They now stay in memory.
 - The loop wrote its own log lines, often to the same disk. A thread does that now.
 - With `acknowledge_before_flush` nothing held publishers or changes back while a disk hung, so memory grew without limit.
+- Even the quickest flush can span two turns, so a broker whose turns all took 300 ms blamed its disk. A turn now counts for at most half of `slow_disk`.
+- A backup that came back with an empty disk that hung was given up in the middle of a large snapshot, and then at once preferred to its
+  replacement, for ever. It no longer is.
 
 ### Afterwards
 

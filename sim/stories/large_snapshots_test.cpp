@@ -42,6 +42,19 @@ TEST_F(LargeSnapshot, GoesNoFasterThanTheRecruitsDisk) {
   EXPECT_GT(snapshot_bytes, 160'000);
 }
 
+TEST_F(LargeSnapshot, GoesElsewhereIfTheBackupComesBackWithAnEmptyDiskThatHangs) {
+  begin_with_many_sessions();
+  // With these the backup is up again before a stand-in has had the whole snapshot.
+  for (const char* name : {"b2", "b3", "b4"}) broker(name).drive().set_crawling(50ms);
+  Machine& old_backup = broker("b1");
+  old_backup.crash();
+  old_backup.drive().damage(Damage::emptied);
+  old_backup.drive().hang_writes(true);
+  old_backup.start();
+  acknowledged(desks.front()->modify(2, topic_is("new")));
+  old_backup.drive().hang_writes(false);
+}
+
 TEST_F(LargeSnapshot, KeepsTheChangesThatAreMadeWhileItIsOnItsWay) {
   begin_with_many_sessions();
   Publisher& feed = publisher();

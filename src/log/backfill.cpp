@@ -61,6 +61,7 @@ void Backfill::on(Link from, const Fetched& fetched) {
   if (from != asked_) return;
   asked_ = {};
   Chain& chain = copy_.chain();
+  if (chain.is_complete()) return;  // We may be the primary by now, and then nobody else says what is saved or trimmed.
   if (fetched.trimmed <= chain.head()) chain.trim(fetched.trimmed);
   for (const auto& entry : fetched.entries)
     if (entry.position == chain.start() && entry.previous < entry.position && !chain.is_complete())

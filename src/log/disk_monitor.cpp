@@ -30,7 +30,7 @@ void DiskMonitor::Stopwatch::switch_to(Request request) {
 }
 
 void DiskMonitor::observe(Instant now, Request flush, Request read) {
-  const Duration gap = now - observed_at_, passed = std::min(gap, slow_disk_);
+  const Duration gap = now - observed_at_, passed = std::min(gap, slow_disk_ / 2);
   observed_at_ = now;
   flushes_.advance(flushes_.current ? passed : gap);
   reads_.advance(reads_.current ? passed : gap);

@@ -19,8 +19,9 @@ class DiskMonitor {
   DiskMonitor(Duration slow_disk, Duration first_probation)
       : slow_disk_(slow_disk), first_probation_(first_probation) {}
 
-  /// Says which flush and which read the disk is working on. While there is one, call it at least every `slow_disk`:
-  /// the rest of a longer gap is put down to this process having been held up, and is not held against the disk.
+  /// Says which flush and which read the disk is working on. While there is one, call it twice in each `slow_disk`:
+  /// the rest of a longer gap is put down to this process having been busy or held up, and is not held against the
+  /// disk. So a request that spans two gaps, as even the quickest may, is never overdue however long the turns are.
   void observe(Instant now, Request flush, Request read);
 
   DiskHealth health() const;

@@ -66,6 +66,16 @@ TEST_F(DiskMonitorTest, APauseOfTheProcessIsNotHeldAgainstTheDisk) {
   EXPECT_LE(monitor.health().latency(), kSlowDisk);
 }
 
+TEST_F(DiskMonitorTest, TheLongTurnsOfAnOverloadedProcessAreNotHeldAgainstTheDisk) {
+  // Each flush begins as one turn ends. It is still under way as the next begins, and is seen to be over in the third.
+  for (int turn = 0; turn < 1000; ++turn) {
+    monitor.observe(now += 300ms, 1 + turn / 2, 0);
+    ASSERT_EQ(state(), State::healthy);
+  }
+  for (int turn = 0; turn < 13; ++turn) monitor.observe(now += 300ms, 1, 0);
+  EXPECT_EQ(state(), State::slow) << "a disk that hangs is still noticed";
+}
+
 TEST_F(DiskMonitorTest, ProbationDoublesWithEachRelapseUntilALongSpellOfHealth) {
   const auto probation_after_a_stall = [this] {
     flush(2s);

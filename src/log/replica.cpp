@@ -243,6 +243,7 @@ void Replica::on(Link from, const Accept& accept) {
     if (proposal_) return backup_->part(placement_);
     dismiss_recruit();
     recruit_ = std::move(backup_);
+    partner_restarted_ = true;
   }
   if (Follower* paired = follower(from, accept.ticket)) return paired->on(accept);
   peers_.send(from, Part{id(), accept.ticket, placement_});

@@ -83,6 +83,8 @@ void Replica::keep_backup() {
   if (const Link link = peers_.reach(placement_.backup)) {
     // The same process, back on a new link, needs no new epoch, and so no directory.
     if ((recruit_ && recruit_->link().peer == link.peer) || !context_.due(next_invite_)) return;
+    // A new process is only one recruit among others, so its slow disk must not displace the one chosen in its place.
+    if (recruit_ && partner_restarted_ && peers_.disk_of(link.peer).is_slow()) return;
     // Meanwhile it may have recruited our recruit, and set it back. What that one told us before no longer holds.
     proposal_&& recruit_ ? recruit_->part(placement_) : dismiss_recruit();
     const Ticket title = proposal_ && proposal_->names(link.peer) ? proposal_->ticket : 0;
