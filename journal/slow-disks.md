@@ -34,7 +34,9 @@ One case is left: if every disk is so overloaded that a flush takes over 4 s, a 
 
 - A backfill read its first entry on the event loop, since an empty reply meant "I do not have it". A reply can now say "ask again".
 - A partner that reconnected was sent the unsaved entries from the disk. They now stay in memory.
-- The loop wrote its own log lines, often to the same disk. A thread does that now.
+- The loop wrote its own log lines, often to the same disk. A thread does that now. It was a thread that frees without ever
+  allocating, and a flood of lines made it free a large block, which deadlocked jemalloc 5.3 under our extent hooks and so stopped the
+  broker. `tests/tenants_test.py` found that; `src/heap` now has a merge hook of its own.
 - With `acknowledge_before_flush` nothing held publishers or changes back while a disk hung, so memory grew without limit.
 - Even the quickest flush can span two turns, so a broker whose turns all took 300 ms blamed its disk. A turn now counts for at most half of `slow_disk`.
 - A backup that came back with an empty disk that hung was given up in the middle of a large snapshot, and then at once preferred to its

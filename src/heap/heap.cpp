@@ -83,6 +83,9 @@ void keep_what_is_freed() {
   ours.dalloc = nullptr;
   ours.decommit = nullptr;
   ours.purge_lazy = ours.purge_forced = nullptr;
+  // This agrees to every merge, as jemalloc's own hook does. But when that one is called through a table like ours, on
+  // a thread that has never allocated, it allocates the thread's cache under a lock that it holds, and deadlocks.
+  ours.merge = [](extent_hooks_t*, void*, std::size_t, void*, std::size_t, bool, unsigned) { return false; };
   WEIR_CHECK(mallctl("arena.0.extent_hooks", nullptr, nullptr, &hooks, size) == 0);
   ssize_t at_once = 0;
   WEIR_CHECK(mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &at_once, sizeof at_once) == 0);

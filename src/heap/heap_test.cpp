@@ -1,10 +1,12 @@
 #include "heap/heap.h"
 
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "os/process.h"
@@ -50,6 +52,16 @@ TEST_F(Heap, GivesBackAfterEachBacklogAndHarmsNothingThatIsInUse) {
     EXPECT_LT(os::resident_bytes(), 300 * kMiB);
   }
   for (const std::string& block : kept) EXPECT_EQ(std::ranges::count(block, 'x'), std::ssize(block));
+}
+
+TEST_F(Heap, LetsAThreadThatHasNeverAllocatedFreeLargeBlocks) {
+  const auto free_on_a_new_thread = [] {
+    alarm(30);  // The fault was a deadlock.
+    auto blocks = filled(8);
+    std::thread([&] { blocks.clear(); }).join();
+    _exit(0);
+  };
+  EXPECT_EXIT(free_on_a_new_thread(), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(Heap, StillClearsMemoryThatIsAskedForClear) {
