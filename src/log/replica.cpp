@@ -14,6 +14,8 @@ using namespace replication;
 namespace {
 /// When every disk is full or slow, the search for a better one must not link every broker to every other.
 constexpr std::size_t kMostPassedOver = 6;
+/// Nor must the search for another machine, when there is none.
+constexpr std::size_t kMostWarmOnOurMachine = 2;
 }  // namespace
 
 Replica::Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine,
@@ -65,10 +67,15 @@ void Replica::check_invariants() const {
 /// A stand-in is no use in a hurry unless its link is already up.
 void Replica::keep_links_warm() {
   peers_.reach(placement_.partner_of(context_.self));
-  std::size_t wanted = 3, passed_over = 0;
+  std::size_t wanted = 3, passed_over = 0, on_our_machine = 0;
   for (const BrokerId holder : holders()) {
+    if (shares_our_machine(holder) && on_our_machine == kMostWarmOnOurMachine) continue;
     peers_.reach(holder);
     if (peers_.is_down(holder)) continue;
+    if (shares_our_machine(holder)) {  // The log may move there, but it would be a stand-in only as a last resort.
+      ++on_our_machine;
+      continue;
+    }
     if (is_last_resort(holder) ? ++passed_over > kMostPassedOver : --wanted == 0) return;
   }
 }
@@ -144,9 +151,27 @@ bool Replica::is_last_resort(BrokerId broker) const {
 
 void Replica::enlist_stand_in() {
   if (!context_.due(next_invite_)) return;
+  std::vector<BrokerId> elsewhere, on_our_machine;
+  for (const BrokerId holder : holders())
+    if (holder != context_.self) (shares_our_machine(holder) ? on_our_machine : elsewhere).push_back(holder);
+  enlist_first_of(elsewhere);
+  // With both copies on one machine the log can at least go on. It parts them again as soon as it can.
+  if (!recruit_ &&
+      (!can_reach_a_machine_besides(context_.self) || context_.due(since_ + 2 * context_.settings.silence)))
+    enlist_first_of(on_our_machine);
+  // A draining broker is on nobody's list, but is better than no partner at all.
+  const auto is_down = [this](BrokerId holder) { return holder == context_.self || peers_.is_down(holder); };
+  if (!std::ranges::all_of(holders(), is_down) && !context_.due(since_ + context_.settings.heartbeat)) return;
+  for (std::uint32_t id = 0; id < context_.roster.members.size() && !recruit_; ++id)
+    if (const BrokerId broker{id};
+        broker != context_.self && context_.roster[broker].draining && !context_.roster[broker].retired)
+      enlist(broker);
+}
+
+/// Enlists nobody if none is up, or if it is better to wait a moment for one that is being dialled.
+void Replica::enlist_first_of(const std::vector<BrokerId>& candidates) {
   std::vector<BrokerId> passed_over;
-  for (const BrokerId holder : holders()) {
-    if (holder == context_.self) continue;
+  for (const BrokerId holder : candidates) {
     if (is_last_resort(holder)) {
       passed_over.push_back(holder);
       if (passed_over.size() < kMostPassedOver) continue;
@@ -161,12 +186,15 @@ void Replica::enlist_stand_in() {
     const DiskHealth disk = peers_.disk_of(broker);
     return std::pair(disk.is_slow() ? 1 + std::uint64_t{disk.latency_ms} : 0, peers_.is_full(broker));
   };
-  if (!passed_over.empty()) return enlist(std::ranges::min(passed_over, {}, drawback));
-  // A draining broker is on nobody's list, but is better than no partner at all.
-  for (std::uint32_t id = 0; id < context_.roster.members.size() && !recruit_; ++id)
-    if (const BrokerId broker{id};
-        broker != context_.self && context_.roster[broker].draining && !context_.roster[broker].retired)
-      enlist(broker);
+  if (!passed_over.empty()) enlist(std::ranges::min(passed_over, {}, drawback));
+}
+
+/// Whether some broker that may hold the log, and is not on that one's machine, is up or has yet to be found down.
+bool Replica::can_reach_a_machine_besides(BrokerId broker) {
+  return std::ranges::any_of(holders(), [&](BrokerId holder) {
+    if (holder == broker || context_.layout.share_a_machine(broker, holder)) return false;
+    return holder == context_.self || peers_.reach(holder) || !peers_.is_down(holder);
+  });
 }
 
 /// This also ends any attempt to leave a slow disk.

@@ -88,6 +88,9 @@ class Replica {
   void adopt(const Placement& next);
   void enlist(BrokerId candidate);
   void enlist_stand_in();
+  void enlist_first_of(const std::vector<BrokerId>& candidates);
+  bool shares_our_machine(BrokerId broker) const { return context_.layout.share_a_machine(context_.self, broker); }
+  bool can_reach_a_machine_besides(BrokerId broker);
   bool is_last_resort(BrokerId broker) const;
   void dismiss_recruit();
   void advance_recruit();
@@ -110,6 +113,8 @@ class Replica {
 
   // Planned moves (replica_moves.cpp).
   void rebalance();
+  void begin_handing_over();
+  void make_way_for(const std::vector<BrokerId>& best);
   std::vector<BrokerId> best_holders();
   bool is_draining_a_holder() const;
   bool is_fit_to_lead(BrokerId backup) const;
@@ -118,6 +123,7 @@ class Replica {
   // Disks that hang or crawl (replica_disks.cpp).
   bool is_worth_leaving(BrokerId holder, BrokerId candidate) const;
   BrokerId find_faster_than(BrokerId slow);
+  BrokerId first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates);
   void leave_slow_disk();
   void begin_evacuation();
   bool may_evacuate_to(const Follower& successor);
@@ -169,6 +175,7 @@ class Replica {
   bool recruit_counts_ = false;         ///< Commits wait for the recruit too, since it is about to be proposed.
   bool handing_over_ = false, backup_was_complete_ = false;
   Instant next_invite_, enlisted_at_, partnered_at_, resume_at_;
+  Instant next_making_way_;  ///< Until then we do not again hand over just to make way for a broker on our machine.
   Position epoch_start_ = 0, committed_ = 0;
   std::uint64_t round_ = 0, confirmed_ = 0, recruit_round_ = 0;
   std::deque<Unsaved> unsaved_;

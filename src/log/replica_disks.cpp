@@ -26,10 +26,26 @@ BrokerId Replica::find_faster_than(BrokerId slow) {
     if (const Member& member = context_.roster[BrokerId{id}]; member.draining && !member.retired)
       candidates.push_back(BrokerId{id});
 
+  std::vector<BrokerId> elsewhere, on_our_machine;
+  for (const BrokerId candidate : candidates) {
+    if (candidate == context_.self || candidate == slow || (backup_ && candidate == placement_.backup)) continue;
+    (shares_our_machine(candidate) ? on_our_machine : elsewhere).push_back(candidate);
+  }
+  if (const BrokerId faster = first_faster_than(slow, elsewhere); faster != kNoBroker) return faster;
+
+  // As after a crash, both copies go on one machine only when no other machine will do, now or in a moment.
+  const auto may_yet_do = [this](BrokerId candidate) {
+    if (peers_.is_down(candidate) || peers_.is_full(candidate)) return false;
+    return !peers_.disk_of(candidate).is_slow();
+  };
+  return std::ranges::any_of(elsewhere, may_yet_do) ? kNoBroker : first_faster_than(slow, on_our_machine);
+}
+
+/// The first candidate with a much faster disk. One that is healthy goes before one that has lately been slow.
+BrokerId Replica::first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates) {
   BrokerId second_best = kNoBroker;
   std::size_t tried = 0;
   for (const BrokerId candidate : candidates) {
-    if (candidate == context_.self || candidate == slow || (backup_ && candidate == placement_.backup)) continue;
     if (peers_.reach(candidate) && !peers_.is_full(candidate) && is_worth_leaving(slow, candidate)) {
       if (peers_.disk_of(candidate).is_healthy()) return candidate;
       if (second_best == kNoBroker) second_best = candidate;
