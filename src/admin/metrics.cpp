@@ -57,6 +57,8 @@ constexpr Plain kPlain[] = {
     {"gauges", "disk_recovering", "disk_recovering", "1 while it is given no logs because its disk was lately slow."},
     {"gauges", "disk_latency_ms", "disk_latency_seconds", "The wait of the disk's latest or present read or flush.", 1e3},
     {"gauges", "disk_unflushed_bytes", "disk_unflushed_bytes", "Bytes held in memory until the disk has flushed them."},
+    {"gauges", "retention_used_percent", "retention_used_ratio", "Share in use of the room for events. At 1, sessions are ended.", 100},
+    {"gauges", "sessions_at_risk", "sessions_at_risk", "Sessions here that hold back a stream that is short of room."},
     {"shell", "processor_us", "processor_seconds_total", "Processor time of the whole process.", 1e6},
     {"shell", "resident_bytes", "resident_bytes", "Memory in use."},
     {"shell", "allocated_bytes", "allocated_bytes", "The part of it that holds data, and is not spare."},
@@ -85,8 +87,9 @@ constexpr std::pair<std::string_view, std::string_view> kTimings[] = {
 // clang-format on
 
 /// Written even at zero, since Prometheus sees no increase in a series' first sample, and alerts rest on these.
-constexpr std::string_view kAlarmingNotices[] = {"took_over",       "peer_down", "session_fell_behind",
-                                                 "session_expired", "data_lost", "publisher_held_back"};
+constexpr std::string_view kAlarmingNotices[] = {
+    "took_over", "peer_down",           "session_fell_behind",  "session_expired",
+    "data_lost", "publisher_held_back", "stored_filter_invalid"};
 
 class Exposition {
  public:

@@ -104,6 +104,8 @@ json::object gauges_of(Roles& roles) {
           {"disk_recovering", roles.host.journal.disk_health().state == DiskHealth::State::recovering ? 1 : 0},
           {"disk_latency_ms", roles.host.journal.disk_health().latency_ms},
           {"disk_unflushed_bytes", roles.host.journal.unflushed_bytes()},
+          {"retention_used_percent", roles.host.journal.space().used_percent},
+          {"sessions_at_risk", roles.edge.retention().sessions_at_risk()},
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
 }
 
@@ -112,7 +114,7 @@ json::array slowest_of(const Edge& edge) {
   std::vector<std::tuple<Duration, std::string_view, std::string_view>> lagging;
   for (const auto& [log, group] : edge.groups())
     for (const auto& [number, record] : group.registry().sessions())
-      if (const Duration lag = edge.lag_of(record.cursor); lag > Duration{})
+      if (const Duration lag = edge.retention().lag_of(Retention::held_by(group, record)); lag > Duration{})
         lagging.emplace_back(lag, record.name, state_of(group.attached(number)));
   std::ranges::sort(lagging, std::greater<>{});
   json::array slowest;
@@ -203,6 +205,10 @@ Findings findings_of(Roles& roles) {
                                 std::to_string(disk.latency_ms) + " ms");
   else if (!disk.is_healthy())
     findings.warnings.push_back("its disk was very slow a short while ago, so it is given no logs for now");
+  if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)
+    findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
+                                "% of its room in memory; more disk will not help, but raising log_index_bytes will");
+  roles.edge.retention().add_to(findings);
   return findings;
 }
 

@@ -68,7 +68,7 @@ TEST_F(BrokerFile, SettingsHaveUnitsAndTheCommandLinePrevails) {
 TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesAndNoFurther) {
   // Each of these leaves the most room for the settings that depend on it.
   const Overrides roomy{{"heartbeat", "1ms"},    {"silence", "10min"},  {"turn_pace_us", "0"},
-                        {"client_pace_us", "0"}, {"checkpoint", "1ms"}, {"session_limit", "1h"}};
+                        {"client_pace_us", "0"}, {"checkpoint", "1ms"}, {"segment_bytes", "1KiB"}};
   const auto complaint_of = [&](std::string_view name, const std::string& value) {
     Overrides overrides = roomy;
     overrides[std::string(name)] = value;
@@ -88,13 +88,15 @@ TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesA
     EXPECT_EQ(complaint_of(name, std::to_string(std::stoll(range.str(3)) + 1) + range.str(4)), complaint);
     EXPECT_EQ(complaint_of(name, "1e30" + range.str(4)), complaint);
   }
-  EXPECT_GE(numbers, 32u);
+  EXPECT_GE(numbers, 35u);
 }
 
 TEST_F(BrokerFile, SettingsThatContradictEachOtherAreRefused) {
   EXPECT_THAT(complaint(kLeast + "[settings]\nsilence = '300ms'\nturn_pace_us = 100000"), HasSubstr("'turn_pace_us'"));
   EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat = '5ms'\nsilence = '20ms'"), HasSubstr("'client_pace_us'"));
   EXPECT_THAT(complaint(kLeast + "settings.session_limit = '100ms'"), HasSubstr("twice 'checkpoint'"));
+  EXPECT_EQ(complaint(kLeast + "settings.session_limit = 'none'"), "accepted");
+  EXPECT_THAT(complaint(kLeast + "settings.retention_bytes = '1MiB'"), HasSubstr("eight times 'segment_bytes'"));
 }
 
 TEST_F(BrokerFile, AClusterTooLargeForEtcdOrForAFrameIsRefused) {

@@ -31,6 +31,10 @@ struct Ranged {
 using Time = Ranged<Duration>;
 using Size = Ranged<std::uint64_t>;
 using Count = Ranged<std::uint32_t>;
+/// A time, or "none".
+struct TimeLimit {
+  Time time;
+};
 struct Flag {
   bool Tuning::*field;
 };
@@ -41,10 +45,12 @@ struct Choice {
 
 struct Setting {
   std::string_view name;
-  std::variant<Time, Size, Count, Flag, Choice> rule;
+  std::variant<Time, TimeLimit, Size, Count, Flag, Choice> rule;
 };
 
 constexpr std::string_view kSummaryPolicies[] = {"merged", "exact", "flood"};
+constexpr std::string_view kWhenFull[] = {"end-sessions", "refuse-publishes"};
+constexpr std::uint64_t kMostDisk = 1024 * 1024 * kGiB;
 /// For budgets of memory. It is more than any machine has, and leaves room to multiply them in 64 bits.
 constexpr std::uint64_t kMostMemory = 1024 * kGiB;
 /// A frame between brokers may hold a few chunks and then one more entry, which may be several client frames long.
@@ -66,7 +72,11 @@ constexpr Setting kSettings[] = {
     // Streams are trimmed only as often as both of these come round.
     {"checkpoint", Time(&Tuning::checkpoint, 1ms, 1min)},
     {"floor_tick", Time(&Tuning::floor_tick, 1ms, 1min)},
-    {"session_limit", Time(&Tuning::session_limit, 2ms, 10'000h)},
+    {"session_limit", TimeLimit{Time(&Tuning::session_limit, 2ms, 10'000h)}},
+    {"temporary_session_limit", Time(&Tuning::temporary_session_limit, 2ms, 10'000h)},
+    {"when_full", Choice{&Tuning::when_full, kWhenFull}},
+    {"retention_bytes", Size(&Tuning::retention_bytes, kMiB, kMostDisk)},
+    {"log_index_bytes", Size(&Tuning::log_index_bytes, 16 * kMiB, kMostMemory)},
     {"flushes_before_delivery", Count(&Tuning::flushes_before_delivery, 0, 2)},
     {"acknowledge_before_flush", Flag{&Tuning::acknowledge_before_flush}},
     {"summary_policy", Choice{&Tuning::summary_policy, kSummaryPolicies}},
@@ -83,7 +93,7 @@ constexpr Setting kSettings[] = {
     {"hold_bytes", Size(&Tuning::hold_bytes, kKiB, kMostMemory)},
     {"recording_bytes", Size(&Tuning::recording_bytes, kKiB, kMostMemory)},
     {"replay_cache_bytes", Size(&Tuning::replay_cache_bytes, kKiB, kMostMemory)},
-    {"disk_reserve_bytes", Size(&Tuning::disk_reserve_bytes, 0, 1024 * 1024 * kGiB)},
+    {"disk_reserve_bytes", Size(&Tuning::disk_reserve_bytes, 0, kMostDisk)},
     {"pending_bytes", Size(&Tuning::pending_bytes, kKiB, kMostMemory)},
     {"most_sessions", Count(&Tuning::most_sessions, 1, 1'000'000'000)},
     {"most_publishers", Count(&Tuning::most_publishers, 1, 1'000'000'000)},
@@ -109,8 +119,12 @@ Complaint check_together(const Tuning& tuning) {
   if (4us * tuning.client_pace_us > tuning.silence)
     return "'silence' must be at least four times 'client_pace_us', or busy brokers will seem dead to their clients";
   // A session that keeps up shows that only at each checkpoint.
-  if (tuning.session_limit > 0s && tuning.session_limit < 2 * tuning.checkpoint)
+  if (tuning.session_limit < 2 * tuning.checkpoint)
     return "'session_limit' must be at least twice 'checkpoint', or healthy sessions will seem to be behind";
+  if (tuning.temporary_session_limit < 2 * tuning.checkpoint)
+    return "'temporary_session_limit' must be at least twice 'checkpoint', or healthy sessions will seem to be behind";
+  if (tuning.retention_bytes / 8 < tuning.segment_bytes)
+    return "'retention_bytes' must be at least eight times 'segment_bytes', since only whole segments are freed";
   return std::nullopt;
 }
 
@@ -166,6 +180,15 @@ Complaint take(const Ranged<Value>& rule, Tuning& tuning, std::string_view text)
     return fmt::format("must be {} from {} to {}", range.what, range.text_of(range.least), range.text_of(range.most));
   tuning.*rule.field = Value(*amount);
   return std::nullopt;
+}
+
+Complaint take(const TimeLimit& rule, Tuning& tuning, std::string_view text) {
+  if (text == "none") {
+    tuning.*rule.time.field = kNoTimeLimit;
+    return std::nullopt;
+  }
+  const Complaint complaint = take(rule.time, tuning, text);
+  return complaint ? Complaint(*complaint + R"(, or "none")") : std::nullopt;
 }
 
 Complaint take(const Flag& rule, Tuning& tuning, std::string_view text) {

@@ -43,8 +43,10 @@ class Chain {
   Bytes body(const Entry& entry);
   Position snapshot_position() const { return snapshot_position_; }
   std::size_t snapshot_bytes() const { return snapshot_bytes_; }
-  /// What a new copy would take on disk. It goes through every entry.
+  /// What a new copy would take on disk.
   std::uint64_t bytes() const;
+  /// How far the log must be trimmed to let go of that segment and all before it. Zero if it has been.
+  Position last_entry_within(std::uint64_t segment) const;
   /// The snapshot found at start.
   std::string stored_snapshot();
 
@@ -97,6 +99,7 @@ class Chain {
   void rejoin();
   /// Only once the copy is complete, since until then any of them may be needed.
   void drop_other_branches();
+  void release(const Entry& entry);
   void release(Run& run);
   void release(std::vector<Location>& records);
 
@@ -107,6 +110,7 @@ class Chain {
   std::vector<Location> snapshot_, draft_;  ///< A snapshot is one record, or a draft's parts and then its end.
   Location trimmed_record_;                 ///< Needed until the next snapshot, which says the same.
   std::size_t snapshot_bytes_ = 0;
+  std::uint64_t entry_bytes_ = 0;  ///< Of all entries that have not been released.
   Run run_;
   std::vector<Run> aside_;
   std::deque<Cached> cache_;

@@ -55,9 +55,12 @@ void Journal::load_segment(const std::function<void(const Record&, Location)>& f
     Bytes rest = piece;
     for (; const auto record = parse(rest, at); at.offset += at.length) {
       rest.remove_prefix(at.length);
-      if (record->kind == Record::Kind::probe) continue;
       ++live_records_[segment_];
-      found(*record, at);
+      budget_.add_record(segment_, at.length, /*is_growth=*/false);
+      if (record->kind == Record::Kind::probe)
+        release(at);
+      else
+        found(*record, at);
     }
     // Go on only if the next record was cut short by the end of the piece, and not by the segment's end or by damage.
     const std::uint64_t needed = kHeaderBytes + Reader(rest).fixed<std::uint32_t>();
@@ -89,6 +92,7 @@ Location Journal::write(const Record& record) {
   written_ = end_of(at);
   bytes_written_ += at.length;
   ++live_records_[segment_];
+  budget_.add_record(segment_, at.length, /*is_growth=*/record.kind != Record::Kind::older_entry);
   return at;
 }
 
@@ -113,6 +117,7 @@ void Journal::release(Location location) {
   std::uint64_t& live_records = live_records_.at(location.segment);
   WEIR_CHECK(live_records > 0);  // Or a segment that is still needed could be removed.
   --live_records;
+  budget_.release_record();
   if (location.segment != segment_) retire_if_unused(location.segment);
 }
 
@@ -143,8 +148,14 @@ void Journal::probe_idle_disk() {
 
 void Journal::work() {
   WEIR_CHECK(flushed_ <= requested_ && requested_ <= written_);
-  for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front())
+  for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front()) {
     disk_.remove(doomed_.front().first);
+    budget_.remove_segment(doomed_.front().first);
+  }
+  if (context_.now >= next_assessment_) {
+    next_assessment_ = context_.now + context_.settings.floor_tick;
+    budget_.assess(disk_.free_bytes(), live_records_);
+  }
   // One flush at a time: whatever is written meanwhile shares the next.
   if (requested_ < written_ && flushed_ == requested_) begin_flush();
   watch_disk();
