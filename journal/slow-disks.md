@@ -41,6 +41,8 @@ One case is left: if every disk is so overloaded that a flush takes over 4 s, a 
 - Even the quickest flush can span two turns, so a broker whose turns all took 300 ms blamed its disk. A turn now counts for at most half of `slow_disk`.
 - A backup that came back with an empty disk that hung was given up in the middle of a large snapshot, and then at once preferred to its
   replacement, for ever. It no longer is.
+- A log never left a hung disk for a full one. But a session group on the hung disk kept the streams from being trimmed, so the others
+  stayed full (seed 3582). After 4 s a full disk will now do, as it does when a broker dies.
 
 ### Afterwards
 

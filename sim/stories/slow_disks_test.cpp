@@ -187,6 +187,26 @@ TEST_F(SlowDisk, IsBetterThanNoneWhenABrokerDies) {
   until_whole();
 }
 
+TEST_F(SlowDisk, IsLeftForAFullOneIfItHangsButNotIfItCrawls) {
+  begin();
+  cluster->history().disk_was_full = true;
+  const auto fill_all = [this](bool full) {
+    for (Machine* machine : cluster->machines()) machine->drive().set_full(full);
+  };
+  const std::size_t held = logs_held_by(backup());
+  fill_all(true);
+  pass(2s);
+  backup().drive().set_crawling(1s);
+  pass(20s);
+  EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+  EXPECT_EQ(logs_held_by(backup()), held);
+
+  hang(backup());
+  pass(10s);
+  EXPECT_EQ(logs_held_by(backup()), 0);
+  fill_all(false);
+}
+
 TEST_F(SlowDisk, ThatIsSlowOnlyUnderLoadIsTriedLessAndLessOften) {
   plan.settings.segment_bytes = 1 << 20;
   plan.settings.chunk_bytes = 128 << 10;

@@ -215,7 +215,8 @@ bool Replica::directory_is_answering() {
 }
 
 void Replica::advance_recruit() {
-  if (recruit_->is_gone() || (backup_ && recruit_->progress().disk_nearly_full && !is_draining_a_holder())) {
+  const bool may_be_full = !backup_ || evacuation_ || is_draining_a_holder();
+  if (recruit_->is_gone() || (recruit_->progress().disk_nearly_full && !may_be_full)) {
     next_invite_ = context_.now + context_.settings.heartbeat / 4;
     return dismiss_recruit();
   }

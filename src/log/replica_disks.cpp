@@ -35,24 +35,29 @@ BrokerId Replica::find_faster_than(BrokerId slow) {
 
   // As after a crash, both copies go on one machine only when no other machine will do, now or in a moment.
   const auto may_yet_do = [this](BrokerId candidate) {
-    if (peers_.is_down(candidate) || peers_.is_full(candidate)) return false;
-    return !peers_.disk_of(candidate).is_slow();
+    return !peers_.is_down(candidate) && !peers_.disk_of(candidate).is_slow();
   };
   return std::ranges::any_of(elsewhere, may_yet_do) ? kNoBroker : first_faster_than(slow, on_our_machine);
 }
 
-/// The first candidate with a much faster disk. One that is healthy goes before one that has lately been slow.
+/// The first candidate with a much faster disk. A healthy one goes before one that has lately been slow, and that
+/// before a full one.
 BrokerId Replica::first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates) {
-  BrokerId second_best = kNoBroker;
+  // A full disk refuses publishes, so it is better only than one that has all but stopped. It must not be ruled out,
+  // since it may be full for the very reason that a session group on the slow disk lets nothing be trimmed.
+  const bool would_a_full_one_do = weir::is_worth_leaving(
+      peers_.disk_of(slow), {.state = DiskHealth::State::recovering}, context_.settings.slow_disk);
+  BrokerId lately_slow = kNoBroker, full = kNoBroker;
   std::size_t tried = 0;
   for (const BrokerId candidate : candidates) {
-    if (peers_.reach(candidate) && !peers_.is_full(candidate) && is_worth_leaving(slow, candidate)) {
-      if (peers_.disk_of(candidate).is_healthy()) return candidate;
-      if (second_best == kNoBroker) second_best = candidate;
+    if (peers_.reach(candidate) && is_worth_leaving(slow, candidate)) {
+      if (!is_last_resort(candidate)) return candidate;
+      BrokerId& first_of_its_kind = peers_.is_full(candidate) ? full : lately_slow;
+      if (first_of_its_kind == kNoBroker) first_of_its_kind = candidate;
     }
     if (!peers_.is_down(candidate) && ++tried == kMostCandidates) break;
   }
-  return second_best;
+  return lately_slow == kNoBroker && would_a_full_one_do ? full : lately_slow;
 }
 
 /// As the primary, with a backup, and with no proposal undecided.
