@@ -283,7 +283,8 @@ TEST_F(CatchingUp, ReplaysFromAPrimaryFallIntoAConvoyThatSharesTheReading) {
   begin();
   Publisher& feed = publisher();
   std::vector<Subscriber*> away, back;
-  for (const char* near : {"a2", "a3", "a4"}) away.push_back(&desk_at(near, "red"));
+  constexpr std::array kHomes{"a2", "a3", "a4"};
+  for (const char* home : kHomes) away.push_back(&desk_at(home, "red"));
   // Each has a different place to start from.
   for (Subscriber* desk : away) {
     publish_bulk(feed, "blue", 20);
@@ -296,11 +297,12 @@ TEST_F(CatchingUp, ReplaysFromAPrimaryFallIntoAConvoyThatSharesTheReading) {
     owed.push_back(publish_bulk(feed, "red", 1)[0]);
   }
 
-  for (Subscriber* desk : away) back.push_back(&app_near("a2").subscriber(desk->life()));
+  // Each goes straight to its own broker. One that was redirected would pause for a random part of the replay's length.
+  for (std::size_t i = 0; i < away.size(); ++i) back.push_back(&app_near(kHomes[i]).subscriber(away[i]->life()));
   for (Subscriber* desk : back) until_it_has(*desk, owed);
   EXPECT_EQ(count("replay_bytes_fetched"), 0) << "no relay should have had a part in it";
   EXPECT_GT(count("replay_events_scanned"), kUnwanted);
-  EXPECT_LT(count("replay_events_scanned"), 2 * kUnwanted);
+  EXPECT_LT(count("replay_events_scanned"), 3 * kUnwanted / 2);
 }
 
 TEST_F(CatchingUp, ARelaySendsOnlyWhatIsWantedAndMatchesAgainForALatecomer) {
