@@ -88,7 +88,7 @@ TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesA
     EXPECT_EQ(complaint_of(name, std::to_string(std::stoll(range.str(3)) + 1) + range.str(4)), complaint);
     EXPECT_EQ(complaint_of(name, "1e30" + range.str(4)), complaint);
   }
-  EXPECT_GE(numbers, 35u);
+  EXPECT_GE(numbers, 36u);
 }
 
 TEST_F(BrokerFile, SettingsThatContradictEachOtherAreRefused) {

@@ -97,6 +97,7 @@ constexpr Setting kSettings[] = {
     {"pending_bytes", Size(&Tuning::pending_bytes, kKiB, kMostMemory)},
     {"most_sessions", Count(&Tuning::most_sessions, 1, 1'000'000'000)},
     {"most_publishers", Count(&Tuning::most_publishers, 1, 1'000'000'000)},
+    {"stomp_bytes", Size(&Tuning::stomp_bytes, 32 * kMiB, kMostMemory)},
     // From 100 on, a broker is never short of time.
     {"strain_percent", Count(&Tuning::strain_percent, 1, 1000)},
     {"flush_on_thread", Flag{&Tuning::flush_on_thread}},
