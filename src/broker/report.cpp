@@ -103,6 +103,10 @@ json::object gauges_of(Roles& roles) {
           {"peer_links", roles.host.peers.count()},
           {"detours", roles.host.peers.detours()},
           {"journal_segments", roles.host.journal.segment_count()},
+          {"disk_slow", roles.host.journal.disk_health().is_slow() ? 1 : 0},
+          {"disk_recovering", roles.host.journal.disk_health().state == DiskHealth::State::recovering ? 1 : 0},
+          {"disk_latency_ms", roles.host.journal.disk_health().latency_ms},
+          {"disk_unflushed_bytes", roles.host.journal.unflushed_bytes()},
           {"retention_used_percent", roles.host.journal.space().used_percent},
           {"sessions_at_risk", roles.edge.retention().sessions_at_risk()},
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
@@ -199,6 +203,11 @@ Findings findings_of(Roles& roles) {
   Findings findings;
   note_shared_machines(roles, findings);
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  if (const DiskHealth disk = roles.host.journal.disk_health(); disk.is_slow())
+    findings.problems.push_back("its disk hangs or is very slow: the latest read or flush waited " +
+                                std::to_string(disk.latency_ms) + " ms");
+  else if (!disk.is_healthy())
+    findings.warnings.push_back("its disk was very slow a short while ago, so it is given no logs for now");
   if (std::string trouble = roles.directory.trouble(); !trouble.empty())
     findings.problems.push_back(std::move(trouble));
   if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)

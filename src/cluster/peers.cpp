@@ -16,6 +16,7 @@ struct Heartbeat {
   RoundTrip::Stamps stamps;
   bool wanted = false, is_answer = false;
   std::uint64_t spare_bytes = 0;
+  DiskHealth disk;
 };
 
 struct NewKnownWrite {
@@ -35,6 +36,7 @@ struct Peers::Greeting {
   /// How many links the sender has had on this path. That tells a call made before the present link from one after it.
   std::uint64_t links_made = 0;
   std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
+  DiskHealth disk;
   KnownWrite known_write;
 };
 
@@ -190,9 +192,10 @@ void Peers::dial(Path path) {
 
 void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
   const std::uint64_t links_made = context_.roster.has(path.peer) ? slot(path).links_made : 0;
-  wire::write(network_.output(connection),
-              Greeting{kMagic, wire::kVersion, context_.self, path.peer, via, /*is_forwarded=*/false, links_made,
-                       incarnation_, slot(context_.self).spare_bytes, context_.roster.identity, known_write_});
+  wire::write(
+      network_.output(connection),
+      Greeting{kMagic, wire::kVersion, context_.self, path.peer, via, /*is_forwarded=*/false, links_made, incarnation_,
+               slot(context_.self).spare_bytes, context_.roster.identity, disk_of(context_.self), known_write_});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = {}; }
@@ -219,6 +222,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
     state.round_trip.on_received(heartbeat.stamps, context_.now);
     note_spare_bytes(state, heartbeat.spare_bytes);
+    state.disk = heartbeat.disk;
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.now;
     if (!heartbeat.is_answer) beat(state, /*is_answer=*/true);
   });
@@ -295,6 +299,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .wanted_at = state.wanted_at,
            .wanted_by_peer_at = context_.now};
   note_spare_bytes(state, greeting.spare_bytes);
+  state.disk = greeting.disk;
   on_known_write(greeting.known_write);
   beat(state, /*is_answer=*/true);
 }
@@ -437,7 +442,7 @@ void Peers::beat(Slot& state, bool is_answer) {
   state.beat_at = context_.now;
   wire::write(output(state),
               Heartbeat{state.round_trip.stamps_to_send(context_.now), context_.now - state.wanted_at < kLinger / 2,
-                        is_answer, spare_bytes(context_.self)});
+                        is_answer, spare_bytes(context_.self), disk_of(context_.self)});
 }
 
 }  // namespace weir

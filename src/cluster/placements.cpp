@@ -26,7 +26,7 @@ void Placements::watch_streams() {
 
 void Placements::learn(LogId log, const Placement& placement) {
   Known& known = known_[log];
-  if (placement.revision <= known.placement.revision) return;
+  if (placement.revision <= known.placement.revision || !is_plausible_epoch(placement.epoch)) return;
   known.placement = placement;
   directory_.remember(key_of(log), {encoded(placement), placement.revision});
   known.spacing = {};

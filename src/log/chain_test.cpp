@@ -18,6 +18,7 @@ struct MemoryDisk : Disk {
     return files.at(segment).substr(offset, length);
   }
   bool fetch(std::uint64_t, std::uint64_t, std::size_t) override { return true; }
+  std::uint64_t read_in_progress() const override { return 0; }
   void append(std::uint64_t segment, Buffer bytes) override { files[segment] += bytes.view(); }
   void remove(std::uint64_t segment) override { files.erase(segment); }
   void flush(std::uint64_t token) override { asked = token; }
@@ -37,7 +38,7 @@ struct Process {
   }
   void flush() {
     journal.work();
-    journal.on_flushed(disk.asked);
+    if (disk.asked > journal.flushed()) journal.on_flushed(disk.asked);
     journal.work();
     chain.evict(0);
   }
@@ -151,7 +152,7 @@ TEST_F(ChainTest, ADraftIsTheSnapshotOnlyOnceItHasEnded) {
     process.chain.add_to_draft("first half, ");
     process.chain.append(position_at(1, count_of(process.chain.head()) + 1), "between");
     process.chain.add_to_draft("second half");
-    if (ends) process.chain.end_draft();
+    if (ends) process.chain.end_draft(process.chain.head());
     process.flush();
     Process restarted(disk);
     EXPECT_EQ(restarted.chain.stored_snapshot(), ends ? "first half, second half" : "");
@@ -165,7 +166,7 @@ TEST_F(ChainTest, NoLossOfSegmentsMakesOneSnapshotOutOfTwoDrafts) {
     Process process(disk);
     for (const char* letters : {"abc", "xyz"}) {
       for (const char letter : std::string_view(letters)) process.chain.add_to_draft(part(letter));
-      process.chain.end_draft();
+      process.chain.end_draft(process.chain.head());
     }
     process.journal.work();  // Written, but nothing has been removed yet.
   }
@@ -195,6 +196,20 @@ TEST_F(ChainTest, FreesSegmentsOnlyOnceTheSnapshotThatReplacesThemIsOnDisk) {
   Process restarted(disk);
   EXPECT_TRUE(restarted.chain.is_complete());
   EXPECT_THAT(restarted.bodies(), ElementsAre("sixth"));
+}
+
+TEST_F(ChainTest, ACopyThatBecameCompleteByTrimmingIsStillCompleteAfterARestart) {
+  {
+    Process process(disk);
+    process.chain.write_snapshot(position_at(1, 5), "state");
+    ASSERT_FALSE(process.chain.is_complete());
+    process.chain.trim(position_at(1, 5));
+    process.chain.write_trimmed();
+    process.flush();
+  }
+  Process process(disk);
+  EXPECT_TRUE(process.chain.is_complete());
+  EXPECT_EQ(process.chain.stored_snapshot(), "state");
 }
 
 }  // namespace

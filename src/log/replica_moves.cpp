@@ -26,8 +26,9 @@ void Replica::rebalance() {
 
 void Replica::begin_handing_over() {
   // A full primary may know of room that we do not, and would hand the log straight back.
-  const bool is_fit = !peers_.is_full(placement_.backup) || is_draining_a_holder();
-  handing_over_ = is_fit && peers_.is_steady(placement_.backup) && directory_is_answering();
+  const BrokerId backup = placement_.backup;
+  const bool has_room = !peers_.is_full(backup) || is_draining_a_holder();
+  handing_over_ = has_room && is_fit_to_lead(backup) && peers_.is_steady(backup) && directory_is_answering();
 }
 
 /// The best primary is on our machine, so it must not become our backup. We hand the log to the best backup instead,
@@ -52,19 +53,24 @@ std::vector<BrokerId> Replica::best_holders() {
     }
     return best;
   };
+  const auto is_healthy = [this](BrokerId holder) { return peers_.disk_of(holder).is_healthy(); };
   // A broker that the log has left has room again for that very reason, so it takes more than that to get it back.
   std::optional<std::uint64_t> needed;
   const auto has_room = [&](BrokerId holder) {
     if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
-    if (peers_.is_full(holder)) return false;
+    if (is_last_resort(holder)) return false;
     if (!needed) needed = 2 * chain().bytes();
     return peers_.spare_bytes(holder) > *needed;
   };
   const auto choose = [&] {
     if (auto best = first_two(has_room); best.size() == 2) return best;
     // One full disk refuses as many publishes as two, so a move would be for nothing.
-    return first_two(
-        [&](BrokerId holder) { return placement_.names(holder) || is_draining_a_holder() || has_room(holder); });
+    if (!is_draining_a_holder())
+      return first_two([&](BrokerId holder) { return placement_.names(holder) || has_room(holder); });
+    // A drain must go somewhere: to healthy disks if there are any, or else to any that are not far worse than ours.
+    auto best = first_two([&](BrokerId holder) { return placement_.names(holder) || is_healthy(holder); });
+    if (best.size() == 2) return best;
+    return first_two([&](BrokerId holder) { return !is_worth_leaving(holder, context_.self); });
   };
   const std::vector<BrokerId> apart = choose();
   if (apart.size() != 1) return apart;
@@ -73,6 +79,11 @@ std::vector<BrokerId> Replica::best_holders() {
   may_share =
       shares_our_machine(placement_.backup) || (is_draining_a_holder() && !can_reach_a_machine_besides(apart[0]));
   return may_share ? choose() : apart;
+}
+
+/// Whether a planned handover may go to this backup, as far as the speed of its disk goes.
+bool Replica::is_fit_to_lead(BrokerId backup) const {
+  return peers_.disk_of(backup).is_healthy() || (is_draining_a_holder() && !is_worth_leaving(backup, context_.self));
 }
 
 bool Replica::is_draining_a_holder() const {

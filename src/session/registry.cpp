@@ -79,12 +79,12 @@ void Registry::apply(Position, Bytes entry) {
   if (unread_.size() > kMostUnreadBytes) current();
 }
 
-void Registry::reset(Bytes snapshot) {
-  by_number_.clear();
-  by_name_.clear();
-  sessions_.clear();
-  unread_.clear();
-  read(snapshot);
+/// A snapshot can be divided between any two notes, so a session with very many filters is not read in one turn.
+std::size_t Registry::divide_snapshot(Bytes parts, std::size_t bytes) const {
+  Bytes rest = parts, note;
+  while (parts.size() - rest.size() < bytes)
+    if (wire::split_frame(rest, note, rest.size()) != wire::Split::frame) return parts.size();
+  return parts.size() - rest.size();
 }
 
 void Registry::restate(Buffer& out, const Session& session) {
@@ -100,15 +100,11 @@ void Registry::restate(Buffer& out, const Session& session) {
   wire::write(out, Reached{number});
 }
 
-void Registry::write_snapshot(Buffer& out) const {
-  for (const auto& [number, session] : sessions()) restate(out, session);
-}
-
-bool Registry::write_snapshot_part(Buffer& out, std::uint64_t& cursor) const {
+bool Registry::write_snapshot_part(Buffer& out, Cursor& cursor) const {
   constexpr std::size_t kSessions = 8, kBytes = 32 << 10;
-  auto next = sessions().lower_bound(cursor);
+  auto next = sessions().lower_bound(cursor.number);
   for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {
-    cursor = next->first;
+    cursor.number = next->first;
     if (count++ == kSessions || out.size() > end) return false;
     restate(out, next->second);
   }
