@@ -1,8 +1,25 @@
 #include "sim/cast/cluster.h"
 
 #include "base/check.h"
+#include "filter/event.h"
+#include "wire/client_messages.h"
 
 namespace weir::sim {
+namespace {
+
+void note_resent_events(History& history, Bytes frame) {
+  wire::dispatch<wire::Publish>(frame, [&](const wire::Publish& publish) {
+    if (!publish.resent) return;
+    for (Reader in(publish.events); !in.empty();) {
+      const Bytes event = in.sized_bytes();
+      if (validate_event(event).code != Code::ok) continue;
+      const std::optional<Value> serial = EventView(event).find("serial");
+      if (serial) history.events.at(get<std::int64_t>(*serial)).resent.push_back(history.latest);
+    }
+  });
+}
+
+}  // namespace
 
 Cluster::Cluster(World& world, ClusterPlan plan)
     : world_(world), plan_(std::move(plan)), fabric_(world, plan_.network), etcd_(fabric_), founders_{plan_.shape} {
@@ -26,8 +43,9 @@ Machine& Cluster::add_machine(const Member& member) {
     if (on_notice) on_notice(machines_[index], what);
   };
   Machine& machine = machines_.emplace_back(fabric_, etcd_, std::move(options), plan_.flush_time);
-  machine.on_crash = [this] { history_.crashes.push_back(history_.latest); };
-  machine.drive().on_damage = [this] { history_.disks_lost.push_back(history_.latest); };
+  machine.on_crash = [this, name = member.name] { history_.crashes.push_back({name, history_.latest}); };
+  machine.drive().on_damage = [this, name = member.name] { history_.disks_lost.push_back({name, history_.latest}); };
+  machine.on_client_frame = [this](Bytes frame) { note_resent_events(history_, frame); };
   return machine;
 }
 

@@ -16,7 +16,13 @@ void BrokerProcess::ask(std::string json, std::function<void(std::string)> reply
 }
 
 void BrokerProcess::on_accepted(ConnectionId connection, std::string_view address) {
+  if (address != peer_address_) clients_.insert(connection);
   broker_->on_accepted(connection, address == peer_address_ ? Port::peer : Port::client);
+}
+
+void BrokerProcess::on_frame(ConnectionId connection, Bytes frame) {
+  if (on_client_frame && clients_.contains(connection)) on_client_frame(frame);
+  broker_->on_frame(connection, frame);
 }
 
 Machine::Machine(Fabric& fabric, Etcd& etcd, BrokerOptions options, Duration flush_time)
@@ -35,6 +41,9 @@ void Machine::start() {
   fabric_.set_power(host_, true);
   options_.seed = fabric_.world().random().next();
   processes_.push_back(std::make_unique<BrokerProcess>(fabric_, host_, drive_, etcd_, options_));
+  process().on_client_frame = [this](Bytes frame) {
+    if (on_client_frame) on_client_frame(frame);
+  };
 }
 
 void Machine::crash(Crash how) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "broker/broker.h"
 #include "sim/world/drive.h"
 #include "sim/world/etcd.h"
@@ -10,6 +12,9 @@ namespace weir::sim {
 class BrokerProcess final : public Process {
  public:
   BrokerProcess(Fabric& fabric, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options);
+
+  /// Sees each frame from a client just before the broker does.
+  std::function<void(Bytes frame)> on_client_frame;
 
   /// `reply` is never called if the process dies first.
   void ask(std::string json, std::function<void(std::string)> reply);
@@ -22,11 +27,12 @@ class BrokerProcess final : public Process {
   }
   Instant end_turn() override { return broker_->end_turn(); }
   void on_accepted(ConnectionId connection, std::string_view address) override;
-  void on_frame(ConnectionId connection, Bytes frame) override { broker_->on_frame(connection, frame); }
+  void on_frame(ConnectionId connection, Bytes frame) override;
   void on_closed(ConnectionId connection) override { broker_->on_closed(connection); }
   void on_killed() override { broker_.reset(); }
 
   std::string peer_address_;
+  std::set<ConnectionId> clients_;
   std::unique_ptr<Broker> broker_;
 };
 
@@ -53,6 +59,7 @@ class Machine {
   void crash(Crash how = Crash::killed);
 
   std::function<void()> on_crash;
+  std::function<void(Bytes frame)> on_client_frame;
   bool gone = false;  ///< Dead for good, or retired: nobody should wait for it.
 
  private:

@@ -35,12 +35,32 @@ void check_endings(const std::string& name, const Tenures& tenures, std::optiona
   }
 }
 
-/// One that was delivered but not yet saved is lost if both its holders crash and every disk that had it is lost too.
-/// It is then published again.
-bool may_be_published_after(Moment close, const Publication& event, const History& history) {
-  const auto was_in_flight = [&](Moment crash) { return event.sent <= crash && crash < event.answered; };
-  return event.answered > close && std::ranges::count_if(history.crashes, was_in_flight) >= 2 &&
-         std::ranges::count_if(history.disks_lost, was_in_flight) >= history.flushes_before_delivery;
+/// How many brokers one of `faults` struck after the event was first sent and by the moment `until`.
+std::size_t brokers_struck(const std::vector<Fault>& faults, const Publication& event, Moment until) {
+  std::set<std::string_view> brokers;
+  for (const Fault& fault : faults)
+    if (event.sent <= fault.after && fault.after <= until) brokers.insert(fault.broker);
+  return brokers.size();
+}
+
+/// The limit that docs/promises.md owns up to. An event that is delivered but not yet saved is lost if both its holders
+/// crash and every disk that had it is damaged too, and its publisher then sends it again. Returns the last moment at
+/// which it was sent again after so many faults, or zero if it never was.
+Moment resent_after_loss(const Publication& event, const History& history) {
+  if (event.resent.empty()) return 0;
+  const Moment resent = event.resent.back();
+  const bool may_be_lost = brokers_struck(history.crashes, event, resent) >= 2 &&
+                           brokers_struck(history.disks_lost, event, resent) >= history.flushes_before_delivery;
+  return may_be_lost ? resent : 0;
+}
+
+/// Whether what was received had been lost from its stream, which may then hold the event again beyond the point at
+/// which the session closed.
+bool may_come_again(const Receipt& receipt, Moment close, const History& history) {
+  const Publication& event = history.events[receipt.serial];
+  const Moment resent = resent_after_loss(event, history);
+  // A slow subscriber may read the lost copy only after it was sent again.
+  return resent != 0 && (receipt.at <= resent || event.answered > close);
 }
 
 template <class Tenures>
@@ -94,8 +114,7 @@ Violations check_once(const History& history) {
           found.push_back({"once", fmt::format("{} got e{} again @{}", session.name, receipt.serial, receipt.at)});
       if (tenure.ending != Code::closed) continue;
       for (const Receipt& receipt : tenure.receipts)
-        if (receipt.intact && !may_be_published_after(tenure.left, history.events[receipt.serial], history))
-          had.insert(receipt.serial);
+        if (receipt.intact && !may_come_again(receipt, tenure.left, history)) had.insert(receipt.serial);
     }
   }
   return found;
@@ -111,7 +130,7 @@ Violations check_order(const History& history) {
   };
   for (const SessionLife& session : history.sessions) {
     Newest of_session;
-    std::set<std::uint64_t> seen;
+    std::map<std::uint64_t, Moment> seen;  // When each event first arrived, by serial.
     for (std::size_t i = 0; i < session.tenures.size(); ++i) {
       // A process that lingers beside its successor has a stream of its own.
       const Moment succeeded = i + 1 < session.tenures.size() ? session.tenures[i + 1].started : kNotYet;
@@ -120,8 +139,13 @@ Violations check_order(const History& history) {
         if (!receipt.intact) continue;
         const Publication& event = history.events[receipt.serial];
         const Publication* overtaker = advance(of_process, event);
-        if (seen.insert(event.serial).second && receipt.at < succeeded && !overtaker)
+        if (seen.emplace(event.serial, receipt.at).second && receipt.at < succeeded && !overtaker) {
           overtaker = advance(of_session, event);
+          // An earlier process got the later event, and then the stream lost both and was sent them again.
+          if (overtaker && seen.at(overtaker->serial) <=
+                               std::min(resent_after_loss(*overtaker, history), resent_after_loss(event, history)))
+            overtaker = nullptr;
+        }
         if (overtaker)
           found.push_back({"order", fmt::format("{} got {} @{}, after e{}", session.name, event.describe(), receipt.at,
                                                 overtaker->serial)});

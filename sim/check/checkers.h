@@ -21,11 +21,14 @@ Violations check_once(const History& history);
 /// "order": each session gets each publisher's events in the order published, across restarts of either.
 Violations check_order(const History& history);
 
+/// `exhaustive` is the slow and obvious way, against which the other is tested.
+enum class Search { pruned, exhaustive };
+
 /// "exact": a delivery lists just the subscriptions that accept it then, and a change is refused only with cause.
 /// "no_loss": what is owed arrives, and before the acknowledgement of the change that ends the debt.
 /// They are judged together because both depend on what became of the changes that died unanswered with a process.
 /// Unless `finished`, a debt that no acknowledgement has called in may still be on its way.
-Violations check_exact_and_no_loss(const History& history, bool finished);
+Violations check_exact_and_no_loss(const History& history, bool finished, Search search = Search::pruned);
 
 /// "answers": they come in turn, bad events are refused and good ones are not, and nothing ends without cause.
 Violations check_answers(const History& history);

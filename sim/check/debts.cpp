@@ -2,10 +2,15 @@
 //
 // When a process dies, some first few of its unanswered changes have taken effect, and nobody is told how many. So the
 // judge tries each possibility, and convicts only if none explains all that the session went on to see.
+//
+// The possibilities multiply with each process that dies. But every complaint is about one subscription, and rests only
+// on what became of that one's changes. So the judge skips each possibility that differs from a refuted one in nothing
+// that the refutation rests on. This is known as conflict-directed backjumping.
 
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "sim/check/checkers.h"
 
@@ -16,6 +21,24 @@ namespace {
 struct Version {
   const Change* change;
   Moment effective;  ///< Its acknowledgement; or, lacking one, when the next process had the session.
+  std::size_t tenure;
+};
+
+/// What a refutation rests on: for some subscriptions, the fate of their unanswered changes from a given tenure on.
+struct Grounds {
+  std::map<SubscriptionId, std::size_t> first_tenure;
+
+  bool include(SubscriptionId id, std::size_t tenure) const {
+    const auto found = first_tenure.find(id);
+    return found != first_tenure.end() && found->second <= tenure;
+  }
+
+  void add(const Grounds& more) {
+    for (const auto& [id, tenure] : more.first_tenure) {
+      std::size_t& first = first_tenure.emplace(id, tenure).first->second;
+      first = std::min(first, tenure);
+    }
+  }
 };
 
 struct Explanation {
@@ -32,6 +55,16 @@ struct Explanation {
     return live(change.id) ? Code::ok : Code::unknown_subscription;
   }
 
+  /// Of a complaint about the version `last` of a subscription, or by default its latest. An acknowledged version is in
+  /// every explanation, so nothing before it matters.
+  Grounds grounds(SubscriptionId id, std::size_t last = std::numeric_limits<std::size_t>::max()) const {
+    std::size_t tenure = 0;
+    if (const auto found = versions.find(id); found != versions.end())
+      for (std::size_t i = 0; i < found->second.size() && i <= last; ++i)
+        if (found->second[i].change->acknowledged()) tenure = found->second[i].tenure;
+    return {{{id, tenure}}};
+  }
+
   std::vector<SubscriptionId> accepting(const Fact& fact) const {
     std::vector<SubscriptionId> ids;
     for (const auto& [id, all] : versions)
@@ -42,8 +75,8 @@ struct Explanation {
 
 class Judge {
  public:
-  Judge(const History& history, const SessionLife& session, bool finished)
-      : history_(history), session_(session), finished_(finished && !session.over) {
+  Judge(const History& history, const SessionLife& session, bool finished, Search search = Search::pruned)
+      : history_(history), session_(session), finished_(finished && !session.over), search_(search) {
     for (const SessionTenure& tenure : session.tenures)
       for (const Receipt& receipt : tenure.receipts) {
         Moment& first = first_received_.emplace(receipt.serial, receipt.at).first->second;
@@ -56,13 +89,14 @@ class Judge {
   std::size_t owed() const { return owed_; }
 
  private:
+  /// If it returns false, `grounds_` says why.
   bool explain(std::size_t index, Explanation explanation) {
     if (index == session_.tenures.size()) return debts_paid(explanation);
     const SessionTenure& tenure = session_.tenures[index];
     auto change = tenure.changes.begin();
     const auto answers_fit = [&](Moment before) {
       for (; change != tenure.changes.end() && change->answered < before; ++change)
-        if (!answer_fits(*change, explanation)) return false;
+        if (!answer_fits(*change, index, explanation)) return false;
       return true;
     };
     for (const Receipt& receipt : tenure.receipts)
@@ -70,11 +104,16 @@ class Judge {
     if (!answers_fit(kNotYet)) return false;
 
     if (explain(index + 1, explanation)) return true;
+    Grounds latest = grounds_, all = grounds_;
     for (; tenure.opened != kNotYet && change != tenure.changes.end(); ++change) {
       if (explanation.deserved(*change) != Code::ok) continue;
-      explanation.versions[change->id].push_back({&*change, next_opening(index)});
+      explanation.versions[change->id].push_back({&*change, next_opening(index), index});
+      if (search_ == Search::pruned && !latest.include(change->id, index)) continue;
       if (explain(index + 1, explanation)) return true;
+      latest = grounds_;
+      all.add(latest);
     }
+    grounds_ = std::move(all);
     return false;
   }
 
@@ -84,15 +123,17 @@ class Judge {
     return kNotYet;
   }
 
-  bool answer_fits(const Change& change, Explanation& explanation) {
+  bool answer_fits(const Change& change, std::size_t tenure, Explanation& explanation) {
     const Code deserved = explanation.deserved(change);
     // A change with two things wrong with it may be refused for either.
     const bool excused =
         (change.code == Code::disk_full && history_.disk_was_full) ||
         (change.malformed && change.code == explanation.deserved({{}, change.op, change.id}) && change.refused());
-    if (change.code != deserved && !excused)
+    if (change.code != deserved && !excused) {
+      grounds_ = explanation.grounds(change.id);
       return complain(change.answered, "exact", fmt::format("{} deserved {}", change.describe(), name_of(deserved)));
-    if (change.acknowledged()) explanation.versions[change.id].push_back({&change, change.answered});
+    }
+    if (change.acknowledged()) explanation.versions[change.id].push_back({&change, change.answered, tenure});
     return true;
   }
 
@@ -101,6 +142,12 @@ class Judge {
     const Publication& event = history_.events[receipt.serial];
     const std::vector<SubscriptionId> accepting = explanation.accepting(event.fact);
     if (!accepting.empty() && std::ranges::is_permutation(accepting, receipt.subscriptions)) return true;
+    // One subscription that is wrongly listed, or left out, is refutation enough. If there is none, the list is empty
+    // or names one twice, and no explanation would do.
+    std::vector<SubscriptionId> disputed;
+    const std::set<SubscriptionId> listed(receipt.subscriptions.begin(), receipt.subscriptions.end());
+    std::ranges::set_symmetric_difference(accepting, listed, std::back_inserter(disputed));
+    grounds_ = disputed.empty() ? Grounds{} : explanation.grounds(disputed.front());
     return complain(receipt.at, "exact",
                     fmt::format("got {} @{} for [{}], but [{}] accept it", event.describe(), receipt.at,
                                 fmt::join(receipt.subscriptions, " "), fmt::join(accepting, " ")));
@@ -112,8 +159,11 @@ class Judge {
       for (std::size_t i = 0; i < versions.size(); ++i) {
         const Moment until = i + 1 < versions.size() ? versions[i + 1].effective : kNotYet;
         auto event = std::ranges::upper_bound(history_.events, versions[i].effective, {}, &Publication::sent);
-        for (; event != history_.events.end() && event->sent < until; ++event)
-          if (event->acknowledged() && !debt_paid(*event, versions, i)) return false;
+        for (; event != history_.events.end() && event->sent < until; ++event) {
+          if (!event->acknowledged() || debt_paid(*event, versions, i)) continue;
+          grounds_ = explanation.grounds(id, i);
+          return false;
+        }
       }
     return true;
   }
@@ -144,18 +194,20 @@ class Judge {
   const History& history_;
   const SessionLife& session_;
   const bool finished_;
+  const Search search_;
   std::map<std::uint64_t, Moment> first_received_;  ///< By serial.
   Violation complaint_;
+  Grounds grounds_;
   Moment furthest_ = 0;
   std::size_t owed_ = 0;
 };
 
 }  // namespace
 
-Violations check_exact_and_no_loss(const History& history, bool finished) {
+Violations check_exact_and_no_loss(const History& history, bool finished, Search search) {
   Violations found;
   for (const SessionLife& session : history.sessions)
-    if (const auto violation = Judge(history, session, finished).verdict()) found.push_back(*violation);
+    if (const auto violation = Judge(history, session, finished, search).verdict()) found.push_back(*violation);
   return found;
 }
 

@@ -39,6 +39,9 @@ struct Publication : Request {
   Fact fact;
   Code deserves = Code::ok;  ///< The refusal that it must get, if any.
   std::uint64_t number = 0;  ///< From its acknowledgement.
+  /// The last moment before each time that it reached a broker again. A publisher sends an event again only when its
+  /// stream's primary has said that the log lacks it.
+  std::vector<Moment> resent;
 
   std::string describe() const;
 };
@@ -75,12 +78,17 @@ struct SessionLife {
   bool over = false;
 };
 
+/// Something that happened to a broker.
+struct Fault {
+  std::string broker;
+  Moment after = 0;  ///< The last moment before it.
+};
+
 struct History {
   std::deque<Publication> events;
   std::map<std::string, std::deque<Tenure>> publishers;
   std::deque<SessionLife> sessions;
-  std::vector<Moment> crashes;     ///< For each crash of a broker, the last moment before it.
-  std::vector<Moment> disks_lost;  ///< The same for each disk that was damaged.
+  std::vector<Fault> crashes, disks_lost;
   std::uint32_t flushes_before_delivery = 1;
   bool disk_was_full = false;
   /// Complaints about answers, which are judged as they come.

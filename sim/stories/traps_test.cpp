@@ -217,6 +217,7 @@ TEST_F(Trap, AnEventPublishedAgainAfterAPowerCutDoesNotComeAfterLaterOnes) {
     machine->drive().set_slow({});
     machine->start();
   }
+  cluster->history().disks_lost.clear();  // Only unflushed writes were undone, which excuses nothing.
 
   // Had the first process been given the red one, this one would now get the blue one after it.
   Subscriber& next = successor(desk);
@@ -280,6 +281,73 @@ TEST_F(Trap, PositionsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
   for (Machine* machine : {&primary(), &backup()}) machine->start();
 
   until_received(desk, acknowledged(publisher().publish({"red"})));
+}
+
+/// The limit in docs/promises.md: the one disk that has a delivered event is lost as the other holder crashes.
+class TrapOfALostDisk : public Trap {
+ protected:
+  void lose_what_only_the_backup_has_flushed() {
+    backup().crash(Crash::power_cut);
+    backup().drive().damage(Damage::emptied);
+    lose_unflushed(primary());
+    cluster->history().disks_lost.pop_back();  // The primary lost only what it had not flushed.
+    for (Machine* machine : {&primary(), &backup()}) machine->start();
+  }
+
+  /// What the checkers would say had no disk been lost.
+  std::vector<std::string> broken_without_the_excuse() {
+    History history = cluster->history();
+    history.disks_lost.clear();
+    std::vector<std::string> promises;
+    for (const Violation& violation : check_all(history, true)) promises.push_back(violation.promise);
+    return promises;
+  }
+};
+
+TEST_F(TrapOfALostDisk, RepeatsAnEventAfterACleanCloseThoughItWasAcknowledgedBeforeThat) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, everything()));
+  primary().drive().set_slow(1h);
+  const Publication& red = feed.publish({"red"});
+  until_received(desk, red);
+
+  cluster->cut({&feed.app().host()}, cluster->hosts_other_than(feed.app().host()));
+  lose_what_only_the_backup_has_flushed();
+  until_whole();
+  // The edge stops hearing of the stream, so it closes the session short of where the event now goes.
+  release_all();
+  hold(relay().host(), edge().host());
+  hold(primary().host(), relay().host());
+  acknowledged(red);
+  desk.close();
+  EXPECT_EQ(ending_of(desk), Code::closed);
+  release_all();
+
+  until_received(successor(desk), red);
+  EXPECT_THAT(broken_without_the_excuse(), testing::ElementsAre("once"));
+}
+
+TEST_F(TrapOfALostDisk, PutsAnEventAfterALaterOneForAProcessThatHasWidenedItsFilter) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  primary().drive().set_slow(1h);
+  const Publication& blue = feed.publish({"blue"});
+  until_received(desk, feed.publish({"red"}));
+
+  cluster->cut({&feed.app().host()}, cluster->hosts_other_than(feed.app().host()));
+  desk.app().kill();
+  lose_what_only_the_backup_has_flushed();
+  Subscriber& next = successor(desk);
+  acknowledged(next.subscribe(2, topic_is("blue")));
+  release_all();
+
+  until_received(next, acknowledged(blue));
+  pass(1s);
+  EXPECT_THAT(broken_without_the_excuse(), testing::ElementsAre("order"));
 }
 
 TEST_F(Trap, WithTwoFlushesBeforeDeliveryEitherDiskHoldsItUp) {
