@@ -66,9 +66,9 @@ What no test checks under faults is listed in [the final check](final-check.md#s
 
 ## That it can fail
 
-Each run forges its own record in twelve ways, and fails unless each forgery breaks the promise named for it. It also fails
+Each run forges its own record in sixteen ways, and fails unless each forgery breaks the promise named for it. It also fails
 if it saw too little: too few owed deliveries, races, deaths with requests in flight or endings of each kind, or a cut that
-dropped no packet. The checks `quota` and `folders` have no forgery.
+dropped no packet. The checks `quota` and `folders` judge a scenario's notes, so for them it is the notes that are forged.
 
 Three of the simulator's planted bugs were built into real brokers, for one run each of five scenarios. `narrow_before_swap`
 and `acknowledge_with_one_copy` were caught as losses. `acknowledge_covered_change_locally` was **not**: its race is too

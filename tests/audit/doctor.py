@@ -86,6 +86,41 @@ FORGERIES = {drop_an_event: "no loss", repeat_an_event: "once", swap_two_events:
              let_two_processes_share_a_name: "fencing", deliver_beyond_the_entitlement: "firms"}
 
 
+def note_a_refused_folder(part, **forged):
+    part.notes["refused_folder"] = [Line(0, {"status": 1, "said_why": True, "untouched": True} | forged)]
+
+
+def note_a_quota(part, share):
+    """With no slack, and a rate that is `share` of the least that the first publisher's firm kept within."""
+    firm = next(iter(part.publishers))[0]
+    processes = [lineage[0] for (its_firm, _, _), lineage in part.publishers.items() if its_firm == firm]
+    began = min(line.at for process in processes for line in process.sent)
+    times = sorted(line.at for process in processes for line in process.lines("ack"))
+    fastest = max(count / (at - began) for count, at in enumerate(times, 1))
+    part.notes["publishing_quota"] = [Line(0, {"firm": firm, "per_second": share * fastest, "slack": 0})]
+
+
+def start_on_a_foreign_folder(part):
+    note_a_refused_folder(part, status=0)
+
+
+def refuse_a_folder_without_a_word(part):
+    note_a_refused_folder(part, said_why=False)
+
+
+def write_to_a_foreign_folder(part):
+    note_a_refused_folder(part, untouched=False)
+
+
+def publish_faster_than_the_quota(part):
+    note_a_quota(part, 0.9)
+
+
+# These checks judge what a scenario has noted, so it is the notes that are forged.
+FORGED_NOTES = {start_on_a_foreign_folder: "folders", refuse_a_folder_without_a_word: "folders",
+                write_to_a_foreign_folder: "folders", publish_faster_than_the_quota: "quota"}
+
+
 def opening(history, until):
     """A copy of the history's first seconds, which is quick to judge."""
     def shorten(process):
@@ -105,10 +140,15 @@ def opening(history, until):
 
 def undetected_forgeries(history):
     missed = []
-    for forge, promise in {None: None, **FORGERIES}.items():
+    for forge, promise in {None: None, **FORGERIES, **FORGED_NOTES}.items():
         part = opening(history, history.notes["scenario"][0].at)
         session = next(lineage for (_, name, _), lineage in part.sessions.items() if name.endswith("recorder"))
-        if forge:
+        # Notes that are just within the rules, which must convict nobody.
+        note_a_refused_folder(part)
+        note_a_quota(part, 1.1)
+        if forge in FORGED_NOTES:
+            forge(part)
+        elif forge:
             forge(next(iter(part.publishers.values())), session)
         broken = Judge(part).judge([session]).broken
         if (promise not in broken) if forge else broken:
