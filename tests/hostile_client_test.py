@@ -50,6 +50,14 @@ class RawClient(WeirTest):
 
 
 class FullDisk(RawClient):
+    def await_health(self):
+        """A cluster that refuses publishes is never healthy, so this waits until that is its only problem."""
+        def only_refuses(broker):
+            problems = json.loads(weir("status", "--json", "--server", broker["client"]).stdout)["problems"]
+            return problems and all("refuses publishes" in problem for problem in problems)
+        for name, broker in self.brokers.items():
+            wait_until(lambda: only_refuses(broker), f"{name} to have no other problem")
+
     def test_calling_an_event_resent_does_not_get_it_into_the_reserve(self):
         self.up_and_greet("disk_reserve_bytes=900000GiB")
         self.open(1, PUBLISHER, b"pushy")

@@ -20,6 +20,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} is running, but not serving in full"}
 
+      - alert: WeirWorkStalled
+        expr: weir_problems > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Work is held up at {{ $labels.instance }}; weir status names the cause"}
+
+      - alert: WeirNextFailureUnsafe
+        expr: weir_risks > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} finds an etcd member or a spare broker missing"}
+
       - alert: WeirDiskNearlyFull
         expr: weir_disk_nearly_full == 1
         labels: {severity: critical}

@@ -14,6 +14,24 @@ tests:
           - exp_labels: {severity: critical, log: stream-1}
             exp_annotations: {summary: stream-1 would not survive another crash}
 
+  - name: a stall and a dead etcd member are loud once they last
+    interval: 30s
+    input_series:
+      - {series: 'weir_problems{instance="a1"}', values: 0 1 1 1 1 1 1}
+      - {series: 'weir_problems{instance="a2"}', values: 0 0 0 0 0 0 1}
+      - {series: 'weir_risks{instance="b1"}', values: 1x6}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: WeirWorkStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a1}
+            exp_annotations: {summary: Work is held up at a1; weir status names the cause}
+      - eval_time: 3m
+        alertname: WeirNextFailureUnsafe
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b1}
+            exp_annotations: {summary: b1 finds an etcd member or a spare broker missing}
+
   - name: the first session to expire is noticed
     interval: 1m
     input_series:

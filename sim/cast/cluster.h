@@ -27,6 +27,7 @@ class Cluster {
 
   /// Those that are not gone.
   std::vector<Machine*> machines();
+  bool has_lost_a_broker() const { return std::ranges::any_of(machines_, &Machine::gone); }
   Machine& machine(std::string_view name);
   /// Starts a broker that the roster does not have yet.
   Machine& join(std::uint32_t site);

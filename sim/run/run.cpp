@@ -1,5 +1,6 @@
 #include "sim/run/run.h"
 
+#include "sim/cast/status.h"
 #include "sim/run/nemesis.h"
 #include "sim/run/plan.h"
 
@@ -29,6 +30,7 @@ class Run {
       world_.run_for(random_.scaled(10ms, 500ms));
       if (!recover()) break;
       if (random_.percent(12) && !swamp()) break;
+      if (random_.percent(15) && !test_status()) break;
       play_round();
       // Half of the runs end in silence, where no later event can reveal a gap that a broker has missed.
       if (rounds == 1 && random_.percent(50)) workload_.set_running(false);
@@ -68,6 +70,51 @@ class Run {
     workload_.swamp_one();
     world_.run_for(random_.scaled(100ms, 4s));
     return recover();
+  }
+
+  /// Something half fails, and stays so. Status may call the cluster healthy only if clients are answered all the same.
+  bool test_status() {
+    begin("status");
+    Machine &one = any_machine(), &other = any_machine();
+    const bool hangs_disk = &one == &other;
+    if (hangs_disk) {
+      world_.note(one.name(), "DISK HANGS");
+      one.drive().set_slow(1h);
+    } else {
+      world_.note(one.name(), "CANNOT SEND TO {}", other.name());
+      cluster_.fabric().cut(one.host(), other.host());
+    }
+    world_.run_for(random_.scaled(1ms, 3 * silence_));
+    await("status", [&, sent_by = cluster_.history().latest] {
+      const bool is_healthy = status_of(cluster_, silence_).healthy();
+      world_.count(is_healthy ? "status.healthy_despite_a_fault" : "status.not_healthy");
+      const Violations late = check_answered(cluster_.history(), sent_by);
+      return is_healthy && !late.empty() ? "status says healthy, but there is " + late[0].detail : "";
+    });
+    if (hangs_disk) {
+      one.crash(Crash::killed);
+      one.drive().set_slow({});
+      one.start();
+    } else {
+      cluster_.fabric().mend(one.host(), other.host());
+    }
+    return recover();
+  }
+
+  /// With no fault left, the very first look must find nothing stalled. A log may still be on the move.
+  void expect_no_false_alarm() {
+    using About = admin::Problem::About;
+    await("status", [this] {
+      const bool has_lost_a_broker = cluster_.has_lost_a_broker();
+      std::string passing;
+      for (const admin::Problem& problem : status_of(cluster_, 6s).problems) {
+        if (problem.about == About::risk && has_lost_a_broker) continue;  // It may have been the third.
+        if (problem.about == About::finding || problem.about == About::risk)
+          stuck_ = {"status", "a false alarm: " + problem.text};
+        passing = problem.text;
+      }
+      return stuck_ ? "" : passing;
+    });
   }
 
   void begin(std::string_view round) {
@@ -208,6 +255,7 @@ class Run {
                                                                                 : fmt::format("{} remain", entries);
     });
     await("logs_trimmed", [this] { return untrimmed(); });
+    expect_no_false_alarm();
   }
 
   std::string untrimmed() {

@@ -23,6 +23,54 @@ std::vector<std::string> sentences(const json::value& report, std::string_view k
   return all;
 }
 
+struct Statement {
+  std::string broker;  ///< Empty if it stands for many.
+  std::string text;
+};
+
+/// What the brokers list under `key`, each after its broker's name. A sentence that many of them say is given once, so
+/// that one fault in a large cluster does not make hundreds of lines.
+std::vector<Statement> statements(const std::vector<BrokerHealth>& brokers, std::string_view key) {
+  constexpr std::size_t kMostListedSingly = 9, kNamesShown = 3;
+  std::map<std::string, std::vector<std::string>> speakers;
+  for (const BrokerHealth& broker : brokers)
+    for (const std::string& sentence : sentences(broker.report, key)) speakers[sentence].push_back(broker.name);
+
+  std::vector<Statement> all;
+  for (const BrokerHealth& broker : brokers) {
+    for (const std::string& sentence : sentences(broker.report, key)) {
+      const std::vector<std::string>& names = speakers.at(sentence);
+      if (names.size() <= kMostListedSingly) {
+        all.push_back({broker.name, broker.name + ": " + sentence});
+      } else if (names.front() == broker.name) {
+        all.push_back(
+            {"", fmt::format("{} and {} more: {}", fmt::join(names.begin(), names.begin() + kNamesShown, ", "),
+                             names.size() - kNamesShown, sentence)});
+      }
+    }
+  }
+  return all;
+}
+
+/// A log that has lost a holder acknowledges nothing until a third broker has taken its place.
+void judge_room_to_fail_over(Health& health) {
+  constexpr std::size_t kNeeded = 3;
+  std::size_t serving = 0;
+  std::vector<std::string> full;
+  for (const BrokerHealth& broker : health.brokers) {
+    if (broker.retired) continue;
+    ++serving;
+    if (number(field(broker.report, "gauges"), "disk_nearly_full")) full.push_back(broker.name);
+  }
+  if (serving < kNeeded) {
+    health.warnings.push_back("there is no third broker to fail over to: while one is down, nothing is acknowledged");
+  } else if (serving - full.size() < kNeeded) {
+    const std::string text =
+        fmt::format("no third broker has room to fail over to: the disk is nearly full on {}", fmt::join(full, ", "));
+    health.problems.push_back({Problem::About::risk, "", text});
+  }
+}
+
 std::string flaw_in(const Claim& claim, const Claim& other) {
   const LogCopy& copy = *claim.copy;
   const std::string who = fmt::format("its {} {}", copy.role, claim.broker->name);
@@ -94,6 +142,7 @@ Health Health::from_roster(const Result<json::value>& reply) {
     return health;
   }
   health.logs = number(*reply, "logs");
+  health.roster_revision = number(*reply, "revision");
   for (const json::value& member : list(*reply, "members")) {
     health.brokers.push_back({text(member, "name"), text(member, "client"), text(member, "http"),
                               number(member, "site"), flag(member, "draining"), flag(member, "retired")});
@@ -109,12 +158,15 @@ void Health::judge() {
       const std::string why = broker.up ? " is not ready" : " is down: " + broker.trouble;
       problems.push_back({Problem::About::broker, broker.name, broker.name + why});
     }
-    for (const std::string& sentence : sentences(broker.report, "problems"))
-      problems.push_back({Problem::About::finding, broker.name, broker.name + ": " + sentence});
-    for (const std::string& sentence : sentences(broker.report, "warnings"))
-      warnings.push_back(broker.name + ": " + sentence);
     for (const LogCopy& copy : broker.copies) claims[copy.log].push_back({&broker, &copy});
   }
+  for (const auto& [broker, text] : statements(brokers, "problems"))
+    problems.push_back({Problem::About::finding, broker, text});
+  for (const auto& [broker, text] : statements(brokers, "risks"))
+    problems.push_back({Problem::About::risk, broker, text});
+  for (const auto& [broker, text] : statements(brokers, "warnings")) warnings.push_back(text);
+  judge_room_to_fail_over(*this);
+  if (has_outdated_roster()) problems.push_back({Problem::About::roster, "", "the roster changed during this look"});
   for (const auto& [log, its_claims] : claims) {
     const std::string flaw = flaw_in(its_claims);
     sound_logs += flaw.empty();
@@ -128,10 +180,21 @@ void Health::judge() {
 
 bool Health::can_spare(std::string_view name) const {
   const BrokerHealth* broker = find(name);
-  return broker && std::ranges::none_of(broker->copies, &LogCopy::holds_role) &&
-         std::ranges::all_of(problems, [&](const Problem& problem) {
-           return problem.about == Problem::About::broker && problem.subject == name;
-         });
+  return broker && std::ranges::none_of(broker->copies, &LogCopy::holds_role) && !problem_apart_from(name);
+}
+
+const Problem* Health::problem_apart_from(std::string_view broker) const {
+  for (const Problem& problem : problems) {
+    const bool is_about_a_broker = problem.about == Problem::About::broker || problem.about == Problem::About::finding;
+    if (problem.about != Problem::About::risk && !(is_about_a_broker && problem.subject == broker)) return &problem;
+  }
+  return nullptr;
+}
+
+bool Health::has_outdated_roster() const {
+  return std::ranges::any_of(brokers, [this](const BrokerHealth& broker) {
+    return number(broker.report, "roster_revision") > roster_revision;
+  });
 }
 
 json::value Health::to_json() const {

@@ -36,9 +36,10 @@ struct BrokerHealth {
 };
 
 struct Problem {
-  /// `broker` means that it is down or not ready, and `finding` that it is up and reports a problem itself.
-  enum class About { roster, broker, log, finding } about;
-  std::string subject;  ///< The broker or log, if it has a name.
+  /// `broker` means that it is down or not ready, and `finding` that it is up and reports a problem itself. `risk`
+  /// means that work goes on, but would not after one more failure.
+  enum class About { roster, broker, log, finding, risk } about;
+  std::string subject;  ///< The broker or log, if it is one that has a name.
   std::string text;
 };
 
@@ -46,11 +47,13 @@ struct Problem {
 struct Health {
   std::uint64_t logs = 0;  ///< How many there should be.
   std::uint64_t sound_logs = 0;
+  std::uint64_t roster_revision = 0;
   std::vector<BrokerHealth> brokers;
   std::vector<Problem> problems;
   std::vector<std::string> warnings;  ///< These do not make the cluster unhealthy.
 
-  /// Every broker is up and every log has two complete copies, so any one broker may now be killed.
+  /// Every broker is up and making progress, and every log has two complete copies, so any one broker or etcd member
+  /// may now be killed.
   bool healthy() const { return problems.empty(); }
   const BrokerHealth* find(std::string_view name) const;
 
@@ -58,9 +61,13 @@ struct Health {
   static Health from_roster(const Result<boost::json::value>& reply);
   /// Finds the problems, once every broker that is not retired has had take_report().
   void judge();
+  /// Whether some broker knows a later roster than the one that this look went by.
+  bool has_outdated_roster() const;
 
   /// The cluster is whole without this broker, which holds no role or is down.
   bool can_spare(std::string_view broker) const;
+  /// The first problem that stopping this broker would not put an end to, other than a risk. Null if there is none.
+  const Problem* problem_apart_from(std::string_view broker) const;
 
   boost::json::value to_json() const;
 };

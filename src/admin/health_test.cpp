@@ -101,5 +101,45 @@ TEST_F(Judging, ABrokerCanBeSparedOnlyIfTheRestIsWholeWithoutIt) {
   EXPECT_FALSE(judged().can_spare("c"));
 }
 
+TEST_F(Judging, ARiskIsUnhealthyButDoesNotHoldUpADrain) {
+  reports["a"]["risks"] = json::array{"an etcd member is dead"};
+  EXPECT_EQ(first_problem(), "a: an etcd member is dead");
+  EXPECT_TRUE(judged().can_spare("c"));
+}
+
+TEST_F(Judging, AStallHoldsUpADrainUnlessItIsAtTheDrainedBroker) {
+  reports["c"]["problems"] = json::array{"its disk hangs"};
+  EXPECT_TRUE(judged().can_spare("c"));
+  reports["a"]["problems"] = json::array{"its disk hangs"};
+  EXPECT_FALSE(judged().can_spare("c"));
+}
+
+TEST_F(Judging, ALookByAnOldRosterIsNotHealthy) {
+  roster.as_object()["revision"] = 7;
+  reports["b"]["roster_revision"] = 7;
+  EXPECT_TRUE(judged().healthy());
+  reports["b"]["roster_revision"] = 8;
+  EXPECT_THAT(first_problem(), HasSubstr("roster changed"));
+}
+
+TEST_F(Judging, AThirdBrokerThatIsFullIsAProblemAndOneThatWasRetiredOnlyAWarning) {
+  reports["c"]["gauges"] = json::object{{"disk_nearly_full", 1}};
+  EXPECT_THAT(first_problem(), HasSubstr("nearly full on c"));
+  roster.at("members").at(2).as_object()["retired"] = true;
+  EXPECT_TRUE(judged().healthy());
+  EXPECT_THAT(judged().warnings, testing::ElementsAre(HasSubstr("no third broker")));
+}
+
+TEST_F(Judging, WhatManyBrokersSayIsGivenOnce) {
+  for (int number = 0; number < 100; ++number) {
+    const std::string name = "x" + std::to_string(number);
+    roster.at("members").as_array().push_back(json::object{{"name", name}});
+    reports[name] = report(name.c_str(), {});
+    reports[name]["problems"] = json::array{"it waits"};
+  }
+  EXPECT_EQ(judged().problems.size(), 1);
+  EXPECT_EQ(first_problem(), "x0, x1, x2 and 97 more: it waits");
+}
+
 }  // namespace
 }  // namespace weir::admin

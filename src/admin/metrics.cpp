@@ -144,6 +144,10 @@ std::string metrics_of(const json::value& report) {
     gauge("broker_info", "Which broker this is.", 1,
           fmt::format("{{broker={},site=\"{}\"}}", quoted(text(report, "broker")), number(report, "site")));
   }
+  gauge("problems", "Problems that weir status would name at this broker, such as stalled work.",
+        list(report, "problems").size());
+  gauge("risks", "Reasons found here why one more failure is not safe, such as a dead etcd member.",
+        list(report, "risks").size());
   gauge("draining", "1 if this broker is handing on its logs.", flag(report, "draining"));
   gauge("uptime_seconds", "Since this process started.", number(report, "uptime_ms") / 1e3);
   const json::array& slowest = list(report, "slowest");

@@ -44,7 +44,7 @@ Reply ask(const ClientOptions& cluster, const json::value& question, Timeout tim
 Health survey(const ClientOptions& cluster, Timeout timeout) {
   Observer observer(cluster, timeout);
   const Error error = observer.refresh_roster();
-  return error.code == Code::ok ? observer.look() : Health::from_roster(error);
+  return error.code == Code::ok ? observer.look(timeout * 2 / 3) : Health::from_roster(error);
 }
 
 void Observer::ask_for_roster() {
@@ -54,7 +54,8 @@ void Observer::ask_for_roster() {
     for (const BrokerHealth& broker : roster_.brokers) options.servers.push_back(broker.client);
     any_.emplace(loop_, std::move(options));
   }
-  any_->ask(R"({"op":"roster"})", timeout_, [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
+  const json::object question{{"op", "roster"}, {"cached", !std::exchange(wants_fresh_roster_, false)}};
+  any_->ask(json::serialize(question), timeout_, [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
 }
 
 Error Observer::take_roster() {
@@ -74,11 +75,20 @@ Error Observer::refresh_roster() {
   return take_roster();
 }
 
-Health Observer::look() {
+Health Observer::look(Timeout check) {
   if (new_roster_) take_roster();
   if (std::exchange(has_looked_, true)) ask_for_roster();
+  Health health = gather_reports(check);
+  if (!health.has_outdated_roster()) return health;
+  if (awaits_roster_) refresh_roster();  // That answer may be from before the change.
+  wants_fresh_roster_ = true;
+  return refresh_roster().code == Code::ok ? gather_reports(check) : health;
+}
+
+Health Observer::gather_reports(Timeout check) {
   Health health = roster_;
-  ask_all(json::object{{"op", "report"}},
+  const auto check_ms = std::chrono::ceil<std::chrono::milliseconds>(check).count();
+  ask_all(json::object{{"op", "report"}, {"check_ms", check_ms}},
           [&](std::size_t place, const Reply& reply) { health.brokers[place].take_report(reply); });
   health.judge();
   return health;

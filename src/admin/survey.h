@@ -8,15 +8,17 @@
 
 namespace weir::admin {
 
-inline constexpr Timeout kSurveyTimeout = std::chrono::seconds(2);
+/// Long enough to connect under TLS to a site that is a second away, and for a fence to go there and back.
+inline constexpr Timeout kSurveyTimeout = std::chrono::seconds(9);
 
 using Reply = Result<boost::json::value>;
 
 /// Puts one question to the first of the servers that can be reached. A reply that holds an "error" becomes an Error.
 Reply ask(const ClientOptions& cluster, const boost::json::value& question, Timeout timeout);
 
-/// Gets the roster, fresh from etcd, through one of the servers, and then asks all its brokers at once for their
-/// reports. Each question has `timeout`. Nothing is remembered between calls.
+/// Gets the roster from one of the servers, and then asks all its brokers at once to check their progress and report.
+/// Each question has `timeout`, and the checks two thirds of that. Nothing is remembered between calls. The checks read
+/// the roster afresh from etcd, so one that is out of date is noticed.
 Health survey(const ClientOptions& cluster, Timeout timeout = kSurveyTimeout);
 
 /// For asking a cluster again and again. It keeps its connections and the last roster, so that it goes on working
@@ -31,8 +33,9 @@ class Observer {
   const Health& roster() const { return roster_; }
 
   /// Every broker's report, judged. Needs a roster. From the second call on, the roster is refreshed on the side,
-  /// without waiting for it.
-  Health look();
+  /// without waiting for it. Brokers wait up to `check` for their health checks before they report. If that is zero,
+  /// they report only what earlier checks have found.
+  Health look(Timeout check = {});
 
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
   /// Asks all brokers that are not retired, at once. `heard` is told where each is in the roster.
@@ -40,12 +43,14 @@ class Observer {
 
  private:
   Client& client_for(const BrokerHealth& broker);
+  Health gather_reports(Timeout check);
   void ask_for_roster();
   Error take_roster();
 
   const ClientOptions cluster_;
   const Timeout timeout_;
   Health roster_;
+  bool wants_fresh_roster_ = false;  ///< From etcd. Otherwise the server's own copy will do.
   bool has_looked_ = false, awaits_roster_ = false;
   std::optional<Reply> new_roster_;
   Loop loop_;

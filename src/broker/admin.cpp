@@ -25,7 +25,8 @@ std::string text(const json::object& request, std::string_view field) {
   return value && value->is_string() ? std::string(value->get_string()) : "";
 }
 
-std::string describe(const Roster& roster) {
+std::string describe(const Context& context) {
+  const Roster& roster = context.roster;
   json::array members;
   for (const Member& member : roster.members) {
     members.push_back({{"name", member.name},
@@ -35,7 +36,8 @@ std::string describe(const Roster& roster) {
                        {"draining", member.draining},
                        {"retired", member.retired}});
   }
-  return json::serialize(json::object{{"logs", roster.log_count()}, {"members", std::move(members)}});
+  return json::serialize(json::object{
+      {"revision", context.roster_revision}, {"logs", roster.log_count()}, {"members", std::move(members)}});
 }
 
 void drain(const json::object& request, Membership& membership, Reply reply) {
@@ -91,10 +93,23 @@ Result<json::object> explain(const json::object& request, Roles& roles) {
   return explain_at_parent(roles, probe, text(request, "child"), number(request, "flow"));
 }
 
-std::string report(Roles* roles, const AddToReport& add_to_report) {
-  json::object report = roles ? report_of(*roles) : empty_report();
+std::string report(Roles* roles, const AddToReport& add_to_report, HealthCheck::Number check = 0) {
+  json::object report = roles ? report_of(*roles, check) : empty_report();
   if (add_to_report) add_to_report(report);
   return json::serialize(report);
+}
+
+/// With no time to wait, the report is made at once, and the check serves the reports that follow.
+void check_and_report(const json::object& request, Roles& roles, const AddToReport& add_to_report, Reply reply) {
+  constexpr std::uint64_t kLongestWaitMs = 3'600'000;
+  const Duration patience = 1ms * std::min(number(request, "check_ms"), kLongestWaitMs);
+  if (patience == Duration::zero()) {
+    roles.health_check.request();
+    return reply(report(&roles, add_to_report));
+  }
+  roles.health_check.request(patience, [&roles, add_to_report, reply = std::move(reply)](HealthCheck::Number check) {
+    reply(report(&roles, add_to_report, check));
+  });
 }
 
 }  // namespace
@@ -107,6 +122,8 @@ void answer_operator(std::string_view question, Membership& membership, Roles* r
   const json::object& request = parsed.get_object();
   const std::string op = text(request, "op");
 
+  if (op == "report" && roles && request.contains("check_ms"))
+    return check_and_report(request, *roles, add_to_report, std::move(reply));
   if (op == "report") return reply(report(roles, add_to_report));
   if (!roles) return reply(outcome({Code::unavailable, "this broker has not reached etcd yet"}));
   if (op == "firm") return firms(request, *roles, std::move(reply));
@@ -117,8 +134,9 @@ void answer_operator(std::string_view question, Membership& membership, Roles* r
   if (op == "drain") return drain(request, membership, std::move(reply));
   if (op == "recover") return recover(request, *roles, std::move(reply));
   if (op != "roster") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
+  if (request.contains("cached") && request.at("cached") == true) return reply(describe(roles->host.context));
   membership.refresh([roles, reply = std::move(reply)](bool reached) {
-    reply(reached ? describe(roles->host.context.roster) : outcome({Code::unavailable, "etcd did not answer"}));
+    reply(reached ? describe(roles->host.context) : outcome({Code::unavailable, "etcd did not answer"}));
   });
 }
 

@@ -27,6 +27,7 @@ struct Broker::Parts {
         placements(context, directory),
         journal(context, disk),
         add_to_report(std::move(options.add_to_report)),
+        inspect_directory(std::move(options.inspect_directory)),
         next_chores(now) {}
 
   Context context;
@@ -38,6 +39,7 @@ struct Broker::Parts {
   Journal journal;
   Host host{context, peers, placements, journal};
   AddToReport add_to_report;
+  InspectDirectory inspect_directory;
 
   Logs::Found found;
   std::optional<Roles> roles;  ///< Once enrolled.
@@ -73,8 +75,9 @@ Instant Broker::end_turn() {
   Parts& parts = *parts_;
   Context& context = parts.context;
   if (!parts.roles && parts.membership.enrolled()) {
-    parts.roles.emplace(parts.host, parts.network, parts.directory, parts.membership, std::move(parts.found),
-                        [this](std::string_view json, auto reply) { ask(json, std::move(reply)); });
+    parts.roles.emplace(
+        parts.host, parts.network, parts.directory, parts.membership, std::move(parts.found),
+        [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory);
   }
   context.chores = context.now >= parts.next_chores;
   if (context.chores) parts.next_chores = context.now + context.settings.heartbeat;

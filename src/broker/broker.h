@@ -8,6 +8,7 @@
 #include "cluster/priority.h"
 #include "firm/firm.h"
 #include "ports/directory.h"
+#include "ports/directory_health.h"
 #include "ports/disk.h"
 #include "ports/network.h"
 #include "weir/error.h"
@@ -27,6 +28,7 @@ struct BrokerOptions {
   /// Adds what only the shell knows, such as processor time, to each report.
   std::function<void(boost::json::object& report)> add_to_report;
   Allegiance allegiance;
+  InspectDirectory inspect_directory;  ///< May be null.
 };
 
 enum class Port { peer, client };

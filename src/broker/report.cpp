@@ -1,5 +1,7 @@
 #include "broker/report.h"
 
+#include <fmt/format.h>
+
 #include <boost/json.hpp>
 
 #include "cluster/findings.h"
@@ -146,6 +148,16 @@ json::array news_of(const Context& context) {
   return news;
 }
 
+void add_refusing_streams(Roles& roles, Findings& findings) {
+  const Context& context = roles.host.context;
+  for (const auto& [log, replica] : roles.logs.replicas()) {
+    if (!context.roster.is_stream(log) || !replica->is_leading() || !replica->is_disk_nearly_full()) continue;
+    const BrokerId full = roles.host.journal.is_nearly_full() ? context.self : replica->placement().backup;
+    findings.problems.push_back(fmt::format("{} refuses publishes, because the disk of {} is nearly full",
+                                            context.roster.name_of(log), context.name_of(full)));
+  }
+}
+
 Findings findings_of(Roles& roles) {
   Findings findings;
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
@@ -167,21 +179,25 @@ json::object empty_report() {
           {"gauges", json::object()}};
 }
 
-json::object report_of(Roles& roles) {
+json::object report_of(Roles& roles, HealthCheck::Number check) {
   const Context& context = roles.host.context;
   const Member& self = context.roster[context.self];
   const bool logs_are_settled = std::ranges::all_of(roles.logs.replicas(), [](const auto& held) {
     const Replica::Standing standing = held.second->standing();
     return standing.settled || (standing.role == "spare" && held.second->placement().revision != 0);
   });
-  const Findings findings = findings_of(roles);
+  Findings findings = findings_of(roles);
+  add_refusing_streams(roles, findings);
+  roles.health_check.add_findings(check, findings);
   return {{"broker", self.name},
           {"site", self.site},
           {"ready", logs_are_settled && roles.edge.intake().is_attached()},
           {"draining", self.draining},
           {"incarnation", std::to_string(roles.host.peers.incarnation())},
+          {"roster_revision", context.roster_revision},
           {"uptime_ms", (context.now - context.started) / 1ms},
           {"problems", json::value_from(findings.problems)},
+          {"risks", json::value_from(findings.risks)},
           {"warnings", json::value_from(findings.warnings)},
           {"logs", logs_of(roles)},
           {"links", links_of(roles)},

@@ -6,8 +6,8 @@
 
 namespace weir {
 
-/// What this broker holds, and how it is doing.
-boost::json::object report_of(Roles& roles);
+/// What this broker holds, and how it is doing. `check` is the health check that the asker has waited for, if any.
+boost::json::object report_of(Roles& roles, HealthCheck::Number check = 0);
 /// For a broker that has not reached etcd yet.
 boost::json::object empty_report();
 

@@ -3,13 +3,14 @@
 namespace weir {
 
 Roles::Roles(Host& host, Network& network, Directory& directory, Membership& membership, Logs::Found found,
-             Door::Ask ask)
+             Door::Ask ask, InspectDirectory inspect_directory)
     : host(host),
       board{host.context, host.peers, host.placements},
       edge(board, network,
            [&directory](const std::string& name, std::uint64_t tie) { Door::untie(directory, name, tie); }),
       logs(host, network, membership, edge, std::move(found)),
-      door(host, network, directory, logs, edge, std::move(ask)) {
+      door(host, network, directory, logs, edge, std::move(ask)),
+      health_check(host, logs, edge, relays, directory, membership, std::move(inspect_directory)) {
   host.placements.watch_streams();
 }
 
@@ -67,6 +68,7 @@ void Roles::work() {
   edge.work();
   door.work();
   tally.work();
+  health_check.work();
 }
 
 }  // namespace weir

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "broker/door.h"
+#include "broker/health_check.h"
 #include "broker/tally.h"
 #include "route/relay.h"
 
@@ -8,7 +9,8 @@ namespace weir {
 
 /// Everything that a broker does once it knows the roster, and the routing of peers' messages to it.
 struct Roles {
-  Roles(Host& host, Network& network, Directory& directory, Membership& membership, Logs::Found found, Door::Ask ask);
+  Roles(Host& host, Network& network, Directory& directory, Membership& membership, Logs::Found found, Door::Ask ask,
+        InspectDirectory inspect_directory);
 
   void on_peer_frame(Link from, Bytes frame);
   void work();
@@ -19,6 +21,7 @@ struct Roles {
   Edge edge;
   Logs logs;
   Door door;
+  HealthCheck health_check;
   Tally tally{host.context, host.peers, host.placements};
 
  private:

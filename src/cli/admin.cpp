@@ -52,9 +52,7 @@ std::string obstacle(const admin::Health& health, std::string_view name) {
   const admin::BrokerHealth* broker = health.find(name);
   const std::size_t roles = broker ? broker->count("primary") + broker->count("backup") : 0;
   if (roles > 0) return fmt::format("{} still holds {} logs", name, roles);
-  for (const admin::Problem& problem : health.problems) {
-    if (problem.about != admin::Problem::About::broker || problem.subject != name) return problem.text;
-  }
+  if (const admin::Problem* problem = health.problem_apart_from(name)) return problem->text;
   return no_such_broker(health, name).message;
 }
 

@@ -10,7 +10,7 @@ namespace weir::cli {
 namespace {
 
 struct StatusFlags : ClientFlags {
-  double timeout_s = 2;
+  double timeout_s = admin::kSurveyTimeout / std::chrono::seconds(1);
 };
 
 std::string state_of(const admin::BrokerHealth& broker) {
@@ -38,16 +38,18 @@ void print_for_people(const admin::Health& health) {
     if (!table.empty()) fmt::print("{}\n", table);
   for (const std::string& warning : health.warnings) fmt::print("Warning: {}\n", warning);
   if (health.healthy()) {
-    return fmt::print("Healthy: {} brokers are up, and all {} logs have two complete copies.\n", serving, health.logs);
+    return fmt::print("Healthy: {} brokers are up and making progress, and all {} logs have two complete copies.\n",
+                      serving, health.logs);
   }
   fmt::print("Not healthy:\n");
   for (const admin::Problem& problem : health.problems) fmt::print("  {}\n", problem.text);
 }
 
-const Registration status("status", "Exit 0 if every broker is up and every log has two copies", [](Command& command) {
+const Registration status("status", "Exit 0 if work is flowing and one more failure is safe", [](Command& command) {
   auto& flags = command.state<StatusFlags>();
   flags.declare(command);
-  command.option("--timeout", flags.timeout_s, "Seconds that each broker has to answer").range(0.01, 3600);
+  command.option("--timeout", flags.timeout_s, "Seconds that each broker has to prove progress and answer")
+      .range(0.01, 3600);
   command.examples(R"(weir status
 weir status --server 10.0.0.1:7400 --json | jq '.brokers[].report.counters'
 until weir status > /dev/null; do sleep 1; done    # then the next broker may be restarted)");

@@ -10,6 +10,9 @@ namespace weir {
 struct Findings {
   /// Something is not making progress, or one more failure would not be safe. `weir status` exits 1.
   std::vector<std::string> problems;
+  /// Work goes on, but the cluster has nothing to spare, as when an etcd member is dead. `weir status` exits 1. Unlike
+  /// a problem, a risk does not hold up `weir drain`, which may be just what the operator needs to get rid of it.
+  std::vector<std::string> risks;
   /// Nothing is wrong yet, but an operator should know. `weir status` still exits 0.
   std::vector<std::string> warnings;
 };

@@ -39,6 +39,15 @@ void EtcdDirectory::watch(std::string prefix, std::function<void(const std::stri
   });
 }
 
+void EtcdDirectory::inspect(Inspection::Done done) {
+  auto report = [this, shared = std::make_shared<Inspection::Done>(std::move(done))](auto members) {
+    options_.post([shared, members = std::move(members)] { (*shared)(members); });
+  };
+  http_.run([this, report = std::move(report)] {
+    std::make_shared<Inspection>(http_, members_, options_.prefix + "health-check", report)->start();
+  });
+}
+
 void EtcdDirectory::on_moved() {
   transactions_.forget_winner();
   for (Watch& watch : watches_) watch.start();

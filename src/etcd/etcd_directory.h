@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "etcd/inspection.h"
 #include "etcd/transactions.h"
 #include "etcd/watch.h"
 
@@ -26,6 +27,9 @@ class EtcdDirectory final : public Directory {
   void get(std::string key, Done done) override;
   void swap(std::string key, Revision expected, std::string bytes, Done done) override;
   void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) override;
+
+  /// Serves as an InspectDirectory.
+  void inspect(Inspection::Done done);
 
  private:
   void submit(Operation operation);

@@ -122,6 +122,18 @@ std::optional<std::vector<Directory::Answer>> read_transaction(std::string_view 
 
 bool has_leader(std::string_view response) { return number(field(parse(response), "leader")) != 0; }
 
+std::string alarm_in(std::string_view response) {
+  constexpr std::string_view kLabel = "alarm:";  // As in "memberID:123 alarm:NOSPACE ".
+  const json::value whole = parse(response);
+  for (const json::value& error : list(field(whole, "errors"))) {
+    const std::size_t label = text(error).find(kLabel);
+    if (label == std::string_view::npos) continue;
+    const std::string_view rest = text(error).substr(label + kLabel.size());
+    return std::string(rest.substr(0, rest.find(' ')));
+  }
+  return {};
+}
+
 std::string range_request(const std::string& prefix, Directory::Revision after) {
   return fmt::format(R"({{{},"min_mod_revision":"{}"}})", keys_under(prefix), after + 1);
 }

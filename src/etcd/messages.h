@@ -24,6 +24,8 @@ std::optional<std::vector<Directory::Answer>> read_transaction(std::string_view 
 
 /// Reads the response to /v3/maintenance/status.
 bool has_leader(std::string_view response);
+/// Reads the same response. Returns the name of an alarm, such as "NOSPACE", or nothing if there is none.
+std::string alarm_in(std::string_view response);
 
 struct Changes {
   std::vector<std::pair<std::string, Directory::Value>> values;

@@ -35,6 +35,7 @@ void Journal::load(const std::function<void(const Record&, Location)>& found) {
     live_records_[segment] = 0;
     const std::string bytes = disk_.read(segment, 0, kWholeSegment);
     for (Location at{segment}; const auto record = parse(Bytes(bytes).substr(at.offset), at); at.offset += at.length) {
+      if (record->log == kNoLog) continue;  // From write_filler().
       ++live_records_[segment];
       found(*record, at);
     }
@@ -66,6 +67,11 @@ Location Journal::write(const Record& record) {
   bytes_written_ += at.length;
   ++live_records_[segment_];
   return at;
+}
+
+Journal::Mark Journal::write_filler() {
+  release(write({.log = kNoLog}));
+  return written_;
 }
 
 Bytes Journal::read(Location location, std::string& scratch) {

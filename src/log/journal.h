@@ -39,6 +39,8 @@ class Journal {
   void load(const std::function<void(const Record&, Location)>& found);
 
   Location write(const Record& record);
+  /// Writes a record that belongs to no log and is never read, to see whether the disk works. Returns where it ends.
+  Mark write_filler();
   /// The body of a record that has been flushed. It points into `scratch`.
   Bytes read(Location location, std::string& scratch);
   /// Whether read() would not have to wait. If it would, the record is sent for, and there will soon be another turn.

@@ -64,6 +64,20 @@ class Replica {
   };
   Standing standing() const;
 
+  // ---- For the health check (replica_goals.cpp) ----
+
+  /// A primary has reached it once all that it held then is saved, and its backup has answered it since.
+  struct Goal {
+    Epoch epoch;
+    Position head;
+    std::uint64_t round;
+  };
+  bool is_leading() const { return leading_; }
+  Goal set_goal();
+  bool has_reached(const Goal& goal) const;
+  /// Ends the sentence "writes are waiting for...".
+  std::string obstacle_to(const Goal& goal) const;
+
  private:
   struct Unsaved {
     Position position;

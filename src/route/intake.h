@@ -32,6 +32,11 @@ class Intake {
   /// The latest fence that has passed on every stream. Every event acknowledged before it was requested has been
   /// consumed, and every event from here on that the summary covered by then will be.
   flow::FenceNumber passed() const;
+  bool wants(flow::Stream stream) const { return taps_[stream] != nullptr; }
+  /// Whether that fence has yet to pass on that stream.
+  bool awaits(flow::Stream stream, flow::FenceNumber fence) const {
+    return wants(stream) && taps_[stream]->passed() < fence;
+  }
 
   void note_roster_size(std::uint32_t size) { roster_size_ = std::max(roster_size_, size); }
   void add_floor(const flow::Floor& floor) { floors_.push_back(floor); }

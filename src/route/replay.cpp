@@ -78,6 +78,7 @@ std::optional<flow::KeptBatch> Replay::take() {
   board_.context.wake_at(board_.context.now);
   std::optional<flow::KeptBatch> batch = std::move(arrived_.front());
   arrived_.pop_front();
+  taken_at_ = board_.context.now;
   if (is_attached()) send(flow::More{id()});
   return batch;
 }

@@ -47,6 +47,9 @@ class Replay : public ChildEnd {
   std::optional<flow::KeptBatch> take();
   bool is_done() const { return received_ >= until_ && arrived_.empty(); }
   Position until() const { return until_; }
+  flow::Stream stream() const { return stream_; }
+  /// Whether it has been waiting for its next batch ever since then.
+  bool has_waited_since(Instant then) const { return received_ < until_ && arrived_.empty() && taken_at_ <= then; }
 
   void on(const flow::Batch& batch) override;
 
@@ -62,6 +65,7 @@ class Replay : public ChildEnd {
   const Description* const description_ = nullptr;
   const std::function<const Summary&()> summary_;
   std::deque<flow::KeptBatch> arrived_;
+  Instant taken_at_ = board_.context.now;  ///< Of the last batch, or when the replay was made.
   /// How many more batches may come unfiltered before the summary is sent after all. Zero if it will not be.
   std::uint32_t patience_ = 0;
 };

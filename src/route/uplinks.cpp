@@ -49,6 +49,13 @@ const ChildEnd* Uplinks::relay_of(flow::Stream stream) const {
   return relay && relay->is_attached() ? relay : nullptr;
 }
 
+Link Uplinks::source_of(flow::Stream stream) const {
+  for (const auto& uplink : streams_)
+    if (uplink->carries(stream) && uplink->is_attached()) return uplink->link();
+  const ChildEnd* relay = relay_of(stream);
+  return relay ? relay->link() : Link{};
+}
+
 bool Uplinks::tend_relays() {
   Context& context = board_.context;
   if (!context.chores && are_attached()) return false;

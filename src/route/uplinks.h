@@ -27,6 +27,8 @@ class Uplinks : public Parents {
 
   std::uint32_t tier() const override { return tier_; }
   const ChildEnd* relay_of(flow::Stream stream) const override;
+  /// The link to the primary or relay that is to send that stream, if one is attached.
+  Link source_of(flow::Stream stream) const;
 
   template <class Visit>
   void for_each(Visit&& visit) const {

@@ -12,6 +12,8 @@ namespace json = boost::json;
 using Response = http::Server::Response;
 
 constexpr std::string_view kReport = R"({"op":"report"})";
+/// Also begins a health check, but does not wait for it. If it stalls, later reports say so.
+constexpr std::string_view kCheckedReport = R"({"op":"report","check_ms":0})";
 
 json::object object_in(std::string_view text) {
   json::error_code failure;
@@ -39,10 +41,10 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
     });
   }
   if (request.path == "/status") {
-    return ask_(kReport, [respond](std::string report) { respond({200, report + '\n', "application/json"}); });
+    return ask_(kCheckedReport, [respond](std::string report) { respond({200, report + '\n', "application/json"}); });
   }
   if (request.path == "/metrics") {
-    return ask_(kReport, [respond](std::string report) {
+    return ask_(kCheckedReport, [respond](std::string report) {
       respond({200, admin::metrics_of(object_in(report)), "text/plain; version=0.0.4; charset=utf-8"});
     });
   }

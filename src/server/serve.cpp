@@ -65,7 +65,7 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
 }
 
 BrokerOptions broker_options(const Config& config, const EventLoop& loop, const gateway::Figures& stomp,
-                             Allegiance allegiance) {
+                             Allegiance allegiance, etcd::EtcdDirectory& directory) {
   std::random_device random;
   return {.self = config.place.member(),
           .founders = config.founders,
@@ -74,7 +74,8 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(stomp)),
-          .allegiance = std::move(allegiance)};
+          .allegiance = std::move(allegiance),
+          .inspect_directory = std::bind_front(&etcd::EtcdDirectory::inspect, &directory)};
 }
 
 ClientOptions as_own_client(const Config& config) {
@@ -96,8 +97,8 @@ class Shell final : public Protocol {
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                     std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
-        broker_(broker_options(config, loop_, stomp_figures_, allegiance(config, cluster)), loop_.network(), disk_,
-                directory_, Instant::clock::now()),
+        broker_(broker_options(config, loop_, stomp_figures_, allegiance(config, cluster), directory_), loop_.network(),
+                disk_, directory_, Instant::clock::now()),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config)),
         http_(std::move(claims.http), network.tls.for_clients,

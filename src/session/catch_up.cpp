@@ -89,6 +89,14 @@ void CatchUp::start(const Cut& now, bool far) {
   board_.context.wake_at(board_.context.now);
 }
 
+std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
+  std::vector<const Replay*> waiting;
+  for (const Cohort& cohort : cohorts_)
+    for (const auto& replay : cohort.replays)
+      if (replay && replay->has_waited_since(then)) waiting.push_back(replay.get());
+  return waiting;
+}
+
 bool CatchUp::is_orphan(const Session& session) const {
   return board_.peers.is_silent(board_.context.layout.home_of(session.group->id()));
 }

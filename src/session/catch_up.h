@@ -32,6 +32,8 @@ class CatchUp {
   bool has_waiting() const { return !waiting_.empty(); }
   bool is_replaying() const { return !cohorts_.empty(); }
   std::size_t recorded_bytes() const { return recording_.bytes(); }
+  /// The replays that have been waiting for a batch ever since then. A slow client is never the cause of that.
+  std::vector<const Replay*> replays_waiting_since(Instant then) const;
   /// Sends off whoever can go. `now` is the edge's cut.
   void start(const Cut& now);
   /// Every live batch so far must have been delivered.

@@ -50,6 +50,8 @@ class Edge : private Consumer, private CatchUp::Listener {
   // ---- For reports ----
 
   const Intake& intake() const { return intake_; }
+  const CatchUp& catch_up() const { return catch_up_; }
+  flow::FenceNumber request_fence() { return intake_.request_fence(); }
   Dispatcher& dispatcher() { return dispatcher_; }
   std::size_t filters() const { return dispatcher_.size(); }
   std::size_t recorded_bytes() const { return catch_up_.recorded_bytes(); }

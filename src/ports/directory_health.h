@@ -1,0 +1,19 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+namespace weir {
+
+/// How one member of etcd was found to be doing.
+struct DirectoryMember {
+  std::string address;
+  std::string trouble;  ///< Empty if it works. Otherwise the rest of a sentence, such as "has no leader".
+};
+
+/// Tests every member of etcd afresh. `done` is called exactly once, within a few seconds, on the broker's thread, and
+/// never from inside the call.
+using InspectDirectory = std::function<void(std::function<void(std::vector<DirectoryMember>)> done)>;
+
+}  // namespace weir
