@@ -90,7 +90,7 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 
 ### Two seeds that the checkers get wrong
 
-Both are at `9b37bfd`. Neither checker has been changed, so seeds like them will come again.
+Both are at `9b37bfd`. Both checkers have [since been mended](status.md#the-two-checkers).
 
 - **124733** repeats an event after a clean close. Both holders had crashed and the one disk with the event was damaged, which is
   [a limit that the promises own up to](../docs/promises.md#the-limits). The checker excuses that only if the event is acknowledged after

@@ -1,0 +1,98 @@
+# What `weir status` proves
+
+## The problem
+
+Status asked each broker what it held, and exited 0 if every log had two settled copies. That is a belief about the past. It
+stayed true through a hung disk that held a site's publishes for 40 s (the attack `hung-disk`), through a broken link that held
+deliveries for 30 s (`one-broken-link`), and with an etcd member dead. Scripts take 0 as leave to kill the next process.
+
+## The options
+
+Only the last was built, so the others have reasons and no numbers.
+
+| Option | For and against |
+|---|---|
+| A finding for each known fault | It names the cause well, and misses the next fault |
+| Watch the age of work that is waiting | It costs nothing, but an idle cluster with a hung disk has no such work |
+| Status publishes and subscribes, as a client | The most general, but it needs a name on every stream and a session on every broker, writes to etcd for each, and cannot say why it waits |
+| Brokers test themselves on a timer | The answer is as old as the timer, and idle brokers stop being idle |
+| **Brokers test themselves when asked** | The answer is newer than the question, it costs nothing until someone asks, and each test knows what it waits for |
+
+[The tests are listed](../docs/monitoring.md#what-weir-status-checks) for operators. Some choices within them:
+
+- **No entry goes into a stream.** That was the first plan. But an entry moves every edge's position, so each look would put absent
+  sessions further behind, and would be kept on disk for them. A stream shows instead that what it holds is saved and that its
+  backup answers, and each of its two brokers writes a record of its own. Session groups do get an empty entry, which is trimmed at once.
+- **A fence stands for deliveries.** Its marker is placed at each stream's committed position and comes behind the events, so no
+  separate comparison of cursors, with a threshold to tune, is needed.
+- **An etcd member must commit.** It answers its status request from memory, and may serve reads while its disk hangs. A swap that is
+  bound to fail goes through the log and adds no revision. Only about three brokers send those. The rest read one absent key.
+- **The roster comes from the first broker's memory**, and is checked against the fresh reads of those three. It used to be read from
+  etcd first, so with etcd down status said "no roster" and nothing else.
+- **Risks are kept apart from problems.** Both make status exit 1. Had they been one list, `weir drain --retire` would have waited for
+  ever on a machine that died together with its etcd member.
+- **Two brokers, or one etcd member, is a warning.** No failure is safe there, but the operator chose that, and nothing would ever
+  make status exit 0.
+- **The time-out went from 2 s to 9 s.** At a round trip of 1 s, connecting under TLS takes 3 s, and a fence takes up to 2 s and may
+  have to wait for an earlier one. A stalled cluster so takes 6 s to be called unhealthy, and one with a frozen broker 9 s. A dead broker
+  took 0.04 s.
+
+## A wrong guess
+
+A fence was thought to cover all deliveries. The simulator's new check, that clients are answered whenever status says healthy, failed
+seeds 916 and 4604 of the first 15,000. In 916, sessions had failed over and their replay could not reach a stream's primary, while live
+events and fences flowed through a relay. Replays are now tested too, and both seeds pass.
+
+## What was measured
+
+With the health check's findings left out of the reports, 75 of 1,000 seeds fail with "status says healthy, but there is no answer",
+and so do 7 of the 12 `Status` stories. All 10 tests in `tests/status_test.py` fail on `ec4b7d1`. The attacks `hung-disk` and
+`one-broken-link`, with their faults still unmended, now both end with "status healthy: False".
+
+The rest was on one machine with 32 cores and a load average of 140 to 175. Each was run once, with a look every 200 ms, or as soon as
+the last had ended.
+
+| Cluster | Looks | Unhealthy | Median, longest | Cores of all brokers: idle, polled | Of etcd |
+|---|---|---|---|---|---|
+| 9 brokers, idle, `ec4b7d1` | 50 | 0 | 33, 76 ms | 0.014, 0.030 | 0.040, 0.049 |
+| 9 brokers, idle | 50 | 0 | 60, 100 ms | 0.011, 0.092 | 0.040, 0.183 |
+| 120 brokers, idle, `ec4b7d1` | 50 | 0 | 83, 129 ms | 0.41, 0.59 | 0.12, 0.12 |
+| 120 brokers, idle | 33 | 0 | 274, 478 ms | 0.42, 1.18 | 0.13, 0.41 |
+| 9 brokers, `weir bench --scale 0.1` | 219 | 0 | 72, 988 ms | | |
+
+A look costs each broker about 2 ms of processor time. Between looks the check costs two tests of a flag in each turn, and a replay
+notes the time of each batch. Full load and 800 brokers were not tried, and sites a second apart only in the simulator.
+
+## What it does not see
+
+- A stall within one session, or in the queue of changes at an edge whose fences and writes go through.
+- An etcd member that the brokers are not configured with, or one that only brokers other than the three testers cannot reach.
+
+## The two checkers
+
+Both [seeds](bugs-found-by-simulation.md#two-seeds-that-the-checkers-get-wrong) were reproduced at `9b37bfd`, and the new checkers were
+then applied to that commit. Both pass there, and the trace of 124733 is unchanged up to the old verdict, repeat included.
+
+**158478** had no verdict after 240 s of processor time, and now passes in 0.1 s. Looking later would have cured that seed, but a real
+loss in such a run would still have ended in a time-out and not a complaint. So the search was mended: it skips every explanation that
+differs from a refuted one only in other subscriptions. No rule changed. The exhaustive search is kept as its twin, and the two agree on
+20,000 random histories, both sound and forged.
+
+**124733** is a real repeat. The limit cannot be removed for free: an event that is delivered from one disk can be lost with that disk,
+and only waiting for the second flush prevents it. So the checker's excuse was redrawn. It used to ask for any two crashes and a damaged
+disk while the event was in flight, and for an acknowledgement after the close. The last is not what decides the matter, since an edge
+may close a session short of an event that has been acknowledged. The simulator now records when a publisher sends an event again,
+which it does only if the log lacks it. The excuse needs all of these:
+
+- The event was sent again.
+- Before that, two different brokers crashed, and as many different disks were damaged as the event had to be on.
+- The subscriber had it before it was sent again, which proves the loss. Or, as before, it was acknowledged after the close.
+
+The promises allow a reordering in the same case, which the checker had not excused at all. It now does, between two processes only, if
+both events were sent again after such faults and the later one had been received before that. Two stories, `TrapOfALostDisk.*`, bring
+about the repeat and the reordering, and show that the checkers convict without the lost disk. Forged histories take away each condition
+in turn. The story about a power cut imitates unflushed writes by rolling disks back, so it now says that those were not lost disks. It
+still fails if events are delivered before any flush.
+
+One lawful case would still fail a seed: a subscriber that reads the lost copy only after it was sent again, and whose edge then closes
+the session short of the new copy although that was acknowledged. It has not been seen.
