@@ -96,3 +96,13 @@ still fails if events are delivered before any flush.
 
 One lawful case would still fail a seed: a subscriber that reads the lost copy only after it was sent again, and whose edge then closes
 the session short of the new copy although that was acknowledged. It has not been seen.
+
+## The long run
+
+Of seeds 1 to 200,000, one failed, and it was the system's fault. In 30914 both holders of a session group were trusted and neither
+led. Each invited the same third broker, and each invitation undid the other's snapshot, for ever. Status would have exited 1. A broken
+link between two holders brings about the same contest, and it is mended with that: the third broker stays with one source for a time that
+doubles. With that rule switched on in the middle of the contest, the group had a primary about 0.1 s later, and the seed passed.
+
+Status was tested against a lasting fault 89,924 times in that run, and raised no false alarm at the end of any seed. The four planted
+bugs are still caught. A secure audit (seed 366402) passed with its four new forgeries, and so did the referee with every fault (656540).
