@@ -19,6 +19,14 @@ void note_resent_events(History& history, Bytes frame) {
   });
 }
 
+/// Call it just before the damage is done.
+void note_lost_disk(History& history, Machine& machine) {
+  history.disks_lost.push_back({machine.name(), history.latest});
+  for (const Publication& event : history.events)
+    if (event.answered == kNotYet && machine.drive().holds(event.fact.encode(event.serial).bytes()))
+      history.disks_lost.back().events_held.insert(event.serial);
+}
+
 }  // namespace
 
 Cluster::Cluster(World& world, ClusterPlan plan)
@@ -45,7 +53,7 @@ Machine& Cluster::add_machine(const Member& member) {
   };
   Machine& machine = machines_.emplace_back(fabric_, etcd_, std::move(options), plan_.flush_time);
   machine.on_crash = [this, name = member.name] { history_.crashes.push_back({name, history_.latest}); };
-  machine.drive().on_damage = [this, name = member.name] { history_.disks_lost.push_back({name, history_.latest}); };
+  machine.drive().on_damage = [this, &machine] { note_lost_disk(history_, machine); };
   machine.on_client_frame = [this](Bytes frame) { note_resent_events(history_, frame); };
   return machine;
 }

@@ -35,32 +35,30 @@ void check_endings(const std::string& name, const Tenures& tenures, std::optiona
   }
 }
 
-/// How many brokers one of `faults` struck after the event was first sent and by the moment `until`.
-std::size_t brokers_struck(const std::vector<Fault>& faults, const Publication& event, Moment until) {
-  std::set<std::string_view> brokers;
-  for (const Fault& fault : faults)
-    if (event.sent <= fault.after && fault.after <= until) brokers.insert(fault.broker);
-  return brokers.size();
-}
-
 /// The limit that docs/promises.md owns up to. An event that is delivered but not yet saved is lost if both its holders
 /// crash and every disk that had it is damaged too, and its publisher then sends it again. Returns the last moment at
-/// which it was sent again after so many faults, or zero if it never was.
+/// which it was sent again after such faults, or zero if it never was.
 Moment resent_after_loss(const Publication& event, const History& history) {
   if (event.resent.empty()) return 0;
   const Moment resent = event.resent.back();
-  const bool may_be_lost = brokers_struck(history.crashes, event, resent) >= 2 &&
-                           brokers_struck(history.disks_lost, event, resent) >= history.flushes_before_delivery;
-  return may_be_lost ? resent : 0;
+  std::set<std::string_view> crashed, lost_it;
+  for (const Fault& crash : history.crashes)
+    if (event.sent <= crash.after && crash.after <= resent) crashed.insert(crash.broker);
+  for (const Fault& disk : history.disks_lost)
+    if (disk.events_held.contains(event.serial) && disk.after <= resent) lost_it.insert(disk.broker);
+  return crashed.size() >= 2 && lost_it.size() >= history.flushes_before_delivery ? resent : 0;
 }
 
-/// Whether what was received had been lost from its stream, which may then hold the event again beyond the point at
-/// which the session closed.
-bool may_come_again(const Receipt& receipt, Moment close, const History& history) {
+/// Whether what was received may have been lost from its stream, which may then hold the event again beyond the point
+/// at which the session closed. A slow subscriber may read the lost copy long after the event was sent again, so the
+/// time of the receipt cannot say which copy it was. But that excuses only one process of a session: the next
+/// has had the new copy.
+bool may_come_again(const Receipt& receipt, const History& history, std::set<std::uint64_t>& excused) {
   const Publication& event = history.events[receipt.serial];
   const Moment resent = resent_after_loss(event, history);
-  // A slow subscriber may read the lost copy only after it was sent again.
-  return resent != 0 && (receipt.at <= resent || event.answered > close);
+  if (resent == 0) return false;
+  const bool is_first = excused.insert(event.serial).second;
+  return is_first || receipt.at <= resent;
 }
 
 template <class Tenures>
@@ -106,7 +104,7 @@ Violations check_genuine(const History& history) {
 Violations check_once(const History& history) {
   Violations found;
   for (const SessionLife& session : history.sessions) {
-    std::set<std::uint64_t> had;
+    std::set<std::uint64_t> had, excused;
     for (const SessionTenure& tenure : session.tenures) {
       std::set<std::uint64_t> has = had;
       for (const Receipt& receipt : tenure.receipts)
@@ -114,7 +112,7 @@ Violations check_once(const History& history) {
           found.push_back({"once", fmt::format("{} got e{} again @{}", session.name, receipt.serial, receipt.at)});
       if (tenure.ending != Code::closed) continue;
       for (const Receipt& receipt : tenure.receipts)
-        if (receipt.intact && !may_come_again(receipt, tenure.left, history)) had.insert(receipt.serial);
+        if (receipt.intact && !may_come_again(receipt, history, excused)) had.insert(receipt.serial);
     }
   }
   return found;

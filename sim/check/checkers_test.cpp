@@ -51,6 +51,7 @@ class Checkers : public testing::Test {
   void lose_both_copies() {
     history.crashes = {{"a1", history.now()}, {"a2", history.now()}};
     history.disks_lost = {{"a1", history.now()}};
+    for (const Publication& event : history.events) history.disks_lost[0].events_held.insert(event.serial);
   }
   /// The moment after it is left free, for a test to put something there.
   void resend(Publication& event) {
@@ -173,9 +174,14 @@ TEST_F(RepeatAfterALoss, IsCaughtIfTheLogKeptTheEvent) {
   EXPECT_THAT(broken(), ElementsAre("once"));
 }
 
-TEST_F(RepeatAfterALoss, IsCaughtIfTheFirstProcessGotItOnlyAfterItWasSentAgain) {
-  history.sessions[0].tenures[0].receipts[0].at = event().resent[0] + 1;
+TEST_F(RepeatAfterALoss, IsCaughtIfTheLostDiskDidNotHoldTheEvent) {
+  history.disks_lost[0].events_held.clear();
   EXPECT_THAT(broken(), ElementsAre("once"));
+}
+
+TEST_F(RepeatAfterALoss, IsExcusedIfASlowProcessReadTheLostCopyOnlyAfterItWasSentAgain) {
+  history.sessions[0].tenures[0].receipts[0].at = event().resent[0] + 1;
+  EXPECT_THAT(broken(), IsEmpty());
 }
 
 TEST_F(RepeatAfterALoss, IsCaughtWithinOneProcess) {

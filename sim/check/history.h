@@ -5,6 +5,7 @@
 #include <deque>
 #include <limits>
 #include <map>
+#include <set>
 
 #include "sim/check/predicate.h"
 #include "weir/client_options.h"
@@ -81,7 +82,8 @@ struct SessionLife {
 /// Something that happened to a broker.
 struct Fault {
   std::string broker;
-  Moment after = 0;  ///< The last moment before it.
+  Moment after = 0;                     ///< The last moment before it.
+  std::set<std::uint64_t> events_held;  ///< For a disk: the serials of the unanswered events that were on it.
 };
 
 struct History {

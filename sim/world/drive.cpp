@@ -56,6 +56,10 @@ bool Drive::is_being_removed(std::uint64_t segment) const {
   return std::ranges::any_of(unflushed_, [&](const Write& write) { return write.removal && write.segment == segment; });
 }
 
+bool Drive::holds(Bytes bytes) const {
+  return std::ranges::any_of(files_, [bytes](const auto& file) { return file.second.find(bytes) != Bytes::npos; });
+}
+
 std::uint64_t Drive::used_bytes() const {
   std::uint64_t used = 0;
   for (const auto& [segment, bytes] : files_) used += is_being_removed(segment) ? 0 : bytes.size();

@@ -30,6 +30,8 @@ class Drive : public Disk {
   void damage(Damage damage);
   std::function<void()> on_damage;
 
+  /// Whether those bytes would survive a power cut.
+  bool holds(Bytes bytes) const;
   std::uint64_t used_bytes() const;
   std::size_t segment_count() const;
 
