@@ -33,9 +33,12 @@ Only the last was built, so the others have reasons and no numbers.
   ever on a machine that died together with its etcd member.
 - **Two brokers, or one etcd member, is a warning.** No failure is safe there, but the operator chose that, and nothing would ever
   make status exit 0.
-- **The time-out went from 2 s to 9 s.** At a round trip of 1 s, connecting under TLS takes 3 s, and a fence takes up to 2 s and may
-  have to wait for an earlier one. A stalled cluster so takes 6 s to be called unhealthy, and one with a frozen broker 9 s. A dead broker
-  took 0.04 s.
+- **The time-out went from 2 s to 7 s.** At a round trip of 1 s a fence takes up to 2 s, and may have to wait for an earlier one. It was
+  9 s at first, with one look that always waited up to 6 s, and a second such look if the roster had changed. That is too near the 10 s
+  after which scripts give up, and slow for those that poll while a broker is dead. Now the checks get 1 s, and 5 s more only if every
+  broker has answered, since otherwise the verdict is already known.
+- **The queues of changes are tested with a marker**, a session that has already ended, which every queue skips. That adds nothing to
+  the way of a real change.
 
 ## A wrong guess
 
@@ -65,7 +68,7 @@ notes the time of each batch. Full load and 800 brokers were not tried, and site
 
 ## What it does not see
 
-- A stall within one session, or in the queue of changes at an edge whose fences and writes go through.
+- A stall within one session, or among sessions whose filters are still being loaded after they opened.
 - An etcd member that the brokers are not configured with, or one that only brokers other than the three testers cannot reach.
 
 ## The two checkers
@@ -85,17 +88,18 @@ may close a session short of an event that has been acknowledged. The simulator 
 which it does only if the log lacks it. The excuse needs all of these:
 
 - The event was sent again.
-- Before that, two different brokers crashed, and as many different disks were damaged as the event had to be on.
-- The subscriber had it before it was sent again, which proves the loss. Or, as before, it was acknowledged after the close.
+- Before that, two different brokers crashed, and as many different disks were damaged as the event had to be on. The simulator
+  looks at each disk just before it damages it, and counts it only if the event was really there.
+- No earlier process of the session was excused for that event, unless this one had it before it was sent again.
+
+A first version went by time and not by what the disk held: the subscriber had to have the event before it was sent again. That would
+have convicted a slow subscriber which read the lost copy later, and it excused events that the damaged disk had never held.
 
 The promises allow a reordering in the same case, which the checker had not excused at all. It now does, between two processes only, if
 both events were sent again after such faults and the later one had been received before that. Two stories, `TrapOfALostDisk.*`, bring
 about the repeat and the reordering, and show that the checkers convict without the lost disk. Forged histories take away each condition
 in turn. The story about a power cut imitates unflushed writes by rolling disks back, so it now says that those were not lost disks. It
 still fails if events are delivered before any flush.
-
-One lawful case would still fail a seed: a subscriber that reads the lost copy only after it was sent again, and whose edge then closes
-the session short of the new copy although that was acknowledged. It has not been seen.
 
 ## The long run
 

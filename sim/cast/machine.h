@@ -16,6 +16,8 @@ class BrokerProcess final : public Process {
   /// Sees each frame from a client just before the broker does.
   std::function<void(Bytes frame)> on_client_frame;
 
+  bool is_always_strained = false;
+
   /// `reply` is never called if the process dies first.
   void ask(std::string json, std::function<void(std::string)> reply);
 
@@ -23,7 +25,8 @@ class BrokerProcess final : public Process {
   /// By its own clock, every broker is short of time for a fifth of each second, and crowded for one second in three.
   /// Neither must make any difference to what is delivered.
   void begin_turn(Instant now) override {
-    broker_->begin_turn(now, {now.time_since_epoch() % 1s < 200ms, now.time_since_epoch() % 3s < 1s ? 2.25 : 1});
+    const bool is_strained = is_always_strained || now.time_since_epoch() % 1s < 200ms;
+    broker_->begin_turn(now, {is_strained, now.time_since_epoch() % 3s < 1s ? 2.25 : 1});
   }
   Instant end_turn() override { return broker_->end_turn(); }
   void on_accepted(ConnectionId connection, std::string_view address) override;

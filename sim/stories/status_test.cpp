@@ -105,6 +105,19 @@ TEST_F(Status, NamesAReplayThatStallsWhileLiveEventsFlow) {
   until_healthy();
 }
 
+TEST_F(Status, NamesAnEdgeThatPutsOffChangesWhileAllElseFlows) {
+  plan.settings.events_first = 80s;
+  begin_healthy();
+  Subscriber& desk = subscriber();
+  pass(30s);  // It earns the right to put changes off for half as long.
+  edge().process().is_always_strained = true;
+  const Change& change = desk.subscribe(1, everything());
+  EXPECT_THAT(problems(3s), Contains("b5: changes of filter are waiting in its queues"));
+  EXPECT_EQ(change.answered, kNotYet);
+  edge().process().is_always_strained = false;
+  until_healthy();
+}
+
 TEST_F(Status, NamesABackupThatDoesNotAnswer) {
   begin_healthy();
   hold(backup().host(), primary().host());

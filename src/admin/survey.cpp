@@ -3,6 +3,8 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "admin/fields.h"
+
 namespace weir::admin {
 namespace {
 
@@ -41,10 +43,19 @@ Reply ask(const ClientOptions& cluster, const json::value& question, Timeout tim
   return interpret(Client(loop, cluster).ask(json::serialize(question), timeout));
 }
 
-Health survey(const ClientOptions& cluster, Timeout timeout) {
+Health survey(const ClientOptions& cluster, Timeout timeout, std::string_view may_be_down) {
   Observer observer(cluster, timeout);
-  const Error error = observer.refresh_roster();
-  return error.code == Code::ok ? observer.look(timeout * 2 / 3) : Health::from_roster(error);
+  if (const Error error = observer.refresh_roster(); error.code != Code::ok) return Health::from_roster(error);
+  const Health first = observer.look(timeout / 7);
+
+  const auto is_down = [&](const BrokerHealth& broker) {
+    return !broker.retired && !broker.up && broker.name != may_be_down;
+  };
+  const auto needs_time = [](const BrokerHealth& broker) { return flag(broker.report, "check_unfinished"); };
+  if (std::ranges::any_of(first.brokers, is_down)) return first;  // Waiting could not make it healthy.
+  if (first.has_outdated_roster())
+    return observer.refresh_roster().code == Code::ok ? observer.look(timeout * 5 / 7) : first;
+  return std::ranges::any_of(first.brokers, needs_time) ? observer.wait_longer(timeout * 5 / 7) : first;
 }
 
 void Observer::ask_for_roster() {
@@ -78,19 +89,16 @@ Error Observer::refresh_roster() {
 Health Observer::look(Timeout check) {
   if (new_roster_) take_roster();
   if (std::exchange(has_looked_, true)) ask_for_roster();
-  Health health = gather_reports(check);
-  if (!health.has_outdated_roster()) return health;
-  if (awaits_roster_) refresh_roster();  // That answer may be from before the change.
-  wants_fresh_roster_ = true;
-  return refresh_roster().code == Code::ok ? gather_reports(check) : health;
+  return gather_reports(check, /*same_check=*/false);
 }
 
-Health Observer::gather_reports(Timeout check) {
+Health Observer::gather_reports(Timeout check, bool same_check) {
   Health health = roster_;
   const auto check_ms = std::chrono::ceil<std::chrono::milliseconds>(check).count();
-  ask_all(json::object{{"op", "report"}, {"check_ms", check_ms}},
+  ask_all(json::object{{"op", "report"}, {"check_ms", check_ms}, {"same_check", same_check}},
           [&](std::size_t place, const Reply& reply) { health.brokers[place].take_report(reply); });
   health.judge();
+  wants_fresh_roster_ = health.has_outdated_roster();
   return health;
 }
 

@@ -8,8 +8,8 @@
 
 namespace weir::admin {
 
-/// Long enough to connect under TLS to a site that is a second away, and for a fence to go there and back.
-inline constexpr Timeout kSurveyTimeout = std::chrono::seconds(9);
+/// Its checks are long enough for a fence to go to a site that is a second away and back, behind an earlier fence.
+inline constexpr Timeout kSurveyTimeout = std::chrono::seconds(7);
 
 using Reply = Result<boost::json::value>;
 
@@ -17,9 +17,10 @@ using Reply = Result<boost::json::value>;
 Reply ask(const ClientOptions& cluster, const boost::json::value& question, Timeout timeout);
 
 /// Gets the roster from one of the servers, and then asks all its brokers at once to check their progress and report.
-/// Each question has `timeout`, and the checks two thirds of that. Nothing is remembered between calls. The checks read
-/// the roster afresh from etcd, so one that is out of date is noticed.
-Health survey(const ClientOptions& cluster, Timeout timeout = kSurveyTimeout);
+/// Each question has `timeout`. The checks are given a seventh of that. If some need longer, they are given five
+/// sevenths more, unless a broker other than `may_be_down` is down, which settles the matter. Nothing is remembered
+/// between calls. The checks read the roster afresh from etcd, so one that is out of date is noticed.
+Health survey(const ClientOptions& cluster, Timeout timeout = kSurveyTimeout, std::string_view may_be_down = {});
 
 /// For asking a cluster again and again. It keeps its connections and the last roster, so that it goes on working
 /// while etcd or the servers that it was given are down. Calls wait for their answers.
@@ -36,6 +37,8 @@ class Observer {
   /// without waiting for it. Brokers wait up to `check` for their health checks before they report. If that is zero,
   /// they report only what earlier checks have found.
   Health look(Timeout check = {});
+  /// Asks for the reports again, and gives the checks that the last look() began this much longer.
+  Health wait_longer(Timeout check) { return gather_reports(check, /*same_check=*/true); }
 
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
   /// Asks all brokers that are not retired, at once. `heard` is told where each is in the roster.
@@ -43,7 +46,7 @@ class Observer {
 
  private:
   Client& client_for(const BrokerHealth& broker);
-  Health gather_reports(Timeout check);
+  Health gather_reports(Timeout check, bool same_check);
   void ask_for_roster();
   Error take_roster();
 

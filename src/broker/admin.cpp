@@ -103,11 +103,10 @@ std::string report(Roles* roles, const AddToReport& add_to_report, HealthCheck::
 void check_and_report(const json::object& request, Roles& roles, const AddToReport& add_to_report, Reply reply) {
   constexpr std::uint64_t kLongestWaitMs = 3'600'000;
   const Duration patience = 1ms * std::min(number(request, "check_ms"), kLongestWaitMs);
-  if (patience == Duration::zero()) {
-    roles.health_check.request();
-    return reply(report(&roles, add_to_report));
-  }
-  roles.health_check.request(patience, [&roles, add_to_report, reply = std::move(reply)](HealthCheck::Number check) {
+  const bool is_same = request.contains("same_check") && request.at("same_check") == true;
+  const HealthCheck::Number check = is_same ? roles.health_check.latest() : roles.health_check.request();
+  if (patience == Duration::zero()) return reply(report(&roles, add_to_report));
+  roles.health_check.await(check, patience, [&roles, add_to_report, check, reply = std::move(reply)] {
     reply(report(&roles, add_to_report, check));
   });
 }

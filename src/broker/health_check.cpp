@@ -47,8 +47,9 @@ HealthCheck::Number HealthCheck::request() {
   return requested_;
 }
 
-void HealthCheck::request(Duration patience, std::function<void(Number)> done) {
-  waiters_.push_back({request(), context_.now + patience, std::move(done)});
+void HealthCheck::await(Number check, Duration patience, std::function<void()> done) {
+  is_idle_ = false;
+  waiters_.push_back({check, context_.now + patience, std::move(done)});
 }
 
 void HealthCheck::work() {
@@ -64,6 +65,7 @@ void HealthCheck::work() {
   probe_logs();
   probe_disk();
   probe_fence();
+  probe_changes();
   probe_replays();
   probe_etcd();
   probe_etcd_members();
@@ -74,7 +76,8 @@ void HealthCheck::work() {
 
 bool HealthCheck::has_finished(Number check) const {
   const auto is_done = [check](const HealthProbe* probe) { return probe->has_finished(check); };
-  return std::ranges::all_of(std::array{&disk_, &fence_, &replays_, &etcd_, &etcd_members_, &links_}, is_done) &&
+  return std::ranges::all_of(std::array{&disk_, &fence_, &changes_, &replays_, &etcd_, &etcd_members_, &links_},
+                             is_done) &&
          std::ranges::all_of(led_logs_, [&](const auto& log) { return is_done(&log.second.probe); });
 }
 
@@ -86,7 +89,7 @@ void HealthCheck::answer_waiters() {
     }
     const Waiter waiter = std::move(waiters_[index]);
     waiters_.erase(waiters_.begin() + index);
-    waiter.done(waiter.check);
+    waiter.done();
   }
 }
 
@@ -126,6 +129,11 @@ void HealthCheck::probe_logs() {
 void HealthCheck::probe_fence() {
   if (fence_.is_running() && edge_.intake().passed() >= fence_number_) fence_.finish();
   if (begin(fence_)) fence_number_ = edge_.request_fence();
+}
+
+void HealthCheck::probe_changes() {
+  if (changes_.is_running() && marker_->use_count() == 1) changes_.finish();
+  if (begin(changes_)) marker_ = edge_.mark_queues_of_changes();
 }
 
 void HealthCheck::probe_replays() {
@@ -210,10 +218,12 @@ void HealthCheck::probe_links() {
 
 void HealthCheck::add_findings(Number check, Findings& findings) const {
   const Instant now = context_.now;
-  if (check > begun_) findings.problems.push_back("it was given too little time to check its progress");
+  const auto causes_named = [&findings] { return findings.problems.size() + findings.risks.size(); };
+  const std::size_t named_before = causes_named();
   if (disk_.is_late(check, now)) findings.problems.push_back("its disk does not finish a write");
   add_late_logs(check, findings);
   if (fence_.is_late(check, now)) add_late_streams(findings);
+  if (changes_.is_late(check, now)) findings.problems.push_back("changes of filter are waiting in its queues");
   if (replays_.is_late(check, now)) add_late_replays(findings);
   if (etcd_.is_late(check, now))
     findings.problems.push_back("it gets no answer from this cluster's etcd, so failover and new names wait");
@@ -226,6 +236,9 @@ void HealthCheck::add_findings(Number check, Findings& findings) const {
   } else if (links_.is_late(check, now)) {
     findings.risks.push_back("it has no third broker to fail over to: its calls have not been answered yet");
   }
+  // A check that has not finished must never pass for one that has.
+  if (!has_finished(check) && causes_named() == named_before)
+    findings.problems.push_back("it was given too little time to check its progress");
 }
 
 void HealthCheck::add_late_logs(Number check, Findings& findings) const {

@@ -15,6 +15,7 @@ namespace weir {
 /// - Every log that the broker leads has all of its entries saved on both disks, and hears from its backup.
 /// - A new fence passes the edge. Its markers come behind every event that was committed on any stream, by the same
 ///   relays, so this covers deliveries as well as changes of filter.
+/// - A marker gets through the queues in which changes wait at the edge.
 /// - Every replay for sessions that are catching up gets a batch. Replays may take other links than live events do.
 /// - etcd answers a read. A few brokers also test each of its members.
 /// - The broker is linked to two others, so that it has a new partner for its logs whichever of them fails.
@@ -31,11 +32,14 @@ class HealthCheck {
 
   /// Asks for a check that begins after this call.
   Number request();
-  /// The same, and calls `done` in a later work(), once every probe has finished or `patience` has run out.
-  void request(Duration patience, std::function<void(Number)> done);
+  /// The last check that was asked for. If there has been none, as after a restart, it asks for one.
+  Number latest() { return requested_ > 0 ? requested_ : request(); }
+  /// Calls `done` in a later work(), once every probe has finished that check or `patience` has run out.
+  void await(Number check, Duration patience, std::function<void()> done);
   /// Call it after the roles have done their work.
   void work();
 
+  bool has_finished(Number check) const;
   /// Adds what `check` is still waiting for, and whatever else is overdue. Zero asks only for the latter.
   void add_findings(Number check, Findings& findings) const;
 
@@ -43,19 +47,19 @@ class HealthCheck {
   struct Waiter {
     Number check;
     Instant deadline;
-    std::function<void(Number)> done;
+    std::function<void()> done;
   };
   struct LogProbe {
     HealthProbe probe;
     std::optional<Replica::Goal> goal;  ///< Not set while the log is being handed over.
   };
 
-  bool has_finished(Number check) const;
   void answer_waiters();
 
   void probe_disk();
   void probe_logs();
   void probe_fence();
+  void probe_changes();
   void probe_replays();
   void probe_etcd();
   void probe_etcd_members();
@@ -82,10 +86,11 @@ class HealthCheck {
   bool is_idle_ = true;
   std::vector<Waiter> waiters_;
 
-  HealthProbe disk_, fence_, replays_, etcd_, etcd_members_, links_;
+  HealthProbe disk_, fence_, changes_, replays_, etcd_, etcd_members_, links_;
   std::map<LogId, LogProbe> led_logs_;
   Journal::Mark disk_mark_ = 0;
   flow::FenceNumber fence_number_ = 0;
+  SessionRef marker_;
   bool is_reading_etcd_ = false;
   Instant next_etcd_read_;
   std::vector<DirectoryMember> members_;  ///< As the last inspection found them.

@@ -195,6 +195,7 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"ready", logs_are_settled && roles.edge.intake().is_attached()},
           {"draining", self.draining},
           {"incarnation", std::to_string(roles.host.peers.incarnation())},
+          {"check_unfinished", !roles.health_check.has_finished(check)},
           {"roster_revision", context.roster_revision},
           {"uptime_ms", (context.now - context.started) / 1ms},
           {"problems", json::value_from(findings.problems)},

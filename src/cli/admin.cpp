@@ -59,7 +59,7 @@ std::string obstacle(const admin::Health& health, std::string_view name) {
 Error wait_until_spare(const DrainFlags& flags) {
   const Instant deadline = std::chrono::steady_clock::now() + seconds(flags.timeout_s);
   for (std::string told;; std::this_thread::sleep_for(kBetweenSurveys)) {
-    const admin::Health health = admin::survey(flags.options());
+    const admin::Health health = admin::survey(flags.options(), admin::kSurveyTimeout, flags.broker);
     if (health.can_spare(flags.broker)) return {};
     const std::string why = obstacle(health, flags.broker);
     if (std::chrono::steady_clock::now() > deadline) return {Code::unavailable, "draining goes on, but " + why};

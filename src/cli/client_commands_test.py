@@ -61,10 +61,12 @@ class Broker:
         self.test.assertEqual(frame[:1], bytes([kind]), frame)
         return frame[1:]
 
-    def reply(self, answer):
-        self.accept()
+    def reply(self, answer, number=1):
+        """`number` counts the questions on one connection."""
+        if number == 1:
+            self.accept()
         question = json.loads(self.expect(ASK)[2:])
-        self.say(REPLY, 1, json.dumps(answer))
+        self.say(REPLY, number, json.dumps(answer))
         return question
 
 
@@ -207,16 +209,43 @@ class Operating(Case):
 
     def answer_survey(self, primary, backup):
         self.broker.reply(self.roster)
+        self.answer_reports(primary, backup)
+
+    def answer_reports(self, primary, backup, number=1):
+        questions = []
         roles = {primary: {"role": "primary", "partner": backup}, backup: {"role": "backup", "partner": primary}}
         for name, member in self.members.items():
             logs = [roles[name] | {"log": "x", "epoch": 1, "complete": True, "settled": True}] if name in roles else []
-            member.reply({"broker": name, "ready": True, "logs": logs})
+            questions.append(member.reply({"broker": name, "ready": True, "logs": logs}, number))
+        return questions
 
     def test_status_asks_every_broker(self):
         self.start("status", "--json", "--timeout", str(PATIENCE))
         self.answer_survey("a", "b")
         self.expect(healthy=True, problems=[])
         self.expect_exit(0)
+
+    def answer_with_a_check_unfinished(self, names):
+        self.broker.reply(self.roster)
+        for name in names:
+            report = {"broker": name, "ready": True, "check_unfinished": True, "problems": ["it waits"]}
+            self.assertFalse(self.members[name].reply(report)["same_check"])
+
+    def test_status_gives_an_unfinished_check_more_time(self):
+        self.start("status", "--json", "--timeout", str(PATIENCE))
+        self.answer_with_a_check_unfinished("abc")
+        for question in self.answer_reports("a", "b", number=2):
+            self.assertTrue(question["same_check"])
+        self.expect(healthy=True, problems=[])
+        self.expect_exit(0)
+
+    def test_status_does_not_wait_for_checks_if_a_broker_is_down(self):
+        self.start("status", "--json", "--timeout", str(PATIENCE))
+        self.answer_with_a_check_unfinished("ab")
+        self.members["c"].reply({"error": {"code": "unavailable", "message": "gone"}})
+        self.expect(healthy=False, problems=["c is down: gone", "a: it waits", "b: it waits",
+                                             "the brokers that answered hold 0 logs, not 1"])
+        self.expect_exit(1)
 
     def test_status_fails_without_etcd(self):
         self.start("status", "--json", "--timeout", str(PATIENCE))

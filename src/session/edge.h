@@ -54,6 +54,9 @@ class Edge : private Consumer, private CatchUp::Listener {
   const Intake& intake() const { return intake_; }
   const CatchUp& catch_up() const { return catch_up_; }
   flow::FenceNumber request_fence() { return intake_.request_fence(); }
+  /// Puts a session that has already ended at the back of every queue that changes wait in, to test that they move.
+  /// Each queue skips it and lets go of it, so all of them have moved once the caller holds the only reference.
+  SessionRef mark_queues_of_changes();
   Dispatcher& dispatcher() { return dispatcher_; }
   std::size_t filters() const { return dispatcher_.size(); }
   std::size_t recorded_bytes() const { return catch_up_.recorded_bytes(); }

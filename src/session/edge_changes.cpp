@@ -55,6 +55,15 @@ void Edge::wake(Session& session) {
   if (session.admitted > 0 || session.wants_to_close) to_wake_.push_back(&session);
 }
 
+SessionRef Edge::mark_queues_of_changes() {
+  const SessionRef marker = new Session;
+  marker->state = State::gone;
+  to_admit_.push_back(marker);
+  to_wake_.push_back(marker);
+  to_close_.push_back(marker);
+  return marker;
+}
+
 void Edge::admit_changes(int& budget) {
   if (context_.puts_off()) return;
   while (!to_admit_.empty() && budget > 0) {
