@@ -65,8 +65,10 @@ void Observer::ask_for_roster() {
     for (const BrokerHealth& broker : roster_.brokers) options.servers.push_back(broker.client);
     any_.emplace(loop_, std::move(options));
   }
-  const json::object question{{"op", "roster"}, {"cached", !std::exchange(wants_fresh_roster_, false)}};
-  any_->ask(json::serialize(question), timeout_, [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
+  const bool is_fresh = std::exchange(wants_fresh_roster_, false);
+  // A fresh one gets twice as long, because the broker must in turn ask etcd, which may be far away.
+  any_->ask(json::serialize(json::object{{"op", "roster"}, {"cached", !is_fresh}}), is_fresh ? 2 * timeout_ : timeout_,
+            [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
 }
 
 Error Observer::take_roster() {

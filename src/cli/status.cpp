@@ -48,7 +48,7 @@ void print_for_people(const admin::Health& health) {
 const Registration status("status", "Exit 0 if work is flowing and one more failure is safe", [](Command& command) {
   auto& flags = command.state<StatusFlags>();
   flags.declare(command);
-  command.option("--timeout", flags.timeout_s, "Seconds that each broker has to prove progress and answer")
+  command.option("--timeout", flags.timeout_s, "Seconds that each broker has to answer, beyond the time on the way")
       .range(0.01, 3600);
   command.examples(R"(weir status
 weir status --server 10.0.0.1:7400 --json | jq '.brokers[].report.counters'
