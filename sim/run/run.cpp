@@ -37,8 +37,9 @@ class Run {
       nemesis_.heal();
     }
     // Summaries must drain and logs be trimmed in spite of a broken link, too.
-    if (random_.percent(10) && cluster_.machines().size() >= 3 && recover()) broken_link();
-    if (!stuck_ && recover()) finish();
+    const bool leaves_a_link_broken = random_.percent(10) && cluster_.machines().size() >= 3 && recover();
+    if (leaves_a_link_broken) broken_link();
+    if (!stuck_ && recover()) finish(leaves_a_link_broken);
 
     History& history = cluster_.history();
     Violations found = check_all(history, !stuck_);
@@ -257,7 +258,7 @@ class Run {
   }
 
   /// With nothing failing and nothing sent, all debts are paid, and then the cluster lets go of everything.
-  void finish() {
+  void finish(bool has_a_broken_link) {
     workload_.set_running(false);
     world_.note("nemesis", "FINISHES");
     const auto settled = [this] {
@@ -274,6 +275,10 @@ class Run {
                                                                                 : fmt::format("{} remain", entries);
     });
     await("logs_trimmed", [this] { return untrimmed(); });
+    if (has_a_broken_link) {  // An alarm about that would be true.
+      nemesis_.heal();
+      world_.run_for(3s);
+    }
     expect_no_false_alarm();
   }
 

@@ -47,7 +47,6 @@ TEST_F(Status, IsHealthyAtEveryLookWhileBusy) {
 }
 
 TEST_F(Status, IsHealthyWithSitesASecondApart) {
-  plan.settings.silence = 4s;
   plan.network.dial_timeout = 4s;
   plan.network.between_sites = 500ms;
   begin();

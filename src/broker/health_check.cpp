@@ -14,6 +14,7 @@ constexpr std::uint32_t kInspectors = 3;
 constexpr Duration kRecheck = 2s;
 /// A partner for a log, and a broker to replace that partner.
 constexpr std::size_t kLinksNeeded = 2;
+constexpr Duration kTimeToLink = 5 * kLongestRoundTrip;
 
 /// However often status is polled, all the brokers together read etcd at most a thousand times a second.
 Duration least_between_checks(const Roster& roster) { return std::max<Duration>(10ms, 1ms * roster.members.size()); }
@@ -207,8 +208,8 @@ void HealthCheck::probe_links() {
   }
   // A cluster that has no third broker is small on purpose, and `weir status` only warns of that.
   const bool has_enough = linked == kLinksNeeded || candidates.size() < kLinksNeeded;
-  // A broker that was down when it was last needed may be back, so the new call is given time.
-  if (!has_enough && (dialling > 0 || !context_.due(links_.began_at() + context_.settings.silence))) return;
+  // A broker that is marked as down may be back, or only far away, so the calls are given time.
+  if (!has_enough && (dialling > 0 || !context_.due(links_.began_at() + kTimeToLink))) return;
   unreachable_ = has_enough ? std::vector<BrokerId>{} : down;
   links_.finish();
   context_.wake_at(context_.now);  // A later check may be waiting.
