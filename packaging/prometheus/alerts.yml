@@ -30,7 +30,7 @@ groups:
         expr: weir_risks > 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} finds an etcd member or a spare broker missing"}
+        annotations: {summary: "{{ $labels.instance }} finds that one more failure is not safe; weir status says why"}
 
       - alert: WeirDiskNearlyFull
         expr: weir_disk_nearly_full == 1

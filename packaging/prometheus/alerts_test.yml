@@ -30,7 +30,7 @@ tests:
         alertname: WeirNextFailureUnsafe
         exp_alerts:
           - exp_labels: {severity: warning, instance: b1}
-            exp_annotations: {summary: b1 finds an etcd member or a spare broker missing}
+            exp_annotations: {summary: b1 finds that one more failure is not safe; weir status says why}
 
   - name: the first session to expire is noticed
     interval: 1m
