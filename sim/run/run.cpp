@@ -3,6 +3,7 @@
 #include "sim/cast/status.h"
 #include "sim/run/nemesis.h"
 #include "sim/run/plan.h"
+#include "sim/run/silent_round.h"
 
 namespace weir::sim {
 namespace {
@@ -23,6 +24,7 @@ class Run {
         nemesis_(cluster_, workload_) {}
 
   Violations play() {
+    cluster_.history().disk_was_full = has_little_room(cluster_.plan());
     workload_.set_running(true);
     // Some clusters are struck while they are still forming.
     if (random_.percent(10)) nemesis_.storm(true), nemesis_.heal();
@@ -31,6 +33,8 @@ class Run {
       if (!recover()) break;
       if (random_.percent(12) && !swamp()) break;
       if (random_.percent(15) && !test_status()) break;
+      if (random_.percent(cluster_.plan().settings.session_limit != kNoTimeLimit ? 25 : 1) && !host_silent_client())
+        break;
       play_round();
       // Half of the runs end in silence, where no later event can reveal a gap that a broker has missed.
       if (rounds == 1 && random_.percent(50)) workload_.set_running(false);
@@ -126,6 +130,12 @@ class Run {
     });
   }
 
+  bool host_silent_client() {
+    begin("silent_client");
+    stuck_ = play_silent_round(cluster_, workload_, random_);
+    return recover();
+  }
+
   void begin(std::string_view round) {
     world_.count(fmt::format("round.{}", round));
     world_.note("nemesis", "ROUND {}", round);
@@ -216,9 +226,17 @@ class Run {
 
   void long_path() {
     begin("long_path");
+    const std::size_t earlier = count_refused_for_room();
     nemesis_.lengthen_paths();
     expect_progress("with a long path");
+    // Trimming takes several round trips. Brokers with no room for that much traffic are full for as long as the path
+    // is long, and logs keep moving off them, so the cluster can settle only afterwards.
+    if (has_little_room(cluster_.plan()) && count_refused_for_room() > earlier) nemesis_.heal();
     recover();
+  }
+
+  std::size_t count_refused_for_room() {
+    return std::ranges::count(cluster_.history().events, Code::disk_full, &Publication::code);
   }
 
   void etcd_outage() {
