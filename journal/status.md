@@ -110,3 +110,9 @@ doubles. With that rule switched on in the middle of the contest, the group had 
 
 Status was tested against a lasting fault 89,924 times in that run, and raised no false alarm at the end of any seed. The four planted
 bugs are still caught. A secure audit (seed 366402) passed with its four new forgeries, and so did the referee with every fault (656540).
+
+## What it found once there was a budget for disk space
+
+Two of 3,000 seeds ended with status saying that an idle cluster refused publishes, and it was right. A log wrote a new snapshot only to
+free 64 times its size, so the entries that an old snapshot kept alive could fill a small `retention_bytes`. Publishes and changes were then
+refused, nothing more was written, and the snapshot never became due. A log now also writes one if that frees segments beyond the budget.

@@ -141,6 +141,24 @@ TEST_F(Status, NamesAStreamThatRefusesPublishes) {
                                 Contains(HasSubstr("no third broker has room"))));
 }
 
+TEST_F(Status, IsHealthyOnceOnlyOldSnapshotsFillTheRoomForEvents) {
+  plan.settings.segment_bytes = 2 << 10;
+  plan.settings.retention_bytes = 64 << 10;
+  plan.brokers_in_site = {2};
+  plan.shape.sites = 1;
+  begin_healthy();
+  Subscriber& desk = subscriber("desk", "a1");
+  for (SubscriptionId id = 1; id <= 60; ++id)
+    acknowledged(desk.subscribe(id, topic_is(std::string(100, 'a' + id % 20))));
+  cluster->history().disk_was_full = true;
+  for (int change = 0; change < 500; ++change) {
+    desk.modify(1, topic_is(std::string(100, 'a' + change % 20)));
+    pass(20ms);
+  }
+  pass(5s);
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
 TEST_F(Status, NamesABrokerThatCouldNotReplaceItsPartner) {
   begin_healthy();
   std::vector<Host*> others = cluster->hosts_other_than(primary().host());

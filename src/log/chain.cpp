@@ -185,9 +185,11 @@ bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
   // The index of entries is in memory, and a restart applies them all again.
   const Iterator kept = after(trimmed_);
   if (static_cast<std::size_t>(kept - run_.begin()) > 4096 + snapshot_bytes_ / 64) return true;
-  // A snapshot keeps its own segment alive too, so even an idle log must move on. Large ones do so less often.
+  // A snapshot keeps its own segment alive too, so even an idle log must move on. Large ones do so less often,
+  // unless the journal has outgrown its room: publishes are then refused, so nothing else would move it on.
   const auto is_old = [&](Location location) {
-    return location.segment && journal_.segments_since(location) * segment_bytes > 64ull * snapshot_bytes_;
+    const std::uint64_t worth = location.segment <= journal_.space().remove_now ? 2 : 64;
+    return location.segment && journal_.segments_since(location) * segment_bytes > worth * snapshot_bytes_;
   };
   // History is fetched newest first, so any such entry may be the one in the oldest segment. Of the rest, the first is.
   const Iterator in_order = after(out_of_order_to_);
