@@ -56,7 +56,8 @@ class OneBrokenLink(SecureTest):
                 self.await_health()
                 wait_until(lambda: not any(copy["entries_kept"] for copy in self.copies_of("stream-0").values()), "trimming")
             wait_until(lambda: self.reports()[relay]["gauges"]["detours"] == 0, "the detour to be given up")
-            self.assertEqual(self.status()["warnings"], [])
+            # Two sites have only one etcd member, which is always warned of.
+            self.assertEqual([line for line in self.status()["warnings"] if "fewer than three etcd" not in line], [])
 
     def test_from_a_primary_to_its_backup_without_relays(self):
         self.up("--brokers", 4, "--sites", 1, "--streams", 1, "--set", "relay_fanout=0")

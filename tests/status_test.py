@@ -22,7 +22,7 @@ long pwritev(int file, const void* pieces, int count, long offset) {
 
 
 def etcd_url(member):
-    return next(word for word in member["command"] if word.startswith("--advertise-client-urls=")).partition("=")[2]
+    return "http://" + member["client"]
 
 
 def ask_etcd(member, path, question):
@@ -32,7 +32,7 @@ def ask_etcd(member, path, question):
 
 
 def name_of(member):
-    return "the etcd member at " + etcd_url(member).removeprefix("http://")
+    return "the etcd member at " + member["client"]
 
 
 class StatusTest(WeirTest):
