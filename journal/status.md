@@ -63,8 +63,11 @@ the last had ended.
 | 120 brokers, idle | 33 | 0 | 274, 478 ms | 0.42, 1.18 | 0.13, 0.41 |
 | 9 brokers, `weir bench --scale 0.1` | 219 | 0 | 72, 988 ms | | |
 
+With the shorter waits, on three brokers and once each, status took 0.04 s when healthy, 1.0 s with one or two brokers dead, and 7.0 s
+with one frozen, whether or not that was the one asked. It exited 0 with a site 1,007 ms away under TLS (the attack `long-path`).
+
 A look costs each broker about 2 ms of processor time. Between looks the check costs two tests of a flag in each turn, and a replay
-notes the time of each batch. Full load and 800 brokers were not tried, and sites a second apart only in the simulator.
+notes the time of each batch. Full load and 800 brokers were not tried.
 
 ## What it does not see
 
