@@ -18,11 +18,14 @@ std::string trouble_with_a_member_that_ignores(int ignored) {
   if (!listener) return listener.error().message;
   const os::Address address = os::local_address(*listener);
   std::atomic<int> transactions = 0;
-  const http::Server member(std::move(*listener), {},
-                            [&](http::Server::Request request, http::Server::Respond respond) {
-                              if (request.path == "/v3/maintenance/status") return respond({200, R"({"leader":"7"})"});
-                              if (++transactions > ignored) respond({200, "{}"});
-                            });
+  http::Server member([&](http::Server::Request request, http::Server::Respond respond) {
+    if (request.path == "/v3/maintenance/status") return respond({200, R"({"leader":"7"})"});
+    if (++transactions > ignored) respond({200, "{}"});
+  });
+  std::vector<accept::Listener> listeners;
+  listeners.push_back(member.listener(std::move(*listener), {}));
+  accept::Figures figures;
+  const accept::Acceptor acceptor(std::move(listeners), {.room = [] { return 100; }}, figures);
 
   http::Client http;
   const Members members(http, {address}, {}, {});
