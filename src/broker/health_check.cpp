@@ -104,7 +104,7 @@ bool HealthCheck::begin(HealthProbe& probe) {
 
 void HealthCheck::probe_disk() {
   if (disk_.is_running() && host_.journal.flushed() >= disk_mark_) disk_.finish();
-  if (begin(disk_)) disk_mark_ = host_.journal.write_filler();
+  if (begin(disk_)) disk_mark_ = host_.journal.write_probe();
 }
 
 void HealthCheck::probe_logs() {

@@ -7,20 +7,26 @@
 #include "base/ids.h"
 #include "base/position.h"
 #include "cluster/context.h"
+#include "log/disk_monitor.h"
 #include "log/space_budget.h"
 #include "ports/disk.h"
 
 namespace weir {
 
 struct Record {
-  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end };
+  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, probe, trimmed };
   Kind kind = Kind::entry;
   LogId log = kNoLog;
-  Position previous = 0;  ///< For a snapshot or a draft's end: how far the log is trimmed. For a part: its index.
+  /// For a snapshot, a draft's end or `trimmed`: how far the log is trimmed. For a part of a draft: its index.
+  Position previous = 0;
   Position position = 0;
   Position saved = 0;  ///< What was known to be on both disks when this was written.
   Bytes body;
 };
+
+/// The most that the setting `segment_bytes` may be. Places within a segment are 32 bits, and the record that ends a
+/// segment may run past that size.
+inline constexpr std::uint64_t kLargestSegmentBytes = 1 << 30;
 
 struct Location {
   std::uint64_t segment = 0;  ///< Zero: nowhere.
@@ -34,14 +40,15 @@ class Journal {
   /// A point in the journal. All before it is on disk once flushed() has reached it.
   using Mark = std::uint64_t;
 
-  Journal(Context& context, Disk& disk) : context_(context), disk_(disk) {}
+  Journal(Context& context, Disk& disk)
+      : context_(context), disk_(disk), monitor_(context.settings.slow_disk, context.settings.settle) {}
 
   /// Call once, first. Passes every intact record, oldest first. Damage hides the rest of its segment.
   void load(const std::function<void(const Record&, Location)>& found);
 
   Location write(const Record& record);
   /// Writes a record that belongs to no log and is never read, to see whether the disk works. Returns where it ends.
-  Mark write_filler();
+  Mark write_probe();
   /// The body of a record that has been flushed. It points into `scratch`.
   Bytes read(Location location, std::string& scratch);
   /// Whether read() would not have to wait. If it would, the record is sent for, and there will soon be another turn.
@@ -61,6 +68,10 @@ class Journal {
   const SpaceBudget::Assessment& space() const { return budget_.assessment(); }
   std::uint64_t index_percent() const { return budget_.index_percent(); }
   bool is_nearly_full() const { return spare_bytes() == 0; }
+  DiskHealth disk_health() const { return monitor_.health(); }
+  /// Writes a record that means nothing if none has been written for a while, so that a disk that hangs is noticed
+  /// before a log needs it, and one that has lost its logs can show that it is well again.
+  void probe_idle_disk();
 
   /// Subscribers are waiting for what has been written, so the next flush should come sooner.
   void hurry() { is_awaited_ = true; }
@@ -71,12 +82,16 @@ class Journal {
 
  private:
   static Mark end_of(Location location) { return location.segment << 32 | (location.offset + location.length); }
+  void load_segment(const std::function<void(const Record&, Location)>& found);
+  void begin_flush();
+  void watch_disk();
   void hand_over();
   void start_segment();
   void retire_if_unused(std::uint64_t segment);
 
   Context& context_;
   Disk& disk_;
+  DiskMonitor monitor_;
   std::uint64_t segment_ = 0, offset_ = 0;
   Buffer unsent_;
   Mark written_ = 0, requested_ = 0, flushed_ = 0;

@@ -1,7 +1,9 @@
 // A replica while it does not lead: following, taking over, and finding its feet after a restart.
 
 #include <algorithm>
+#include <span>
 
+#include "base/check.h"
 #include "log/replica.h"
 
 namespace weir {
@@ -39,6 +41,7 @@ void Replica::stand_by() {
 }
 
 void Replica::take_over() {
+  WEIR_CHECK(trusted_ && !following_ && !proposal_);
   if (recruit_ || !chain().is_complete()) return;
   // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
   const BrokerId partner = placement_.partner_of(context_.self);
@@ -52,6 +55,12 @@ void Replica::found_log() {
   const auto rank = std::ranges::find(choices, context_.self) - choices.begin();
   // A copy with real entries and no placement means that the directory was lost, which is for an operator to judge.
   const bool is_new = placements_.read_at(id()) != Instant{} && chain().head() <= kFirstEntry;
+  // The first entry would never reach a disk that hangs, and meanwhile we would keep our recruit from founding the log.
+  const auto founders = std::span(choices).first(std::min<std::size_t>(choices.size(), kPossibleFounders));
+  const auto is_faster = [this](BrokerId founder) {
+    return peers_.disk_of(context_.self).is_slow() && peers_.reach(founder) && is_worth_leaving(context_.self, founder);
+  };
+  if (std::ranges::any_of(founders, is_faster)) return dismiss_recruit();
   if (recruit_ || !is_new || !context_.due(std::max(next_invite_, since_ + rank * context_.settings.settle))) return;
   if (!chain().is_complete()) copy_.discard();  // Another founder got half-way through recruiting us.
   if (chain().head() == 0) copy_.append(kFirstEntry, {});
@@ -61,6 +70,7 @@ void Replica::found_log() {
 }
 
 void Replica::offer() {
+  WEIR_CHECK(!trusted_ && placement_.revision != 0);
   const bool is_member = placement_.names(context_.self);
   const BrokerId judge = is_member ? placement_.partner_of(context_.self) : placement_.primary;
   if (!is_member && chain().head() == 0) return;
@@ -99,6 +109,7 @@ void Replica::on(Link, const Release& release) {
   // The sender may have been deposed, with us as the new backup, and neither of us know it yet.
   if (!is_spare || release.placement.revision != placement_.revision || epoch_of(chain().head()) > placement_.epoch)
     return;
+  WEIR_CHECK(!leading_);
   copy_.discard();
   titles_.clear();  // Should such a placement turn up after all, an empty copy must not be trusted.
 }
@@ -110,6 +121,11 @@ bool Replica::follows_another_than(BrokerId source) const {
 bool Replica::may_accept(Link from, const Invite& invite) const {
   if (invite.placement.revision < placement_.revision || leading_ || proposal_) return false;
   if (invite.forced) return true;
+  // While the disk hangs, whatever we take on stays in memory. A log's own holders hold back what they send.
+  const Journal& journal = copy_.host().journal;
+  const bool is_backed_up =
+      journal.disk_health().is_slow() && journal.unflushed_bytes() > context_.settings.unsaved_bytes;
+  if (is_backed_up && !placement_.names(context_.self)) return false;
   // After a restart our disk may know of a later epoch than we do, and a deposed primary must not overwrite it.
   if (epoch_of(chain().head()) > invite.placement.epoch) return false;
   if (follows_another_than(from.peer) && source_lock_.is_held(context_.now)) return false;
@@ -133,6 +149,7 @@ void Replica::on(Link from, const Invite& invite) {
 
 void Replica::on(Link from, const Begin& begin) {
   if (!following_ || !following_->is(from, begin.ticket)) return;
+  if (!following_->expects(begin)) return peers_.cut(from, "it began a pairing out of turn");
   if (begin.from_snapshot) {
     trusted_ = false;
     if (begin.head > kFirstEntry) notice("snapshot_installed");
@@ -155,7 +172,7 @@ Error Replica::force(bool empty) {
     const Position fresh = position_at(std::max(placement_.epoch, epoch_of(chain().head())) + 1, 0);
     chain().trim(fresh);
     chain().note_saved(fresh);
-    copy_.install(fresh, {});
+    copy_.install_snapshot(fresh);
   }
   notice("recovery_forced", empty ? "from nothing" : "from this copy");
   return {};
