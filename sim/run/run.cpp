@@ -118,6 +118,8 @@ class Run {
   /// With no fault left, the very first look must find nothing stalled. A log may still be on the move.
   void expect_no_false_alarm() {
     using About = admin::Problem::About;
+    // A write that began to crawl before its disk was mended crawls to its end, and an alarm about that is true.
+    await("status", [this] { return cluster_.census().totals["disk_slow"] ? "a mended disk is still slow" : ""; });
     await("status", [this] {
       const bool has_lost_a_broker = cluster_.has_lost_a_broker();
       std::string passing;

@@ -216,7 +216,9 @@ Findings findings_of(Roles& roles) {
   Findings findings;
   note_shared_machines(roles, findings);
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
-  if (const DiskHealth disk = roles.host.journal.disk_health(); disk.is_slow())
+  // A disk counts as slow for some seconds after it has become quick again, and nothing waits for it then.
+  const DiskHealth disk = roles.host.journal.disk_health();
+  if (disk.is_slow() && disk.latency() >= roles.host.context.settings.slow_disk)
     findings.problems.push_back("its disk hangs or is very slow: the latest read or flush waited " +
                                 std::to_string(disk.latency_ms) + " ms");
   else if (!disk.is_healthy())
