@@ -26,6 +26,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "etcd has lost writes, and no log can fail over until it has been rebuilt"}
 
+      - alert: WeirWorkStalled
+        expr: weir_problems > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Work is held up at {{ $labels.instance }}; weir status names the cause"}
+
+      - alert: WeirNextFailureUnsafe
+        expr: weir_risks > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} finds that one more failure is not safe; weir status says why"}
+
       - alert: WeirDiskNearlyFull
         expr: weir_disk_nearly_full == 1
         labels: {severity: critical}

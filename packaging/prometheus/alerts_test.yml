@@ -28,6 +28,24 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "etcd has lost writes, and no log can fail over until it has been rebuilt"}
 
+  - name: a stall and a dead etcd member are loud once they last
+    interval: 30s
+    input_series:
+      - {series: 'weir_problems{instance="a1"}', values: 0 1 1 1 1 1 1}
+      - {series: 'weir_problems{instance="a2"}', values: 0 0 0 0 0 0 1}
+      - {series: 'weir_risks{instance="b1"}', values: 1x6}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: WeirWorkStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a1}
+            exp_annotations: {summary: Work is held up at a1; weir status names the cause}
+      - eval_time: 3m
+        alertname: WeirNextFailureUnsafe
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b1}
+            exp_annotations: {summary: b1 finds that one more failure is not safe; weir status says why}
+
   - name: a disk that stays hung is loud, and one that stalls for a moment is not
     interval: 30s
     input_series:

@@ -33,6 +33,7 @@ class Cluster {
   std::vector<Machine*> machines();
   /// The names of the others.
   std::vector<std::string> dead_for_good() const;
+  bool has_lost_a_broker() const { return std::ranges::any_of(machines_, &Machine::gone); }
   Machine& machine(std::string_view name);
   /// Those that are not gone and share a host with `machine`, itself included.
   std::vector<Machine*> on_host_of(const Machine& machine);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "broker/broker.h"
 #include "sim/world/drive.h"
 #include "sim/world/etcd.h"
@@ -11,6 +13,11 @@ class BrokerProcess final : public Process {
  public:
   BrokerProcess(Fabric& fabric, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options);
 
+  /// Sees each frame from a client just before the broker does.
+  std::function<void(Bytes frame)> on_client_frame;
+
+  bool is_always_strained = false;
+
   /// `reply` is never called if the process dies first.
   void ask(std::string json, std::function<void(std::string)> reply);
 
@@ -18,15 +25,17 @@ class BrokerProcess final : public Process {
   /// By its own clock, every broker is short of time for a fifth of each second, and crowded for one second in three.
   /// Neither must make any difference to what is delivered.
   void begin_turn(Instant now) override {
-    broker_->begin_turn(now, {now.time_since_epoch() % 1s < 200ms, now.time_since_epoch() % 3s < 1s ? 2.25 : 1});
+    const bool is_strained = is_always_strained || now.time_since_epoch() % 1s < 200ms;
+    broker_->begin_turn(now, {is_strained, now.time_since_epoch() % 3s < 1s ? 2.25 : 1});
   }
   Instant end_turn() override { return broker_->end_turn(); }
   void on_accepted(ConnectionId connection, std::string_view address) override;
-  void on_frame(ConnectionId connection, Bytes frame) override { broker_->on_frame(connection, frame); }
+  void on_frame(ConnectionId connection, Bytes frame) override;
   void on_closed(ConnectionId connection) override { broker_->on_closed(connection); }
   void on_killed() override { broker_.reset(); }
 
   std::string peer_address_;
+  std::set<ConnectionId> clients_;
   std::unique_ptr<Broker> broker_;
 };
 
@@ -53,6 +62,7 @@ class Machine {
   void crash(Crash how = Crash::killed);
 
   std::function<void()> on_crash;
+  std::function<void(Bytes frame)> on_client_frame;
   bool gone = false;  ///< Dead for good, or retired: nobody should wait for it.
 
  private:

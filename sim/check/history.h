@@ -5,6 +5,7 @@
 #include <deque>
 #include <limits>
 #include <map>
+#include <set>
 
 #include "base/time.h"
 #include "sim/check/predicate.h"
@@ -40,6 +41,9 @@ struct Publication : Request {
   Fact fact;
   Code deserves = Code::ok;  ///< The refusal that it must get, if any.
   std::uint64_t number = 0;  ///< From its acknowledgement.
+  /// The last moment before each time that it reached a broker again. A publisher sends an event again only when its
+  /// stream's primary has said that the log lacks it.
+  std::vector<Moment> resent;
 
   std::string describe() const;
 };
@@ -78,12 +82,18 @@ struct SessionLife {
   Duration time_at_fault{};
 };
 
+/// Something that happened to a broker.
+struct Fault {
+  std::string broker;
+  Moment after = 0;                     ///< The last moment before it.
+  std::set<std::uint64_t> events_held;  ///< For a disk: the serials of the unanswered events that were on it.
+};
+
 struct History {
   std::deque<Publication> events;
   std::map<std::string, std::deque<Tenure>> publishers;
   std::deque<SessionLife> sessions;
-  std::vector<Moment> crashes;     ///< For each crash of a broker, the last moment before it.
-  std::vector<Moment> disks_lost;  ///< The same for each disk that was damaged.
+  std::vector<Fault> crashes, disks_lost;
   std::uint32_t flushes_before_delivery = 1;
   bool disk_was_full = false;
   Duration least_fault_for_expiry{};  ///< No session with less `time_at_fault` may expire.

@@ -126,7 +126,8 @@ TEST_F(SharedHosts, TheOnlyOtherHostMayBeDrainedWithAWarning) {
   pass(10s);
   until_whole();
   EXPECT_EQ(cluster->census().roles_of("a3") + cluster->census().roles_of("a4"), 0u);
-  EXPECT_THAT(reports(), HasSubstr(R"("problems":[],"warnings":["every broker in service is on the host host-a1)"));
+  EXPECT_THAT(reports(),
+              HasSubstr(R"("problems":[],"risks":[],"warnings":["every broker in service is on the host host-a1)"));
 }
 
 }  // namespace

@@ -25,7 +25,8 @@ std::string text(const json::object& request, std::string_view field) {
   return value && value->is_string() ? std::string(value->get_string()) : "";
 }
 
-json::object describe(const Roster& roster) {
+json::object describe(const Context& context) {
+  const Roster& roster = context.roster;
   json::array members;
   for (const Member& member : roster.members) {
     members.push_back({{"name", member.name},
@@ -35,7 +36,7 @@ json::object describe(const Roster& roster) {
                        {"draining", member.draining},
                        {"retired", member.retired}});
   }
-  return {{"logs", roster.log_count()}, {"members", std::move(members)}};
+  return {{"revision", context.roster_revision}, {"logs", roster.log_count()}, {"members", std::move(members)}};
 }
 
 void drain(const json::object& request, Membership& membership, Reply reply) {
@@ -86,7 +87,7 @@ std::string rebuild(const json::object& request, Roles& roles) {
         if (name.is_string()) without.emplace(name.get_string());
     directory.order_rebuild(std::move(without));
   }
-  json::object state = describe(roles.host.context.roster);
+  json::object state = describe(roles.host.context);
   state["generation"] = directory.generation();
   state["rebuilding"] = directory.rebuild() != nullptr;
   state["trouble"] = directory.trouble();
@@ -108,10 +109,22 @@ Result<json::object> explain(const json::object& request, Roles& roles) {
   return explain_at_parent(roles, probe, text(request, "child"), number(request, "flow"));
 }
 
-std::string report(Roles* roles, const AddToReport& add_to_report) {
-  json::object report = roles ? report_of(*roles) : empty_report();
+std::string report(Roles* roles, const AddToReport& add_to_report, HealthCheck::Number check = 0) {
+  json::object report = roles ? report_of(*roles, check) : empty_report();
   if (add_to_report) add_to_report(report);
   return json::serialize(report);
+}
+
+/// With no time to wait, the report is made at once, and the check serves the reports that follow.
+void check_and_report(const json::object& request, Roles& roles, const AddToReport& add_to_report, Reply reply) {
+  constexpr std::uint64_t kLongestWaitMs = 3'600'000;
+  const Duration patience = 1ms * std::min(number(request, "check_ms"), kLongestWaitMs);
+  const bool is_same = request.contains("same_check") && request.at("same_check") == true;
+  const HealthCheck::Number check = is_same ? roles.health_check.latest() : roles.health_check.request();
+  if (patience == Duration::zero()) return reply(report(&roles, add_to_report));
+  roles.health_check.await(check, patience, [&roles, add_to_report, check, reply = std::move(reply)] {
+    reply(report(&roles, add_to_report, check));
+  });
 }
 
 }  // namespace
@@ -124,6 +137,8 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
   const json::object& request = parsed.get_object();
   const std::string op = text(request, "op");
 
+  if (op == "report" && roles && request.contains("check_ms"))
+    return check_and_report(request, *roles, add_to_report, std::move(reply));
   if (op == "report") return reply(report(roles, add_to_report));
   const auto unavailable = [&directory](std::string usual_reason) {
     return outcome({Code::unavailable, directory.trouble().empty() ? usual_reason : directory.trouble()});
@@ -138,9 +153,11 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
   if (op == "drain") return drain(request, membership, std::move(reply));
   if (op == "recover") return recover(request, *roles, std::move(reply));
   if (op != "roster") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
+  if (request.contains("cached") && request.at("cached") == true)
+    return reply(json::serialize(describe(roles->host.context)));
   if (!directory.trouble().empty()) return reply(unavailable({}));
   membership.refresh([roles, unavailable, reply = std::move(reply)](bool reached) {
-    reply(reached ? json::serialize(describe(roles->host.context.roster)) : unavailable("etcd did not answer"));
+    reply(reached ? json::serialize(describe(roles->host.context)) : unavailable("etcd did not answer"));
   });
 }
 

@@ -28,6 +28,7 @@ struct Broker::Parts {
         membership(context, directory, std::move(options.self), std::move(options.founders)),
         placements(context, directory),
         add_to_report(std::move(options.add_to_report)),
+        inspect_directory(std::move(options.inspect_directory)),
         next_chores(now) {}
 
   /// The directory's entries for the names in this broker's logs, once all of those have been read.
@@ -45,6 +46,7 @@ struct Broker::Parts {
   Placements placements;
   Host host{context, peers, placements, journal};
   AddToReport add_to_report;
+  InspectDirectory inspect_directory;
 
   Logs::Found found;
   std::optional<Roles> roles;  ///< Once enrolled.
@@ -82,8 +84,9 @@ Instant Broker::end_turn() {
   Context& context = parts.context;
   if (parts.directory.must_restart()) return kNever;
   if (!parts.roles && parts.membership.enrolled()) {
-    parts.roles.emplace(parts.host, parts.network, parts.directory, parts.membership, std::move(parts.found),
-                        [this](std::string_view json, auto reply) { ask(json, std::move(reply)); });
+    parts.roles.emplace(
+        parts.host, parts.network, parts.directory, parts.membership, std::move(parts.found),
+        [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory);
   }
   context.chores = context.now >= parts.next_chores;
   if (context.chores) parts.next_chores = context.now + context.settings.heartbeat;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "broker/door.h"
+#include "broker/health_check.h"
 #include "broker/tally.h"
 #include "directory/guard.h"
 #include "route/relay.h"
@@ -10,7 +11,7 @@ namespace weir {
 /// Everything that a broker does once it knows the roster, and the routing of peers' messages to it.
 struct Roles {
   Roles(Host& host, Network& network, directory::Guard& directory, Membership& membership, Logs::Found found,
-        Door::Ask ask);
+        Door::Ask ask, InspectDirectory inspect_directory);
 
   void on_peer_frame(Link from, Bytes frame);
   void work();
@@ -22,6 +23,7 @@ struct Roles {
   Edge edge;
   Logs logs;
   Door door;
+  HealthCheck health_check;
   Tally tally{host.context, host.peers, host.placements};
 
  private:

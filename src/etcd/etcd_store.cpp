@@ -48,6 +48,15 @@ void EtcdStore::watch(std::string prefix, std::function<void(const std::string& 
   });
 }
 
+void EtcdStore::inspect(Inspection::Done done) {
+  auto report = [this, shared = std::make_shared<Inspection::Done>(std::move(done))](auto members) {
+    options_.post([shared, members = std::move(members)] { (*shared)(members); });
+  };
+  http_.run([this, report = std::move(report)] {
+    std::make_shared<Inspection>(http_, members_, options_.prefix + "health-check", report)->start();
+  });
+}
+
 void EtcdStore::on_moved() {
   transactions_.forget_winner();
   name_transactions_.forget_winner();

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "etcd/inspection.h"
 #include "etcd/transactions.h"
 #include "etcd/watch.h"
 
@@ -28,6 +29,9 @@ class EtcdStore final : public Store {
   void get(std::string key, WriteId required, Done done) override;
   void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) override;
   void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) override;
+
+  /// Serves as an InspectDirectory.
+  void inspect(Inspection::Done done);
 
  private:
   void submit(Operation operation);

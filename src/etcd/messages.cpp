@@ -137,6 +137,12 @@ std::string transaction_request(const Writer& writer, const std::vector<Operatio
                      fmt::join(requests, ","));
 }
 
+std::string failing_swap_request(const std::string& key) {
+  // An empty etcd is at revision 1, so no key was ever written at that revision.
+  constexpr Store::Revision kImpossibleRevision = 1;
+  return fmt::format(R"({{"success":[{}]}})", request_for({key, true, kImpossibleRevision, "never written"}));
+}
+
 std::optional<Outcome> read_transaction(std::string_view response, const std::vector<Operation>& operations) {
   const json::value whole = parse(response);
   const Store::Revision revision = revision_of(whole);
@@ -161,6 +167,18 @@ std::optional<Outcome> read_transaction(std::string_view response, const std::ve
 }
 
 bool has_leader(std::string_view response) { return number(field(parse(response), "leader")) != 0; }
+
+std::string alarm_in(std::string_view response) {
+  constexpr std::string_view kLabel = "alarm:";  // As in "memberID:123 alarm:NOSPACE ".
+  const json::value whole = parse(response);
+  for (const json::value& error : list(field(whole, "errors"))) {
+    const std::size_t label = text(error).find(kLabel);
+    if (label == std::string_view::npos) continue;
+    const std::string_view rest = text(error).substr(label + kLabel.size());
+    return std::string(rest.substr(0, rest.find(' ')));
+  }
+  return {};
+}
 
 std::string range_request(const std::string& prefix) { return fmt::format("{{{}}}", keys_under(prefix)); }
 

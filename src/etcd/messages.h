@@ -37,6 +37,8 @@ std::optional<Outcome> read_transaction(std::string_view response, const std::ve
 
 /// Reads the response to /v3/maintenance/status.
 bool has_leader(std::string_view response);
+/// Reads the same response. Returns the name of an alarm, such as "NOSPACE", or nothing if there is none.
+std::string alarm_in(std::string_view response);
 
 struct Changes {
   std::vector<std::pair<std::string, Store::Value>> values;
@@ -44,6 +46,9 @@ struct Changes {
 };
 
 /// Asks for all keys under `prefix`.
+/// A swap that is bound to fail. It goes through etcd's log like any write, but has no writer and adds no revision.
+std::string failing_swap_request(const std::string& key);
+
 std::string range_request(const std::string& prefix);
 std::optional<Changes> read_range(std::string_view response);
 

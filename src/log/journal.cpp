@@ -96,6 +96,11 @@ Location Journal::write(const Record& record) {
   return at;
 }
 
+Journal::Mark Journal::write_probe() {
+  release(write({.kind = Record::Kind::probe}));
+  return written_;
+}
+
 Bytes Journal::read(Location location, std::string& scratch) {
   WEIR_CHECK(is_flushed(location));
   scratch = disk_.read(location.segment, location.offset, location.length);
@@ -143,7 +148,7 @@ void Journal::on_flushed(Mark mark) {
 }
 
 void Journal::probe_idle_disk() {
-  if (written_ == flushed_ && monitor_.wants_probe()) release(write({.kind = Record::Kind::probe}));
+  if (written_ == flushed_ && monitor_.wants_probe()) write_probe();
 }
 
 void Journal::work() {

@@ -85,7 +85,7 @@ std::uint64_t random_number() {
 }
 
 BrokerOptions broker_options(const Config& config, const EventLoop& loop, const accept::Figures& acceptor,
-                             const gateway::Figures& stomp, directory::Shell shell) {
+                             const gateway::Figures& stomp, directory::Shell shell, etcd::EtcdStore& store) {
   return {.self = config.place.member(),
           .founders = config.founders,
           .settings = config.tuning,
@@ -93,7 +93,8 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
-          .shell = std::move(shell)};
+          .shell = std::move(shell),
+          .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store)};
 }
 
 ClientOptions as_own_client(const Config& config) {
@@ -117,7 +118,8 @@ class Shell final : public Protocol {
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source, std::bind_front(&EventLoop::post, &loop_),
                 os::log, network.tls.as_caller, random_number()}),
-        broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, shell_for_directory(config, cluster)),
+        broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, shell_for_directory(config, cluster),
+                               store_),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config)),
