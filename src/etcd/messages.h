@@ -45,10 +45,10 @@ struct Changes {
   Store::Revision through = 0;  ///< Nothing up to this revision is left to report.
 };
 
-/// Asks for all keys under `prefix`.
 /// A swap that is bound to fail. It goes through etcd's log like any write, but has no writer and adds no revision.
 std::string failing_swap_request(const std::string& key);
 
+/// Asks for all keys under `prefix`.
 std::string range_request(const std::string& prefix);
 std::optional<Changes> read_range(std::string_view response);
 
