@@ -98,6 +98,10 @@ moment that it first passes the check.
 - **Routine reads did not depend on the cluster's size.** By calculation, 800 brokers that waited in a rebuild would have asked etcd
   for the roster over 5,000 times a second. Such reads are now spaced to 250 a second in all. This has not been run at that size.
 
+A later run found another, once in 100,000 seeds. Both brokers of a cluster lost power 6 ms after a rebuild, before their disks
+had the record that they had taken part in it. Each came back believing that it had been left out and forgot what it knew, and then
+etcd was wiped again. A broker now flushes that record before it says that it is done.
+
 ## Left alone
 
 - Old generations stay in etcd. Each is about as large as the names in use. So does one empty key for each start of a broker.

@@ -287,6 +287,32 @@ TEST_F(EtcdLoss, InTheMiddleOfARebuildOrAfterItIsMadeGoodToo) {
   expect_names_to_be_known();
 }
 
+TEST_F(EtcdLoss, AgainJustAfterARebuildAndAPowerCutEverywhereIsMadeGood) {
+  begin();
+  use_names();
+  for (Machine* machine : cluster->machines()) machine->drive().set_crawling(1s);
+  etcd().lose_data();
+  count_notices();
+  until([&] { return said["a1"]["etcd_rebuilt"] == 1; }, "the rebuild");
+  for (Machine* machine : cluster->machines()) {
+    lose_unflushed(*machine);
+    machine->drive().set_crawling({});
+  }
+
+  // They learn that the new generation is complete, and then etcd loses it before they have read anything else.
+  for (Machine* machine : cluster->machines()) {
+    std::vector<Host*> others = cluster->hosts_other_than(machine->host());
+    std::erase(others, &etcd().host());
+    cluster->cut({&machine->host()}, others);
+    machine->start();
+  }
+  pass(1s);
+  etcd().lose_data();
+  release_all();
+  until([&] { return generations() == 2; }, "the second rebuild");
+  expect_names_to_be_known();
+}
+
 TEST_F(EtcdLoss, BrokersThatAreDeadForGoodDoNotStopFailoverEvenIfTheyAreMost) {
   begin();
   for (const char* name : {"a1", "a2", "b1", "b2", "b3"}) {

@@ -54,8 +54,9 @@ void LocalCopy::set_newest(const KnownWrite& newest) {
 }
 
 void LocalCopy::set_contributed_to(std::uint64_t generation) {
-  header_.contributed_to = generation;
+  if (std::exchange(header_.contributed_to, generation) == generation) return;
   write({.header = header_});
+  contribution_mark_ = journal_.written();
 }
 
 bool LocalCopy::remember(const std::string& key, const Directory::Value& value) {

@@ -39,6 +39,8 @@ class LocalCopy {
   void set_cluster(std::uint64_t identity);
   void set_newest(const KnownWrite& newest);
   void set_contributed_to(std::uint64_t generation);
+  /// Whether a restart would find the present value of `contributed_to`.
+  bool is_contribution_on_disk() const { return contribution_mark_ <= journal_.flushed(); }
   /// Keeps the value unless one at least as new is here already. Returns whether it did.
   bool remember(const std::string& key, const Directory::Value& value);
   void forget_values();
@@ -58,6 +60,7 @@ class LocalCopy {
   Values values_;
   std::vector<Location> records_;  ///< The last snapshot, if any, and the updates since.
   std::size_t snapshot_bytes_ = 0;
+  Journal::Mark contribution_mark_ = 0;
 };
 
 }  // namespace weir::directory

@@ -117,9 +117,16 @@ void Rebuild::finish_own_part() {
     attempt.has_queued_names = true;
     for (const auto& [key, value] : *names) add(key, value);
   }
-  next_look_ = {};
-  if (!attempt.unwritten.empty() || attempt.in_flight > 0) return;
+  if (!attempt.unwritten.empty() || attempt.in_flight > 0) {
+    next_look_ = {};
+    return;
+  }
+  // A broker that restarts without this record believes that it was left out, and forgets what it knew. If its disk
+  // hangs, that is still better than holding up every failover in the cluster.
   local_.set_contributed_to(attempt.generation);
+  attempt.disk_deadline = std::min(attempt.disk_deadline, context_.now + context_.settings.settle);
+  if (!local_.is_contribution_on_disk() && context_.now < attempt.disk_deadline) return;
+  next_look_ = {};
   swap(done_key(attempt.generation, name_), 0, "done", [this](const Store::Answer&) { attempt_->is_done = true; });
 }
 

@@ -62,7 +62,8 @@ class Rebuild {
     std::deque<Entries::value_type> unwritten;
     std::size_t in_flight = 0;
     bool has_queued_names = false, is_done = false;
-    std::set<std::string> done;  ///< The brokers whose "done" keys have been seen.
+    Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
+    std::set<std::string> done;      ///< The brokers whose "done" keys have been seen.
     std::vector<std::string> waiting_for;
   };
   using Then = std::function<void(const Store::Answer&)>;
