@@ -20,6 +20,8 @@ struct Census {
   std::map<std::string, std::vector<Copy>> logs;  ///< By name.
   std::vector<std::string> unready;               ///< Brokers that should be serving, and do not say that they are.
   std::set<std::string> draining;
+  std::set<std::string> recruits;  ///< Brokers that some other is preparing to hold a log.
+  std::set<std::uint64_t> roster_revisions;
   std::vector<std::string> warnings;
   std::map<std::string, std::string> host_of;   ///< Of each broker that is not gone. The simulator's word, not theirs.
   std::map<std::string, std::uint64_t> totals;  ///< Of each counter and gauge.
@@ -34,6 +36,8 @@ struct Census {
   const Copy* find(const std::string& log, std::string_view role) const;
   std::size_t roles_of(std::string_view broker) const;
 
+  /// Empty once `weir drain` would say that the broker may be stopped.
+  std::string why_not_drained(const std::string& broker) const;
   /// Empty if every broker is ready and every log has two complete copies, so that any one broker may be lost.
   std::string why_not_whole() const;
   /// Whether the brokers that may take roles are on two hosts or more, so that copies can be kept apart.

@@ -381,7 +381,7 @@ class Run {
       const Census census = cluster_.census();
       if (ended < nemesis_.drains_ended(machine.name()) && !census.draining.contains(machine.name()))
         ++ended, set_state(machine, "draining");
-      return census.roles_of(machine.name()) ? machine.name() + " still holds logs" : census.why_not_whole();
+      return census.why_not_drained(machine.name());
     };
     if (!await("drain", emptied) || !set_state(machine, "retired")) return;
     machine.crash(any_crash());

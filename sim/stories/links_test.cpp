@@ -212,6 +212,22 @@ TEST_P(LongPath, ReplaysMoreInEachRoundTripThanAShortOne) {
   EXPECT_LT(world.now() - began, 25 * round_trip);
 }
 
+/// Found by the simulator. The window stayed so narrow that the replay was slower than the publishers.
+TEST_P(LongPath, ReplaysAsMuchWhenLinksMayHaveLittleBacklog) {
+  plan.settings.link_backlog_bytes = 2 * plan.settings.chunk_bytes;
+  begin_far_apart();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+  publish_bulk(feed, "red", 2000);
+  const Publication& last = acknowledged(feed.publish({"red"}));
+  Subscriber& again = successor(desk);
+  const Duration began = world.now();
+  until_received(again, last);
+  EXPECT_LT(world.now() - began, 25 * round_trip);
+}
+
 /// Found by the simulator. Each batch filled the connection, and the replay was thrown away and asked for again.
 TEST_P(LongPath, KeepsAReplayThatFillsItsClientsConnection) {
   plan.settings.client_backlog_bytes = 512;

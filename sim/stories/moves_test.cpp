@@ -102,6 +102,22 @@ TEST_F(Move, DoesNotGiveUpABackupForARecruitThatDiedWhileEtcdWasAway) {
   expect_debt_paid();
 }
 
+TEST_F(Move, IsGivenUpWhenItsDestinationIsDrained) {
+  owe(5);
+  // The stream sets out for the stand-in, whose disk is too slow for the move to finish.
+  stand_in().drive().set_crawling(plan.settings.slow_disk * 3 / 4);
+  drain(backup());
+  until([&] { return cluster->census().recruits.contains(stand_in().name()); }, "the move to begin");
+  drain(stand_in());
+  until([&] {
+    const Census census = cluster->census();
+    EXPECT_NE(census.find(kStream, "primary")->partner, stand_in().name());
+    return HasFailure() || census.why_not_drained(stand_in().name()).empty();
+  });
+  kill_for_good(stand_in());
+  expect_debt_paid();
+}
+
 TEST_F(Move, IsHeardOfByARelayThatCannotReachEtcd) {
   owe(5);
   cluster->cut({&relay().host()}, {&cluster->etcd().host()});

@@ -141,7 +141,7 @@ void BrokerHealth::take_report(const Result<json::value>& reply) {
   for (const json::value& copy : list(report, "logs")) {
     copies.push_back({text(copy, "log"), text(copy, "role"), text(copy, "partner"), text(copy, "state"),
                       number(copy, "epoch"), flag(copy, "complete"), flag(copy, "settled"),
-                      number(copy, "entries_kept")});
+                      number(copy, "entries_kept"), text(copy, "recruit")});
   }
 }
 
@@ -196,9 +196,21 @@ void Health::judge() {
   }
 }
 
+std::string Health::move_toward(std::string_view name) const {
+  for (const BrokerHealth& broker : brokers) {
+    if (!broker.up || broker.retired || broker.name == name) continue;
+    if (number(broker.report, "roster_revision") < roster_revision)
+      return fmt::format("{} has not heard of the latest change to the roster", broker.name);
+    for (const LogCopy& copy : broker.copies)
+      if (copy.recruit == name) return fmt::format("{} is moving {} to {}", broker.name, copy.log, name);
+  }
+  return {};
+}
+
 bool Health::can_spare(std::string_view name) const {
   const BrokerHealth* broker = find(name);
-  return broker && std::ranges::none_of(broker->copies, &LogCopy::holds_role) && !problem_apart_from(name);
+  return broker && std::ranges::none_of(broker->copies, &LogCopy::holds_role) && !problem_apart_from(name) &&
+         move_toward(name).empty();
 }
 
 const Problem* Health::problem_apart_from(std::string_view broker) const {

@@ -14,6 +14,7 @@ struct LogCopy {
   std::uint64_t epoch = 0;
   bool complete = false, settled = false;
   std::uint64_t entries_kept = 0;
+  std::string recruit;  ///< The broker that this one is preparing to become a holder, if any.
 
   bool holds_role() const { return role == "primary" || role == "backup"; }
 };
@@ -56,6 +57,8 @@ struct Health {
   /// may now be killed.
   bool healthy() const { return problems.empty(); }
   const BrokerHealth* find(std::string_view name) const;
+  /// Says how a log might yet arrive at that draining broker, though its own report shows none. Empty if none can.
+  std::string move_toward(std::string_view name) const;
 
   /// Takes the reply to {"op":"roster"}. If that is of no use there is a problem, and there are no brokers.
   static Health from_roster(const Result<boost::json::value>& reply);

@@ -118,6 +118,18 @@ TEST_F(Judging, ABrokerCanBeSparedOnlyIfTheRestIsWholeWithoutIt) {
   EXPECT_FALSE(judged().can_spare("c"));
 }
 
+TEST_F(Judging, ABrokerCannotBeSparedWhileALogMayBeOnItsWayThere) {
+  reports["a"]["logs"].at(0).as_object()["recruit"] = "c";
+  EXPECT_FALSE(judged().can_spare("c"));
+  field_of_copy("a", "recruit") = "";
+  roster.as_object()["revision"] = 7;
+  reports["b"]["roster_revision"] = 7;
+  EXPECT_THAT(judged().move_toward("c"), HasSubstr("a has not heard"));
+  EXPECT_FALSE(judged().can_spare("c"));
+  reports["a"]["roster_revision"] = 7;
+  EXPECT_TRUE(judged().can_spare("c"));
+}
+
 TEST_F(Judging, ARiskIsUnhealthyButDoesNotHoldUpADrain) {
   reports["a"]["risks"] = json::array{"an etcd member is dead"};
   EXPECT_EQ(first_problem(), "a: an etcd member is dead");

@@ -22,6 +22,7 @@ json::array logs_of(Roles& roles) {
                     {"role", standing.role},
                     {"epoch", replica->placement().epoch},
                     {"partner", context.name_of(standing.partner)},
+                    {"recruit", context.name_of(replica->recruit())},
                     {"complete", standing.complete},
                     {"settled", standing.settled},
                     {"state", standing.state},

@@ -40,6 +40,7 @@ std::string obstacle(const admin::Health& health, std::string_view name) {
   const std::size_t roles = broker ? broker->count("primary") + broker->count("backup") : 0;
   if (roles > 0) return fmt::format("{} still holds {} logs", name, roles);
   if (const admin::Problem* problem = health.problem_apart_from(name)) return problem->text;
+  if (std::string move = health.move_toward(name); !move.empty()) return move;
   return no_such_broker(health, name).message;
 }
 

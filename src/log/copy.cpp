@@ -94,10 +94,12 @@ void Copy::compact() {
   Context& context = host_.context;
   if (!context.due(draft_->next_part)) return;
   context.wake_at(draft_->next_part = context.now + 4ms);
-  const bool is_whole = machine_->write_snapshot_part(draft_->bytes, draft_->cursor);
+  if (!draft_->is_whole) draft_->is_whole = machine_->write_snapshot_part(draft_->bytes, draft_->cursor);
   add_to_draft(draft_->bytes.view());
   draft_->bytes.clear();
-  if (!is_whole) return;
+  if (!draft_->is_whole) return;
+  // A snapshot that outlived an entry below it would leave a hole in a copy that we have called complete.
+  if (!unflushed_.empty() && host_.journal.could_overtake(unflushed_.front().second)) return;
   chain_->end_draft(chain_->head());
   draft_.reset();
 }

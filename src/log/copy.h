@@ -59,6 +59,7 @@ class Copy {
     Buffer bytes;  ///< Not yet in the journal.
     Machine::Cursor cursor;
     Instant next_part;
+    bool is_whole = false;  ///< It lacks only its end.
   };
   /// The chain has room for one draft, so at most one of these two is there.
   std::optional<Draft> draft_;

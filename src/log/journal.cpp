@@ -96,6 +96,13 @@ Location Journal::write(const Record& record) {
   return at;
 }
 
+bool Journal::could_overtake(Mark mark) const {
+  constexpr std::uint64_t kSmallRecordBytes = 256;
+  const bool shares_its_segment =
+      mark > end_of({segment_}) && offset_ + kSmallRecordBytes <= context_.settings.segment_bytes;
+  return mark > flushed_ && !shares_its_segment;
+}
+
 Journal::Mark Journal::write_probe() {
   release(write({.kind = Record::Kind::probe}));
   return written_;

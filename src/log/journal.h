@@ -59,6 +59,9 @@ class Journal {
   Mark written() const { return written_; }
   Mark flushed() const { return flushed_; }
   bool is_flushed(Location location) const { return end_of(location) <= flushed_; }
+  /// Whether a power cut could keep a small record that is written now, and yet lose the one that ends at `mark`.
+  /// Within a segment it cannot, because reading stops at the first record that is missing.
+  bool could_overtake(Mark mark) const;
   std::uint64_t unflushed_bytes() const { return bytes_written_ - bytes_flushed_; }
   std::uint64_t segments_since(Location location) const { return segment_ - location.segment; }
   std::size_t segment_count() const { return live_records_.size(); }

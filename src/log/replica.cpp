@@ -214,9 +214,18 @@ bool Replica::directory_is_answering() {
   return is_since_change && age <= lifetime + 2 * std::min(placements_.read_took(id()), kLongestRoundTrip);
 }
 
+/// Whether the recruit has been told to leave since it was chosen. A draining broker will do in an emergency, but not
+/// for a planned move.
+bool Replica::is_recruit_leaving() {
+  const BrokerId broker = recruit();
+  if (!context_.roster.has(broker) || !context_.roster[broker].draining || placement_.names(broker)) return false;
+  if (context_.roster[broker].retired) return true;
+  return backup_ && !evacuation_ && std::ranges::count(holders(), broker) == 0;
+}
+
 void Replica::advance_recruit() {
   const bool may_be_full = !backup_ || evacuation_ || is_draining_a_holder();
-  if (recruit_->is_gone() || (recruit_->progress().disk_nearly_full && !may_be_full)) {
+  if (recruit_->is_gone() || is_recruit_leaving() || (recruit_->progress().disk_nearly_full && !may_be_full)) {
     next_invite_ = context_.now + context_.settings.heartbeat / 4;
     return dismiss_recruit();
   }

@@ -69,6 +69,8 @@ class Replica {
     bool complete, settled;
   };
   Standing standing() const;
+  /// The broker that we are preparing to become a holder, if any.
+  BrokerId recruit() const { return recruit_ ? recruit_->link().peer : kNoBroker; }
 
   // ---- For the health check (replica_goals.cpp) ----
 
@@ -109,6 +111,7 @@ class Replica {
   bool can_reach_a_machine_besides(BrokerId broker);
   bool is_last_resort(BrokerId broker) const;
   void dismiss_recruit();
+  bool is_recruit_leaving();
   void advance_recruit();
   void propose(BrokerId primary, const Follower& partner);
   bool directory_is_answering();

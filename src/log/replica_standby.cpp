@@ -127,7 +127,10 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
       journal.disk_health().is_slow() && journal.unflushed_bytes() > context_.settings.unsaved_bytes;
   if (is_backed_up && !placement_.names(context_.self)) return false;
   // After a restart our disk may know of a later epoch than we do, and a deposed primary must not overwrite it.
-  if (epoch_of(chain().head()) > invite.placement.epoch) return false;
+  // If the directory does not know that epoch either, it was lost in a rebuild, and no invitation will ever name it.
+  // Its entries may then go, unless some were saved.
+  const bool has_read_directory = placements_.read_at(id()) != Instant{};
+  if (epoch_of(has_read_directory ? chain().saved() : chain().head()) > invite.placement.epoch) return false;
   if (follows_another_than(from.peer) && source_lock_.is_held(context_.now)) return false;
   // When two invite each other at once, one must not give way, or both would, and again each time they retried.
   const bool we_go_first = placement_.revision ? placement_.primary == context_.self : context_.self < from.peer;

@@ -10,6 +10,9 @@ constexpr std::uint64_t kLogEntriesInShortRange = 64;
 constexpr std::size_t kBytesInAnEntry = 50;
 /// The usual window is enough for a path of up to this length.
 constexpr Duration kRoundTripForEachWindow = 50ms;
+/// A long path may always have this many batches under way. What is on the wire is in no link's backlog, so a small
+/// limit on that is no reason for fewer.
+constexpr std::uint64_t kBatchesAlwaysAllowed = 64;
 }  // namespace
 
 Description::Description(const Summary& summary) : entries(summary.entries()) {
@@ -63,7 +66,8 @@ void Replay::start() {
 void Replay::widen_window() {
   const Settings& settings = board_.context.settings;
   const std::uint64_t wanted = flow::kReplayWindow * (1 + board_.peers.round_trip(link()) / kRoundTripForEachWindow);
-  const std::uint64_t window = std::min(wanted, settings.link_backlog_bytes / settings.chunk_bytes);
+  const std::uint64_t allowed = std::max(kBatchesAlwaysAllowed, settings.link_backlog_bytes / settings.chunk_bytes);
+  const std::uint64_t window = std::min(wanted, allowed);
   for (std::uint64_t credit = flow::kReplayWindow; credit < window; ++credit) send(flow::More{id()});
 }
 
