@@ -43,6 +43,25 @@ still held the old flow's last marker, gathered for its next beat. It started th
 up to the new flow's marker held nothing that it wanted. The hole came with beats, and several long runs had passed over it.
 A relay now forgets what it has gathered of a lane that it drops (`RelayTest.DoesNotVouch...`).
 
+## Three of 100,000 at `7a7927e`, and a race in drain
+
+Each cause was confirmed by replaying its seed with that one fix switched on, and each story fails with the fixes off.
+
+- **1025882.** A power cut kept a new snapshot and lost unflushed entries below it, which lay in an earlier segment. The only
+  copy on a disk now had a hole, and the log waited for an operator. A snapshot is now ended only when no unflushed entry of its
+  log lies in an earlier segment (`PowerCut.LeavesNoHole...`).
+- **1019492.** The same hole, in an epoch whose placement both holders lost with their power, and etcd when it was wiped. The backup
+  refused every invitation as coming from a deposed primary. Once it has read the directory, it now protects only what was saved
+  (`PowerCut.MayLeaveEntries...`). One gap is left: if that broker is down until the log has moved elsewhere, the forgotten epoch's
+  number is used again. No seed has shown harm from that.
+- **1090047.** A replay's window was limited by `link_backlog_bytes`, here 517. On a path of one second it was slower than the
+  publishers, so a change waited behind it for over 30 s. The window may now always grow to 64 batches, which is what the default
+  settings gave already (`LongPath.ReplaysAsMuch...`).
+- **Drain.** A move toward a broker began just before it was drained. Its report showed no copy yet, so it was retired and switched
+  off, and then proposed as a backup. A primary now gives up a planned move to a draining broker, and any move to a retired one.
+  `weir drain`, and the simulator's operator, also wait until every broker has the new roster and none names that broker as its
+  recruit (`Move.IsGivenUpWhenItsDestinationIsDrained`).
+
 ## The rest
 
 These stopped a log or a client, kept disk space, or repeated events after a clean close.

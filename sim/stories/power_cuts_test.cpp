@@ -1,5 +1,6 @@
 // A power cut keeps some of a disk's unflushed writes and loses others, though they came earlier.
 
+#include "log/chain.h"
 #include "sim/stories/story.h"
 
 namespace weir::sim {
@@ -33,6 +34,34 @@ TEST_F(PowerCut, LeavesNoHoleInACopyThatWasBeingCompacted) {
     until_whole();
     acknowledged(*last);
   }
+}
+
+/// Found by the simulator. Both holders lost the record of their latest epoch, and so did etcd. One still had a
+/// scrap of that epoch on its disk, and took every invitation for that of a deposed primary.
+TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
+  begin();
+  Publisher& feed = publisher();
+  acknowledged(feed.publish({"red"}));
+  const Census::Copy before = *cluster->census().find(kStream, "primary");
+  primary().crash(Crash::power_cut);
+  backup().crash(Crash::power_cut);
+
+  // Chance seldom leaves just this, so it is written by hand: a later snapshot without the entry below it.
+  Context context{.settings = plan.settings};
+  context.settings.flush_tick = {};
+  Drive& drive = backup().drive();
+  drive.mount([](std::uint64_t) {});
+  Journal journal(context, drive);
+  journal.load([](const Record&, Location) {});
+  Chain(journal, LogId{0}).write_snapshot(position_at(before.epoch + 1, count_of(before.head) + 1), {});
+  journal.work();
+  pass(1s);
+  drive.unmount(/*power_lost=*/false);
+
+  primary().start();
+  backup().start();
+  until_whole();
+  acknowledged(feed.publish({"red"}));
 }
 
 }  // namespace
