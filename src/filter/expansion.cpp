@@ -21,6 +21,10 @@ constexpr std::size_t kInfixLengths[] = {16, 11, 7, 5, 4, 3, 2, 1, 0};
 /// The most keys and constraints that multiplying out may yield, and may handle on the way.
 constexpr std::size_t kMaxWeight = 2 * kMaxSelectorMembers, kMaxWork = 16 * kMaxWeight;
 
+/// Within those, a program may yield a modest amount and about two copies of each of its literals.
+std::size_t most_weight_for(Bytes program) { return std::min(kMaxWeight, 2048 + program.size() / 6); }
+std::size_t most_work_for(Bytes program) { return std::min(kMaxWork, 32'768 + 128 * program.size()); }
+
 std::size_t weight(const Term& term) {
   std::size_t sum = 1;
   for (const Constraint& constraint : term.constraints) sum += 4 + constraint.keys.size();
@@ -45,12 +49,23 @@ bool is_one_step(Bytes steps) { return !steps.empty() && (Step::take(steps), ste
 
 class Expander {
  public:
-  Expansion run(Bytes program) {
+  Expander(Bytes program, std::size_t most_terms)
+      : program_(program),
+        most_terms_(most_terms),
+        most_weight_(most_weight_for(program)),
+        most_work_(most_work_for(program)),
+        terms_that_fit_(most_terms) {}
+
+  Expansion run() {
     Expansion expansion{Terms(1)};
     expansion.terms[0].constraints.reserve(4);
-    narrow_by_each(expansion, program);
+    narrow_by_each(expansion, program_);
+    expansion.handled = std::min(work_, most_work_);
     return expansion;
   }
+
+  /// Less than `most_terms` if run() left a set out because there were too many terms to copy it into.
+  std::size_t terms_that_fit() const { return terms_that_fit_; }
 
  private:
   /// Terms only ever narrow, so once they say a step exactly they always will.
@@ -102,7 +117,7 @@ class Expander {
     if (!afford(weight(choices) + weight(term) * choices.size())) return choices.assign(1, Term{});
     auto partner = std::ranges::find_if(choices, [&](const Term& other) { return differ_in_one_set(other, term); });
     if (partner == choices.end()) {
-      if (choices.size() < kMaxTerms) return choices.push_back(std::move(term));
+      if (choices.size() < most_terms_) return choices.push_back(std::move(term));
       exact_ = false;
       partner = std::ranges::max_element(choices, {}, [&](const Term& other) {
         const auto shared = std::ranges::count_if(term.constraints, [&](auto& c) { return !!other.find(c.dimension); });
@@ -114,8 +129,8 @@ class Expander {
 
   void multiply(Terms& terms, Terms choices) {
     const auto product_weight = [&] { return weight(terms) * choices.size() + weight(choices) * terms.size(); };
-    if (!afford(std::min(product_weight(), kMaxWeight) + weight(choices) * choices.size())) return;
-    while (choices.size() > 1 && (terms.size() * choices.size() > kMaxTerms || product_weight() > kMaxWeight)) {
+    if (!afford(std::min(product_weight(), most_weight_) + weight(choices) * choices.size())) return;
+    while (choices.size() > 1 && (terms.size() * choices.size() > most_terms_ || product_weight() > most_weight_)) {
       exact_ = false;
       const Term last = std::move(choices.back());
       choices.pop_back();
@@ -211,8 +226,12 @@ class Expander {
   void require(Terms& terms, Constraint constraint) {
     if (constraint.interval.low > constraint.interval.high) return terms.clear();
     const std::size_t copies = terms.size() * constraint.keys.size();
-    if (copies > kMaxWeight) exact_ = false;
-    if (copies > kMaxWeight || !afford(weight(terms) + copies)) return;
+    if (terms.size() > 1 && weight(terms) + copies > most_weight_ && copies > kMaxTerms) {
+      exact_ = false;
+      terms_that_fit_ = std::clamp<std::size_t>(most_weight_ / constraint.keys.size() / 2, 1, terms_that_fit_);
+      return;
+    }
+    if (!afford(weight(terms) + copies)) return;
     if (terms.size() != 1)
       std::erase_if(terms, [&](Term& term) { return !intersect(term, Constraint(constraint)); });
     else if (!intersect(terms[0], std::move(constraint)))
@@ -240,16 +259,27 @@ class Expander {
   /// Bounds the time that a hostile selector can take.
   bool afford(std::size_t work) {
     work_ += work;
-    exact_ &= work_ <= kMaxWork;
-    return work_ <= kMaxWork;
+    exact_ &= work_ <= most_work_;
+    return work_ <= most_work_;
   }
 
+  const Bytes program_;
+  const std::size_t most_terms_, most_weight_, most_work_;
+  std::size_t terms_that_fit_;
   bool exact_ = true;
   std::size_t work_ = 0;
 };
 
 }  // namespace
 
-Expansion expand(Bytes program) { return Expander().run(program); }
+Expansion expand(Bytes program) {
+  Expander first(program, kMaxTerms);
+  Expansion expansion = first.run();
+  if (first.terms_that_fit() == kMaxTerms) return expansion;
+  // A large set rules out far more events than a few alternatives do, so it is the alternatives that give way.
+  Expansion second = Expander(program, first.terms_that_fit()).run();
+  second.handled += expansion.handled;
+  return second;
+}
 
 }  // namespace weir

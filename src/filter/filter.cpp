@@ -15,18 +15,21 @@ struct Parts {
 
 Parts parts_of(const char* code) {
   if (!code) return {};
+  code += sizeof(Footprint);
   const Bytes remainder(code + 2 * sizeof(std::uint32_t), load<std::uint32_t>(code + sizeof(std::uint32_t)));
   return {Bytes(remainder.data() + remainder.size(), load<std::uint32_t>(code)), remainder};
 }
 
 }  // namespace
 
-Filter::Filter(Bytes encoded_terms, Bytes remainder) {
+Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled) {
   const std::uint32_t sizes[] = {static_cast<std::uint32_t>(encoded_terms.size()),
                                  static_cast<std::uint32_t>(remainder.size())};
-  auto code = std::make_shared_for_overwrite<char[]>(sizeof sizes + encoded_terms.size() + remainder.size());
-  std::memcpy(code.get(), sizes, sizeof sizes);
-  std::ranges::copy(encoded_terms, std::ranges::copy(remainder, code.get() + sizeof sizes).out);
+  constexpr std::size_t kHeadBytes = sizeof(Footprint) + sizeof sizes;
+  auto code = std::make_shared_for_overwrite<char[]>(kHeadBytes + encoded_terms.size() + remainder.size());
+  store(code.get(), Footprint(encoded_terms, remainder, handled));
+  std::memcpy(code.get() + sizeof(Footprint), sizes, sizeof sizes);
+  std::ranges::copy(encoded_terms, std::ranges::copy(remainder, code.get() + kHeadBytes).out);
   code_ = std::move(code);
 }
 
@@ -40,10 +43,10 @@ Result<Filter> Filter::parse(Bytes selector) {
 }
 
 Filter Filter::compile(Bytes program) {
-  const auto [terms, remainder] = expand(program);
+  const auto [terms, remainder, handled] = expand(program);
   Buffer encoded;
   for (const Term& term : terms) encode_term(encoded, term);
-  return Filter(encoded.view(), remainder.view());
+  return Filter(encoded.view(), remainder.view(), handled);
 }
 
 Filter Filter::of(const Term& term) {

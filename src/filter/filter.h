@@ -5,6 +5,7 @@
 
 #include "base/buffer.h"
 #include "base/prefetch.h"
+#include "filter/cost.h"
 #include "filter/term.h"
 #include "weir/error.h"
 #include "weir/event.h"
@@ -43,6 +44,9 @@ class Filter {
   /// Whether the terms also accept nothing else.
   bool terms_are_exact() const;
 
+  /// What its costs are worked out from.
+  Footprint footprint() const { return code_ ? load<Footprint>(code_.get()) : Footprint(); }
+
   /// A quicker accepts(), for an event that one of the terms is known to accept.
   bool confirms(EventView event) const;
 
@@ -55,13 +59,14 @@ class Filter {
   }
 
  private:
-  static constexpr std::size_t kUsualBytes = 160, kUsualRemainderBytes = 48;
+  static constexpr std::size_t kUsualBytes = 176, kUsualRemainderBytes = 64;
 
   friend class Bound;
-  Filter(Bytes encoded_terms, Bytes remainder);
+  Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled = 0);
   static Filter compile(Bytes program);
 
-  /// Two sizes, a program (program.h) for the *remainder* that the terms do not say, and the encoded terms.
+  /// The Footprint, two sizes, a program (program.h) for the *remainder* that the terms do not say, and the encoded
+  /// terms.
   std::shared_ptr<const char[]> code_;
 };
 

@@ -2,6 +2,9 @@
 
 #include <string.h>
 
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+
 namespace weir {
 namespace {
 
@@ -22,12 +25,48 @@ std::size_t end_of(Bytes piece, Bytes text, std::size_t at) {
   return at;
 }
 
+/// The Shift-And search, which reads each byte of the text once. Bit i of the state says that the first i + 1 bytes of
+/// the piece fit the text just read.
+std::size_t search_in_one_pass(Bytes piece, Bytes text, std::size_t from) {
+  using Words = boost::container::small_vector<std::uint64_t, 256 + 2>;
+  const std::size_t words = search_words(piece);
+  // For each byte value, the places in the piece that ask for it. Then the places of wildcards, and then the state.
+  Words table((256 + 2) * words);
+  std::uint64_t* const wildcards = &table[256 * words];
+  std::uint64_t* const state = wildcards + words;
+  for (std::size_t place = 0; place < piece.size(); ++place) {
+    std::uint64_t* const row =
+        piece[place] == kAnyCharacter ? wildcards : &table[static_cast<std::uint8_t>(piece[place]) * words];
+    row[place / 64] |= std::uint64_t{1} << place % 64;
+  }
+  const std::uint64_t last_place = std::uint64_t{1} << (piece.size() - 1) % 64;
+  for (std::size_t at = from; at < text.size();) {
+    const bool continues = continues_character(text[at]);
+    const std::uint64_t* const wanted = &table[static_cast<std::uint8_t>(text[at++]) * words];
+    std::uint64_t carry = 1;
+    for (std::size_t word = 0; word < words; ++word) {
+      // A wildcard stays where it is until its character has ended.
+      const std::uint64_t staying = continues ? state[word] & wildcards[word] : 0;
+      const std::uint64_t moving = state[word] & ~staying;
+      state[word] = staying | ((moving << 1 | carry) & (wanted[word] | wildcards[word]));
+      carry = moving >> 63;
+    }
+    if (!(state[words - 1] & last_place)) continue;
+    while (piece.back() == kAnyCharacter && at < text.size() && continues_character(text[at])) ++at;
+    return at;
+  }
+  return kNone;
+}
+
 std::size_t end_of_earliest(Bytes piece, Bytes text, std::size_t from) {
   if (piece.empty()) return from;
   if (piece.find(kAnyCharacter) == kNone) {
     const void* found = memmem(text.data() + from, text.size() - from, piece.data(), piece.size());
     return found ? static_cast<const char*>(found) - text.data() + piece.size() : kNone;
   }
+  // Trying each place in turn is quicker only while there are few.
+  constexpr std::size_t kFewComparisons = 256;
+  if ((text.size() - from) * piece.size() > kFewComparisons) return search_in_one_pass(piece, text, from);
   for (; from < text.size(); ++from)
     if (const std::size_t end = end_of(piece, text, from); end != kNone) return end;
   return kNone;

@@ -8,6 +8,10 @@ namespace weir {
 inline constexpr char kAnyRun = '\xff', kAnyCharacter = '\xfe';
 inline constexpr Bytes kWildcards = "\xff\xfe";
 
+/// Takes time in proportion to the length of the text, times search_words() of the longest piece between two kAnyRun.
 bool like(Bytes text, Bytes pattern);
+
+/// How many machine words of state it takes to search for a piece of a pattern that has kAnyCharacter in it.
+inline std::size_t search_words(Bytes piece) { return (piece.size() + 63) / 64; }
 
 }  // namespace weir

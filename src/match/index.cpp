@@ -63,12 +63,13 @@ void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
   tags.insert(tags.end(), found.begin(), found.end());
 }
 
-void Index::match(std::span<const Bytes> events, Matches& matches) {
+void Index::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
   WEIR_CHECK(events.size() <= Matches::kMostEvents);
-  parts_->lookup.match(events, matches);
+  parts_->lookup.match(events, matches, observer);
 }
 
 std::size_t Index::size() const { return parts_->records.size(); }
 std::size_t Index::memory_bytes() const { return parts_->pool.bytes_in_use(); }
+std::size_t Index::spare_bytes() const { return parts_->pool.bytes_spare(); }
 
 }  // namespace weir

@@ -50,11 +50,15 @@ class Index {
   void match(Bytes event, std::vector<std::uint32_t>& tags);
 
   /// The same for up to Matches::kMostEvents. Their cache misses overlap, so prefer this.
-  void match(std::span<const Bytes> events, Matches& matches);
+  /// With an observer it may match only the first few (see Matches::events()): it stops when the observer says so, or
+  /// after at least one event if there are very many matches.
+  void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer = nullptr);
 
   std::size_t size() const;
   /// Of trees, tables and records. Filters themselves are not counted.
   std::size_t memory_bytes() const;
+  /// What it has freed, and keeps for later filters.
+  std::size_t spare_bytes() const;
 
  private:
   struct Parts;

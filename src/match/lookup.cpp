@@ -10,6 +10,16 @@ namespace weir::match {
 namespace {
 
 constexpr std::size_t kChecksApart = 8, kTreesPrefetched = 24;
+constexpr std::size_t kMostObservedMatches = 1 << 18;
+/// The mean work between two reports to a CheckObserver.
+constexpr Work kWorkBetweenSamples = 20'000;
+
+std::size_t longest_string_of(const EventView& event) {
+  std::size_t longest = 0;
+  for (auto at = event.begin(); at != event.end(); ++at)
+    if (at.type() == Type::string) longest = std::max(longest, event.text(at.index()).size());
+  return longest;
+}
 
 /// Whether rounding has changed nothing, as with flags, short codes and small integers. A tie is then a pass.
 bool is_unrounded(const Probe& probe) {
@@ -45,7 +55,8 @@ void prefetch_first(std::span<const Tree> trees) {
 
 }  // namespace
 
-void Lookup::match(std::span<const Bytes> events, Matches& matches) {
+void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
+  observer_ = observer;
   count_ = events.size();
   std::ranges::copy(events, events_.begin());
   readout_.read(std::span(events_).first(count_));
@@ -57,6 +68,7 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches) {
   break_ties();
   collect(matches);
   settle_doubts(matches);
+  matches.events_ = count_;
   readout_.clear();
   search_.probes.clear(), search_.inner.clear(), search_.leaves.clear(), search_.hits.clear();
 }
@@ -150,12 +162,14 @@ void Lookup::collect(Matches& matches) {
   for (const Hit& hit : search_.hits) ++places[hit.event + 1], matches.starts_[hit.event + 1] += count_lanes(hit.lanes);
   for (std::size_t event = 0; event < count_; ++event)
     places[event + 1] += places[event], matches.starts_[event + 1] += matches.starts_[event];
+  while (observer_ && count_ > 1 && matches.starts_[count_] > kMostObservedMatches) --count_;
+  const std::size_t hits = places[count_];
   Hit** sorted = hits_.room(search_.hits.size());
   for (Hit& hit : search_.hits) sorted[places[hit.event]++] = &hit;
 
   matches.tags_.clear();
   std::uint32_t* tags = matches.tags_.room(matches.starts_[count_] + kFanout);
-  kernels_.collect({sorted, search_.hits.size()}, tags);
+  kernels_.collect({sorted, hits}, tags);
   matches.tags_.commit_to(tags + matches.starts_[count_]);
 }
 
@@ -165,6 +179,17 @@ void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t
   if (step < handles.size()) records_.prefetch(handles[step]);
   if ((step -= kChecksApart) < handles.size()) records_[handles[step]].prefetch_check();
   if ((step -= kChecksApart) < handles.size()) records_[handles[step]].check.prefetch_long_remainder();
+}
+
+// The gap between samples varies, so that no order of filters can have one firm's work put down to another.
+bool Lookup::may_check(const Record& record, std::size_t event) {
+  const Footprint footprint = record.check.footprint();
+  const Work work = footprint.work_to_check(footprint.scans_strings() ? longest_string_of(events_[event]) : 0);
+  if (work >= kWorkBetweenSamples) return observer_->on_check(record.tag, work, event);
+  until_sample_ -= work;
+  if (until_sample_ > 0) return true;
+  until_sample_ += kWorkBetweenSamples / 2 + sampling_.next() % kWorkBetweenSamples;
+  return observer_->on_check(record.tag, kWorkBetweenSamples, event);
 }
 
 // Among the tags are the handles of doubtful entries. Each gives way to its tag, or to nothing.
@@ -186,6 +211,11 @@ void Lookup::settle_doubts(Matches& matches) {
       prefetch_checks(handles, end - handles.data() + 3 * kChecksApart);
       if (Record& record = records_[*end++]; !record.settled) {
         record.settled = true;
+        if (observer_ && record.doubt != Record::Doubt::none && !may_check(record, event)) {
+          count_ = event;
+          to = matches.starts_[event];
+          break;
+        }
         if (record.upholds(events_[event])) tags[to++] = record.tag;
       }
     }

@@ -3,6 +3,7 @@
 #include <array>
 #include <span>
 
+#include "base/split_mix.h"
 #include "match/catalog.h"
 #include "match/kernels.h"
 #include "match/matches.h"
@@ -20,7 +21,7 @@ class Lookup {
   Lookup(const Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
       : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), readout_(catalog), screen_(catalog) {}
 
-  void match(std::span<const Bytes> events, Matches& matches);
+  void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
 
  private:
   void probe_unkeyed(Bucket& bucket);
@@ -30,6 +31,7 @@ class Lookup {
   void break_ties();
   void collect(Matches& matches);
   void prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step);
+  bool may_check(const Record& record, std::size_t event);
   void settle_doubts(Matches& matches);
 
   const Pool& pool_;
@@ -38,6 +40,9 @@ class Lookup {
   const Kernels& kernels_;
   Readout readout_;
   Screen screen_;
+  CheckObserver* observer_ = nullptr;
+  std::int64_t until_sample_ = 0;  ///< The work that is left before the observer is next told.
+  SplitMix sampling_{0};
 
   // Working memory, kept to spare allocations.
   std::size_t count_ = 0;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "filter/cost.h"
 #include "match/scratch.h"
 
 namespace weir {
@@ -12,12 +13,26 @@ namespace match {
 class Lookup;
 }
 
+/// Hears what it costs to run the filters that the index cannot decide by itself, and can cut matching short.
+class CheckObserver {
+ public:
+  /// Checks are sampled, as by a profiler, so that the figures are right on average and cost next to nothing.
+  /// `work` is to be put down to the filter with that tag, which is about to be run on the event with that index.
+  /// If it returns false, that event and the later ones are left unmatched.
+  virtual bool on_check(std::uint32_t tag, Work work, std::size_t event) = 0;
+
+ protected:
+  ~CheckObserver() = default;
+};
+
 /// The tags that each of a group of events matched.
 class Matches {
  public:
   static constexpr std::size_t kMostEvents = 128;
   using Tags = std::span<const std::uint32_t>;
 
+  /// How many of the events were matched. It is all of them unless there was a CheckObserver.
+  std::size_t events() const { return events_; }
   Tags operator[](std::size_t event) const {
     return {tags_.begin() + starts_[event], tags_.begin() + starts_[event + 1]};
   }
@@ -27,6 +42,7 @@ class Matches {
  private:
   friend class match::Lookup;
 
+  std::size_t events_ = 0;
   match::Scratch<std::uint32_t> tags_;
   std::array<std::uint32_t, kMostEvents + 1> starts_{};
 };

@@ -42,6 +42,7 @@ void Pool::free(Line first, std::size_t lines) {
 void Pool::add_chunk(std::size_t at_least) {
   WEIR_CHECK(chunks_.size() < (1u << 31) / kChunkLines);
   left_ = chunk_lines_ = std::clamp(2 * chunk_lines_, std::bit_ceil(at_least), kChunkLines);
+  reserved_ += left_;
   next_ = chunks_.size() * kChunkLines;
   const std::size_t bytes = left_ * kLineBytes;
   chunks_.push_back(static_cast<char*>(::operator new(bytes, kAlignment)));

@@ -28,6 +28,7 @@ class Pool {
   char* operator[](Line line) const { return chunks_[line / kChunkLines] + line % kChunkLines * kLineBytes; }
 
   std::size_t bytes_in_use() const { return in_use_ * kLineBytes; }
+  std::size_t bytes_spare() const { return (reserved_ - in_use_) * kLineBytes; }
 
  private:
   static constexpr std::size_t kChunkLines = 1 << 14;
@@ -37,7 +38,7 @@ class Pool {
   std::vector<char*> chunks_{nullptr};
   std::vector<Line> free_lists_;  ///< By size. A free block starts with the number of the next.
   Line next_ = 0;
-  std::size_t chunk_lines_ = 32, left_ = 0, in_use_ = 0;
+  std::size_t chunk_lines_ = 32, left_ = 0, in_use_ = 0, reserved_ = 0;
 };
 
 }  // namespace weir::match

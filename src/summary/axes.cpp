@@ -165,12 +165,17 @@ double Axes::extent(AxisId id, const Side& side) const {
 void Axes::count(Axis& axis, KeyRun keys) {
   bool changed = false;
   keys.for_each([&](Key key) { changed |= axis.counter.add(key); });
-  if (changed && axis.counter.estimate() > axis.values * kCountStep) follow_counter(axis);
+  if (!changed || axis.counter.estimate() <= axis.values * kCountStep) return;
+  follow_counter(axis);
+  choose_keys();
 }
 
 void Axes::follow_counter(Axis& moved) {
   moved.values = std::max(1.0, moved.counter.estimate());
   counts_moved_ = true;
+}
+
+void Axes::choose_keys() {
   // Axes share the limit on keys, and those with the fewest values are served first.
   boost::container::small_vector<std::size_t, 16> order(axes_.size());
   std::iota(order.begin(), order.end(), 0);
@@ -194,8 +199,13 @@ void Axes::begin_recount() {
 }
 
 bool Axes::end_recount() {
-  for (Axis& axis : axes_)
-    if (std::max(1.0, axis.counter.estimate()) * kCountStep < axis.values) follow_counter(axis);
+  bool has_any_fallen = false;
+  for (Axis& axis : axes_) {
+    if (std::max(1.0, axis.counter.estimate()) * kCountStep >= axis.values) continue;
+    follow_counter(axis);
+    has_any_fallen = true;
+  }
+  if (has_any_fallen) choose_keys();
   return counts_moved_;
 }
 

@@ -95,6 +95,7 @@ class Axes {
   const Axis& at(AxisId axis) const { return axes_[axis / 2]; }
   void count(Axis& axis, KeyRun keys);
   void follow_counter(Axis& axis);
+  void choose_keys();
   bool is_weak(const Axis& axis) const;
   void add_side(Box& box, const Demand& demand);
   double extent(AxisId axis, const Side& side) const;

@@ -1,0 +1,77 @@
+#pragma once
+
+// The cost model: what a filter takes of a broker's memory and time, worked out from its compiled form alone. Quotas,
+// the pacing of changes and the choice of a firm to shed all use these figures. They are estimates, and the same on
+// every machine. docs/selectors.md explains them to users, and journal/filter-costs.md compares them with measurements.
+
+#include <cstdint>
+
+#include "base/buffer.h"
+
+namespace weir {
+
+/// Work is counted in estimated nanoseconds of a broker's thread.
+using Work = std::uint64_t;
+
+/// Finding one subscription in the index, and writing its id into a delivery.
+inline constexpr Work kWorkOfAMatch = 30;
+/// A filter that could take more than this for one event is refused.
+inline constexpr Work kMostWorkOfAFilter = 250'000;
+
+/// What one filter, or the sum of many, counts for against a firm's quotas.
+struct Cost {
+  /// Of its text in the logs, and of its compiled form in the index and the summaries. One that is unusually slow to
+  /// compile counts as larger, since each broker that takes its session over has to compile it again.
+  std::uint64_t bytes = 0;
+  Work work = 0;  ///< For one event.
+
+  Cost& operator+=(const Cost& other);
+  Cost& operator-=(const Cost& other);
+  bool operator==(const Cost&) const = default;
+
+  /// Only for one filter: compiling it, putting it into the index and the summary, and later taking it out. A large
+  /// filter may have values that no other has, each of which also has to be sent upstream and indexed there.
+  Work work_to_load() const {
+    constexpr std::uint64_t kOrdinaryBytes = 16 << 10;
+    return bytes <= kOrdinaryBytes ? 2 * bytes : 8 * bytes - 6 * kOrdinaryBytes;
+  }
+};
+
+/// The measurements of a compiled filter from which its costs follow. Every Filter carries its own.
+class Footprint {
+ public:
+  Footprint() = default;
+  /// The arguments are the two parts of a Filter, and Expansion::handled.
+  Footprint(Bytes encoded_terms, Bytes remainder, std::size_t handled);
+
+  /// For running the filter on an event that the index could not decide, whose longest string has that many bytes.
+  Work work_to_check(std::size_t string_bytes) const { return check_work_ + Work{scans_} * string_bytes; }
+  /// Whether work_to_check() depends on its argument.
+  bool scans_strings() const { return scans_ > 0; }
+  Cost cost(std::size_t text_bytes) const;
+
+ private:
+  void add_term(Reader& in);
+  void add_steps(Bytes steps);
+  void add_pattern(Bytes pattern);
+
+  std::uint32_t bytes_ = 0;
+  std::uint32_t check_work_ = 0;
+  std::uint32_t scans_ = 0;  ///< How often a check may read a whole string.
+  std::uint16_t terms_ = 0;
+  bool is_selective_ = true;  ///< Each term names a value or a bound, by which the index can rule events out.
+  bool is_exact_ = true;      ///< There is no remainder.
+};
+
+/// What is left of a filter's terms without their values: which attributes they test, and in what way. Filters that
+/// are made from one template have one form.
+struct Form {
+  std::uint64_t hash = 0;
+  std::uint32_t terms = 0;
+};
+Form form_of(Bytes encoded_terms);
+
+/// What a selector counts for if it is not compiled, as when it is malformed.
+Cost cost_of_text(std::size_t text_bytes);
+
+}  // namespace weir
