@@ -94,7 +94,7 @@ class Quotas(FirmTest):
         self.listen(acme, "next")
 
     def test_bytes_of_filters(self):
-        subscriber = self.session(self.firm("add", "acme", "--max-filter-bytes", 25_000), "s")
+        subscriber = self.session(self.firm("add", "acme", "--max-filter-bytes", 125_000), "s")  # A byte of these costs five.
         steps = [("subscribe", 1, 10_000, None), ("subscribe", 2, 10_000, None), ("subscribe", 3, 10_000, "quota_exceeded"),
                  ("modify", 1, 20_000, "quota_exceeded"), ("modify", 1, 9_000, None), ("modify", 2, 0, None),
                  ("subscribe", 3, 10_000, None)]

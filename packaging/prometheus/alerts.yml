@@ -35,6 +35,22 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A session on {{ $labels.instance }} is over two minutes behind"}
 
+      - alert: WeirMemoryNearLimit
+        expr: weir_memory_used_bytes / weir_memory_limit_bytes > 0.75
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} will soon have to shed a firm to keep within its memory"}
+
+      - alert: WeirFirmShed
+        expr: max_over_time(weir_firms_shed[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has refused or disconnected a firm that took too much"}
+
+      - alert: WeirSessionQuarantined
+        expr: max_over_time(weir_sessions_quarantined[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} keeps out a session that brought brokers down"}
+
       - alert: WeirChangesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(weir_change_seconds_bucket[2m]))) > 0.05
         for: 5m

@@ -25,6 +25,7 @@ Machine::Machine(Fabric& fabric, Etcd& etcd, BrokerOptions options, Duration flu
       options_(std::move(options)),
       host_(fabric.add_host(options_.self.name, options_.self.site)),
       drive_(fabric.world(), flush_time) {
+  options_.read_memory = [this] { return memory_in_use; };
   fabric.listen(options_.self.peer_address, host_, nullptr);
   fabric.listen(options_.self.client_address, host_, nullptr);
 }

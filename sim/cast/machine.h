@@ -53,7 +53,8 @@ class Machine {
   void crash(Crash how = Crash::killed);
 
   std::function<void()> on_crash;
-  bool gone = false;  ///< Dead for good, or retired: nobody should wait for it.
+  std::uint64_t memory_in_use = 0;  ///< What its processes read, whatever they hold.
+  bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.
 
  private:
   Fabric& fabric_;

@@ -89,6 +89,7 @@ class Judge {
     // A change with two things wrong with it may be refused for either.
     const bool excused =
         (change.code == Code::disk_full && history_.disk_was_full) ||
+        (change.code == Code::quota_exceeded && history_.memory_was_short && change.op != ChangeOp::unsubscribe) ||
         (change.malformed && change.code == explanation.deserved({{}, change.op, change.id}) && change.refused());
     if (change.code != deserved && !excused)
       return complain(change.answered, "exact", fmt::format("{} deserved {}", change.describe(), name_of(deserved)));

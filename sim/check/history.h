@@ -83,6 +83,7 @@ struct History {
   std::vector<Moment> disks_lost;  ///< The same for each disk that was damaged.
   std::uint32_t flushes_before_delivery = 1;
   bool disk_was_full = false;
+  bool memory_was_short = false;
   /// Complaints about answers, which are judged as they come.
   std::vector<std::string> answers_out_of_turn;
   Moment latest = 0;

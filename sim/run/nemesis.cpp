@@ -16,7 +16,7 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(kill_app, 4),           KIND(pause_app, 2),         KIND(stop_reading, 2),
       KIND(reopen_name, 2),        KIND(usurp_name, 2),        KIND(erase_session, 1),
       KIND(drain_briefly, 1),      KIND(cut_anyhow, 4),        KIND(stall_links, 4),
-      KIND(back_up_disk, 1),
+      KIND(back_up_disk, 1),       KIND(short_of_memory, 2),
   };
 #undef KIND
   const unsigned share = random_.one_of({20, 50, 100});
@@ -272,6 +272,14 @@ Nemesis::Undo Nemesis::full_disk() {
   Drive& drive = victim().drive();
   drive.set_full(cluster_.history().disk_was_full = true);
   return [&drive] { drive.set_full(false); };
+}
+
+/// Near the limit a broker refuses what is new, and beyond it also disconnects its sessions.
+Nemesis::Undo Nemesis::short_of_memory() {
+  Machine& machine = victim();
+  machine.memory_in_use = cluster_.plan().settings.memory_limit / 100 * random_.between(86, 130);
+  cluster_.history().memory_was_short = true;
+  return [&machine] { machine.memory_in_use = 0; };
 }
 
 /// Harmless until a later round restores it.

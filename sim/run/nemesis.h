@@ -52,6 +52,7 @@ class Nemesis {
   Undo skew_clock();
   Undo slow_disk();
   Undo full_disk();
+  Undo short_of_memory();
   Undo back_up_disk();
   Undo etcd_down();
   Undo etcd_flaky();

@@ -45,6 +45,9 @@ Settings draw_settings(Random& random) {
   shrink(settings.hold_bytes, 128);
   shrink(settings.recording_bytes, 512);
   shrink(settings.replay_cache_bytes, 256);
+  settings.memory_limit = 1 << 30;
+  // A match counts as 30 ns and checks are sampled every 20 us, so turns run out of time at all sorts of places.
+  if (random.percent(30)) settings.matching_per_turn = random.scaled(200ns, 30us);
   return settings;
 }
 

@@ -15,6 +15,7 @@ struct Broker::Parts {
   Parts(BrokerOptions options, Network& network, Disk& disk, Directory& directory, Instant now)
       : context{.settings = options.settings,
                 .operator_hash = std::move(options.operator_hash),
+                .read_memory = std::move(options.read_memory),
                 .started = now,
                 .now = now,
                 .random = std::mt19937_64(options.seed),

@@ -27,6 +27,8 @@ struct BrokerOptions {
   /// Adds what only the shell knows, such as processor time, to each report.
   std::function<void(boost::json::object& report)> add_to_report;
   Allegiance allegiance;
+  /// How many bytes the process is using. It is called once in each heartbeat, if there is a `memory_limit`.
+  std::function<std::uint64_t()> read_memory;
 };
 
 enum class Port { peer, client };

@@ -243,8 +243,10 @@ void Door::admit(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie) {
   if (const auto stream = logs_.streams().find(log);
       stream != logs_.streams().end() && stream->second.inlet.is_accepting())
     return stream->second.inlet.open(seat, open, visitors_.at(seat.connection).account);
-  if (const auto group = edge_.groups().find(log); group != edge_.groups().end() && group->second.is_accepting())
-    return edge_.open(log, seat, open, tie);
+  if (const auto group = edge_.groups().find(log); group != edge_.groups().end() && group->second.is_accepting()) {
+    if (open.erase || !keeps_out(seat.connection)) edge_.open(log, seat, open, tie);
+    return;
+  }
   redirect(seat, log);
 }
 
@@ -275,6 +277,8 @@ void Door::redirect(Seat seat, LogId log) {
 
 void Door::work() {
   if (!slowed_.empty()) resume_slowed();
+  if (context_.chores) check_memory();
+  shed_firms();
   if (!context_.chores) return;
   if (firms_) recount_if_changed(), cut_hoarders();
   if (std::exchange(neighbours_revision_, context_.roster_revision) != context_.roster_revision) name_new_neighbours();

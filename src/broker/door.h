@@ -94,6 +94,13 @@ class Door {
   void slow_if_in_debt(ConnectionId connection, const Account& account);
   void resume_slowed();
 
+  // door_shedding.cpp
+  void check_memory();
+  std::size_t buffered_bytes(ConnectionId connection) const;
+  void shed_firms();
+  /// Whether the connection's firm is unloaded, and so may open no session. If so, the connection has been closed.
+  bool keeps_out(ConnectionId connection);
+
   Context& context_;
   Placements& placements_;
   Network& network_;

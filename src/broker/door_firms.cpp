@@ -24,6 +24,10 @@ void Door::let_in(ConnectionId connection, Visitor& visitor, Account& account, s
     if (account.here.connections < account.firm.quotas.most.connections) why.code = Code::unavailable;
     return turn_away(connection, why);
   }
+  // Operators must be able to see what is wrong. A firm that is shed for its filters' work may come in to delete them.
+  const LoadShedder::Shed* shed = context_.shedder.find(account.name);
+  if (shed && shed->cause == LoadShedder::Cause::memory && !account.firm.rights.administer)
+    return hang_up(connection, {Code::unavailable, shed->reason()});
   ++account.here.connections;
   context_.accounts.have_news = true;
   visitor.account = &account;

@@ -82,7 +82,15 @@ json::object counters_of(const Context& context) {
   return all;
 }
 
+std::vector<std::string> quarantined_at(Roles& roles) {
+  std::vector<std::string> names;
+  for (const auto& [name, end] : roles.edge.quarantine().sessions())
+    if (roles.host.context.now < end) names.push_back(name);
+  return names;
+}
+
 json::object gauges_of(Roles& roles) {
+  const LoadShedder& shedder = roles.host.context.shedder;
   std::size_t sessions = 0, publishers = 0, entries = roles.edge.intake().summary().entries();
   for (const auto& [log, group] : roles.edge.groups()) sessions += group.registry().sessions().size();
   for (const auto& [log, stream] : roles.logs.streams()) publishers += stream.inlet.publishers();
@@ -96,6 +104,10 @@ json::object gauges_of(Roles& roles) {
           {"client_connections", roles.door.connections()},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"recording_bytes", roles.edge.recorded_bytes()},
+          {"memory_used_bytes", shedder.reading().used},
+          {"memory_limit_bytes", roles.host.context.settings.memory_limit},
+          {"firms_shed", shedder.shed().size()},
+          {"sessions_quarantined", quarantined_at(roles).size()},
           {"peer_links", roles.host.peers.count()},
           {"journal_segments", roles.host.journal.segment_count()},
           {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
@@ -146,9 +158,31 @@ json::array news_of(const Context& context) {
   return news;
 }
 
+/// A firm that is unloaded gets no deliveries, which is a problem even if it has only itself to blame.
+void add_shedding(Findings& findings, Roles& roles) {
+  const LoadShedder& shedder = roles.host.context.shedder;
+  const LoadShedder::Reading reading = shedder.reading();
+  if (reading.is_near_limit())
+    findings.warnings.push_back("it uses " + std::to_string(reading.used >> 20) + " MiB of its memory_limit of " +
+                                std::to_string(reading.limit >> 20) + " MiB");
+  for (const auto& [firm, shed] : shedder.shed()) {
+    const std::string who = firm.empty() ? "all clients" : "the firm " + firm;
+    const std::string why = shed.cause == LoadShedder::Cause::memory
+                                ? " to keep within its memory_limit"
+                                : ", whose filters took more than its share of the time for matching";
+    if (shed.stage == LoadShedder::Stage::unloaded)
+      findings.problems.push_back("it has disconnected the sessions of " + who + why);
+    else
+      findings.warnings.push_back("it refuses new filters and sessions from " + who + why);
+  }
+  for (const std::string& name : quarantined_at(roles))
+    findings.problems.push_back("the session " + name + " is in quarantine, since brokers were lost while loading it");
+}
+
 Findings findings_of(Roles& roles) {
   Findings findings;
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  add_shedding(findings, roles);
   return findings;
 }
 

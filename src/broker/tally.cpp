@@ -9,12 +9,13 @@ using Kind = Tally::Statement::Kind;
 constexpr Duration kPace = 50ms;
 constexpr LogId kFirstStream{0};
 /// Most modifies alter a filter's length a little, which is not worth telling every broker.
-constexpr std::uint64_t kFilterBytesWorthTelling = 4096;
+constexpr std::uint64_t kFilterBytesWorthTelling = 4096, kFilterWorkWorthTelling = 64;
 
 /// What has no quota is not counted, and so costs no messages.
 Usage worth_telling(const Account& account) {
   Usage usage = account.here;
   usage.filter_bytes -= usage.filter_bytes % kFilterBytesWorthTelling;
+  usage.filter_work -= usage.filter_work % kFilterWorkWorthTelling;
   for (const Resource& resource : kResources)
     if (account.firm.quotas.most.*resource.amount == 0) usage.*resource.amount = 0;
   return usage;

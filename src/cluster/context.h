@@ -9,6 +9,7 @@
 #include "cluster/priority.h"
 #include "cluster/settings.h"
 #include "firm/account.h"
+#include "firm/load_shedder.h"
 
 namespace weir {
 
@@ -54,6 +55,8 @@ struct Context {
 
   std::string operator_hash;  ///< Empty in a cluster without security.
   Accounts accounts;
+  LoadShedder shedder{settings.settle};
+  std::function<std::uint64_t()> read_memory;  ///< See BrokerOptions.
 
   Instant started, now;
   Instant next_turn = kNever;

@@ -52,6 +52,12 @@ struct Settings {
   std::uint32_t most_sessions = 200'000;      ///< A broker that has this many takes no new ones.
   std::uint32_t most_publishers = 1'000'000;  ///< A stream that knows this many names takes no new ones.
 
+  /// Near this, the heaviest firm is shed. Zero is no limit, which the server replaces by a share of the machine's.
+  std::uint64_t memory_limit = 0;
+  Duration matching_per_turn = 80ms;  ///< Of estimated work. If events need more, sessions catch up on them in slices.
+  std::uint64_t heavy_session_bytes = 64 << 20;  ///< Loading a session with more filters is recorded in its log.
+  Duration quarantine = 1min;                    ///< How long a session that brought brokers down is kept out.
+
   PlantedBugs planted;
 
   /// Whether there is room to leave out every other heartbeat.

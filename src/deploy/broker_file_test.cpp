@@ -65,8 +65,8 @@ TEST_F(BrokerFile, SettingsHaveUnitsAndTheCommandLinePrevails) {
 }
 
 TEST_F(BrokerFile, EverySettingHasAName) {
-  // Settings has `planted`, which has no name, and lacks the five that Tuning adds, which have.
-  EXPECT_EQ(setting_names().size(), boost::pfr::tuple_size_v<Settings> + 4) << "add the new field to tuning.cpp";
+  // Settings has `planted`, which has no name, and lacks the six that Tuning adds, which have.
+  EXPECT_EQ(setting_names().size(), boost::pfr::tuple_size_v<Settings> + 5) << "add the new field to tuning.cpp";
 }
 
 TEST_F(BrokerFile, EachMistakeIsNamedWithItsPlace) {

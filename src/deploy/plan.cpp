@@ -25,6 +25,15 @@ os::Address to_listen_on(const os::Address& address) {
   return {address.host == "localhost" ? "127.0.0.1" : "0.0.0.0", address.port};
 }
 
+/// Every loopback address is on the one machine.
+bool share_memory(const os::Address& one, const os::Address& other) {
+  const auto is_local = [](const os::Address& address) {
+    const auto endpoint = os::Endpoint::numeric(to_listen_on(address));
+    return endpoint && endpoint->is_loopback();
+  };
+  return one.host == other.host || (is_local(one) && is_local(other));
+}
+
 os::Address peer_of(const Inventory::EtcdMember& member) {
   return {member.client.host, static_cast<std::uint16_t>(member.client.port + 1)};
 }
@@ -121,12 +130,16 @@ std::string Plan::broker_file(const server::Place& broker, const std::string& op
   std::stable_partition(members.begin(), members.end(), [&](const auto& member) { return member.site == broker.site; });
   std::vector<std::string> etcd;
   for (const auto& member : members) etcd.push_back(member.client.text());
+  Overrides settings = inventory_.settings;
+  const auto neighbours = std::ranges::count_if(
+      inventory_.brokers, [&](const server::Place& other) { return share_memory(other.address, broker.address); });
+  if (neighbours > 1) settings.try_emplace("brokers_on_host", std::to_string(neighbours));
   return fmt::format("name = {}\nsite = {}\nhost = {}\nport = {}\nlisten = {}\n", quote(broker.name), broker.site,
                      quote(broker.address.host), broker.address.port, quote(to_listen_on(broker.address).host)) +
          fmt::format("data = {}\ncluster = {}\netcd = {}\nfounders = \"../{}\"\n",
                      quote((inventory_.data / broker.name).string()), quote(inventory_.cluster), quote_all(etcd),
                      kFoundersFile) +
-         security_lines(broker.name, operator_hash) + to_toml(inventory_.settings);
+         security_lines(broker.name, operator_hash) + to_toml(settings);
 }
 
 std::string Plan::founders_file() const {

@@ -19,6 +19,7 @@ struct Account {
   Usage here;       ///< As last counted, and raised for all that has been allowed since.
   Usage elsewhere;  ///< At all other brokers, a moment ago.
   Meter changes, publishing;
+  Meter matching, loading;  ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
   std::uint64_t pending_bytes = 0;    ///< Of its requests that are being held here.
   std::uint64_t publishers_tied = 0;  ///< By this process.
 
@@ -32,7 +33,18 @@ struct Account {
   /// Never refuses. The events cost whichever is more, their number or their size.
   void spend_on_publishing(std::uint64_t events, std::uint64_t bytes, Instant now);
   Error refusal(const Resource& resource) const;
+
+  /// Whether `matching` and `loading` apply. An operator who lifts the quota on work lifts these too.
+  bool has_time_quota() const { return firm.quotas.most.filter_work != 0; }
+  /// On each of those meters a firm may have a quarter of the time, and so a quarter of a second at once.
+  static Duration price_of_work(Work work) { return 4ns * Duration::rep(work); }
 };
+
+/// Without security there is no account, and all clients count as the firm whose name is empty.
+inline const std::string& firm_of(const Account* account) {
+  static const std::string kEverybody;
+  return account ? account->name : kEverybody;
+}
 
 /// Empty in a cluster without security. No account is ever removed, so pointers to them stay good.
 struct Accounts : std::map<std::string, Account, std::less<>> {

@@ -34,8 +34,11 @@ struct Quotas {
 };
 
 /// For a new firm: far more than an honest one needs, and far less than a broker has.
-inline constexpr Quotas kDefaultQuotas{
-    .most = {.connections = 1000, .sessions = 1000, .filter_bytes = 64 << 20, .publishers = 10'000}};
+inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
+                                                .sessions = 1000,
+                                                .filter_bytes = 512 << 20,
+                                                .publishers = 10'000,
+                                                .filter_work = 2'000'000}};
 
 /// What the directory holds about a firm.
 struct Firm {

@@ -7,7 +7,7 @@ namespace weir {
 
 /// How much a firm has of each thing that is counted across the cluster.
 struct Usage {
-  std::uint64_t connections = 0, sessions = 0, subscriptions = 0, filter_bytes = 0, publishers = 0;
+  std::uint64_t connections = 0, sessions = 0, subscriptions = 0, filter_bytes = 0, publishers = 0, filter_work = 0;
 
   Usage& operator+=(const Usage& other);
   Usage& operator-=(const Usage& other);
@@ -24,12 +24,13 @@ struct Resource {
 inline constexpr Resource kConnections{&Usage::connections, "connections", "connections"};
 inline constexpr Resource kSessions{&Usage::sessions, "sessions", "sessions"};
 inline constexpr Resource kSubscriptions{&Usage::subscriptions, "subscriptions", "subscriptions"};
-inline constexpr Resource kFilterBytes{&Usage::filter_bytes, "filter_bytes", "bytes of filters"};
+inline constexpr Resource kFilterBytes{&Usage::filter_bytes, "filter_bytes",
+                                       "bytes of filters, as they are compiled and stored"};
 inline constexpr Resource kPublishers{&Usage::publishers, "publishers", "publishers' names"};
-inline constexpr Resource kResources[] = {kConnections, kSessions, kSubscriptions, kFilterBytes, kPublishers};
-
-/// What a subscription counts for in `filter_bytes` besides its text.
-inline constexpr std::uint64_t kBytesOfASubscription = 128;
+inline constexpr Resource kFilterWork{&Usage::filter_work, "filter_work",
+                                      "nanoseconds of estimated work for each event, in all its filters"};
+inline constexpr Resource kResources[] = {kConnections, kSessions,   kSubscriptions,
+                                          kFilterBytes, kPublishers, kFilterWork};
 
 inline Usage& Usage::operator+=(const Usage& other) {
   for (const Resource& resource : kResources) this->*resource.amount += other.*resource.amount;

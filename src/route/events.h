@@ -48,6 +48,7 @@ class EventList {
   /// Leaves out repeats. The batch must be well formed.
   void add(const Batch& batch);
   void clear() { bytes_.clear(), places_.clear(); }
+  std::size_t size() const { return places_.size(); }
   std::size_t bytes() const { return bytes_.size(); }
 
   /// Valid until the list changes.

@@ -37,6 +37,7 @@ struct Tuning : Settings {
   std::uint32_t strain_percent = 70;  ///< A loop that works for more of the time lets events go first.
   std::uint32_t client_pace_us = 12'000;  ///< Least time between writes to clients, when there are many to write to.
   bool flush_on_thread = false;           ///< Every flush goes through the disk's thread.
+  std::uint32_t brokers_on_host = 1;      ///< They share the machine's memory, unless `memory_limit` is set.
 };
 
 struct Security {

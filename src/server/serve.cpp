@@ -9,6 +9,7 @@
 #include "etcd/etcd_directory.h"
 #include "gateway/gateway.h"
 #include "os/files.h"
+#include "os/memory.h"
 #include "os/process.h"
 #include "os/undertaker.h"
 #include "server/endpoints.h"
@@ -64,17 +65,29 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
           .tls = std::move(tls)};
 }
 
+/// A quarter is left for the allocator's spare memory, the kernel's buffers and etcd. Where very many brokers share a
+/// machine, a few of them need far more than the rest, so a share is never less than one busy broker needs.
+Settings with_memory_limit(const Tuning& tuning) {
+  constexpr std::uint64_t kLeastShare = 512 << 20;
+  const std::uint64_t usable = os::available_memory() / 4 * 3;
+  Settings settings = tuning;
+  if (settings.memory_limit == 0)
+    settings.memory_limit = std::max(usable / tuning.brokers_on_host, std::min(usable, kLeastShare));
+  return settings;
+}
+
 BrokerOptions broker_options(const Config& config, const EventLoop& loop, const gateway::Figures& stomp,
                              Allegiance allegiance) {
   std::random_device random;
   return {.self = config.place.member(),
           .founders = config.founders,
-          .settings = config.tuning,
+          .settings = with_memory_limit(config.tuning),
           .seed = std::uint64_t{random()} << 32 | random(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(stomp)),
-          .allegiance = std::move(allegiance)};
+          .allegiance = std::move(allegiance),
+          .read_memory = os::memory_in_use};
 }
 
 ClientOptions as_own_client(const Config& config) {

@@ -8,6 +8,10 @@ namespace {
 using State = Session::State;
 
 constexpr std::ptrdiff_t kCohortsOfEachKind = 2;
+/// These are besides the others, so that clients that do not read cannot keep everybody else from catching up.
+constexpr std::ptrdiff_t kMostPausedCohorts = 16;
+/// A filter counts as one more for each so many bytes of its cost.
+constexpr std::size_t kBytesOfALargeFilter = 4096;
 /// Sessions that were away for long travel apart, so that they do not hold up those that only missed a moment.
 constexpr std::uint64_t kFarEntries = 4096;
 /// For more filters than this, the edge's own summary is about as tight, and costs nothing to make.
@@ -48,6 +52,10 @@ void CatchUp::fall_behind(Session& session, Cut sent) {
   dispatcher_.discard_held(session);
   session.sent = std::move(sent);
   session.is_ahead_of_sent |= session.window > 0;
+  if (std::exchange(session.is_within_batch, false)) {
+    session.is_ahead_of_sent = true;
+    session.landmark = {};
+  }
   session.replayed = nullptr;
   if (std::exchange(session.state, State::behind) != State::behind) waiting_.push_back(&session);
 }
@@ -56,8 +64,10 @@ void CatchUp::start(const Cut& now) {
   if (!board_.context.due(next_start_)) return;
   std::erase_if(waiting_, [](const SessionRef& session) { return session->state != State::behind; });
   const std::size_t cohorts = cohorts_.size();
-  for (const bool far : {false, true})
-    if (std::ranges::count(cohorts_, far, &Cohort::is_far) < kCohortsOfEachKind) start(now, far);
+  for (const bool far : {false, true}) {
+    const auto is_rival = [far](const Cohort& cohort) { return cohort.is_far == far && !cohort.is_paused; };
+    if (std::ranges::count_if(cohorts_, is_rival) < kCohortsOfEachKind) start(now, far);
+  }
   // Those left are waiting for their clients to read, which wakes nobody.
   if (cohorts_.size() == cohorts) next_start_ = board_.context.now + board_.context.settings.heartbeat / 16;
   if (!waiting_.empty()) board_.context.wake_at(next_start_);
@@ -105,7 +115,7 @@ bool CatchUp::is_lone(const Cohort& cohort, const Positions& now) const {
 std::size_t CatchUp::Cohort::filters() const {
   std::size_t count = 0;
   for (const SessionRef& member : members)
-    if (has(member)) count += member->record().selectors.size();
+    if (has(member)) count += std::max(member->record().selectors.size(), member->charged.bytes / kBytesOfALargeFilter);
   return count;
 }
 
@@ -136,9 +146,43 @@ void CatchUp::deliver(Cohort& cohort, const flow::Batch& batch) {
   if (batch.lost)
     for (const SessionRef& member : cohort.members)
       if (cohort.has(member) && (*member->sent)[batch.stream] < batch.to) listener_.on_events_lost(*member);
-  dispatcher_.deliver_replayed(batch, cohort.cursor);
-  cohort.cursor[batch.stream] = batch.to;
+  cohort.batch.stream = batch.stream;
+  cohort.batch.to = batch.to;
+  cohort.batch.next = 0;
+  cohort.batch.events.clear();
+  cohort.batch.events.add(batch);
+  deliver_slice(cohort);
+}
+
+void CatchUp::deliver_slice(Cohort& cohort) {
+  Cohort::Batch& batch = cohort.batch;
+  batch.next = dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, cohort.cursor);
+  for (const SessionRef& session : dispatcher_.take_overflowed()) listener_.on_overflowed(*session);
   cohort.last_delivery = board_.context.now;
+  const bool is_finished = batch.next == batch.events.size();
+  if (is_finished) cohort.cursor[batch.stream] = batch.to;
+  if (is_finished && !cohort.is_within_batch) return;
+  cohort.is_within_batch = !is_finished;
+  for (const SessionRef& member : cohort.members) {
+    if (!cohort.has(member)) continue;
+    member->is_within_batch = !is_finished;
+    if (is_finished) listener_.on_batch_finished(*member);
+  }
+  board_.context.wake_at(board_.context.now);
+}
+
+/// A session that falls behind again starts from the beginning of its batch. If that is more than a connection may
+/// have unread, it would never get through, so the cohort goes no faster than its fastest reader.
+void CatchUp::resume_batch(Cohort& cohort) {
+  cohort.is_paused = std::ranges::none_of(cohort.members, [&](const SessionRef& member) {
+    return cohort.has(member) && listener_.has_room(*member->line);
+  });
+  const bool may_wait =
+      cohort.is_paused && std::ranges::count(cohorts_, true, &Cohort::is_paused) <= kMostPausedCohorts;
+  if (may_wait) return board_.context.wake_at(board_.context.now + board_.context.settings.heartbeat / 16);
+  for (const SessionRef& member : cohort.members)
+    if (cohort.has(member) && (cohort.is_paused || listener_.is_full(*member->line))) listener_.on_overflowed(*member);
+  if (!cohort.is_paused) deliver_slice(cohort);
 }
 
 bool CatchUp::read_log(Cohort& cohort, flow::Stream stream) {
@@ -151,14 +195,17 @@ bool CatchUp::read_log(Cohort& cohort, flow::Stream stream) {
       if (cohort.cursor[stream] >= until) return true;
       replay = replay_for(cohort, stream, until);
     }
-    while (const auto batch = replay->next()) deliver(cohort, batch->get());
+    while (const auto batch = replay->next()) {
+      deliver(cohort, batch->get());
+      if (cohort.is_within_batch) return false;
+    }
     if (!replay->is_done()) return false;
   }
 }
 
 void CatchUp::read_recording(Cohort& cohort, flow::Stream stream, std::ptrdiff_t& budget) {
   while (const auto batch = recording_.after(stream, cohort.cursor[stream])) {
-    if (cohort.waits_on(stream)) return;
+    if (cohort.waits_on(stream) || cohort.is_within_batch) return;
     if (budget <= 0) return board_.context.wake_at(board_.context.now);
     budget -= batch->events.size();
     deliver(cohort, *batch);
@@ -166,21 +213,34 @@ void CatchUp::read_recording(Cohort& cohort, flow::Stream stream, std::ptrdiff_t
 }
 
 bool CatchUp::advance(Cohort& cohort) {
+  const auto is_empty = [&] { return std::ranges::none_of(cohort.members, std::bind_front(&Cohort::has, &cohort)); };
+  if (cohort.is_within_batch) {
+    // Even if this finishes the batch, the next waits a turn, so that windows can open between the two.
+    resume_batch(cohort);
+    return is_empty();
+  }
   // A stream that is out of reach must not hold up the others.
   const bool is_stalled = board_.context.now - cohort.last_delivery > board_.context.settings.silence;
   if (is_stalled) cohort.landmark = nullptr;
   // More than has just come in, so that it gains however long the edge's turns are.
   std::ptrdiff_t budget = board_.context.settings.chunk_bytes + 2 * newly_recorded_bytes_;
   bool is_level = true;
-  for (flow::Stream stream = 0; stream < cohort.cursor.size(); ++stream) {
+  // It begins after the stream at which it last ran out of time, so that none is starved.
+  const flow::Stream streams = cohort.cursor.size(), first = cohort.first_stream;
+  for (flow::Stream step = 0; step < streams; ++step) {
+    const flow::Stream stream = (first + step) % streams;
     if (read_log(cohort, stream)) read_recording(cohort, stream, budget);
+    if (cohort.is_within_batch) {
+      cohort.first_stream = stream + 1;
+      return is_empty();
+    }
     is_level &= cohort.cursor[stream] == intake_.cursor(stream);
   }
   if (cohort.landmark && !is_short_of(cohort.cursor, *cohort.landmark)) {
     cohort.landmark = nullptr;
     board_.context.wake_at(board_.context.now);
   }
-  if (!is_level) return std::ranges::none_of(cohort.members, std::bind_front(&Cohort::has, &cohort));
+  if (!is_level) return is_empty();
   const Cut level = cut_at(cohort.cursor);
   for (const SessionRef& member : cohort.members) {
     if (!cohort.has(member)) continue;
@@ -202,7 +262,11 @@ void CatchUp::trim_recording() {
 }
 
 void CatchUp::work() {
-  cohorts_.remove_if([&](Cohort& cohort) { return advance(cohort); });
+  const std::size_t sharing = std::max<std::size_t>(std::ranges::count(cohorts_, false, &Cohort::is_paused), 1);
+  cohorts_.remove_if([&](Cohort& cohort) {
+    dispatcher_.begin_replay(sharing);
+    return advance(cohort);
+  });
   newly_recorded_bytes_ = 0;
   if (waiting_.empty() && cohorts_.empty())
     recording_.clear();

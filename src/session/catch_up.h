@@ -16,7 +16,13 @@ class CatchUp {
     virtual ~Listener() = default;
     virtual void on_caught_up(Session& session) = 0;
     virtual void on_events_lost(Session& session) = 0;
+    /// The session has had the whole of a batch that took several turns, so a window could open where it is now.
+    virtual void on_batch_finished(Session& session) = 0;
+    /// The session cannot be sent the rest of the batch that it is in.
+    virtual void on_overflowed(Session& session) = 0;
     virtual bool has_room(const Line& line) const = 0;
+    /// Whether it has more unread than a connection may.
+    virtual bool is_full(const Line& line) const = 0;
   };
 
   CatchUp(Switchboard& board, Dispatcher& dispatcher, const Intake& intake, Listener& listener);
@@ -30,7 +36,8 @@ class CatchUp {
   void record(const flow::Batch& batch);
   /// Whether start() would do anything.
   bool has_waiting() const { return !waiting_.empty(); }
-  bool is_replaying() const { return !cohorts_.empty(); }
+  bool is_replaying() const { return std::ranges::count(cohorts_, false, &Cohort::is_paused) > 0; }
+  bool has_cohorts() const { return !cohorts_.empty(); }
   std::size_t recorded_bytes() const { return recording_.bytes(); }
   /// Sends off whoever can go. `now` is the edge's cut.
   void start(const Cut& now);
@@ -52,6 +59,17 @@ class CatchUp {
     Cut landmark;
     Instant last_delivery;
 
+    /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
+    struct Batch {
+      flow::Stream stream = 0;
+      Position to = 0;
+      flow::EventList events;
+      std::size_t next = 0;
+    } batch;
+    flow::Stream first_stream = 0;  ///< Which it reads first in a turn.
+    bool is_within_batch = false;
+    bool is_paused = false;  ///< It is within a batch, and waits for some member's client to read.
+
     std::size_t filters() const;
     std::unique_ptr<Summary> summarise(const Settings& settings) const;
     bool waits_on(flow::Stream stream) const { return landmark && cursor[stream] >= (*landmark)[stream]; }
@@ -69,6 +87,8 @@ class CatchUp {
   bool read_log(Cohort& cohort, flow::Stream stream);
   void read_recording(Cohort& cohort, flow::Stream stream, std::ptrdiff_t& budget);
   void deliver(Cohort& cohort, const flow::Batch& batch);
+  void deliver_slice(Cohort& cohort);
+  void resume_batch(Cohort& cohort);
   void trim_recording();
 
   Switchboard& board_;

@@ -1,5 +1,6 @@
 #include "session/dispatcher.h"
 
+#include "base/check.h"
 #include "base/prefetch.h"
 
 namespace weir {
@@ -16,7 +17,9 @@ constexpr std::size_t kSliceBytes = 12 << 10;
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
     : context_(context), network_(network), summary_(summary) {}
 
-Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Filter& filter) {
+Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
+  constexpr std::uint32_t kMostWork = (1 << 24) - 1;
+  WEIR_CHECK(cost.bytes <= UINT32_MAX);
   if (free_.empty()) {
     free_.push_back(versions_.size());
     versions_.emplace_back();
@@ -24,6 +27,10 @@ Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Fi
   const Version version = free_.back();
   free_.pop_back();
   versions_[version] = {&session, id, kNone, summary_.add(filter), Phase::announced};
+  versions_[version].work = std::min<Work>(cost.work, kMostWork);
+  versions_[version].bytes = cost.bytes;
+  session.loaded += this->cost(version);
+  if (session.account) forms_.add(version, *session.account, form_of(filter.encoded_terms()));
   return version;
 }
 
@@ -40,7 +47,9 @@ void Dispatcher::prefetch_index(std::span<const Version> versions) {
 }
 
 void Dispatcher::retire(Version version) {
-  if (std::exchange(versions_[version].phase, Phase::retired) != Phase::retired) retired_.push_back(version);
+  if (std::exchange(versions_[version].phase, Phase::retired) == Phase::retired) return;
+  versions_[version].session->loaded -= cost(version);
+  retired_.push_back(version);
 }
 
 void Dispatcher::withdraw(Version version) {
@@ -60,7 +69,7 @@ std::vector<wire::SubscriptionId> Dispatcher::accepting(const Session& session, 
   return ids;
 }
 
-void Dispatcher::sort_by_session(const BatchMatcher::Tags& matches) {
+void Dispatcher::sort_by_session(const Matches::Tags& matches) {
   sessions_.clear();
   if (matches_.size() < matches.size()) matches_.resize(2 * matches.size());
   for (std::uint32_t match = 0; match < matches.size(); ++match) {
@@ -105,6 +114,26 @@ Buffer& Dispatcher::output(Line& line) {
   ++context_.counters.deliveries;
 }
 
+std::int64_t Dispatcher::bytes_per_turn() const { return context_.settings.edge_backlog_bytes / 8; }
+
+/// Once the turn has written all that it should, a connection is still sent events while it has less than an equal
+/// share of as much again. So it is the connections that took the room that fall behind.
+bool Dispatcher::overflows(Session& session, const flow::Event& event) {
+  const Buffer* output = session.line->output;
+  const std::size_t bytes = (output ? output->size() : 0) + event.publication.event.size();
+  if (bytes > bytes_per_turn() / (written_.size() + 1)) overflow(session);
+  return session.has_overflowed;
+}
+
+void Dispatcher::overflow(Session& session) {
+  if (!std::exchange(session.has_overflowed, true)) overflowed_.push_back(&session);
+}
+
+std::vector<SessionRef> Dispatcher::take_overflowed() {
+  for (const SessionRef& session : overflowed_) session->has_overflowed = false;
+  return std::exchange(overflowed_, {});
+}
+
 void Dispatcher::begin_frame(Line& line) {
   Buffer& out = output(line);
   line.frame_start == Line::kNoFrame ? open_frames_.push_back(&line) : wire::end_frame(out, line.frame_start);
@@ -114,31 +143,77 @@ void Dispatcher::begin_frame(Line& line) {
 
 [[gnu::always_inline]] inline void Dispatcher::send(Session& session, const flow::Event& event, Chosen ids) {
   Line& line = *session.line;
+  if (room_ < 0 && overflows(session, event)) [[unlikely]]
+    return;
+  room_ -= (1 + ids.size()) * kMaxVarintBytes;
   if (std::exchange(line.last_event, event_) == event_) {
     line.output->shrink_to(line.output->size() - 1);  // The list of sessions has not ended after all.
   } else {
     if (line.frame_start == Line::kNoFrame || line.output->size() - line.frame_start > kLongFrameBytes)
       begin_frame(line);
+    room_ -= event.publication.event.size();
     char* to = line.output->room(wire::Abridger::most_bytes(event.publication));
     line.output->commit_to(line.abridger.write(to, event.publication, event.kin));
   }
   write_recipient(*line.output, session, ids);
 }
 
+Account* Dispatcher::account_of(Version version) const {
+  return versions_[version].phase == Phase::retired ? nullptr : versions_[version].session->account;
+}
+
+/// Replays stop between events well before this, so only a single event can take a firm beyond it.
+Work Dispatcher::most_work_of_a_replay() const {
+  return std::max<Duration>(2 * context_.settings.matching_per_turn, 160ms) / 1ns;
+}
+
+bool Dispatcher::must_stop() const {
+  if (!is_replaying_) return live_.work.total() > work_limit_;
+  const std::int64_t bytes = replay_.bytes + bytes_per_turn() - room_;
+  return !owes_an_event_ && (replay_.work.total() > work_limit_ || bytes > replay_bytes_limit_);
+}
+
+bool Dispatcher::on_check(std::uint32_t version, Work work, std::size_t event) {
+  Account* const account = account_of(version);
+  MatchingWork& effort = is_replaying_ ? replay_.work : live_.work;
+  effort.add(account, work);
+  if (effort.total() <= work_limit_) return true;
+  if (!owes_an_event_ || event > 0) return false;
+  // One event alone is taking long. It is given up only if that will lead to the filters' removal.
+  const Work work_of_removable = versions_[version].phase == Phase::retired ? effort.total() : effort.part_of(account);
+  return work_of_removable <= most_work_of_a_replay();
+}
+
+/// Events go to the index in groups. It is mostly out of the cache, and this lets the misses overlap.
 template <class Deliver>
-void Dispatcher::dispatch(Deliver&& deliver) {
-  const auto foresee = [&](const BatchMatcher::Tags& matches) {
-    for (const Version version : matches) weir::prefetch(&versions_[version]);
-    for (const Version version : matches) weir::prefetch(versions_[version].session);
-  };
-  matcher_.run(index_, events_.each(), foresee, [&](const flow::Event& event, const BatchMatcher::Tags& matches) {
-    ++event_;
-    if (matches.empty()) return;
-    ++events_matched_;
-    sort_by_session(matches);
-    for (Session* session : sessions_) deliver(event, *session);
-  });
-  events_.clear();
+std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver) {
+  MatchingWork& work = is_replaying_ ? replay_.work : live_.work;
+  while (first < events.size() && !must_stop()) {
+    const std::size_t count = std::min(group_size_, events.size() - first);
+    for (std::size_t at = 0; at < count; ++at) {
+      group_[at] = events[first + at];
+      bodies_[at] = group_[at].publication.event;
+    }
+    index_.match(std::span(bodies_).first(count), found_, this);
+    const std::size_t matched = found_.events();
+    group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, group_.size());
+    if (matched == 0) break;
+    for (const Version version : found_.all()) weir::prefetch(&versions_[version]);
+    for (const Version version : found_.all()) weir::prefetch(versions_[version].session);
+    for (std::size_t at = 0; at < matched; ++at) {
+      ++event_;
+      ++first;
+      owes_an_event_ = false;
+      const Matches::Tags matches = found_[at];
+      if (matches.empty()) continue;
+      ++events_matched_;
+      work.add_matches(matches.size(), [&](std::size_t index) { return account_of(matches[index]); });
+      sort_by_session(matches);
+      for (Session* session : sessions_) deliver(group_[at], *session);
+      if (must_stop()) return first;
+    }
+  }
+  return first;
 }
 
 void Dispatcher::end_frames() {
@@ -151,6 +226,7 @@ void Dispatcher::end_frames() {
   const Match& first = matches_[session.first_match];
   if (first.is_sole_and_steady && !session.is_holding) [[likely]]
     return send(session, event, {&first.id, 1});
+  if (session.has_overflowed) return;
   if (!collect(session, Phase::leaving, ids_) && !session.is_holding) {
     // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
     collect(session, Phase::entering, ids_before_);
@@ -165,38 +241,65 @@ void Dispatcher::gather_live(const flow::Batch& batch) {
   encode(gathered_, batch.events);
 }
 
-void Dispatcher::deliver_live() {
+bool Dispatcher::deliver_live() {
   const std::uint64_t events = event_, matched = events_matched_;
-  for (Reader in(gathered_.view()); !in.empty();) {
+  is_replaying_ = owes_an_event_ = false;
+  work_limit_ = context_.settings.matching_per_turn / 1ns;
+  room_ = bytes_per_turn() - live_.bytes;
+  std::size_t arrived = 0;
+  for (Reader in(gathered_.view()); !in.empty(); events_.clear()) {
     while (!in.empty() && events_.bytes() < kSliceBytes)
       events_.add({.from = in.fixed<Position>(), .events = in.sized_bytes()});
-    dispatch([&](const flow::Event& event, Session& session) { deliver_live(session, event); });
+    arrived += events_.size();
+    dispatch(events_, 0, [&](const flow::Event& event, Session& session) { deliver_live(session, event); });
   }
   end_frames();
   gathered_.clear();
+  live_.bytes = bytes_per_turn() - room_;
+  live_.work.count_events(event_ - events, arrived);
   context_.counters.events_pulled += event_ - events;
   context_.counters.events_wanted += events_matched_ - matched;
+  return event_ - events == arrived;
 }
 
-void Dispatcher::deliver_replayed(const flow::Batch& batch, const Positions& cursor) {
-  const std::uint64_t events = event_;
-  events_.add(batch);
-  dispatch([&](const flow::Event& event, Session& session) {
-    if (session.replayed != &cursor || event.position <= (*session.sent)[batch.stream]) return;
+void Dispatcher::begin_replay(std::size_t cohorts) {
+  const Work per_turn = context_.settings.matching_per_turn / 1ns;
+  // More than the live events took, so that a replay gains on them.
+  replay_work_limit_ = replay_.work.total() + std::min(per_turn / cohorts, per_turn / 8 + 2 * live_.work.total());
+  replay_bytes_limit_ = replay_.bytes + bytes_per_turn() / 4 / cohorts;
+}
+
+std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
+                                         const Positions& cursor) {
+  is_replaying_ = owes_an_event_ = true;
+  work_limit_ = replay_work_limit_;
+  room_ = bytes_per_turn();
+  const std::size_t next = dispatch(events, first, [&](const flow::Event& event, Session& session) {
+    if (session.replayed != &cursor || session.has_overflowed || event.position <= (*session.sent)[stream]) return;
     collect(session, Phase::leaving, ids_);
     send(session, event, collected());
   });
   end_frames();
-  context_.counters.events_replayed += event_ - events;
+  replay_.bytes += bytes_per_turn() - room_;
+  context_.counters.events_replayed += next - first;
+  return next;
+}
+
+/// A replay runs as fast as it can, so its work says nothing of a firm's rate. Only single events that overran the turn
+/// count against the firm.
+void Dispatcher::charge_firms() {
+  work_since_clearing_ += live_.work.total() + replay_.work.total();
+  for (const Account* account : live_.work.charge_firms(context_.now))
+    context_.shedder.on_overwork(account->name, context_.now);
+  for (const Account* account : replay_.work.take_firms_beyond(most_work_of_a_replay()))
+    context_.shedder.on_overwork(account->name, context_.now);
+  live_.bytes = replay_.bytes = 0;
 }
 
 void Dispatcher::hold(Session& session, const flow::Event& event) {
   const Settings& settings = context_.settings;
   Buffer& out = session.held;
-  if (out.size() > settings.hold_bytes || held_bytes_ > settings.edge_backlog_bytes) {
-    if (overflowed_.empty() || overflowed_.back().get() != &session) overflowed_.push_back(&session);
-    return;
-  }
+  if (out.size() > settings.hold_bytes || held_bytes_ > settings.edge_backlog_bytes) return overflow(session);
   const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
   wire::Abridger::write_alone(out, event.publication);
   write_recipient(out, session, collected());
@@ -223,12 +326,17 @@ void Dispatcher::forget(Line& line) {
 void Dispatcher::end_turn() {
   for (Line* line : written_) line->output = nullptr;
   written_.clear();
-  if (context_.puts_off()) return;
-  constexpr std::size_t kMostInATurn = 1024, kTogether = 16;
+  // Retired filters are still matched until they are cleared away, so clearing gets as much time as matching took.
+  constexpr Work kLeastWork = 2'000'000;
+  const Work matching = std::exchange(work_since_clearing_, 0);
+  if (matching < kLeastWork && context_.puts_off()) return;
+  constexpr std::size_t kTogether = 16;
+  Work work = 0;
   for (std::size_t done = 0; !retired_.empty(); retired_.pop_back(), ++done) {
-    if (done == kMostInATurn) return context_.wake_at(context_.now);
+    if (work > std::max(kLeastWork, matching)) return context_.wake_at(context_.now);
     if (done % kTogether == 0) prefetch_index(std::span(retired_).last(std::min(kTogether, retired_.size())));
     const Version version = retired_.back();
+    work += forms_.work_to_load(forms_.remove(version), cost(version));
     withdraw(version);
     if (versions_[version].handle != kNone) index_.remove(versions_[version].handle);
     free_.push_back(version);

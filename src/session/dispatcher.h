@@ -1,7 +1,10 @@
 #pragma once
 
 #include "cluster/context.h"
-#include "route/batch_matcher.h"
+#include "match/index.h"
+#include "route/events.h"
+#include "session/form_counts.h"
+#include "session/matching_work.h"
 #include "session/session.h"
 #include "summary/summary.h"
 
@@ -9,7 +12,10 @@ namespace weir {
 
 /// The edge's hot path: holds every version of every filter, matches events against them exactly, and writes an event
 /// once to each connection, with the sessions on it that want it.
-class Dispatcher {
+///
+/// What one turn may do is bounded both in work and in bytes written. Live events cannot wait, so the sessions that
+/// miss some fall behind. A replay just goes on in the next turn.
+class Dispatcher final : private CheckObserver {
  public:
   enum class Phase : std::uint8_t {
     announced,  ///< In the summary, so that its events start to come, but not yet in the index.
@@ -21,34 +27,45 @@ class Dispatcher {
 
   Dispatcher(Context& context, Network& network, Summary& summary);
 
-  Version announce(Session& session, wire::SubscriptionId id, const Filter& filter);
+  Version announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost);
   /// `like` is a version in the index that this one probably resembles, if there is any.
   void index(Version version, const Filter& filter, Phase phase, Version like = kNoVersion);
   void prefetch(Version version) const { weir::prefetch(&versions_[version], sizeof(Entry)); }
   /// For versions that are about to be `like` others. Best called once prefetch() has had time to work.
   void prefetch_index(std::span<const Version> versions);
   Phase phase(Version version) const { return versions_[version].phase; }
+  Cost cost(Version version) const { return {versions_[version].bytes, versions_[version].work}; }
   void set_phase(Version version, Phase phase) { versions_[version].phase = phase; }
   /// It matches nothing from now on, and is cleared away by end_turn().
   void retire(Version version);
   /// Stops the summary from covering it.
   void withdraw(Version version);
   std::size_t size() const { return index_.size(); }
+  const FormCounts& forms() const { return forms_; }
+  std::size_t spare_bytes() const { return index_.spare_bytes(); }
   /// The session's subscriptions in force that accept the event. For explanations.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
   /// A batch holds only a few events, so a beat's are gathered and then matched together.
   void gather_live(const flow::Batch& batch);
   std::size_t gathered_bytes() const { return gathered_.size(); }
-  void deliver_live();
-  /// To the sessions whose `replayed` is `cursor`.
-  void deliver_replayed(const flow::Batch& batch, const Positions& cursor);
+  /// Returns false if the turn's work ran out, so that any session may have missed some of the events.
+  [[nodiscard]] bool deliver_live();
+  /// Gives the replays that follow, until the next call, an equal share of the turn with so many others.
+  void begin_replay(std::size_t cohorts);
+  /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
+  /// Returns the index of the first that is left for a later turn.
+  std::size_t deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
+                               const Positions& cursor);
+  /// Charges firms for this turn's matching, and tells the LoadShedder of those that have had more than their share.
+  void charge_firms();
 
   /// Sends what was held for the session, and lets its events flow again.
   void release(Session& session);
   void discard_held(Session& session);
-  /// Sessions for which more would have had to be held than may be. Events for them have been dropped.
-  std::vector<SessionRef>& overflowed() { return overflowed_; }
+  /// Sessions for which more would have had to be held or written than may be. Events for them have been dropped, so
+  /// the caller must make them fall behind. Call it after each delivery.
+  std::vector<SessionRef> take_overflowed();
 
   /// The lines written to in this turn.
   const std::vector<Line*>& written() const { return written_; }
@@ -74,13 +91,22 @@ class Dispatcher {
     Index::Handle handle;
     Summary::Member member;
     Phase phase;
+    std::uint32_t work : 24, bytes;  ///< Its Cost.
   };
+  static_assert(sizeof(Entry) == 32);
 
-  /// Empties `events_`. Calls deliver(event, session) for each session with a match, whose list of matches is then
-  /// ready.
+  /// Calls deliver(event, session) for each session with a match, whose list of matches is then ready. Returns the
+  /// index of the first event that there was no time or room for.
   template <class Deliver>
-  void dispatch(Deliver&& deliver);
-  void sort_by_session(const BatchMatcher::Tags& matches);
+  std::size_t dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver);
+  bool must_stop() const;
+  Work most_work_of_a_replay() const;
+  bool on_check(std::uint32_t version, Work work, std::size_t event) override;
+  Account* account_of(Version version) const;
+  std::int64_t bytes_per_turn() const;
+  bool overflows(Session& session, const flow::Event& event);
+  void overflow(Session& session);
+  void sort_by_session(const Matches::Tags& matches);
   /// Collects the session's matching subscriptions, but for those in the given phase. Returns true if all are steady.
   bool collect(const Session& session, Phase excluded, Ids& ids) const;
   Chosen collected() const { return {ids_.data(), ids_.size()}; }
@@ -98,9 +124,27 @@ class Dispatcher {
   Index index_;
   std::vector<Entry> versions_;
   std::vector<Version> free_, retired_;
+  FormCounts forms_;  ///< Of the versions that belong to a firm, until they are cleared away.
 
   std::uint64_t event_ = 0, events_matched_ = 0;
-  BatchMatcher matcher_;
+  std::array<flow::Event, Matches::kMostEvents> group_;
+  std::array<Bytes, Matches::kMostEvents> bodies_;
+  std::size_t group_size_ = Matches::kMostEvents;  ///< Smaller while events have very many matches.
+  Matches found_;
+
+  /// What one turn has done, either for live events or for replays.
+  struct Effort {
+    MatchingWork work;
+    std::int64_t bytes = 0;
+  };
+  Effort live_, replay_;
+  bool is_replaying_ = false;   ///< Which of those the delivery under way adds to.
+  bool owes_an_event_ = false;  ///< A replay delivers at least one event, so that it always gets on.
+  Work work_limit_ = 0, replay_work_limit_ = 0;
+  std::int64_t replay_bytes_limit_ = 0;
+  std::int64_t room_ = 0;  ///< How many more bytes this delivery may write before connections are held to a share.
+  Work work_since_clearing_ = 0;
+
   Buffer gathered_;  ///< For each batch, where it starts and its events.
   flow::EventList events_;
   std::vector<Match> matches_;

@@ -29,6 +29,7 @@ void Edge::lead(Replica& replica) {
 void Edge::stop_leading(LogId group) {
   send_elsewhere(groups_.at(group));
   groups_.erase(group);
+  usage_may_have_fallen_ = true;
 }
 
 Session* Edge::find(Seat seat) const {
@@ -68,12 +69,13 @@ void Edge::consume(const flow::Batch& batch) {
 
 /// Until this has been called, cut() is ahead of what sessions have been sent.
 void Edge::deliver() {
-  dispatcher_.deliver_live();
-  for (const SessionRef& session : std::exchange(dispatcher_.overflowed(), {})) {
-    if (!session->is_holding) continue;
-    context_.notice("hold_overflowed", session->record().name);
-    catch_up_.fall_behind(*session, reached(*session));
+  const bool is_complete = dispatcher_.deliver_live();
+  for (const SessionRef& session : dispatcher_.take_overflowed()) {
+    context_.notice(session->is_holding ? "hold_overflowed" : "output_overflowed", session->record().name);
+    fall_behind_partly_sent(*session, session->is_holding ? session->sent : delivered_);
   }
+  if (!is_complete) leave_all_to_catch_up();
+  delivered_ = cut();
 }
 
 bool Edge::has_much_to_deliver() const {
@@ -84,8 +86,12 @@ bool Edge::has_much_to_deliver() const {
 /// has delivered nothing lately does not wait.
 void Edge::work() {
   intake_.pull();
-  if (context_.chores || context_.due(next_beat_)) return beat();
-  if (int budget = kFiltersPerTurn; !to_admit_.empty()) admit_changes(budget);
+  release_paced();
+  if (context_.chores || context_.due(next_beat_))
+    beat();
+  else if (int budget = kFiltersPerTurn; !to_admit_.empty())
+    admit_changes(budget);
+  context_.wake_at(pacer_.next_release());
 }
 
 void Edge::beat() {
@@ -93,6 +99,7 @@ void Edge::beat() {
   to_close_.clear();
   deliver();
   catch_up_.work();
+  dispatcher_.charge_firms();
   int budget = kFiltersPerTurn;
   open_windows(budget);
   // Sessions that have failed over are already late, but the changes of the others must not starve meanwhile.
@@ -111,6 +118,7 @@ void Edge::beat() {
   for (Line* line : dispatcher_.written()) check_backlog(*line);
   if (catch_up_.has_waiting() && !crowd_) catch_up_.start(cut());
   if (context_.chores) do_chores();
+  if (context_.chores) tidy_quarantine();
   if (!context_.puts_off()) checkpoint_lines();
   send_checkpoints();
   for (auto& [id, group] : groups_) group.flush();

@@ -3,6 +3,8 @@
 #include "route/intake.h"
 #include "session/catch_up.h"
 #include "session/group.h"
+#include "session/load_pacer.h"
+#include "session/quarantine.h"
 
 namespace weir {
 
@@ -46,11 +48,15 @@ class Edge : private Consumer, private CatchUp::Listener {
   /// Counts every firm's sessions and filters here afresh.
   void count_usage();
   Error check_room(const Account& account, const Resource& resource, std::uint64_t more);
+  /// Adds roughly how many bytes each firm's sessions hold here.
+  void weigh_firms(LoadShedder::Weights& weights) const;
+  bool has_sessions(ConnectionId connection) const;
 
   // ---- For reports ----
 
   const Intake& intake() const { return intake_; }
   Dispatcher& dispatcher() { return dispatcher_; }
+  const Quarantine& quarantine() const { return quarantine_; }
   std::size_t filters() const { return dispatcher_.size(); }
   std::size_t recorded_bytes() const { return catch_up_.recorded_bytes(); }
   std::size_t backlog_bytes() const { return backlog_bytes_; }
@@ -96,7 +102,10 @@ class Edge : private Consumer, private CatchUp::Listener {
   void take(Session& session, Arrival& arrival);
   void wake(Session& session);
   void admit_changes(int& budget);
-  void admit(Session& session, Change& change);
+  /// Returns the cost of what it compiled, even if the change is refused.
+  Cost admit(Session& session, Change& change);
+  void retire(Session& session, Version version);
+  void note_cost(Session& session, Cost cost);
   void open_windows(int& budget);
   void wake_those_behind();
   void check_landmark(Session& session, int& budget);
@@ -117,8 +126,27 @@ class Edge : private Consumer, private CatchUp::Listener {
   bool is_temporary(std::string_view name) const;
   /// If it returns false, the session has been ended.
   bool queue_change(Session& session, Change request);
-  Error charge(const Session& session, const Change& change);
+  /// `replaces` is kNoVersion for a new subscription.
+  Error charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces);
   void enforce_lag_quotas(Group& group);
+
+  // edge_load.cpp
+  /// How much of a turn's budget for filters one of them takes.
+  int share_of_turn(const Session& session, Cost cost) const;
+  /// Charges the session's firm for loading a filter, and returns its share_of_turn().
+  int charge_for_loading(const Session& session, Cost cost);
+  void postpone_loading(Session& session);
+  void release_paced();
+  void fall_behind_partly_sent(Session& session, Cut sent);
+  void leave_all_to_catch_up();
+  void on_batch_finished(Session& session) override { wake(session); }
+  void on_overflowed(Session& session) override { fall_behind_partly_sent(session, reached(session)); }
+  bool is_full(const Line& line) const override { return network_.backlog(line.connection) > backlog_limit(); }
+  /// If it returns false, the session has been ended.
+  bool check_quarantine(Session& session, const Registry::Session& record);
+  void note_load_begun(Session& session, Registry::Number number);
+  void note_load_ended(Session& session, bool is_finished);
+  void tidy_quarantine();
 
   // edge_upkeep.cpp
   bool has_room(const Line& line) const override;
@@ -139,7 +167,10 @@ class Edge : private Consumer, private CatchUp::Listener {
   std::map<LogId, Group> groups_;
   std::map<ConnectionId, Line> lines_;
   boost::unordered_flat_map<Seat, Session*> seats_;
-  Cut cut_;  ///< Null if a cursor has moved since it was made.
+  Cut cut_;        ///< Null if a cursor has moved since it was made.
+  Cut delivered_;  ///< What cut() was after the last delivery of live events.
+  LoadPacer pacer_;
+  Quarantine quarantine_{context_.settings.quarantine};
 
   std::vector<Arrival> arrivals_;
   std::vector<SessionRef> to_close_;  ///< Their windows are saved.
@@ -148,6 +179,7 @@ class Edge : private Consumer, private CatchUp::Listener {
   std::vector<ConnectionId> to_checkpoint_;
   std::uint64_t checkpoints_ = 0;
   Instant next_beat_, usage_counted_at_;
+  bool usage_may_have_fallen_ = false;  ///< Sessions have come or gone since the last count.
   /// Sessions that are joining together, from when the first is through.
   struct Crowd {
     Instant since;

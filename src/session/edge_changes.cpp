@@ -14,6 +14,8 @@ constexpr std::size_t kMostArrivals = 256;
 constexpr std::size_t kLongSelectorBytes = 4096;
 /// A window is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInAWindow = 1 << 20;
+/// It is also indexed in one turn, so a filter that is large once compiled counts as if it were long.
+constexpr std::size_t kBytesForAShareOfTheTurn = 1024;
 }  // namespace
 
 void Edge::change(Seat seat, const wire::Change& change) {
@@ -62,12 +64,17 @@ void Edge::admit_changes(int& budget) {
     to_admit_.pop_front();
     session->is_queued_to_admit = false;
     if (!session->is_active() || session->join_fence == 0 || session->admitted == session->changes.size()) continue;
+    if (pacer_.must_wait(*session, context_.now)) {
+      session->is_queued_to_admit = true;
+      pacer_.hold(session, context_.now);
+      continue;
+    }
     // Sessions take turns, so that one with thousands of changes does not make the others wait.
     const std::size_t last = std::min(session->changes.size(), session->admitted + 128);
     for (; session->admitted < last && budget > 0; ++session->admitted) {
       Change& change = session->changes[session->admitted];
-      budget -= 1 + change.selector.size() / 256;
-      admit(*session, change);
+      const Cost cost = admit(*session, change);
+      budget -= charge_for_loading(*session, cost) + change.selector.size() / 256;
     }
     fenced_.emplace_back(intake_.request_fence(), session);
     if (context_.settings.planted.acknowledge_covered_change_locally) wake(*session);
@@ -77,7 +84,7 @@ void Edge::admit_changes(int& budget) {
   if (!to_admit_.empty()) context_.wake_at(context_.now);
 }
 
-void Edge::admit(Session& session, Change& change) {
+Cost Edge::admit(Session& session, Change& change) {
   const PlantedBugs& planted = context_.settings.planted;
   ++context_.counters.changes;
   const bool is_covered = change.op == wire::Op::unsubscribe;
@@ -87,31 +94,55 @@ void Edge::admit(Session& session, Change& change) {
   const bool exists = current != session.versions.end();
   const auto refuse = [&](Code code, const char* why) {
     change.error = {code, "subscription " + std::to_string(change.id) + why};
+    return cost_of_text(0);
   };
-  if (change.error.code != Code::ok) return;
+  if (change.error.code != Code::ok) return cost_of_text(0);
   if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
   if (change.op != wire::Op::subscribe && !exists) return refuse(Code::unknown_subscription, " does not exist");
-  if (session.account && (change.error = charge(session, change)).code != Code::ok) return;
 
+  Cost cost = cost_of_text(change.selector.size());
   if (change.op == wire::Op::unsubscribe) {
+    if (session.account) {
+      --session.account->here.subscriptions;
+      context_.accounts.have_news = true;
+    }
     change.replaces = current->second;
     session.versions.erase(current);
   } else {
     auto filter = session.compile(change.selector);
-    if (!filter) return void(change.error = filter.error());
+    if (filter) cost = filter->footprint().cost(change.selector.size());
+    change.error =
+        filter ? charge(session, change, *filter, cost, exists ? current->second : kNoVersion) : filter.error();
+    if (change.error.code != Code::ok) return cost;
     change.filter = std::move(*filter);
-    change.brings = dispatcher_.announce(session, change.id, change.filter);
+    change.brings = dispatcher_.announce(session, change.id, change.filter, cost);
     if (exists)
       change.replaces = std::exchange(current->second, change.brings);
     else
       session.versions.emplace(change.id, change.brings);
   }
   if (planted.narrow_before_swap && change.replaces != kNoVersion) dispatcher_.withdraw(change.replaces);
+  return cost;
+}
+
+/// A version counts against its firm until it is retired, since until then it is in memory.
+void Edge::retire(Session& session, Version version) {
+  if (Account* account = session.account) {
+    const Cost cost = dispatcher_.cost(version);
+    account->here.filter_bytes -= cost.bytes;
+    account->here.filter_work -= cost.work;
+    context_.accounts.have_news = true;
+  }
+  dispatcher_.retire(version);
+}
+
+void Edge::note_cost(Session& session, Cost cost) {
+  if (std::exchange(session.charged, cost) != cost) session.group->note(Registry::Charged{session.number, cost});
 }
 
 void Edge::open_windows(int& budget) {
-  if (context_.chores && (catch_up_.has_waiting() || catch_up_.is_replaying())) wake_those_behind();
+  if (context_.chores && (catch_up_.has_waiting() || catch_up_.has_cohorts())) wake_those_behind();
   const flow::FenceNumber passed = fenced_.empty() ? 0 : intake_.passed();
   for (; !fenced_.empty() && fenced_.front().first <= passed; fenced_.pop_front())
     to_wake_.emplace_back(std::move(fenced_.front().second))->prefetch();
@@ -128,7 +159,7 @@ void Edge::open_windows(int& budget) {
   dispatcher_.prefetch_index({replaced.data(), replaced.size()});
   for (; !to_wake_.empty() && budget > 0; to_wake_.pop_front()) {
     Session& session = *to_wake_.front();
-    if (!session.is_active() || session.state == State::opening || session.window) continue;
+    if (!session.is_active() || session.state == State::opening || session.window || session.is_within_batch) continue;
     if (session.state == State::live && session.admitted > 0) open_window(session, intake_.passed(), cut(), budget);
     if (session.is_behind()) check_landmark(session, budget);
     if (!session.wants_to_close || !session.changes.empty() || session.is_ahead_of_sent) continue;
@@ -168,13 +199,17 @@ void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at
     Change& change = session.changes[session.window];
     if (change.fence > passed) break;
     bytes += change.selector.size() + change.error.message.size();
-    if (change.brings != kNoVersion)
+    if (change.brings != kNoVersion) {
       dispatcher_.index(change.brings, std::exchange(change.filter, {}), Phase::entering, change.replaces);
+      const int extra = share_of_turn(session, dispatcher_.cost(change.brings)) - 1;
+      budget -= extra;
+      bytes += extra * kBytesForAShareOfTheTurn;
+    }
     if (change.replaces == kNoVersion) continue;
     // A window is acknowledged all at once, so a version that both comes and goes within it is never in force.
     if (dispatcher_.phase(change.replaces) == Phase::entering) {
       std::ranges::find(session.changes, change.replaces, &Change::brings)->brings = kNoVersion;
-      dispatcher_.retire(std::exchange(change.replaces, kNoVersion));
+      retire(session, std::exchange(change.replaces, kNoVersion));
     } else {
       dispatcher_.set_phase(change.replaces, Phase::leaving);
     }
@@ -187,9 +222,12 @@ void Edge::log_window(Session& session, const Cut& cut) {
   const Registry::Number number = session.number;
   group.note_reached(session, cut);
   std::uint64_t request = session.answered;
+  Cost cost = session.charged;
   for (std::size_t index = 0; index < session.window; ++index) {
     const Change& change = session.changes[index];
     ++request;
+    if (change.brings != kNoVersion) cost += dispatcher_.cost(change.brings);
+    if (change.replaces != kNoVersion) cost -= dispatcher_.cost(change.replaces);
     if (change.error.code != Code::ok)
       group.note(Registry::Refused{number, {request, request, change.error.code, change.error.message}});
     else if (change.op == wire::Op::unsubscribe)
@@ -197,6 +235,7 @@ void Edge::log_window(Session& session, const Cut& cut) {
     else
       group.note(Registry::Put{number, change.id, change.selector});
   }
+  note_cost(session, cost);
   group.note(Registry::Took{number, request, session.client_has});
   group.await_window(session);
   group.limit_entry(context_.settings.chunk_bytes);
@@ -227,7 +266,7 @@ void Edge::close_window(Session& session) {
     if (change.error.code != Code::ok)
       outcomes.refusals.push_back({request, request, change.error.code, change.error.message});
     context_.timings.change.record(context_.now - change.arrived);
-    if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
+    if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.brings != kNoVersion) dispatcher_.set_phase(change.brings, Phase::steady);
   }
   outcomes.answer(network_.output(session.line->connection), session.channel, after, session.answered);
@@ -275,6 +314,8 @@ void Edge::settle(const std::vector<Claim>& claims) {
     claim.kind == Claim::Kind::window ? claim.session->prefetch() : prefetch(claim.session.get());
   for (const Claim& claim : claims)
     if (claim.kind == Claim::Kind::window) claim.session->prefetch_changes();
+  for (const Claim& claim : claims)
+    if (claim.kind == Claim::Kind::window && claim.session->window) prefetch_versions(claim.session->changes.front());
   for (const Claim& claim : claims) settle(claim);
 }
 

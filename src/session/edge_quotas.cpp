@@ -9,19 +9,24 @@ constexpr std::size_t kOrdinaryFilterBytes = 4096;
 
 /// `session` is null if it is away.
 Usage usage_of(const Registry::Session& record, const Session* session) {
-  Usage usage{.sessions = 1, .subscriptions = record.selectors.size(), .filter_bytes = record.selectors.text_bytes()};
-  if (session && session->join_fence) {
-    usage.subscriptions = session->versions.size();
-    for (const Change& change : std::span(session->changes).first(session->admitted))
-      if (change.error.code == Code::ok) usage.filter_bytes += change.selector.size();
-  }
-  usage.filter_bytes += usage.subscriptions * kBytesOfASubscription;
-  return usage;
+  const bool is_loaded = session && session->join_fence;
+  const Cost cost = is_loaded ? session->loaded : record.cost;
+  return {.sessions = 1,
+          .subscriptions = is_loaded ? session->versions.size() : record.selectors.size(),
+          .filter_bytes = cost.bytes,
+          .filter_work = cost.work};
 }
 
-bool is_longer(const Change& change, const Registry::Session& record) {
-  const auto old = record.selectors.find(change.id);
-  return !old || change.selector.size() > old->size();
+Error too_many_forms(const Account& account) {
+  return {Code::quota_exceeded, account.name + " may have filters of at most " +
+                                    std::to_string(FormCounts::kMostTerms) +
+                                    " forms at one broker; test fewer different sets of attributes"};
+}
+
+Error too_dear(Work work) {
+  return {Code::quota_exceeded, "the filter could take an estimated " + std::to_string(work) +
+                                    " nanoseconds for one event, and the limit is " +
+                                    std::to_string(kMostWorkOfAFilter) + "; use fewer tests that cannot be indexed"};
 }
 
 }  // namespace
@@ -68,9 +73,10 @@ bool Edge::queue_change(Session& session, Change request) {
 /// Sessions that are away count too, since they cost memory and could all come back.
 void Edge::count_usage() {
   usage_counted_at_ = context_.now;
+  usage_may_have_fallen_ = false;
   context_.accounts.have_news = true;
   for (auto& [name, account] : context_.accounts)
-    account.here.sessions = account.here.subscriptions = account.here.filter_bytes = 0;
+    account.here.sessions = account.here.subscriptions = account.here.filter_bytes = account.here.filter_work = 0;
   for (const auto& [id, group] : groups_)
     for (const auto& [number, record] : group.registry().sessions())
       if (Account* account = context_.accounts.owner_of(record.name))
@@ -79,30 +85,39 @@ void Edge::count_usage() {
 
 Error Edge::check_room(const Account& account, const Resource& resource, std::uint64_t more) {
   const auto has_room = [&] { return context_.accounts.has_room(account, resource, more, context_.now); };
-  // Between counts usage is only ever raised, so it is never trusted for a refusal.
-  if (!has_room() && usage_counted_at_ < context_.now) count_usage();
+  // Changes keep the usage exact. Sessions that go do not, so then it is not trusted for a refusal.
+  if (!has_room() && usage_may_have_fallen_ && usage_counted_at_ < context_.now) count_usage();
   return has_room() ? Error{} : account.refusal(resource);
 }
 
-Error Edge::charge(const Session& session, const Change& change) {
+/// A modify that makes nothing dearer is allowed at any quota, since that is how a firm gets back within it.
+Error Edge::charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces) {
+  const bool is_new = replaces == kNoVersion;
+  const Cost before = is_new ? Cost{} : dispatcher_.cost(replaces);
+  const bool takes_more_bytes = cost.bytes > before.bytes, takes_more_work = cost.work > before.work;
+  if (takes_more_work && cost.work > kMostWorkOfAFilter) return too_dear(cost.work);
+  if (const auto* shed = context_.shedder.find(firm_of(session.account)); shed && takes_more_bytes)
+    return {Code::quota_exceeded, shed->reason()};
+  if (!session.account) return {};
+
   Account& account = *session.account;
   context_.accounts.have_news = true;
-  if (change.op == wire::Op::unsubscribe) {  // Letting go is always allowed.
-    if (account.here.subscriptions) --account.here.subscriptions;
-    return {};
-  }
-  const bool is_new = change.op == wire::Op::subscribe;
-  const std::uint64_t bytes = change.selector.size() + (is_new ? kBytesOfASubscription : 0);
   if (is_new)
     if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
-  if (!context_.accounts.has_room(account, kFilterBytes, bytes, context_.now) &&
-      (is_new || is_longer(change, session.record())))
-    if (Error error = check_room(account, kFilterBytes, bytes); error.code != Code::ok) return error;
+  if (account.has_time_quota() && !dispatcher_.forms().has_room(account, filter)) return too_many_forms(account);
+  // A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
+  const bool piles_up = !is_new && dispatcher_.phase(replaces) != Dispatcher::Phase::steady;
+  const bool may_borrow = !piles_up || account.pending_bytes + cost.bytes <= context_.most_pending_bytes();
+  Error error = check_room(account, kFilterBytes, cost.bytes);
+  const bool borrows = error.code != Code::ok;
+  if (borrows && (takes_more_bytes || !may_borrow)) return error;
+  if (takes_more_work && (error = check_room(account, kFilterWork, cost.work)).code != Code::ok) return error;
   if (!account.spend_change(context_.now)) {
     const std::string most = std::to_string(account.firm.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
   }
-  account.here += {.subscriptions = is_new, .filter_bytes = bytes};
+  if (borrows && piles_up) change.loan = Loan(account.pending_bytes, sizeof(Change) + cost.bytes);
+  account.here += {.subscriptions = is_new, .filter_bytes = cost.bytes, .filter_work = cost.work};
   return {};
 }
 

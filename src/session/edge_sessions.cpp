@@ -33,6 +33,7 @@ Error Edge::reason_for_absence(bool log_was_lost, bool was_temporary) {
 void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   take_arrivals();
   if (find(seat)) return;
+  usage_may_have_fallen_ = true;
   Group& group = groups_.at(log);
   Line& line = lines_[seat.connection];
   line.connection = seat.connection;
@@ -64,7 +65,12 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
     return end(session, reason_for_absence(group.replica().placement().era != 0, is_temporary(open.name)));
 
   const Registry::Number number = record ? record->number : group.registry().unused_number();
-  if (Session* holder = group.attached(number)) displace(*holder, open);
+  if (record && !check_quarantine(session, *record)) return;
+  if (Session* holder = group.attached(number)) {
+    displace(*holder, open);
+    group.flush();  // It may have been in the middle of loading.
+  }
+  if (record) note_load_begun(session, number);
   const std::uint64_t entitlement = session.account ? session.account->firm.entitlement_version : 0;
   group.note(Registry::Claimed{number, open.name, open.instance, tie.revision, entitlement});
   if (!record && tie.predates_loss) {
@@ -104,18 +110,35 @@ void Edge::join(int& budget) {
   for (; !to_install_.empty() && budget > 0; to_install_.pop_front()) {
     Session& session = *to_install_.front();
     if (session.state != State::joining) continue;
+    if (pacer_.must_wait(session, context_.now)) {
+      postpone_loading(session);
+      continue;
+    }
     // Its record cannot change meanwhile, so it can be installed in slices, carrying on by count.
     const auto& selectors = session.record().selectors;
     auto next = selectors.begin();
     for (std::size_t installed = session.versions.size(); installed > 0; --installed) ++next;
     for (; next != selectors.end(); ++next) {
-      if (--budget < 0) return;
+      if (budget <= 0) return;
+      if (pacer_.must_wait(session, context_.now)) break;
       const auto parsed = session.compile(next->selector);
       const Filter filter = parsed ? *parsed : Filter();
-      const Version version = session.versions[next->id] = dispatcher_.announce(session, next->id, filter);
+      const Cost cost = filter.footprint().cost(next->selector.size());
+      budget -= charge_for_loading(session, cost);
+      const Version version = session.versions[next->id] = dispatcher_.announce(session, next->id, filter, cost);
       dispatcher_.index(version, filter, Dispatcher::Phase::steady);
     }
+    if (next != selectors.end()) {
+      postpone_loading(session);
+      continue;
+    }
     session.join_fence = intake_.request_fence();
+    // The log's figure differs only if another version of the cost model worked it out.
+    session.charged = session.record().cost;
+    if (session.loaded != session.charged) {
+      note_cost(session, session.loaded);
+      count_usage();
+    }
     to_join_.push_back(to_install_.front());
     wake(session);
   }
@@ -125,6 +148,7 @@ void Edge::join(int& budget) {
     if (session.state != State::joining) continue;
     const bool is_owed = session.sent && !session.record().selectors.empty();
     session.joined = cut();
+    note_load_ended(session, /*is_finished=*/true);
     if (!crowd_) crowd_ = Crowd{context_.now};
     is_owed ? catch_up_.fall_behind(session, session.sent) : on_caught_up(session);
   }
@@ -181,6 +205,7 @@ void Edge::end(Session& session, Error why) {
 
 void Edge::end_for_good(Group& group, const Registry::Session& record, Code code) {
   context_.notice(name_of(code), record.name);
+  usage_may_have_fallen_ = true;
   if (code == Code::session_expired && is_temporary(record.name)) {
     group.note(Registry::Erased{record.number});
     group.then([this, name = record.name, tie = record.tie] { on_erased_(name, tie); });
@@ -197,6 +222,8 @@ void Edge::stop_delivering(Session& session) {
   for (const Change& change : session.changes)
     if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
   dispatcher_.discard_held(session);
+  note_load_ended(session, /*is_finished=*/false);
+  usage_may_have_fallen_ = true;
   session.versions = {};
   session.changes.clear();
   session.admitted = session.window = 0;

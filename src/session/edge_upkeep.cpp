@@ -23,6 +23,7 @@ void Edge::check_backlog(Line& line) {
   for (const auto& [channel, session] : line.sessions) {
     if (session->state != State::live && session->state != State::catching_up) continue;
     if (!session->logged && !session->window) continue;  // It has never had a filter, so is owed nothing.
+    if (session->is_within_batch) continue;              // Its replay waits for it, or lets it go.
     context_.notice("session_fell_behind", session->record().name);
     catch_up_.fall_behind(*session, reached(*session));
   }

@@ -34,6 +34,7 @@ void Registry::apply(Session& session, const Ended& note) {
   session.cursor = nullptr;
   session.outcomes = {};
   session.selectors = {};
+  session.cost = {};
 }
 
 void Registry::apply(Session& session, const Erased&) {
@@ -58,7 +59,7 @@ void Registry::prefetch_sessions(Bytes notes) {
 
 void Registry::read(Bytes notes) {
   for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;)
-    wire::dispatch<Reached, Put, Took, At, Removed, Claimed, Refused, Ended, Erased>(
+    wire::dispatch<Reached, Put, Took, At, Removed, Charged, Claimed, Refused, Ended, Erased, Loading>(
         note, [this](const auto& read) { apply(read); });
 }
 
@@ -92,6 +93,8 @@ void Registry::restate(Buffer& out, const Session& session) {
   wire::write(out, Took{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
   for (const auto& [id, selector] : session.selectors) wire::write(out, Put{number, id, selector});
+  wire::write(out, Charged{number, session.cost});
+  if (session.failed_loads) wire::write(out, Loading{number, session.failed_loads});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, At{*session.cursor});

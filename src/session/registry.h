@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "filter/cost.h"
 #include "log/machine.h"
 #include "session/cut.h"
 #include "session/selectors.h"
@@ -31,9 +32,23 @@ class Registry : public Machine {
     std::uint64_t tie = 0;          ///< The revision of the directory's tie from the name to this group.
     std::uint64_t entitlement = 0;  ///< The version of its firm's entitlement under which it was made.
     Code ended = Code::ok;          ///< If not ok, this is a tombstone, kept so that the gap can never pass unnoticed.
+    Cost cost;  ///< Of all its filters, so that its firm is charged for them without their being compiled.
+    std::uint32_t failed_loads = 0;  ///< Attempts in a row to load it that were begun and not ended. See Quarantine.
   };
 
-  enum class Note : std::uint8_t { claimed = 1, at, reached, put, removed, refused, took, ended, erased };
+  enum class Note : std::uint8_t {
+    claimed = 1,
+    at,
+    reached,
+    put,
+    removed,
+    refused,
+    took,
+    ended,
+    erased,
+    charged = 32,
+    loading
+  };
 
   /// A process opened the session, which is made if it is new.
   struct Claimed {
@@ -81,6 +96,17 @@ class Registry : public Machine {
     static constexpr auto kType = Note::erased;
     Number session;
   };
+  /// In the same entry as the changes that altered it.
+  struct Charged {
+    static constexpr auto kType = Note::charged;
+    Number session;
+    Cost cost;
+  };
+  struct Loading {
+    static constexpr auto kType = Note::loading;
+    Number session;
+    std::uint32_t failed_loads;
+  };
 
   const std::map<Number, Session>& sessions() const { return current().sessions_; }
   const Session& at(Number number) const { return *current().by_number_.at(number); }
@@ -106,6 +132,8 @@ class Registry : public Machine {
   void apply(Session& session, const Removed& note) { session.selectors.remove(note.id); }
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const Took& note) { session.outcomes.take(note.through, note.answered); }
+  void apply(Session& session, const Charged& note) { session.cost = note.cost; }
+  void apply(Session& session, const Loading& note) { session.failed_loads = note.failed_loads; }
   void apply(Session& session, const Ended& note);
   void apply(Session& session, const Erased&);
 

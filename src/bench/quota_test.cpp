@@ -1,0 +1,43 @@
+// A new firm's quotas admit every named shape of load, with room to spare.
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "bench/workload/shape.h"
+#include "filter/filter.h"
+#include "firm/firm.h"
+#include "session/form_counts.h"
+
+namespace weir::bench {
+namespace {
+
+TEST(DefaultQuotas, AdmitFarMoreThanAFirmHasOfEveryShape) {
+  constexpr int kSample = 20'000;
+  for (const std::string& shape : shape_names()) {
+    const auto workload = make_workload({.shape = shape, .subscribers = 300, .subscriptions = kSample, .recorders = 0});
+    ASSERT_TRUE(workload);
+    Cost total;
+    std::set<std::uint64_t> forms;
+    std::size_t terms_of_forms = 0;
+    for (const SubscriberPlan& plan : workload->subscribers) {
+      for (const auto source = plan.changes(); source->due() == kStanding;) {
+        PlannedChange change;
+        source->take(change);
+        const Filter filter = *Filter::parse(change.selector);
+        total += filter.footprint().cost(change.selector.size());
+        if (const Form form = form_of(filter.encoded_terms()); forms.insert(form.hash).second)
+          terms_of_forms += form.terms;
+      }
+    }
+    const Usage& most = kDefaultQuotas.most;
+    const std::uint64_t admitted =
+        kSample * std::min(1.0 * most.filter_bytes / total.bytes, 1.0 * most.filter_work / total.work);
+    EXPECT_GT(admitted, shape == "tidewater" ? 450'000u : 100'000u) << shape;
+    EXPECT_LT(terms_of_forms, FormCounts::kMostTerms / 2) << shape;
+    std::printf("%s: %lu filters, and %zu forms\n", shape.c_str(), admitted, terms_of_forms);
+  }
+}
+
+}  // namespace
+}  // namespace weir::bench

@@ -1,0 +1,57 @@
+// The door: acting on the LoadShedder's decisions.
+
+#include "broker/door.h"
+
+namespace weir {
+
+/// The index keeps the memory of filters that have gone, for those that come next.
+void Door::check_memory() {
+  const std::uint64_t allocated = context_.read_memory && context_.settings.memory_limit ? context_.read_memory() : 0;
+  const LoadShedder::Reading reading{allocated - std::min<std::uint64_t>(allocated, edge_.dispatcher().spare_bytes()),
+                                     context_.settings.memory_limit};
+  LoadShedder::Weights weights;
+  if (reading.is_near_limit()) {
+    edge_.weigh_firms(weights);
+    weights[""] += context_.accounts.pending_bytes;
+    for (const auto& [name, account] : context_.accounts) weights[name] += account.pending_bytes;
+    // A connection that has shown no credential yet belongs to no firm.
+    for (const auto& [connection, visitor] : visitors_)
+      if (visitor.has_greeted) weights[firm_of(visitor.account)] += buffered_bytes(connection);
+  }
+  context_.shedder.on_reading(reading, weights, context_.now);
+}
+
+std::size_t Door::buffered_bytes(ConnectionId connection) const {
+  return network_.backlog(connection) + network_.partial_bytes(connection);
+}
+
+/// A client takes `unavailable` as a reason to try again, so a firm that is unloaded comes back by itself. Connections
+/// that only publish or ask questions hold next to nothing, and are left alone.
+void Door::shed_firms() {
+  constexpr std::size_t kOrdinaryBufferBytes = 1 << 20;
+  for (const std::string& firm : context_.shedder.take_news()) {
+    const LoadShedder::Shed* shed = context_.shedder.find(firm);
+    if (!shed) continue;
+    const bool is_unloaded = shed->stage == LoadShedder::Stage::unloaded;
+    context_.notice(is_unloaded ? "firm_unloaded" : "firm_refused",
+                    (firm.empty() ? "all clients" : firm) + ": " + shed->reason());
+    if (!is_unloaded) continue;
+    std::set<ConnectionId> to_cut;
+    for (const auto& [connection, visitor] : visitors_) {
+      if (!visitor.has_greeted || firm_of(visitor.account) != firm) continue;
+      if (edge_.has_sessions(connection) || buffered_bytes(connection) > kOrdinaryBufferBytes)
+        to_cut.insert(connection);
+    }
+    for (const ConnectionId connection : to_cut) hang_up(connection, {Code::unavailable, shed->reason()});
+    context_.wake_at(context_.now);
+  }
+}
+
+bool Door::keeps_out(ConnectionId connection) {
+  const LoadShedder::Shed* shed = context_.shedder.find(firm_of(visitors_.at(connection).account));
+  if (!shed || shed->stage != LoadShedder::Stage::unloaded) return false;
+  hang_up(connection, {Code::unavailable, shed->reason()});
+  return true;
+}
+
+}  // namespace weir

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+
+namespace weir {
+
+/// Decides which firms one broker stops serving, so that it keeps within its memory limit and has time for the others.
+/// The broker's Context owns it. It only decides: the door and the edge act on it. Without security all clients count
+/// as the firm whose name is empty.
+///
+/// Near the limit, the heaviest firm is refused anything new. Beyond the limit it is unloaded: its sessions are
+/// disconnected, and kept out for a pause that doubles each time. No firm is shed while a heavier one is served in
+/// full, and nothing that is stored is ever touched, so a firm that comes back has lost nothing.
+class LoadShedder {
+ public:
+  enum class Stage : std::uint8_t { refused, unloaded };
+  enum class Cause : std::uint8_t { memory, matching };
+
+  struct Shed {
+    Stage stage = Stage::refused;
+    Cause cause = Cause::memory;
+    Instant until;  ///< When a firm that is unloaded may come back.
+
+    /// For the firm itself. It says nothing of any other.
+    std::string reason() const;
+  };
+  using Weights = std::map<std::string, std::uint64_t>;
+
+  struct Reading {
+    std::uint64_t used = 0;
+    std::uint64_t limit = 0;  ///< Zero is no limit.
+
+    bool is_near_limit() const { return limit != 0 && used > limit / 100 * 85; }
+    bool is_over_limit() const { return limit != 0 && used > limit; }
+  };
+
+  /// Freed memory takes about `settle` to show in the readings. That is also the first pause.
+  explicit LoadShedder(Duration settle) : settle_(settle) {}
+
+  /// `weights` has roughly how many bytes each firm holds here. It may be empty unless the reading is near the limit.
+  void on_reading(Reading reading, const Weights& weights, Instant now);
+  /// The firm's filters have taken more than its share of the broker's time.
+  void on_overwork(const std::string& firm, Instant now);
+
+  /// Null if the firm is served in full.
+  const Shed* find(std::string_view firm) const;
+  const std::map<std::string, Shed, std::less<>>& shed() const { return shed_; }
+  Reading reading() const { return reading_; }
+  /// The firms that have been refused or unloaded since the last call.
+  std::vector<std::string> take_news() { return std::exchange(news_, {}); }
+
+ private:
+  struct History {
+    Duration pause{};
+    Instant returned;
+  };
+
+  bool is_unloaded(std::string_view firm) const;
+  void unload(const std::string& firm, Cause cause, Instant now);
+
+  const Duration settle_;
+  Reading reading_;
+  std::map<std::string, Shed, std::less<>> shed_;
+  std::map<std::string, History> histories_;
+  std::vector<std::string> news_;
+  std::uint64_t used_at_last_unloading_ = 0;
+  Instant settled_at_;
+};
+
+}  // namespace weir

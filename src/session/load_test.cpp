@@ -1,0 +1,106 @@
+// The small classes with which an edge keeps heavy firms and sessions in bounds.
+
+#include <gtest/gtest.h>
+
+#include "session/form_counts.h"
+#include "session/load_pacer.h"
+#include "session/matching_work.h"
+#include "session/quarantine.h"
+
+namespace weir {
+namespace {
+
+using Firms = std::vector<Account*>;
+
+struct Load : testing::Test {
+  Account heavy{.firm = {.quotas = kDefaultQuotas}}, light{.firm = {.quotas = kDefaultQuotas}}, unlimited;
+  Instant now = Instant() + 1h;
+};
+
+TEST_F(Load, MatchesArePutDownToFirmsInProportion) {
+  MatchingWork work;
+  for (int event = 0; event < 100'000; ++event)
+    work.add_matches(10, [&](std::size_t index) { return index == 0 ? &light : &heavy; });
+  EXPECT_EQ(work.total(), 1'000'000 * kWorkOfAMatch);
+  EXPECT_NEAR(static_cast<double>(work.part_of(&heavy)) / work.total(), 0.9, 0.03);
+  EXPECT_NEAR(static_cast<double>(work.part_of(&light)) / work.total(), 0.1, 0.03);
+}
+
+TEST_F(Load, AFirmMayMatchForAQuarterOfTheTime) {
+  MatchingWork work;
+  Firms overdrawn;
+  for (int turn = 0; turn < 1000 && overdrawn.empty(); ++turn) {
+    work.add(&light, 2'400'000);
+    work.add(&heavy, 2'600'000);
+    work.add(&unlimited, 5'000'000);
+    overdrawn = work.charge_firms(now += 10ms);
+  }
+  EXPECT_EQ(overdrawn, Firms{}) << "ten seconds at 26% are within its credit";
+  work.add(&heavy, 200'000'000);
+  EXPECT_EQ(work.charge_firms(now), Firms{&heavy});
+}
+
+TEST_F(Load, WhoeverUsedUpATurnIsChargedForTheEventsThatWereLeft) {
+  MatchingWork work;
+  work.add(&heavy, 80'000'000);
+  work.add(&light, 20'000);
+  work.count_events(1, 100'000);
+  EXPECT_EQ(work.charge_firms(now), Firms{&heavy});
+}
+
+TEST_F(Load, SessionsWaitOnlyWhileTheirOwnFirmIsOutOfTime) {
+  const SessionRef first = new Session, second = new Session;
+  first->account = &heavy;
+  second->account = &light;
+  LoadPacer pacer;
+  pacer.charge(*first, 1'000'000, now);
+  EXPECT_TRUE(pacer.must_wait(*first, now));
+  EXPECT_FALSE(pacer.must_wait(*first, now + 1us)) << "that was only its share of one turn";
+  pacer.charge(*first, 499'000'000, now);
+  EXPECT_FALSE(pacer.must_wait(*second, now));
+  pacer.hold(first, now);
+  EXPECT_TRUE(pacer.release(now + 900ms).empty());
+  EXPECT_EQ(pacer.release(pacer.next_release()), std::vector{first});
+  EXPECT_EQ(pacer.next_release(), kNever);
+}
+
+TEST_F(Load, AFormCountsUntilItsLastFilterHasGone) {
+  const auto filter = [](std::size_t number) { return *Filter::parse("a" + std::to_string(number) + " > 1"); };
+  FormCounts forms;
+  constexpr std::uint32_t kMost = FormCounts::kMostTerms;
+  for (std::uint32_t number = 0; number <= kMost; ++number)
+    forms.add(number, heavy, form_of(filter(number % kMost).encoded_terms()));
+  EXPECT_TRUE(forms.has_room(heavy, filter(5)));
+  EXPECT_TRUE(forms.has_room(light, filter(kMost)));
+  EXPECT_GT(forms.work_to_load(&heavy, {1000}), 50 * forms.work_to_load(&light, {1000}));
+  forms.remove(0);
+  EXPECT_FALSE(forms.has_room(heavy, filter(kMost)));
+  forms.remove(kMost);
+  EXPECT_TRUE(forms.has_room(heavy, filter(kMost)));
+}
+
+TEST_F(Load, QuarantineTakesTwoFailedLoadsAndEndsWithOneMoreAttempt) {
+  Quarantine quarantine(1min);
+  EXPECT_TRUE(quarantine.admits("s", 1, now));
+  EXPECT_FALSE(quarantine.admits("s", 2, now));
+  EXPECT_FALSE(quarantine.admits("s", 2, now + 59s));
+  EXPECT_TRUE(quarantine.holds("s", now + 59s));
+  EXPECT_TRUE(quarantine.admits("s", 2, now + 60s));
+  EXPECT_FALSE(quarantine.admits("s", 3, now + 61s));
+}
+
+TEST_F(Load, ASnapshotKeepsASessionsCostAndFailedLoads) {
+  Buffer notes, snapshot;
+  wire::write(notes, Registry::Claimed{1, "s", 7});
+  wire::write(notes, Registry::Charged{1, {640, 3}});
+  wire::write(notes, Registry::Loading{1, 2});
+  Registry first, second;
+  first.apply(1, notes.view());
+  first.write_snapshot(snapshot);
+  second.reset(snapshot.view());
+  EXPECT_EQ(second.at(1).cost, (Cost{640, 3}));
+  EXPECT_EQ(second.at(1).failed_loads, 2u);
+}
+
+}  // namespace
+}  // namespace weir
