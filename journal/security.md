@@ -79,6 +79,7 @@ free them is behind them on the same connection. So they are refused, and their 
 filters by how dear they look would not cure it. An honest firm may well have 7,000 filters with a `<>` in them, which are cheap only
 because the rest of each seldom passes, and as many that always pass cost 400 µs an event. The cure is to meter the checks that each
 firm's filters really cause, and let its sessions fall behind. That needs an index for each firm, or an owner in each record, and was not built.
+[Later it was](filter-costs.md), by sampling, and that benchmark now compares the cost model with measurements.
 
 ## What went wrong
 

@@ -1,0 +1,109 @@
+# What filters cost, and keeping one firm from taking a broker
+
+Every figure here is from a machine of 32 cores with a load average of 60 to 240, so times are longer and noisier than they would be on a
+quiet one. No run was repeated to get a better figure.
+
+## The problem
+
+Quotas counted the text of filters and nothing else. Four attacks, all within a new firm's quotas, showed what that missed.
+
+| Attack | Cause | As reported | Now |
+|---|---|---|---|
+| `filter-memory` | 32 alternatives times a set of 1,900 took 1,500 times their text | 8 of 9 brokers killed at 3 GB | Peak 122 MiB |
+| `dear-filters` | 4,000 patterns that must be run for each event | Deliveries held 16 s | Refused; longest delivery 0.05 s |
+| `fan-out-memory` | The backlog was looked at only after a whole batch | Over 6 GB | Peak 266 MiB |
+| `modify-at-quota` | Each refusal walked all the session's selectors | A turn of 3.2 s | No turn of 200 ms |
+
+## Costs that were removed
+
+- Multiplying out is limited to about two copies of a selector's literals, where the limit was 65,536 keys whatever the selector. When a
+  large set does not fit, the selector is expanded again with fewer alternatives. Just leaving the set out would have been simpler, but the
+  set is nearly always the selective part.
+- `LIKE` tried each place in turn for a piece with `_` in it. It now uses Shift-And, which reads the string once.
+- A version's cost is kept beside it, so a modify looks nothing up. Changes keep usage exact, so a refusal needs no recount unless a session
+  has come or gone.
+- Loading a session took 600 filters in a turn whatever their size, and clearing away 1,024. Both now go by cost.
+- At the end of a sweep, a summary sorted all its axes once for each axis whose count had fallen, and there may be 4,096. It now sorts once.
+
+## The cost model
+
+`bench/dear_filters` fills a new firm's quotas with one kind of filter, and [compares the model with measurements](../bench/results/dear_filters.txt).
+Memory is within 0.3 to 1.4 times the estimate, not counting text. The time for an event is at most the estimate, and for patterns on long
+strings within a quarter of it. Loading takes up to 2.6 times the estimate.
+
+The text counts four times, so that raising the quota from 64 to 512 MiB only doubles the text that a firm can put into the logs.
+
+Each session's total is logged in a note of its own, and only when it changes. A cost in each filter's note would have made every change
+longer, and compiling stored filters after a failover just to count them would be the very work that is to be avoided.
+
+### A quota alone cannot do it
+
+`price > 0 AND symbol <> 'X'` looks just like an honest filter, and every event reaches it. A quota that admits 300,000 honest ones admits
+666,666 of those, at 16 to 24 ms for each event. So the quota counts selective filters at a discount, and the edge checks the assumption as it
+matches. It samples, as a profiler does: an addition for each event and each check, and one look at whose filter it is for each 20 µs. The
+figures are estimates and not readings of a clock, so the core stays deterministic and a starved machine gets nobody shed.
+
+Letting such a firm's sessions fall behind does not help, since their filters stay in the shared index. They have to be unloaded.
+
+Replays are not charged. They run as fast as they can, so an honest firm that had been away for an hour would be shed for catching up.
+
+## Bounding a turn
+
+Live events cannot be kept for later, since the edge's cut has moved. So a session that would be written too much falls behind from the
+previous cut, and if the turn runs out of time for matching, all do. A replay can stop anywhere, and goes on in the next turn.
+
+**A wrong guess.** At first a session that was in the middle of a replayed batch fell behind as usual when its connection was full. It then
+began the same batch again, for ever. At least 30 of the first 600 simulated seeds failed with `progress` or `no_loss`. Now a cohort that
+is within a batch goes at the pace of its fastest reader, and does not count against the two that may run while it waits.
+
+The simulator also draws a broker that is short of memory, and very short turns. Neither could be run against the code from before, which
+had no reading and no such setting. Seeds 1 to 24,000 then passed. In 20,000 of them, firms were unloaded in 1,557, matching was cut short in
+4,632, and output overflowed in 4,922.
+
+## The memory limit
+
+The reading is what is allocated, less the index's spare blocks. Resident memory would not do: the heap [keeps what is freed](memory.md), so
+the reading would stay high after a firm was unloaded, and every other firm would follow it. For the same reason no second firm is shed for
+`settle`, unless the reading goes on rising.
+
+An unloaded firm is told `unavailable` and not `quota_exceeded`, which clients take as final. It then comes back by itself.
+
+## Quarantine
+
+A log cannot say why a broker died. Counting crashes against every session that was open would end innocent ones in a run of ordinary
+crashes. So only a heavy session is recorded, only while it is being loaded, and it takes two in a row. The price is that a session which
+grows until it kills its broker kills two more before it is stopped. An innocent heavy session whose brokers are killed twice within its few
+seconds of loading is kept out for a minute, and loses nothing.
+
+## Attacking the result
+
+One firm with default quotas attacked one of six brokers for 25 s, beside a feed of 900 events a second. Several attacks ran at once, on
+separate clusters. The figures are the longest waits of another firm at that broker, in seconds. Nothing was lost in any run.
+
+| Attack | At first: delivery, change | What was done | Afterwards |
+|---|---|---|---|
+| 400,000 ranges that all match | 1.0, 1.2 | Nothing: it is unloaded | 0.8, 0.7 |
+| The same, each with a `NOT LIKE` that fails | 0.3, 0.3 | Nothing: it is unloaded | |
+| 8,000 forms under the same 350 keys | 7.7, 7.8, and 5 logs lost to others | Loading is charged more for each form that the firm has | 0.2, 0.4 |
+| 8,000 forms under sets of 20 keys | 1.4, 2.1 | The same | 0.3, 0.5 |
+| 8,000 attributes, to fill the summary's axes | 0.9, 1.1, and 5 logs lost | The same, and the sort above | 0.2, 0.4 |
+| 900 sessions modifying filters that are slow to compile | 0.3, 2.2 | Compiling is charged, after which it was 0.1, 4.3. Then a share of each turn as well | 0.2, 0.4 |
+| Modifying sets of 30,000 new keys | 0.6, 1.7, and in another run 0.9, 2.5 | Loading a large filter is charged four times as much | 0.4, 1.5 |
+| 2,400 sets of 1,000 keys with scattered ranges, to swell summaries upstream | 0.5, 1.6; other brokers grew by 50 MiB | The share of each turn | 0.3, 1.1 |
+| Reconnecting again and again with 400,000 filters and 40 large sets | 0.5, 0.5 | Nothing | |
+| 8,000 forms with no key | 0.3, 0.2 | Nothing | |
+
+The share of each second was not enough by itself: on a machine four times slower than the estimates, a firm never runs out of it.
+
+Large sets of new keys remain the worst. They took a broker to 1.1 GB for 512 MiB of quota, and one filter is indexed and summarised in one turn.
+
+## What it costs
+
+A Tidewater load at 0.15 of full size on three brokers, three runs of each in turn. Brokers' cores:
+
+| | Before | After |
+|---|---|---|
+| Without security | 0.57, 0.67, 0.56 | 0.56, 0.60, 0.67 |
+| With | 0.61, 0.72, 0.85 | 0.78, 0.70, 0.75 |
+
+The noise is larger than any difference. A full load on a quiet machine is still to be run.

@@ -1,0 +1,122 @@
+"""A broker sheds the firm that takes too much of its memory or time, and keeps out a session that brings brokers down."""
+
+import os
+import unittest
+
+from harness import stop, wait_until, weir
+from load_harness import LoadTest, members, next_status, subscribe_all
+
+
+class Shedding(LoadTest):
+    def status(self):
+        return weir("status", "--server", self.server)
+
+    def test_near_its_memory_limit_it_refuses_the_heaviest_firm_and_beyond_it_unloads_it(self):
+        # Under a sanitizer, moving this much text can take long enough to start a failover, which is not the subject here.
+        self.up_secure(2, 1, "--set", "memory_limit=200MiB", "--set", "silence=10s")
+        self.await_health()
+        heavy, light = (self.firm("add", name, "--max-filter-work", 0) for name in ("heavy", "light"))
+        small, large, other = self.listen(heavy, "small", "n > 0"), self.session(heavy, "large"), self.session(light, "s")
+
+        def grow(subscriber, number):
+            """A megabyte or so, at a pace that the readings can follow."""
+            if number % 4 == 0:
+                uptime = self.report("a1")["uptime_ms"]
+                wait_until(lambda: self.report("a1")["uptime_ms"] > uptime + 150, "another reading")
+            return subscriber.change("subscribe", number, f"s <> '{'x' * 400_000}' AND k = {number}")
+
+        refusal = next(answer for number in range(1, 1000) if (answer := grow(large, number))["type"] != "ack")
+        self.assert_over_quota(refusal, "short of memory")
+        self.assertIn("refuses new filters and sessions from the firm heavy", self.status().stdout)
+
+        for number in range(1, 1000):
+            self.assertEqual(grow(other, number)["type"], "ack")
+            if self.notices("firm_unloaded"):
+                break
+        self.assertIn("short of memory", next_status(small, "disconnected")["reason"])
+        self.assertIn("weir_firms_shed", self.https(self.brokers["a1"]["http"], "/metrics", f"Bearer {self.operator}")[1])
+
+        stop(large.process)
+        self.assertEqual(weir("session", "delete", "heavy/large", "--server", self.server).returncode, 0)
+        events = [{"n": n} for n in range(1, 100)]
+        self.publish("a1", events)
+        self.assertEqual(small.events(len(events)), events)
+        self.assertEqual({detail.split(":")[0] for detail in self.notices("firm_unloaded")}, {"heavy"})
+        self.await_health()
+
+    def test_brokers_on_one_host_share_its_memory(self):
+        self.up_secure(2)
+        self.assertIn('brokers_on_host = "2"', (self.plan / "brokers" / "a1.toml").read_text())
+        machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE")
+        self.assertTrue(0 < self.report("a1")["gauges"]["memory_limit_bytes"] < machine / 2)
+
+    def test_a_firm_whose_filters_only_look_selective_is_unloaded_and_loses_nothing(self):
+        self.up_secure(2, 1, "--set", "settle=8s")
+        sly = self.firm("add", "sly")
+        modest, dear = self.listen(sly, "modest", "n >= 0"), self.session(sly, "dear")
+        self.assert_all_acknowledged(subscribe_all(dear, [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 5001)]))
+        honest = self.listen(self.firm("add", "honest"), "s")
+        events = [{"n": n, "s": "b" * 65_000 + "aa"} for n in range(20)]
+        self.publish("a1", events)
+        self.assertEqual(honest.events(len(events)), events)
+        self.assertEqual({detail.split(":")[0] for detail in self.notices("firm_unloaded")}, {"sly"})
+        wait_until(lambda: "disconnected the sessions of the firm sly" in self.status().stdout, "a finding")
+
+        stop(dear.process)
+        self.assertEqual(weir("session", "delete", "dear", "--server", self.server, "--credential", sly).returncode, 0)
+        self.assertEqual(modest.events(len(events)), events)
+
+
+class Quarantine(LoadTest):
+    def setUp(self):
+        super().setUp()
+        self.up_secure(3, 1, "--set", "quarantine=10s", "--set", "settle=1s")
+        self.acme = self.firm("add", "acme")
+        self.await_health()
+
+    def crash(self, name):
+        self.kill(name)
+        with open(self.plan / "logs" / f"{name}.log", "a") as log:
+            self.brokers[name]["pid"] = self.spawn(*self.brokers[name]["command"], stdout=log, stderr=log).pid
+
+    def test_a_heavy_session_whose_loading_is_fatal_twice_is_kept_out_for_a_while(self):
+        heavy = self.session(self.acme, "heavy")
+        home = next_status(heavy, "connected")["broker"]
+        # A firm has only a share of a broker's time, so loading these takes over two seconds on any machine.
+        self.assert_all_acknowledged(subscribe_all(heavy, [members(8000)] * 80))
+        innocent = self.listen(self.firm("add", "rival"), "innocent", via=home)
+        self.await_health()
+        self.crash(home)
+        crashes = 1
+        while (line := next_status(heavy, "connected"))["type"] != "fatal":
+            self.assertLess(crashes, 3, "it was handed on once too often")
+            self.crash(line["broker"])
+            crashes += 1
+        self.assert_over_quota(line, "quarantine")
+        self.assertEqual(set(self.notices("session_quarantined")), {"acme/heavy"})
+        self.publish("a1", [{"x": 7}])
+        self.assertEqual(innocent.events(1), [{"x": 7}])
+
+        def is_delivered_to():
+            line = self.session(self.acme, "heavy").next()
+            return line["type"] == "event" and len(line["subscriptions"]) == 80
+
+        self.assertFalse(is_delivered_to())
+        self.assertIn("acme/heavy is in quarantine", weir("status", "--server", self.server).stdout)
+        wait_until(is_delivered_to, "the quarantine to end")
+
+    def test_crashes_in_a_row_keep_no_ordinary_session_out(self):
+        subscriber = self.session(self.acme, "ordinary")
+        home = next_status(subscriber, "connected")["broker"]
+        self.assert_all_acknowledged(subscribe_all(subscriber, [f"x = {n}" for n in range(5000)]))
+        for _ in range(6):
+            self.crash(home)
+            home = next_status(subscriber, "connected")["broker"]
+        self.await_health()
+        self.publish("a1", [{"x": 7}])
+        self.assertEqual(subscriber.events(1), [{"x": 7}])
+        self.assertEqual(self.notices("session_quarantined"), [])
+
+
+if __name__ == "__main__":
+    unittest.main()
