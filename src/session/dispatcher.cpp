@@ -82,6 +82,11 @@ void Dispatcher::sort_by_session(const Matches::Tags& matches) {
                        is_first && entry.phase == Phase::steady};
     session.first_match = match;
   }
+  if (sessions_.size() < 2 || context_.operator_hash.empty()) return;
+  // The index finds matches in an order that all firms' filters have shaped, so a client must not be shown that order.
+  // Only sessions that share a connection could show it.
+  const auto is_alone = [](const Session* session) { return session->line->sessions.size() == 1; };
+  std::ranges::sort(std::ranges::partition(sessions_, is_alone), {}, &Session::channel);
 }
 
 [[gnu::always_inline]] inline bool Dispatcher::collect(const Session& session, Phase excluded, Ids& ids) const {
@@ -152,8 +157,7 @@ void Dispatcher::begin_frame(Line& line) {
     if (line.frame_start == Line::kNoFrame || line.output->size() - line.frame_start > kLongFrameBytes)
       begin_frame(line);
     room_ -= event.publication.event.size();
-    char* to = line.output->room(wire::Abridger::most_bytes(event.publication));
-    line.output->commit_to(line.abridger.write(to, event.publication, event.kin));
+    line.abridger.write(*line.output, event.publication, event.kin);
   }
   write_recipient(*line.output, session, ids);
 }
