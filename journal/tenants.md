@@ -107,7 +107,7 @@ had the changes above.
 | Ever new advertisements of 460 KB | Not run | 64 MiB; 0.2 s. One that would take the stream's advertisement past its bound now counts as "anything". The bound used to be checked only before adding |
 | Attribute names without end | Not run | 100 MiB; 0.07 s |
 | Events of 1 MiB, as fast as they go | Not run | 124 MiB; 0.15 s |
-| An advertisement of 4,000 comparisons, and 60,000 tiny events in a frame | Not run | **Open.** The primary stalled until its backup took over, and others waited 0.85 s |
+| An advertisement of 4,000 comparisons, and 60,000 tiny events in a frame | The primary stalled until its backup took over, and others waited 0.85 s | Refused as it opens, by [the cost model](filter-costs.md) |
 
 Two more ways to add entries to a log at will were closed afterwards. Opening a known name now has a rate at each broker, which
 follows from the firm's quota of names, so that it needs no setting and a failover cannot reach it. It does not count what a session

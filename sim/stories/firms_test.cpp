@@ -137,6 +137,16 @@ TEST_F(AFirm, CannotFillTheBrokersLogWithWhatItCausesAtWill) {
   EXPECT_NEAR(lines, 10'000, 60);
 }
 
+TEST_F(AFirm, CannotAdvertiseWhatWouldStallTheStream) {
+  std::string text = "n = 1";
+  for (int n = 0; n < 2000; ++n) text += fmt::format(" AND (x{} = 1 OR n = 1)", n);
+  RawConnection& connection = secure.connect("acme");
+  connection.send(wire::Open{.channel = 1, .name = "feed", .instance = 1, .advertisement = text});
+  secure.until([&] { return connection.frames().size() == 2; }, "an answer");
+  ASSERT_EQ(connection.received<wire::Ended>().size(), 1u);
+  EXPECT_THAT(connection.received<wire::Ended>().front().message, HasSubstr("too much work"));
+}
+
 TEST_F(AFirm, MayReopenItsNamesOnlySoFastAndIsThenToldToTryAgain) {
   secure.set_terms("acme", R"(,"publishers":10,"sessions":10)");
   for (const Role role : {Role::publisher, Role::subscriber}) {

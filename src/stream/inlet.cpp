@@ -20,6 +20,13 @@ bool has_too_many_events(const wire::Publish& publish) {
   return publish.events.size() > wire::kMaxEventsInAFrame && publish.count() > wire::kMaxEventsInAFrame;
 }
 
+/// Every event is checked against its publisher's advertisement, and a whole frame of them is checked in one turn.
+bool is_too_dear(const Filter& advertisement) {
+  constexpr Work kMostWorkForAnEvent = 2000;
+  constexpr std::size_t kAssumedStringBytes = 256;
+  return advertisement.footprint().work_to_check(kAssumedStringBytes) > kMostWorkForAnEvent;
+}
+
 }  // namespace
 
 Inlet::Inlet(Context& context, Network& network, Replica& replica)
@@ -38,6 +45,8 @@ void Inlet::open(Seat seat, const wire::Open& open, Account* account) {
   if (!open.advertisement.empty()) {
     auto filter = Filter::parse(open.advertisement);
     if (!filter) return end(seat, filter.error());
+    if (account && account->has_time_quota() && is_too_dear(*filter))
+      return end(seat, {Code::quota_exceeded, "the advertisement takes too much work to check against every event"});
     // Its terms can be many times as large as its text.
     const std::uint64_t bytes = open.advertisement.size() + filter->encoded_terms().size();
     std::uint64_t& pending_bytes = context_.accounts.pending_bytes_of(account);
