@@ -12,8 +12,7 @@ class Shedding(LoadTest):
         return weir("status", "--server", self.server)
 
     def test_near_its_memory_limit_it_refuses_the_heaviest_firm_and_beyond_it_unloads_it(self):
-        # Under a sanitizer, moving this much text can take long enough to start a failover, which is not the subject here.
-        self.up_secure(2, 1, "--set", "memory_limit=200MiB", "--set", "silence=10s")
+        self.up_secure(2, 1, "--set", "memory_limit=200MiB")
         self.await_health()
         heavy, light = (self.firm("add", name, "--max-filter-work", 0) for name in ("heavy", "light"))
         small, large, other = self.listen(heavy, "small", "n > 0"), self.session(heavy, "large"), self.session(light, "s")

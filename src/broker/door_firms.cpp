@@ -28,7 +28,8 @@ void Door::let_in(ConnectionId connection, Visitor& visitor, Account& account, s
   }
   // Operators must be able to see what is wrong. A firm that is shed for its filters' work may come in to delete them.
   const LoadShedder::Shed* shed = context_.shedder.find(account.name);
-  if (shed && shed->cause == LoadShedder::Cause::memory && !account.firm.rights.administer)
+  if (shed && shed->stage == LoadShedder::Stage::unloaded && shed->cause == LoadShedder::Cause::memory &&
+      !account.firm.rights.administer)
     return hang_up(connection, {Code::unavailable, shed->reason()});
   ++account.here.connections;
   context_.accounts.have_news = true;

@@ -12,8 +12,8 @@ void Door::check_memory() {
   LoadShedder::Weights weights;
   if (reading.is_near_limit()) {
     edge_.weigh_firms(weights);
-    weights[""] += context_.accounts.pending_bytes;
-    for (const auto& [name, account] : context_.accounts) weights[name] += account.pending_bytes;
+    weights[""] += context_.accounts.request_bytes_of(nullptr);
+    for (const auto& [name, account] : context_.accounts) weights[name] += context_.accounts.request_bytes_of(&account);
     // A connection that has shown no credential yet belongs to no firm.
     for (const auto& [connection, visitor] : visitors_)
       if (visitor.has_greeted) weights[firm_of(visitor.account)] += buffered_bytes(connection);
@@ -26,7 +26,7 @@ std::size_t Door::buffered_bytes(ConnectionId connection) const {
 }
 
 /// A client takes `unavailable` as a reason to try again, so a firm that is unloaded comes back by itself. Connections
-/// that only publish or ask questions hold next to nothing, and are left alone.
+/// that only publish or ask questions are left alone, unless they or the firm's waiting requests hold much.
 void Door::shed_firms() {
   constexpr std::size_t kOrdinaryBufferBytes = 1 << 20;
   for (const std::string& firm : context_.shedder.take_news()) {
@@ -36,10 +36,12 @@ void Door::shed_firms() {
     context_.notice(is_unloaded ? "firm_unloaded" : "firm_refused",
                     (firm.empty() ? "all clients" : firm) + ": " + shed->reason());
     if (!is_unloaded) continue;
+    const bool requests_hold_much =
+        context_.accounts.request_bytes_of(context_.accounts.named(firm)) > kOrdinaryBufferBytes;
     std::set<ConnectionId> to_cut;
     for (const auto& [connection, visitor] : visitors_) {
       if (!visitor.has_greeted || firm_of(visitor.account) != firm) continue;
-      if (edge_.has_sessions(connection) || buffered_bytes(connection) > kOrdinaryBufferBytes)
+      if (requests_hold_much || edge_.has_sessions(connection) || buffered_bytes(connection) > kOrdinaryBufferBytes)
         to_cut.insert(connection);
     }
     for (const ConnectionId connection : to_cut) hang_up(connection, {Code::unavailable, shed->reason()});

@@ -23,6 +23,8 @@ Usage worth_telling(const Account& account) {
   return usage;
 }
 
+bool is_in_use(const Usage& usage) { return usage.connections > 0 && usage.sessions + usage.publishers > 0; }
+
 }  // namespace
 
 Tally::Tally(Context& context, Peers& peers, Placements& placements)
@@ -49,6 +51,7 @@ void Tally::receive(Link from, const Statement& statement) {
 void Tally::work() {
   if (context_.accounts.empty()) return;
   if (context_.chores && context_.accounts.have_news) report_own_usage();
+  if (context_.chores) context_.accounts.has_several_in_use = count_firms_in_use() > 1;
   for (std::uint32_t tier = kLeaf + 1; tier-- > 0;) {
     Node& node = nodes_[tier];
     if (context_.chores) {
@@ -58,6 +61,13 @@ void Tally::work() {
     }
     if (node.junction.has_news() && (tier == kLeaf || context_.due(node.next_telling))) tell(tier);
   }
+}
+
+std::size_t Tally::count_firms_in_use() const {
+  std::size_t firms = 0;
+  for (const auto& [name, account] : context_.accounts) firms += is_in_use(Usage(account.here) += account.elsewhere);
+  for (const auto& [name, usage] : elsewhere_) firms += is_in_use(usage);
+  return firms;
 }
 
 void Tally::report_own_usage() {

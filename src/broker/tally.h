@@ -42,6 +42,7 @@ class Tally {
     Instant next_telling;
   };
 
+  std::size_t count_firms_in_use() const;
   void report_own_usage();
   void adopt(const std::vector<Reading>& elsewhere);
   void drop_dead_bonds(Node& node);

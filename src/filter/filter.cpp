@@ -20,6 +20,21 @@ Parts parts_of(const char* code) {
   return {Bytes(remainder.data() + remainder.size(), load<std::uint32_t>(code)), remainder};
 }
 
+std::size_t length_of(Bytes attribute, EventView event) {
+  const std::optional<Value> value = event.find(attribute);
+  return value ? Literal::of(*value).text.size() : 0;
+}
+
+std::size_t longest_searched_by(Bytes steps, EventView event) {
+  std::size_t longest = 0;
+  while (!steps.empty()) {
+    const Step step = Step::take(steps);
+    if (step.op == Op::all || step.op == Op::any) longest = std::max(longest, longest_searched_by(step.operand, event));
+    if (step.op == Op::like) longest = std::max(longest, length_of(step.attribute, event));
+  }
+  return longest;
+}
+
 }  // namespace
 
 Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled) {
@@ -66,6 +81,17 @@ bool Filter::accepts(EventView event) const {
     if (accepted) return true;
   }
   return false;
+}
+
+std::size_t Filter::longest_string_searched(EventView event) const {
+  std::size_t longest = longest_searched_by(parts_of(code_.get()).remainder, event);
+  for (Reader in(encoded_terms()); !in.empty();) {
+    for (std::uint64_t count = in.varint(); count > 0; --count) {
+      const ConstraintView constraint = ConstraintView::read(in);
+      if (constraint.facet == Facet::infix) longest = std::max(longest, length_of(constraint.attribute, event));
+    }
+  }
+  return longest;
 }
 
 bool Filter::confirms(EventView event) const { return run_program(parts_of(code_.get()).remainder, event); }

@@ -47,6 +47,9 @@ class Filter {
   /// What its costs are worked out from.
   Footprint footprint() const { return code_ ? load<Footprint>(code_.get()) : Footprint(); }
 
+  /// The length of the longest of the event's strings that this filter may have to search.
+  std::size_t longest_string_searched(EventView event) const;
+
   /// A quicker accepts(), for an event that one of the terms is known to accept.
   bool confirms(EventView event) const;
 

@@ -69,10 +69,17 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   std::uint64_t& queued_event_bytes_of(Account* account) {
     return account ? account->queued_event_bytes : queued_event_bytes;
   }
+  /// Both of those together.
+  std::uint64_t request_bytes_of(const Account* account) const {
+    return account ? account->pending_bytes + account->queued_event_bytes : pending_bytes + queued_event_bytes;
+  }
 
   /// A log has just come to this broker, and what it holds may still be counted where it was. Until then the two
   /// counts are kept apart, since it is better to allow too much than to refuse wrongly.
   Instant in_doubt_until;
+  /// More than one firm is connected to the cluster, with sessions or publishers. A firm that is alone can delay nobody
+  /// else, so it is not held to a share of a broker's time.
+  bool has_several_in_use = false;
   bool have_news = false;  ///< Some quota or usage has changed since the other brokers were last told.
   std::uint64_t pending_bytes = 0, queued_event_bytes = 0;
 };

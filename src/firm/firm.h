@@ -41,7 +41,7 @@ inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
                                                 .filter_bytes = 512 << 20,
                                                 .publishers = 10'000,
                                                 .filter_work = 2'000'000},
- .lookups_per_second = 200};
+                                       .lookups_per_second = 200};
 
 /// What the directory holds about a firm.
 struct Firm {

@@ -14,11 +14,13 @@ constexpr std::size_t kMostObservedMatches = 1 << 18;
 /// The mean work between two reports to a CheckObserver.
 constexpr Work kWorkBetweenSamples = 20'000;
 
-std::size_t longest_string_of(const EventView& event) {
+/// A long string counts only against the filters that search it. To find those is not worth it for short ones.
+std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
+  constexpr std::size_t kShortStringBytes = 128;
   std::size_t longest = 0;
   for (auto at = event.begin(); at != event.end(); ++at)
     if (at.type() == Type::string) longest = std::max(longest, event.text(at.index()).size());
-  return longest;
+  return longest <= kShortStringBytes ? longest : filter.longest_string_searched(event);
 }
 
 /// Whether rounding has changed nothing, as with flags, short codes and small integers. A tie is then a pass.
@@ -184,7 +186,8 @@ void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t
 // The gap between samples varies, so that no order of filters can have one firm's work put down to another.
 bool Lookup::may_check(const Record& record, std::size_t event) {
   const Footprint footprint = record.check.footprint();
-  const Work work = footprint.work_to_check(footprint.scans_strings() ? longest_string_of(events_[event]) : 0);
+  const Work work =
+      footprint.work_to_check(footprint.scans_strings() ? bytes_to_search(record.check, events_[event]) : 0);
   if (work >= kWorkBetweenSamples) return observer_->on_check(record.tag, work, event);
   until_sample_ -= work;
   if (until_sample_ > 0) return true;

@@ -290,11 +290,11 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
 }
 
 /// A replay runs as fast as it can, so its work says nothing of a firm's rate. Only single events that overran the turn
-/// count against the firm.
+/// count against the firm, and they do even if it is alone, since they could have the broker taken for dead.
 void Dispatcher::charge_firms() {
   work_since_clearing_ += live_.work.total() + replay_.work.total();
   for (const Account* account : live_.work.charge_firms(context_.now))
-    context_.shedder.on_overwork(account->name, context_.now);
+    if (context_.accounts.has_several_in_use) context_.shedder.on_overwork(account->name, context_.now);
   for (const Account* account : replay_.work.take_firms_beyond(most_work_of_a_replay()))
     context_.shedder.on_overwork(account->name, context_.now);
   live_.bytes = replay_.bytes = 0;

@@ -26,7 +26,8 @@ int Edge::share_of_turn(const Session& session, Cost cost) const {
 }
 
 int Edge::charge_for_loading(const Session& session, Cost cost) {
-  pacer_.charge(session, dispatcher_.forms().work_to_load(session.account, cost), context_.now);
+  if (context_.accounts.has_several_in_use)
+    pacer_.charge(session, dispatcher_.forms().work_to_load(session.account, cost), context_.now);
   return share_of_turn(session, cost);
 }
 

@@ -28,16 +28,33 @@ TEST_F(Load, MatchesArePutDownToFirmsInProportion) {
 
 TEST_F(Load, AFirmMayMatchForAQuarterOfTheTime) {
   MatchingWork work;
-  Firms overdrawn;
-  for (int turn = 0; turn < 1000 && overdrawn.empty(); ++turn) {
+  for (int turn = 0; turn < 1000; ++turn) {
     work.add(&light, 2'400'000);
     work.add(&heavy, 2'600'000);
     work.add(&unlimited, 5'000'000);
-    overdrawn = work.charge_firms(now += 10ms);
+    ASSERT_EQ(work.charge_firms(now += 10ms), Firms{});
   }
-  EXPECT_EQ(overdrawn, Firms{}) << "ten seconds at 26% are within its credit";
-  work.add(&heavy, 200'000'000);
-  EXPECT_EQ(work.charge_firms(now), Firms{&heavy});
+  for (Account* account : {&light, &heavy, &unlimited}) work.add(account, 200'000'000);
+  work.count_events(10, 11);
+  EXPECT_EQ(work.charge_firms(now), Firms{&heavy}) << "ten seconds at 26% have used much of its credit";
+}
+
+TEST_F(Load, AFirmMayHaveMoreThanItsShareWhileEveryTurnKeepsUp) {
+  MatchingWork work;
+  for (int turn = 0; turn < 1000; ++turn) {
+    work.add(&heavy, 9'000'000);
+    work.count_events(10, 10);
+    ASSERT_EQ(work.charge_firms(now += 10ms), Firms{});
+  }
+}
+
+TEST_F(Load, CheapFiltersAreNotBlamedForTheBacklogOfAStalledMachine) {
+  MatchingWork work;
+  for (int turn = 0; turn < 100; ++turn) {
+    work.add(&heavy, 80'000'000);
+    work.count_events(100'000, 500'000);
+    ASSERT_EQ(work.charge_firms(now += 80ms), Firms{});
+  }
 }
 
 TEST_F(Load, WhoeverUsedUpATurnIsChargedForTheEventsThatWereLeft) {

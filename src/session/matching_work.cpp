@@ -31,12 +31,14 @@ Work MatchingWork::part_of(const Account* account) const {
 std::vector<Account*> MatchingWork::charge_firms(Instant now) {
   std::vector<Account*> overdrawn;
   for (auto [account, work] : parts_) {
-    // A part that is small may be a single sample, which is too little to multiply.
-    if (matched_ < arrived_ && work >= total_ / 4) work = work * arrived_ / (matched_ + 1);
+    // A part that is small may be a single sample, which is too little to go by.
+    const bool used_up_the_turn = matched_ < arrived_ && work >= total_ / 4;
+    const Work for_each_event = work / (matched_ + 1);
+    if (used_up_the_turn) work = for_each_event * arrived_;
     account->matching.owe(Account::price_of_work(work), now);
     if (account->matching.solvent_at() <= now) continue;
-    account->matching = {};  // Being unloaded settles the debt.
-    overdrawn.push_back(account);
+    account->matching = {};  // It is either unloaded or has done no harm, and both settle the debt.
+    if (used_up_the_turn && for_each_event > kMostOrdinaryWork) overdrawn.push_back(account);
   }
   clear();
   return overdrawn;

@@ -28,15 +28,17 @@ class MatchingWork {
   /// Of some events that arrived, only the first `matched` were matched before the turn's work was done.
   void count_events(std::size_t matched, std::size_t arrived);
 
-  /// Charges each firm for its part, and starts afresh. Returns the firms that are now beyond their share of time.
-  /// Events that were left unmatched will be matched in a replay, so a firm that did much of the work is charged for
-  /// those too.
+  /// Charges each firm for its part, and starts afresh. Events that were left unmatched will be matched in a replay, so
+  /// a firm that did much of the work is charged for those too. Returns each such firm that is now beyond its share of
+  /// time, unless its filters are cheap for each event: then the cause is a burst of events, or a stalled machine.
   std::vector<Account*> charge_firms(Instant now);
   /// Starts afresh without charging anybody. Returns the firms whose parts were more than `most`.
   std::vector<Account*> take_firms_beyond(Work most);
 
  private:
   static constexpr std::int64_t kWorkOfASample = 20'000;
+  /// For one event and all of a firm's filters at one edge: over 300 matches, or about 80 ordinary checks.
+  static constexpr Work kMostOrdinaryWork = 10'000;
 
   void attribute(Account* account, Work work);
   void clear();

@@ -1,0 +1,79 @@
+// Whom a broker sheds when it is short of time or memory, and whom it must leave alone.
+
+#include <gmock/gmock.h>
+
+#include "sim/stories/secure_cluster.h"
+
+namespace weir::sim {
+namespace {
+
+using wire::Role;
+
+class AHeavyFirm : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kMemoryLimit = 1 << 30;
+
+  AHeavyFirm() : secure({.memory_limit = kMemoryLimit}) {
+    for (const char* firm : {"acme", "rival"}) secure.add_firm(firm);
+    secure.cluster().on_notice = [this](Machine&, std::string_view what) { ++notices[std::string(what)]; };
+  }
+
+  RawChannel open(const std::string& firm, Role role, std::string_view name) {
+    return secure.open(firm, secure.connect(firm), role, name);
+  }
+
+  /// Each filter looks selective, yet must be run for every event. It searches `s`, and accepts none of the events.
+  void subscribe_to_patterns(int count) {
+    RawChannel desk = open("acme", Role::subscriber, "desk");
+    for (int n = 0; n < count; ++n) desk.subscribe(fmt::format("n > -{} AND s NOT LIKE '%a%'", n));
+    secure.until([&] { return desk.is_answered(); }, "the answers");
+  }
+
+  /// Publishes 40 events at once, in which that attribute is 60,000 bytes long.
+  void publish_long(const std::string& firm, std::string_view attribute) {
+    RawChannel feed = open(firm, Role::publisher, "feed");
+    secure.world().run_for(2s);
+    Event event;
+    event.set("n", std::int64_t{1}).set(attribute, std::string(60'000, 'a'));
+    if (attribute != "s") event.set("s", "a");
+    feed.publish(std::vector(40, event));
+    secure.until([&] { return feed.is_answered(); }, "the events to be acknowledged");
+    secure.world().run_for(2s);
+  }
+
+  std::map<std::string, int> notices;
+  SecureCluster secure;
+};
+
+TEST_F(AHeavyFirm, IsUnloadedIfItsFiltersHoldAnotherUp) {
+  subscribe_to_patterns(2000);
+  publish_long("rival", "s");
+  EXPECT_GT(notices["firm_unloaded"], 0);
+}
+
+TEST_F(AHeavyFirm, MayHaveAllTheTimeIfItIsAlone) {
+  subscribe_to_patterns(2000);
+  publish_long("acme", "s");
+  EXPECT_GT(notices["matching_cut_short"], 0);
+  EXPECT_EQ(notices["firm_unloaded"], 0);
+}
+
+TEST_F(AHeavyFirm, IsNotChargedForLongStringsThatItsFiltersDoNotSearch) {
+  subscribe_to_patterns(2000);
+  publish_long("rival", "body");
+  EXPECT_EQ(notices["matching_cut_short"], 0);
+  EXPECT_EQ(notices["firm_unloaded"], 0);
+}
+
+TEST_F(AHeavyFirm, CanStillConnectAndPublishWhileItIsRefusedNewFilters) {
+  open("acme", Role::subscriber, "desk");
+  for (Machine* machine : secure.cluster().machines()) machine->memory_in_use = kMemoryLimit / 10 * 9;
+  secure.until([&] { return notices["firm_refused"] > 0; }, "the firm to be refused");
+  RawChannel feed = open("acme", Role::publisher, "feed");
+  feed.publish({Event().set("n", std::int64_t{1})});
+  secure.until([&] { return feed.is_answered(); }, "the event to be acknowledged");
+  EXPECT_TRUE(open("acme", Role::subscriber, "desk").connection);
+}
+
+}  // namespace
+}  // namespace weir::sim
