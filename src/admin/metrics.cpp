@@ -54,6 +54,7 @@ constexpr Plain kPlain[] = {
     {"gauges", "firms_shed", "firms_shed", "Firms that are refused anything new here, or are disconnected."},
     {"gauges", "sessions_quarantined", "sessions_quarantined", "Sessions kept out because brokers were lost loading them."},
     {"gauges", "peer_links", "peer_links", "Connections to other brokers."},
+    {"gauges", "detours", "detours", "Links to other brokers that a third forwards, because the direct one is broken."},
     {"gauges", "journal_segments", "journal_segments", "Files of the journal on disk."},
     {"gauges", "disk_nearly_full", "disk_nearly_full", "1 while publishes are refused for lack of disk."},
     {"shell", "processor_us", "processor_seconds_total", "Processor time of the whole process.", 1e6},

@@ -87,16 +87,67 @@ void CatchUp::start(const Cut& now, bool far) {
   for (const SessionRef& member : cohort.members) {
     lower(cohort.cursor, *member->sent);
     if (member->joined && is_short_of(*member->sent, *member->joined)) raise(cohort.joined, *member->joined);
-    const Cut& landmark = member->landmark.cut;
-    if (landmark && member->awaits_landmark(board_.context) && is_short_of(*member->sent, *landmark) &&
-        (!cohort.landmark || is_short_of(*landmark, *cohort.landmark)))
-      cohort.landmark = landmark;
     member->state = State::catching_up;
     member->replayed = &cohort.cursor;
   }
+  find_landmark(cohort);
   if (is_lone(cohort, *now)) cohort.description.emplace(*cohort.summarise(board_.context.settings));
   board_.context.notice("catch_up_started", std::to_string(cohort.members.size()) + " sessions");
   board_.context.wake_at(board_.context.now);
+}
+
+void CatchUp::find_landmark(Cohort& cohort) const {
+  for (const SessionRef& member : cohort.members) {
+    const Cut& landmark = member->landmark.cut;
+    if (!cohort.has(member) || !landmark || !member->awaits_landmark(board_.context)) continue;
+    Positions reached = *member->sent;
+    raise(reached, cohort.cursor);
+    if (is_short_of(reached, *landmark) && (!cohort.landmark || is_short_of(*landmark, *cohort.landmark)))
+      cohort.landmark = landmark;
+  }
+}
+
+/// A session that falls behind again loses what its replay had fetched, and on a long path it would spend most of its
+/// time asking for that again. So a cohort that is reading a log waits, if none of its members could go on anyway.
+bool CatchUp::pause_for(const Line& line) {
+  // If the connection's sessions are not all in one cohort, they set out again together, or one could starve the rest.
+  const auto holds_line = [&](const Cohort& cohort) {
+    return std::ranges::all_of(line.sessions, [&](const auto& seated) {
+      const SessionRef& session = seated.second;
+      return cohort.has(session) || (!session->logged && !session->window);
+    });
+  };
+  const auto cohort = std::ranges::find_if(cohorts_, holds_line);
+  if (cohort == cohorts_.end()) return false;
+  if (cohort->is_paused) return true;
+  const auto could_go_on = [&](const SessionRef& member) {
+    return cohort->has(member) && !listener_.is_full(*member->line);
+  };
+  const bool is_reading_a_log = std::ranges::any_of(cohort->replays, [](const auto& replay) { return !!replay; });
+  if (!is_reading_a_log || std::ranges::any_of(cohort->members, could_go_on)) return false;
+  if (std::ranges::count(cohorts_, true, &Cohort::is_paused) >= kMostPausedCohorts) return false;
+  cohort->is_paused = true;
+  board_.context.wake_at(board_.context.now);
+  return true;
+}
+
+bool CatchUp::has_reader_with_room(const Cohort& cohort) const {
+  return std::ranges::any_of(cohort.members, [&](const SessionRef& member) {
+    return cohort.has(member) && listener_.has_room(*member->line);
+  });
+}
+
+bool CatchUp::resume(Cohort& cohort) {
+  if (!cohort.is_paused) return true;
+  cohort.is_paused = !has_reader_with_room(cohort);
+  if (cohort.is_paused) {
+    // No event tells us when a client has read, so poll.
+    board_.context.wake_at(board_.context.now + board_.context.settings.heartbeat / 16);
+    return false;
+  }
+  cohort.last_delivery = board_.context.now;
+  find_landmark(cohort);
+  return true;
 }
 
 bool CatchUp::is_orphan(const Session& session) const {
@@ -174,12 +225,8 @@ void CatchUp::deliver_slice(Cohort& cohort) {
 /// A session that falls behind again starts from the beginning of its batch. If that is more than a connection may
 /// have unread, it would never get through, so the cohort goes no faster than its fastest reader.
 void CatchUp::resume_batch(Cohort& cohort) {
-  cohort.is_paused = std::ranges::none_of(cohort.members, [&](const SessionRef& member) {
-    return cohort.has(member) && listener_.has_room(*member->line);
-  });
-  const bool may_wait =
-      cohort.is_paused && std::ranges::count(cohorts_, true, &Cohort::is_paused) <= kMostPausedCohorts;
-  if (may_wait) return board_.context.wake_at(board_.context.now + board_.context.settings.heartbeat / 16);
+  cohort.is_paused |= !has_reader_with_room(cohort);
+  if (!resume(cohort) && std::ranges::count(cohorts_, true, &Cohort::is_paused) <= kMostPausedCohorts) return;
   for (const SessionRef& member : cohort.members)
     if (cohort.has(member) && (cohort.is_paused || listener_.is_full(*member->line))) listener_.on_overflowed(*member);
   if (!cohort.is_paused) deliver_slice(cohort);
@@ -219,6 +266,7 @@ bool CatchUp::advance(Cohort& cohort) {
     resume_batch(cohort);
     return is_empty();
   }
+  if (!resume(cohort)) return is_empty();
   // A stream that is out of reach must not hold up the others.
   const bool is_stalled = board_.context.now - cohort.last_delivery > board_.context.settings.silence;
   if (is_stalled) cohort.landmark = nullptr;

@@ -32,6 +32,8 @@ class CatchUp {
   /// The session has everything up to `sent`, and nothing after it until it has been replayed. Its filters must have
   /// been through a fence.
   void fall_behind(Session& session, Cut sent);
+  /// For a connection that is full. Returns true if its sessions keep their replay, which waits for the client to read.
+  bool pause_for(const Line& line);
   /// Takes each of the edge's live batches.
   void record(const flow::Batch& batch);
   /// Whether start() would do anything.
@@ -58,6 +60,7 @@ class CatchUp {
     /// or else the streams that are quickest to hand could fill a slow reader for ever.
     Cut landmark;
     Instant last_delivery;
+    bool is_paused = false;  ///< It waits for some member's client to read.
 
     /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
     struct Batch {
@@ -68,7 +71,6 @@ class CatchUp {
     } batch;
     flow::Stream first_stream = 0;  ///< Which it reads first in a turn.
     bool is_within_batch = false;
-    bool is_paused = false;  ///< It is within a batch, and waits for some member's client to read.
 
     std::size_t filters() const;
     std::unique_ptr<Summary> summarise(const Settings& settings) const;
@@ -77,6 +79,10 @@ class CatchUp {
   };
 
   void start(const Cut& now, bool far);
+  void find_landmark(Cohort& cohort) const;
+  bool has_reader_with_room(const Cohort& cohort) const;
+  /// Returns false if the cohort is paused and must stay so.
+  bool resume(Cohort& cohort);
   bool is_orphan(const Session& session) const;
   bool is_lone(const Cohort& cohort, const Positions& now) const;
   const Summary& summary_of(Cohort& cohort);

@@ -143,7 +143,6 @@ class Edge : private Consumer, private CatchUp::Listener {
   void leave_all_to_catch_up();
   void on_batch_finished(Session& session) override { wake(session); }
   void on_overflowed(Session& session) override { fall_behind_partly_sent(session, reached(session)); }
-  bool is_full(const Line& line) const override { return network_.backlog(line.connection) > backlog_limit(); }
   /// If it returns false, the session has been ended.
   bool check_quarantine(Session& session, const Registry::Session& record);
   void note_load_begun(Session& session, Registry::Number number);
@@ -152,6 +151,7 @@ class Edge : private Consumer, private CatchUp::Listener {
 
   // edge_upkeep.cpp
   bool has_room(const Line& line) const override;
+  bool is_full(const Line& line) const override;
   std::size_t backlog_limit() const;
   void check_backlog(Line& line);
   void do_chores();
