@@ -13,6 +13,9 @@ struct ClusterPlan {
   Fabric::Conditions network;
   Duration flush_time = 1ms;
   std::string operator_hash;  ///< Unless it is empty, the cluster has firms, and clients need credentials.
+  /// For each site, how many brokers its first host has, its second, and so on, starting over when the list runs out.
+  /// The brokers of a site that is not listed have a host each.
+  std::vector<std::vector<std::uint32_t>> brokers_on_host;
 };
 
 /// Brokers named a1, a2, b1... by site, with their directory, and the applications that use them. All start at once.
@@ -29,6 +32,8 @@ class Cluster {
   /// Those that are not gone.
   std::vector<Machine*> machines();
   Machine& machine(std::string_view name);
+  /// Those that are not gone and share a host with `machine`, itself included.
+  std::vector<Machine*> on_host_of(const Machine& machine);
   /// Starts a broker that the roster does not have yet.
   Machine& join(std::uint32_t site);
 
@@ -52,6 +57,7 @@ class Cluster {
 
  private:
   Member next_member(std::uint32_t site);
+  std::string host_for(std::uint32_t site, std::uint32_t number) const;
   Machine& add_machine(const Member& member);
 
   World& world_;
