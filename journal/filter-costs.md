@@ -43,6 +43,11 @@ longer, and compiling stored filters after a failover just to count them would b
 matches. It samples, as a profiler does: an addition for each event and each check, and one look at whose filter it is for each 20 µs. The
 figures are estimates and not readings of a clock, so the core stays deterministic and a starved machine gets nobody shed.
 
+At first a firm was unloaded as soon as it was beyond its share. That would have struck honest firms: one that has the cluster to itself,
+or one whose cheap filters meet the backlog after a stall, which comes as fast as it can be read. Now three more things must hold: another firm
+is connected, the firm used up a turn, and its filters are dear for each event. A check was also priced by the event's longest string, so a
+long string in any attribute could have a rival unloaded. It is now priced by the strings that the filter searches.
+
 Letting such a firm's sessions fall behind does not help, since their filters stay in the shared index. They have to be unloaded.
 
 Replays are not charged. They run as fast as they can, so an honest firm that had been away for an hour would be shed for catching up.
@@ -65,6 +70,12 @@ had no reading and no such setting. Seeds 1 to 24,000 then passed. In 20,000 of 
 The reading is what is allocated, less the index's spare blocks. Resident memory would not do: the heap [keeps what is freed](memory.md), so
 the reading would stay high after a firm was unloaded, and every other firm would follow it. For the same reason no second firm is shed for
 `settle`, unless the reading goes on rising.
+
+A firm that is only refused may still connect. Otherwise, at a broker that stayed near its limit, it could never again publish, or delete
+the sessions that are the trouble.
+
+One long turn remains, since a snapshot takes each session whole. In the test of the memory limit it took 96 ms, and up to 1.8 s under
+ThreadSanitizer, so that test allows a longer `silence` in that build alone.
 
 An unloaded firm is told `unavailable` and not `quota_exceeded`, which clients take as final. It then comes back by itself.
 
