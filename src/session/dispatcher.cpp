@@ -35,6 +35,8 @@ Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Fi
 }
 
 void Dispatcher::index(Version version, const Filter& filter, Phase phase, Version like) {
+  WEIR_CHECK(versions_[version].phase == Phase::announced && versions_[version].handle == kNone);
+  WEIR_CHECK(like == kNoVersion || versions_[like].handle != kNone);
   versions_[version].handle =
       like == kNoVersion ? index_.add(filter, version) : index_.add_beside(versions_[like].handle, filter, version);
   versions_[version].phase = phase;
@@ -275,6 +277,7 @@ void Dispatcher::begin_replay(std::size_t cohorts) {
 
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
                                          const Positions& cursor) {
+  WEIR_CHECK(gathered_.empty());
   is_replaying_ = owes_an_event_ = true;
   work_limit_ = replay_work_limit_;
   room_ = bytes_per_turn();
@@ -313,11 +316,13 @@ void Dispatcher::hold(Session& session, const flow::Event& event) {
 }
 
 void Dispatcher::release(Session& session) {
+  WEIR_CHECK(session.window == 0 && (session.held.empty() || session.state == State::live));
   if (!session.held.empty()) output(*session.line).append(session.held.view());
   discard_held(session);
 }
 
 void Dispatcher::discard_held(Session& session) {
+  WEIR_CHECK(held_bytes_ >= session.held.size());
   held_bytes_ -= session.held.size();
   session.held.release();
   session.is_holding = false;
@@ -328,6 +333,7 @@ void Dispatcher::forget(Line& line) {
 }
 
 void Dispatcher::end_turn() {
+  WEIR_CHECK(open_frames_.empty());
   for (Line* line : written_) line->output = nullptr;
   written_.clear();
   // Retired filters are still matched until they are cleared away, so clearing gets as much time as matching took.
@@ -340,6 +346,7 @@ void Dispatcher::end_turn() {
     if (work > std::max(kLeastWork, matching)) return context_.wake_at(context_.now);
     if (done % kTogether == 0) prefetch_index(std::span(retired_).last(std::min(kTogether, retired_.size())));
     const Version version = retired_.back();
+    WEIR_CHECK(versions_[version].phase == Phase::retired);
     work += forms_.work_to_load(forms_.remove(version), cost(version));
     withdraw(version);
     if (versions_[version].handle != kNone) index_.remove(versions_[version].handle);
