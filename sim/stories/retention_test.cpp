@@ -86,6 +86,21 @@ TEST_F(Retention, SparesClientsThatWereTurnedAwayWhileEtcdWasDown) {
   expect_whole(desk);
 }
 
+TEST_F(Retention, SparesClientsThatWereAllDisconnectedForLackOfMemory) {
+  plan.settings.session_limit = 10s;
+  plan.settings.memory_limit = 1 << 30;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = reader("desk");
+  fill(feed, 15);
+
+  edge().memory_in_use = 2 * plan.settings.memory_limit;
+  fill(feed, 40);
+  edge().memory_in_use = 0;
+  pass(70s);
+  expect_whole(desk);
+}
+
 TEST_F(Retention, SparesASessionWhoseGroupCannotSave) {
   plan.settings.session_limit = 10s;
   begin();

@@ -50,6 +50,7 @@ class LoadShedder {
 
   /// Null if the firm is served in full.
   const Shed* find(std::string_view firm) const;
+  bool is_unloaded(std::string_view firm) const;
   const std::map<std::string, Shed, std::less<>>& shed() const { return shed_; }
   Reading reading() const { return reading_; }
   /// The firms that have been refused or unloaded since the last call.
@@ -61,7 +62,6 @@ class LoadShedder {
     Instant returned;
   };
 
-  bool is_unloaded(std::string_view firm) const;
   void unload(const std::string& firm, Cause cause, Instant now);
 
   const Duration settle_;

@@ -51,7 +51,11 @@ void Retention::work(std::map<LogId, Group>& groups, const Cut& edge) {
   const Settings& settings = context_.settings;
   // Clients give up on a broker that has been silent for so long.
   const bool was_stalled = context_.now - std::exchange(last_work_, context_.now) > settings.silence;
-  for (const auto& [id, group] : groups) watches_[id].is_disrupted |= was_stalled || !group.is_accepting();
+  // Without security all clients are shed together, so none is to blame. A firm that is shed by name is to blame, or it
+  // could hold the disks for ever.
+  const bool are_all_shed = context_.shedder.is_unloaded(firm_of(nullptr));
+  for (const auto& [id, group] : groups)
+    watches_[id].is_disrupted |= was_stalled || are_all_shed || !group.is_accepting();
   WEIR_CHECK(watches_.size() == groups.size());
 
   const Duration elapsed = context_.now - last_tick_;
