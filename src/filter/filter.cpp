@@ -21,7 +21,7 @@ Parts parts_of(const char* code) {
 }
 
 std::size_t length_of(Bytes attribute, EventView event) {
-  const std::optional<Value> value = event.find(attribute);
+  const std::optional<Value> value = ConstraintView{.attribute = attribute, .facet = Facet::text}.value_in(event);
   return value ? Literal::of(*value).text.size() : 0;
 }
 
@@ -76,7 +76,7 @@ bool Filter::accepts(EventView event) const {
     bool accepted = true;
     for (std::uint64_t count = in.varint(); count > 0; --count) {
       const ConstraintView constraint = ConstraintView::read(in);
-      accepted = accepted && constraint.holds(event.find(constraint.attribute));
+      accepted = accepted && constraint.holds_in(event);
     }
     if (accepted) return true;
   }

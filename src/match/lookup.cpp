@@ -18,7 +18,7 @@ constexpr Work kWorkBetweenSamples = 20'000;
 std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
   constexpr std::size_t kShortStringBytes = 128;
   std::size_t longest = 0;
-  for (auto at = event.begin(); at != event.end(); ++at)
+  for (auto at = event.begin_values(); at != event.end(); ++at)
     if (at.type() == Type::string) longest = std::max(longest, event.text(at.index()).size());
   return longest <= kShortStringBytes ? longest : filter.longest_string_searched(event);
 }
