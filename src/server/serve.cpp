@@ -81,6 +81,17 @@ Settings with_memory_limit(const Tuning& tuning) {
   return settings;
 }
 
+/// The gateway keeps its own limit. Shedding a firm's native sessions for what another holds there would not help.
+std::uint64_t memory_besides_stomp(const gateway::Figures& stomp) {
+  const std::uint64_t all = os::memory_in_use();
+  return all - std::min(all, stomp.held_bytes.load());
+}
+
+std::uint64_t memory_for_stomp(const Tuning& tuning) {
+  constexpr std::uint64_t kLeast = 32 << 20;
+  return std::min(tuning.stomp_bytes, std::max(with_memory_limit(tuning).memory_limit / 4, kLeast));
+}
+
 /// Newcomers may have the files that established connections are not using, and a part of the reserve in any case.
 accept::Acceptor::Options acceptor_options(const TcpNetwork& network, const gateway::Figures& stomp) {
   static constexpr std::size_t kMostNewcomers = 32'768;
@@ -102,7 +113,7 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
           .allegiance = std::move(allegiance),
-          .read_memory = os::memory_in_use};
+          .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
 }
 
 ClientOptions as_own_client(const Config& config) {
@@ -115,7 +126,7 @@ gateway::Options gateway_options(const Config& config, const Tls& tls, gateway::
           .tls = tls.for_clients,
           .authenticate = std::move(authenticate),
           .most_descriptors = files_for_stomp(),
-          .most_bytes = config.tuning.stomp_bytes};
+          .most_bytes = memory_for_stomp(config.tuning)};
 }
 
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
