@@ -55,6 +55,9 @@ class Nemesis {
   Undo jump_clock();
   Undo skew_clock();
   Undo slow_disk();
+  Undo hung_disk();
+  Undo crawling_disk();
+  Undo all_disks_stall();
   Undo full_disk();
   Undo short_of_memory();
   Undo back_up_disk();

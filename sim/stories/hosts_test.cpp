@@ -71,6 +71,24 @@ TEST_F(SharedHosts, AFullHostIsLeftOnlyForAnother) {
   expect_apart_for(10s);
 }
 
+TEST_F(SharedHosts, DisksThatHangAreLeftForAnotherHostWhileThereIsOne) {
+  begin_with(3);
+  const auto hang_disks_of = [this](std::string_view name, bool hung) {
+    for (Machine* machine : host_of(name)) machine->drive().hang_writes(hung);
+  };
+  Publisher& late = publisher("late", "a1");
+  hang_disks_of("a3", true);
+  expect_apart_for(10s);
+  acknowledged(late.publish({"red"}));
+  EXPECT_EQ(cluster->census().why_not_whole(), "");
+
+  hang_disks_of("a5", true);
+  acknowledged(late.publish({"red"}));
+
+  for (const char* name : {"a3", "a5"}) hang_disks_of(name, false);
+  until([&] { return cluster->census().why_not_apart().empty(); }, "the copies to part");
+}
+
 TEST_F(SharedHosts, TwoOfFourAreLostInTurnWithTheirDisks) {
   begin_with(4);
   for (const char* name : {"a1", "a3"}) {

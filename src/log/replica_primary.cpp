@@ -8,6 +8,8 @@ namespace weir {
 using namespace replication;
 
 void Replica::start_epoch() {
+  WEIR_CHECK(trusted_ && !following_ && chain().is_complete());
+  WEIR_CHECK(placement_.epoch > epoch_of(chain().head()));  // So no position is ever used twice.
   const bool was_leading = std::exchange(leading_, true);
   handing_over_ = backup_was_complete_ = false;
   partnered_at_ = context_.now;
@@ -25,13 +27,14 @@ void Replica::stop_leading() {
   notice(trusted_ ? "handed_over" : "deposed");
   handing_over_ = false;
   unsaved_.clear();
-  unsaved_bytes_ = 0;
+  unsaved_bytes_ = acknowledged_early_ = 0;
   on_leading_(false);
 }
 
 void Replica::append(Bytes body, std::function<void()> saved) {
   WEIR_CHECK(can_append());
   const Position previous = chain().head(), position = position_at(placement_.epoch, count_of(previous) + 1);
+  WEIR_CHECK(epoch_of(position) == placement_.epoch && count_of(position) != 0);  // Neither part has overflowed.
   copy_.append(position, body);
   if (context_.roster.is_stream(id())) copy_.host().journal.hurry();
   for (Follower* follower : {backup_.get(), recruit_.get()})
@@ -67,14 +70,16 @@ void Replica::lead() {
   backup_->probe(round_);
   const bool only_backup_is_missing = backup_->progress().head < durable_enough({});
   if (only_backup_is_missing && context_.roster.is_stream(id())) peers_.expedite(backup_->link());
+  if (!proposal_) leave_slow_disk();
   if (handing_over_) return hand_over();
-  if (context_.chores && !recruit_ && !proposal_ && backup_->progress().complete) rebalance();
+  if (context_.chores && !recruit_ && !evacuation_ && !proposal_ && backup_->progress().complete) rebalance();
 }
 
 void Replica::keep_backup() {
   if (backup_ && backup_->is_gone()) {
     if (peers_.is_alive(backup_->link())) next_invite_ = context_.now + context_.settings.heartbeat / 4;
     backup_.reset();
+    evacuation_.reset();
     since_ = partnered_at_ = context_.now;
   }
   if (backup_) {
@@ -85,6 +90,8 @@ void Replica::keep_backup() {
   if (const Link link = peers_.reach(placement_.backup)) {
     // The same process, back on a new link, needs no new epoch, and so no directory.
     if ((recruit_ && recruit_->link().peer == link.peer) || !context_.due(next_invite_)) return;
+    // A new process is only one recruit among others, so its slow disk must not displace the one chosen in its place.
+    if (recruit_ && partner_restarted_ && peers_.disk_of(link.peer).is_slow()) return;
     // Meanwhile it may have recruited our recruit, and set it back. What that one told us before no longer holds.
     proposal_&& recruit_ ? recruit_->part(placement_) : dismiss_recruit();
     const Ticket title = proposal_ && proposal_->names(link.peer) ? proposal_->ticket : 0;
@@ -136,12 +143,24 @@ void Replica::commit() {
   const Position flushed = std::min({all.flushed, copy_.flushed(), committed_});
   if (flushed >= epoch_start_) chain().note_saved(flushed);
 
-  const Position acknowledged = context_.settings.acknowledge_before_flush ? committed_ : chain().saved();
-  while (!unsaved_.empty() && unsaved_.front().position <= acknowledged) {
-    const Unsaved entry = std::move(unsaved_.front());
+  WEIR_CHECK(chain().saved() <= committed_ && committed_ <= chain().head());
+  WEIR_CHECK(confirmed_ <= round_);
+  acknowledge();
+}
+
+/// An entry counts as unsaved until it is on both disks, even if it was acknowledged sooner, and nothing is
+/// acknowledged early while there is too much of that. This is what holds writers back, and so bounds memory, while a
+/// disk hangs.
+void Replica::acknowledge() {
+  const bool is_early = context_.settings.acknowledge_before_flush && !is_congested();
+  const Position acknowledged = is_early ? committed_ : chain().saved();
+  while (acknowledged_early_ < unsaved_.size() && unsaved_[acknowledged_early_].position <= acknowledged) {
+    const std::function<void()> saved = std::exchange(unsaved_[acknowledged_early_++].saved, {});
+    if (saved) saved();
+  }
+  for (; acknowledged_early_ > 0 && unsaved_.front().position <= chain().saved(); --acknowledged_early_) {
+    unsaved_bytes_ -= unsaved_.front().bytes;
     unsaved_.pop_front();
-    unsaved_bytes_ -= entry.bytes;
-    if (entry.saved) entry.saved();
   }
 }
 

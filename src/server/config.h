@@ -35,8 +35,8 @@ struct Place {
   }
 };
 
-/// The protocol's settings, and those that only the shell has.
-struct Tuning : Settings {
+/// The settings that only the shell has. Each needs a line in deploy/tuning.cpp, which does not compile without it.
+struct ShellSettings {
   std::uint32_t turn_pace_us = 1000;  ///< Least time between the turns of a busy event loop.
   std::uint32_t courier_writes = 12;  ///< A turn with this many clients or peers to write to leaves that to a thread.
   std::uint32_t strain_percent = 70;  ///< A loop that works for more of the time lets events go first.
@@ -45,6 +45,8 @@ struct Tuning : Settings {
   bool flush_on_thread = false;           ///< Every flush goes through the disk's thread.
   std::uint32_t brokers_on_host = 1;      ///< They share the machine's memory, unless `memory_limit` is set.
 };
+
+struct Tuning : Settings, ShellSettings {};
 
 struct Security {
   tls::Files files;

@@ -113,8 +113,9 @@ TEST_F(Load, ASnapshotKeepsASessionsCostAndFailedLoads) {
   wire::write(notes, Registry::Loading{1, 2});
   Registry first, second;
   first.apply(1, notes.view());
-  first.write_snapshot(snapshot);
-  second.reset(snapshot.view());
+  Machine::Cursor cursor;
+  ASSERT_TRUE(first.write_snapshot_part(snapshot, cursor));
+  second.read_snapshot(snapshot.view());
   EXPECT_EQ(second.at(1).cost, (Cost{640, 3}));
   EXPECT_EQ(second.at(1).failed_loads, 2u);
 }
