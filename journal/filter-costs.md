@@ -65,6 +65,10 @@ The simulator also draws a broker that is short of memory, and very short turns.
 had no reading and no such setting. Seeds 1 to 24,000 then passed. In 20,000 of them, firms were unloaded in 1,557, matching was cut short in
 4,632, and output overflowed in 4,922.
 
+Seed 1076 later failed with `no_loss`, and the checker was at fault. A process died with several changes unanswered. A broker that was
+short of memory had refused a subscribe among them and taken a later modify, and the checker tried only unbroken runs of them. It now also
+tries that a change was refused, but excuses a refusal only of a change that was under way during a shortage.
+
 ## The memory limit
 
 The reading is what is allocated, less the index's spare blocks. Resident memory would not do: the heap [keeps what is freed](memory.md), so

@@ -25,7 +25,10 @@ Machine::Machine(Fabric& fabric, Etcd& etcd, BrokerOptions options, Duration flu
       options_(std::move(options)),
       host_(fabric.add_host(options_.self.name, options_.self.site)),
       drive_(fabric.world(), flush_time) {
-  options_.read_memory = [this] { return memory_in_use; };
+  options_.read_memory = [this] {
+    for (const auto& notify : std::exchange(on_next_memory_reading, {})) notify();
+    return memory_in_use;
+  };
   fabric.listen(options_.self.peer_address, host_, nullptr);
   fabric.listen(options_.self.client_address, host_, nullptr);
 }

@@ -53,6 +53,7 @@ class Machine {
   void crash(Crash how = Crash::killed);
 
   std::function<void()> on_crash;
+  std::vector<std::function<void()>> on_next_memory_reading;
   std::uint64_t memory_in_use = 0;  ///< What its processes read, whatever they hold.
   bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.
 

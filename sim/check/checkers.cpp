@@ -27,13 +27,14 @@ bool has_rival(const Tenures& tenures, std::size_t index) {
 
 template <class Tenures>
 void check_endings(const std::string& name, const Tenures& tenures, std::optional<Code> excused, Violations& found,
-                   bool may_be_refused = false) {
+                   Moment short_of_memory_from = kNotYet) {
   for (std::size_t i = 0; i < tenures.size(); ++i) {
     const std::optional<Code> ending = tenures[i].ending;
     if (!ending || ending == excused || (ending == Code::closed && tenures[i].asked_to_close)) continue;
     if (ending == Code::fenced && has_rival(tenures, i)) continue;
     // A broker that is short of memory takes no new session, but never ends one that it has.
-    if (ending == Code::quota_exceeded && may_be_refused && tenures[i].opened == kNotYet) continue;
+    if (ending == Code::quota_exceeded && tenures[i].left > short_of_memory_from && tenures[i].opened == kNotYet)
+      continue;
     found.push_back({"answers", fmt::format("{} was ended @{} with {}", name, tenures[i].left, name_of(*ending))});
   }
 }
@@ -144,7 +145,8 @@ Violations check_answers(const History& history) {
   }
   for (const auto& [name, tenures] : history.publishers) check_endings(name, tenures, std::nullopt, found);
   for (const SessionLife& session : history.sessions)
-    check_endings(session.name, session.tenures, session.may_end_with, found, history.memory_was_short);
+    check_endings(session.name, session.tenures, session.may_end_with, found,
+                  history.memory_shortages.empty() ? kNotYet : history.memory_shortages.front().first);
   return found;
 }
 

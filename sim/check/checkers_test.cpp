@@ -61,6 +61,14 @@ TEST_F(Checkers, CatchAnExpiryThatWasNotTheSessionsFault) {
   EXPECT_THAT(broken(), IsEmpty());
 }
 
+TEST_F(Checkers, ExcuseARefusalForMemoryOnlyDuringAShortage) {
+  history.memory_shortages.push_back({history.now(), history.now()});
+  answer(send(ChangeOp::subscribe, topic_is("red")), Code::quota_exceeded);
+  EXPECT_THAT(broken(), ElementsAre("exact"));
+  history.memory_shortages.back().second = history.now();
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Checkers, AcceptAFaithfulDelivery) {
   publish("red");
   subscribe("red");

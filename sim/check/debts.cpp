@@ -70,12 +70,27 @@ class Judge {
     if (!answers_fit(kNotYet)) return false;
 
     if (explain(index + 1, explanation)) return true;
-    for (; tenure.opened != kNotYet && change != tenure.changes.end(); ++change) {
+    return tenure.opened != kNotYet && explain_unanswered(index, change - tenure.changes.begin(), explanation);
+  }
+
+  /// Tries the explanations in which at least one of the tenure's changes, from `first` on, took effect.
+  bool explain_unanswered(std::size_t index, std::size_t first, Explanation explanation) {
+    const auto& changes = session_.tenures[index].changes;
+    for (auto change = changes.begin() + first; change != changes.end(); ++change) {
       if (explanation.deserved(*change) != Code::ok) continue;
+      // It may have been refused, and later ones have taken effect all the same.
+      if (may_lack_memory(*change) && explain_unanswered(index, change - changes.begin() + 1, explanation)) return true;
       explanation.versions[change->id].push_back({&*change, next_opening(index)});
       if (explain(index + 1, explanation)) return true;
     }
     return false;
+  }
+
+  bool may_lack_memory(const Change& change) const {
+    return change.op != ChangeOp::unsubscribe &&
+           std::ranges::any_of(history_.memory_shortages, [&](const auto& shortage) {
+             return change.answered > shortage.first && change.sent <= shortage.second;
+           });
   }
 
   Moment next_opening(std::size_t index) const {
@@ -89,7 +104,7 @@ class Judge {
     // A change with two things wrong with it may be refused for either.
     const bool excused =
         (change.code == Code::disk_full && history_.disk_was_full) ||
-        (change.code == Code::quota_exceeded && history_.memory_was_short && change.op != ChangeOp::unsubscribe) ||
+        (change.code == Code::quota_exceeded && may_lack_memory(change)) ||
         (change.malformed && change.code == explanation.deserved({{}, change.op, change.id}) && change.refused());
     if (change.code != deserved && !excused)
       return complain(change.answered, "exact", fmt::format("{} deserved {}", change.describe(), name_of(deserved)));

@@ -86,7 +86,8 @@ struct History {
   std::vector<Moment> disks_lost;  ///< The same for each disk that was damaged.
   std::uint32_t flushes_before_delivery = 1;
   bool disk_was_full = false;
-  bool memory_was_short = false;
+  /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
+  std::vector<std::pair<Moment, Moment>> memory_shortages;
   Duration least_fault_for_expiry{};  ///< No session with less `time_at_fault` may expire.
   /// Complaints about answers, which are judged as they come.
   std::vector<std::string> answers_out_of_turn;

@@ -360,8 +360,13 @@ Nemesis::Undo Nemesis::full_disk() {
 Nemesis::Undo Nemesis::short_of_memory() {
   Machine& machine = victim();
   machine.memory_in_use = cluster_.plan().settings.memory_limit / 100 * random_.between(86, 130);
-  cluster_.history().memory_was_short = true;
-  return [&machine] { machine.memory_in_use = 0; };
+  History& history = cluster_.history();
+  history.memory_shortages.emplace_back(history.latest, kNotYet);
+  return [&machine, &history, index = history.memory_shortages.size() - 1] {
+    machine.memory_in_use = 0;
+    machine.on_next_memory_reading.push_back(
+        [&history, index] { history.memory_shortages[index].second = history.latest; });
+  };
 }
 
 /// Harmless until a later round restores it.
