@@ -3,6 +3,8 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "admin/fields.h"
+
 namespace weir::admin {
 namespace {
 
@@ -41,10 +43,19 @@ Reply ask(const ClientOptions& cluster, const json::value& question, Timeout tim
   return interpret(Client(loop, cluster).ask(json::serialize(question), timeout));
 }
 
-Health survey(const ClientOptions& cluster, Timeout timeout) {
+Health survey(const ClientOptions& cluster, Timeout timeout, std::string_view may_be_down) {
   Observer observer(cluster, timeout);
-  const Error error = observer.refresh_roster();
-  return error.code == Code::ok ? observer.look() : Health::from_roster(error);
+  if (const Error error = observer.refresh_roster(); error.code != Code::ok) return Health::from_roster(error);
+  const Health first = observer.look(timeout / 7);
+
+  const auto is_down = [&](const BrokerHealth& broker) {
+    return !broker.retired && !broker.up && broker.name != may_be_down;
+  };
+  const auto needs_time = [](const BrokerHealth& broker) { return flag(broker.report, "check_unfinished"); };
+  if (std::ranges::any_of(first.brokers, is_down)) return first;  // Waiting could not make it healthy.
+  if (first.has_outdated_roster())
+    return observer.refresh_roster().code == Code::ok ? observer.look(timeout * 5 / 7) : first;
+  return std::ranges::any_of(first.brokers, needs_time) ? observer.wait_longer(timeout * 5 / 7) : first;
 }
 
 void Observer::ask_for_roster() {
@@ -54,8 +65,10 @@ void Observer::ask_for_roster() {
     for (const BrokerHealth& broker : roster_.brokers) options.servers.push_back(broker.client);
     any_.emplace(loop_, std::move(options));
   }
-  // It gets twice as long, because the broker must in turn ask etcd, which may be far away.
-  any_->ask(R"({"op":"roster"})", 2 * timeout_, [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
+  const bool is_fresh = std::exchange(wants_fresh_roster_, false);
+  // A fresh one gets twice as long, because the broker must in turn ask etcd, which may be far away.
+  any_->ask(json::serialize(json::object{{"op", "roster"}, {"cached", !is_fresh}}), is_fresh ? 2 * timeout_ : timeout_,
+            [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
 }
 
 Error Observer::take_roster() {
@@ -75,13 +88,19 @@ Error Observer::refresh_roster() {
   return take_roster();
 }
 
-Health Observer::look() {
+Health Observer::look(Timeout check) {
   if (new_roster_) take_roster();
   if (std::exchange(has_looked_, true)) ask_for_roster();
+  return gather_reports(check, /*same_check=*/false);
+}
+
+Health Observer::gather_reports(Timeout check, bool same_check) {
   Health health = roster_;
-  ask_all(json::object{{"op", "report"}},
+  const auto check_ms = std::chrono::ceil<std::chrono::milliseconds>(check).count();
+  ask_all(json::object{{"op", "report"}, {"check_ms", check_ms}, {"same_check", same_check}},
           [&](std::size_t place, const Reply& reply) { health.brokers[place].take_report(reply); });
   health.judge();
+  wants_fresh_roster_ = health.has_outdated_roster();
   return health;
 }
 

@@ -52,16 +52,14 @@ std::string obstacle(const admin::Health& health, std::string_view name) {
   const admin::BrokerHealth* broker = health.find(name);
   const std::size_t roles = broker ? broker->count("primary") + broker->count("backup") : 0;
   if (roles > 0) return fmt::format("{} still holds {} logs", name, roles);
-  for (const admin::Problem& problem : health.problems) {
-    if (problem.about != admin::Problem::About::broker || problem.subject != name) return problem.text;
-  }
+  if (const admin::Problem* problem = health.problem_apart_from(name)) return problem->text;
   return no_such_broker(health, name).message;
 }
 
 Error wait_until_spare(const DrainFlags& flags) {
   const Instant deadline = std::chrono::steady_clock::now() + seconds(flags.timeout_s);
   for (std::string told;; std::this_thread::sleep_for(kBetweenSurveys)) {
-    const admin::Health health = admin::survey(flags.options());
+    const admin::Health health = admin::survey(flags.options(), admin::kSurveyTimeout, flags.broker);
     if (health.can_spare(flags.broker)) return {};
     const std::string why = obstacle(health, flags.broker);
     if (std::chrono::steady_clock::now() > deadline) return {Code::unavailable, "draining goes on, but " + why};

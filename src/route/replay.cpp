@@ -94,6 +94,7 @@ std::optional<flow::KeptBatch> Replay::take() {
   std::optional<flow::KeptBatch> batch = std::move(arrived_.front());
   arrived_.pop_front();
   WEIR_CHECK(batch->head.to == (arrived_.empty() ? received_ : arrived_.front().head.from));
+  taken_at_ = board_.context.now;
   if (is_attached()) send(flow::More{id()});
   return batch;
 }

@@ -103,7 +103,7 @@ accept::Acceptor::Options acceptor_options(const TcpNetwork& network, const gate
 }
 
 BrokerOptions broker_options(const Config& config, const EventLoop& loop, const accept::Figures& acceptor,
-                             const gateway::Figures& stomp, Allegiance allegiance) {
+                             const gateway::Figures& stomp, Allegiance allegiance, etcd::EtcdDirectory& directory) {
   std::random_device random;
   return {.self = config.place.member(),
           .founders = config.founders,
@@ -113,6 +113,7 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
           .allegiance = std::move(allegiance),
+          .inspect_directory = std::bind_front(&etcd::EtcdDirectory::inspect, &directory),
           .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
 }
 
@@ -137,8 +138,9 @@ class Shell final : public Protocol {
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                     std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
-        broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, allegiance(config, cluster)),
-                loop_.network(), disk_, directory_, Instant::clock::now()),
+        broker_(
+            broker_options(config, loop_, acceptor_figures_, stomp_figures_, allegiance(config, cluster), directory_),
+            loop_.network(), disk_, directory_, Instant::clock::now()),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config)),
         http_(std::bind_front(&Shell::answer_http, this)),
