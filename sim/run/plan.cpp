@@ -89,7 +89,8 @@ ClusterPlan draw_plan(Random& random) {
 
 bool has_little_room(const ClusterPlan& plan) {
   const Settings ample;
-  return plan.settings.retention_bytes < ample.retention_bytes || plan.settings.log_index_bytes < ample.log_index_bytes;
+  return plan.settings.retention_bytes < ample.retention_bytes ||
+         plan.settings.log_index_bytes != ample.log_index_bytes;
 }
 
 bool can_expire(const ClusterPlan& plan) {

@@ -346,6 +346,28 @@ TEST_F(Retention, CountsTheMemoryThatIndexesTheLogs) {
   expect_expired(absent);
 }
 
+TEST_F(Retention, GivesTheIndexASixthOfTheMemoryLimitAndShedsNobodyForIt) {
+  plan.settings.memory_limit = 6 * 2000 * SpaceBudget::kIndexBytesPerRecord;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(feed, 130);
+  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("log_index_bytes")));
+
+  // With the index this is over 85% of the limit, and without it below.
+  const std::uint64_t near_limit = plan.settings.memory_limit / 100 * 85;
+  primary().memory_in_use = near_limit + 500 * SpaceBudget::kIndexBytesPerRecord;
+  pass(1s);
+  EXPECT_THAT(cluster->census().warnings, testing::Not(Contains(HasSubstr("memory_limit"))));
+  primary().memory_in_use = near_limit + 2000 * SpaceBudget::kIndexBytesPerRecord;
+  pass(1s);
+  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("memory_limit")));
+
+  primary().memory_in_use = 0;
+  fill(feed, 170);
+  expect_expired(absent);
+}
+
 TEST_F(Retention, RefusesPublishesInsteadIfTheOperatorPrefers) {
   plan.settings.when_full = "refuse-publishes";
   begin();

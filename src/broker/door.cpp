@@ -21,6 +21,7 @@ bool is_valid_name(std::string_view name) {
 
 Door::Door(Host& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask)
     : context_(host.context),
+      journal_(host.journal),
       placements_(host.placements),
       network_(network),
       limiter_(directory, context_.accounts, context_.now),

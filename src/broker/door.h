@@ -111,6 +111,7 @@ class Door {
   bool keeps_out(ConnectionId connection);
 
   Context& context_;
+  const Journal& journal_;
   Placements& placements_;
   Network& network_;
   DirectoryLimiter limiter_;  ///< All that clients cause reaches the directory through this.

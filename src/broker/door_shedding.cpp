@@ -4,11 +4,12 @@
 
 namespace weir {
 
-/// The index keeps the memory of filters that have gone, for those that come next.
+/// The index of filters keeps the memory of those that have gone, for those that come next. The index of the logs has
+/// a limit of its own, and shedding a firm would only make it grow.
 void Door::check_memory() {
   const std::uint64_t allocated = context_.read_memory && context_.settings.memory_limit ? context_.read_memory() : 0;
-  const LoadShedder::Reading reading{allocated - std::min<std::uint64_t>(allocated, edge_.dispatcher().spare_bytes()),
-                                     context_.settings.memory_limit};
+  const std::uint64_t left_out = edge_.dispatcher().spare_bytes() + journal_.index_bytes();
+  const LoadShedder::Reading reading{allocated - std::min(allocated, left_out), context_.settings.memory_limit};
   LoadShedder::Weights weights;
   if (reading.is_near_limit()) {
     edge_.weigh_firms(weights);

@@ -39,7 +39,8 @@ struct Settings {
   /// What gives way when the events kept for sessions would fill a disk: "end-sessions" or "refuse-publishes".
   std::string when_full = "end-sessions";
   std::uint64_t retention_bytes = ~std::uint64_t{0};  ///< A broker whose journal is this large counts as full.
-  std::uint64_t log_index_bytes = 1 << 30;            ///< So does one whose logs' entries take this much memory.
+  /// So does one whose logs' entries take this much memory. Zero is a sixth of `memory_limit`.
+  std::uint64_t log_index_bytes = 0;
 
   /// How many of its two disks an event must be on before subscribers get it. journal/flush-policy.md has the choice.
   std::uint32_t flushes_before_delivery = 1;

@@ -5,36 +5,23 @@
 #include "base/check.h"
 
 namespace weir {
-namespace {
 
-static_assert(sizeof(Chain::Entry) <= SpaceBudget::kIndexBytesPerRecord);
+bool Chain::passes_through(Position position) const { return position == start() || run_.contains(position); }
 
-template <class Run>
-auto find_in(Run& run, Position position) {
-  // Within an epoch positions count up by one.
-  if (const Position back = run.empty() ? 0 : run.back().position - position; back < run.size())
-    if (const auto guess = run.end() - 1 - back; guess->position == position) return guess;
-  const auto found = std::ranges::lower_bound(run, position, {}, &Chain::Entry::position);
-  return found != run.end() && found->position == position ? found : run.end();
-}
-
-}  // namespace
-
-bool Chain::passes_through(Position position) const {
-  return position == start() || find_in(run_, position) != run_.end();
-}
-
-Chain::Iterator Chain::after(Position position) const {
-  // Readers are nearly always an entry or two from the head.
-  auto entry = run_.end();
-  for (int step = 0; step < 4; ++step, --entry)
-    if (entry == run_.begin() || std::prev(entry)->position <= position) return entry;
-  if (const auto found = find_in(run_, position); found != run_.end()) return found + 1;
-  return std::ranges::upper_bound(run_, position, {}, &Entry::position);
+Chain::Cached* Chain::find_cached(Location location) {
+  const auto order = [](Location of) { return std::pair(of.segment, of.offset); };
+  if (cache_.empty() || order(location) < order(cache_.front().location)) return nullptr;
+  if (order(location) == order(cache_.back().location)) return &cache_.back();
+  const auto found = std::ranges::partition_point(
+      cache_, [&](const Cached& cached) { return order(cached.location) < order(location); });
+  // Every entry that is written goes into the cache, and the oldest leave first.
+  WEIR_CHECK(found != cache_.end() && order(found->location) == order(location));
+  return &*found;
 }
 
 Bytes Chain::body(const Entry& entry) {
-  return entry.cached.empty() ? journal_.read(entry.location, scratch_) : Bytes(entry.cached).substr(1);
+  if (const Cached* cached = find_cached(entry.location)) return cached->body;
+  return journal_.read(entry.location, scratch_);
 }
 
 std::uint64_t Chain::bytes() const {
@@ -44,13 +31,8 @@ std::uint64_t Chain::bytes() const {
 }
 
 Position Chain::last_entry_within(std::uint64_t segment) const {
-  if (segment == 0) return 0;
-  const auto is_within = [&](const Entry& entry) { return entry.location.segment <= segment; };
-  const Iterator kept = after(trimmed_), in_order = std::max(kept, after(out_of_order_to_));
-  // History that was fetched from another holder lies in the journal newest first, so it has to be searched in turn.
-  for (Iterator entry = std::partition_point(in_order, end(), is_within); entry != kept;)
-    if (is_within(*--entry)) return entry->position;
-  return 0;
+  const Position last = run_.last_within(segment);
+  return last > trimmed_ ? last : 0;
 }
 
 std::string Chain::stored_snapshot() {
@@ -62,7 +44,7 @@ std::string Chain::stored_snapshot() {
 
 void Chain::restore(const Record& record, Location location) {
   note_saved(record.saved);
-  Entry entry{record.previous, record.position, location};
+  const Entry entry{record.previous, record.position, location};
   if (record.kind == Record::Kind::entry || record.kind == Record::Kind::older_entry) entry_bytes_ += location.length;
   if (record.kind == Record::Kind::draft_part || record.kind == Record::Kind::draft_end) {
     restore_draft(record, location);
@@ -74,13 +56,13 @@ void Chain::restore(const Record& record, Location location) {
     adopt_trimmed_record(location);
   } else if (record.kind == Record::Kind::entry && record.previous == head_) {
     head_ = record.position;
-    run_.push_back(std::move(entry));
+    run_.push_back(entry);
   } else if (record.position == start() && !is_complete()) {
     out_of_order_to_ = std::max(out_of_order_to_, start());
-    run_.push_front(std::move(entry));
+    run_.push_front(entry);
     rejoin();
   } else {
-    set_aside(std::move(entry));
+    set_aside(entry);
   }
 }
 
@@ -105,10 +87,8 @@ std::string Chain::seal_of_draft() const {
 }
 
 Chain::Entry Chain::write(Record::Kind kind, Position previous, Position position, Bytes body) {
-  Entry entry{previous, position, journal_.write({kind, log_, previous, position, saved_, body})};
-  entry.cached.reserve(1 + body.size());
-  entry.cached.append(1, '+').append(body);  // The extra byte tells an empty body from an evicted one.
-  cache_.push_back({position, entry.location});
+  const Entry entry{previous, position, journal_.write({kind, log_, previous, position, saved_, body})};
+  cache_.push_back({position, entry.location, std::string(body)});
   cached_bytes_ += entry.location.length;
   entry_bytes_ += entry.location.length;
   return entry;
@@ -172,24 +152,24 @@ void Chain::adopt_snapshot(Position position, std::vector<Location> records) {
   WEIR_CHECK(run_.empty() || run_.back().position == head_);
 }
 
-void Chain::set_aside(Entry entry) {
+void Chain::set_aside(const Entry& entry) {
   for (Run& run : aside_) {
-    if (run.back().position == entry.previous) return run.push_back(std::move(entry));
-    if (run.front().previous == entry.position) return run.push_front(std::move(entry));
+    if (run.back().position == entry.previous) return run.push_back(entry);
+    if (run.front().previous == entry.position) return run.push_front(entry);
   }
-  aside_.emplace_back().push_back(std::move(entry));
+  aside_.emplace_back().push_back(entry);
 }
 
 void Chain::rejoin() {
   for (auto run = aside_.begin(); run != aside_.end() && !is_complete();) {
-    const auto ancestor = find_in(*run, start());
-    if (ancestor == run->end()) {
+    if (!run->contains(start())) {
       ++run;
       continue;
     }
     out_of_order_to_ = std::max(out_of_order_to_, start());
-    run_.insert(run_.begin(), std::make_move_iterator(run->begin()), std::make_move_iterator(ancestor + 1));
-    run->erase(run->begin(), ancestor + 1);
+    Run other_branch;
+    for (; run->back().position != start(); run->pop_back()) other_branch.push_front(run->back());
+    run_.join(std::exchange(*run, std::move(other_branch)));
     if (run->empty()) aside_.erase(run);
     run = aside_.begin();
   }
@@ -215,7 +195,7 @@ bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
   const Iterator in_order = after(out_of_order_to_);
   const Iterator last = in_order < kept ? in_order + 1 : kept;
   return (!snapshot_.empty() && is_old(snapshot_.front())) ||
-         std::ranges::any_of(run_.begin(), last, is_old, &Entry::location);
+         std::any_of(run_.begin(), last, [&](const Entry& entry) { return is_old(entry.location); });
 }
 
 void Chain::evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes) {
@@ -223,20 +203,22 @@ void Chain::evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes) {
     if (cache_.front().position > saved_ && cached_bytes_ <= keep_unsaved_bytes) break;
     WEIR_CHECK(cached_bytes_ >= cache_.front().location.length);
     cached_bytes_ -= cache_.front().location.length;
-    // The same position may have been written again since, and that record may not be on disk yet.
-    const auto entry = find_in(run_, cache_.front().position);
-    if (entry != run_.end() && journal_.is_flushed(entry->location)) std::string().swap(entry->cached);
   }
 }
 
 void Chain::release(const Entry& entry) {
   entry_bytes_ -= entry.location.length;
   journal_.release(entry.location);
+  if (Cached* cached = find_cached(entry.location)) std::string().swap(cached->body);
 }
 
 void Chain::release(Run& run) {
-  for (const Entry& entry : run) release(entry);
-  run.clear();
+  // There may be a day's entries, which would take seconds one by one. Their bodies leave the cache in their turn.
+  run.for_each_segment([this](std::uint64_t segment, std::uint64_t count, std::uint64_t bytes) {
+    entry_bytes_ -= bytes;
+    journal_.release(segment, count);
+  });
+  run = {};
 }
 
 void Chain::release(std::vector<Location>& records) {
@@ -248,6 +230,8 @@ void Chain::discard() {
   release(run_);
   for (Run& run : aside_) release(run);
   aside_.clear();
+  cache_.clear();
+  cached_bytes_ = 0;
   release(snapshot_);
   abandon_draft();
   adopt_trimmed_record({});

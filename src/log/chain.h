@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "log/entry_index.h"
 #include "log/journal.h"
 
 namespace weir {
@@ -14,12 +15,8 @@ namespace weir {
 /// whichever part of it the new one turns out to descend from is joined on again.
 class Chain {
  public:
-  struct Entry {
-    Position previous = 0, position = 0;
-    Location location;
-    std::string cached;  ///< Its body, while that is recent or not yet on disk.
-  };
-  using Iterator = std::deque<Entry>::const_iterator;
+  using Entry = EntryIndex::Entry;
+  using Iterator = EntryIndex::Iterator;
 
   Chain(Journal& journal, LogId log) : journal_(journal), log_(log) {}
   Chain(const Chain&) = delete;
@@ -35,10 +32,10 @@ class Chain {
   bool is_complete() const { return start() <= trimmed_; }
   bool passes_through(Position position) const;
 
-  Iterator after(Position position) const;
+  Iterator after(Position position) const { return run_.after(position); }
   Iterator end() const { return run_.end(); }
   /// Whether body() would not have to wait for the disk. If it would, ask again in a later turn.
-  bool fetch(const Entry& entry) { return !entry.cached.empty() || journal_.fetch(entry.location); }
+  bool fetch(const Entry& entry) { return find_cached(entry.location) || journal_.fetch(entry.location); }
   /// Good until the next call on this chain.
   Bytes body(const Entry& entry);
   Position snapshot_position() const { return snapshot_position_; }
@@ -84,18 +81,22 @@ class Chain {
   void discard();
 
  private:
-  using Run = std::deque<Entry>;
+  using Run = EntryIndex;
+  /// The body of an entry, while that is recent or not yet on disk.
   struct Cached {
     Position position;
     Location location;
+    std::string body;  ///< Emptied when the entry is released.
   };
 
+  /// Null if that record's body has been evicted.
+  Cached* find_cached(Location location);
   Entry write(Record::Kind kind, Position previous, Position position, Bytes body);
   void restore_draft(const Record& record, Location location);
   std::string seal_of_draft() const;
   void adopt_snapshot(Position position, std::vector<Location> records);
   void adopt_trimmed_record(Location location);
-  void set_aside(Entry entry);
+  void set_aside(const Entry& entry);
   void rejoin();
   /// Only once the copy is complete, since until then any of them may be needed.
   void drop_other_branches();
@@ -113,7 +114,7 @@ class Chain {
   std::uint64_t entry_bytes_ = 0;  ///< Of all entries that have not been released.
   Run run_;
   std::vector<Run> aside_;
-  std::deque<Cached> cache_;
+  std::deque<Cached> cache_;  ///< In the order of the journal.
   std::size_t cached_bytes_ = 0;
   std::string scratch_;
 };

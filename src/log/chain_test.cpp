@@ -86,6 +86,29 @@ TEST_F(ChainTest, SaysHowFarItMustBeTrimmedToLetGoOfASegment) {
   EXPECT_EQ(chain.bytes(), chain.snapshot_bytes() + last_entry);
 }
 
+TEST_F(ChainTest, LetsGoOfTrimmedEntriesSoonerWhenTheyFillTheBroker) {
+  Process process(disk);
+  Chain& chain = process.chain;
+  Context& context = process.context;
+  chain.write_snapshot(0, std::string(100, 's'));
+  for (std::uint32_t count = 1; count <= 20; ++count) chain.append(position_at(1, count), std::string(90, 'x'));
+  chain.trim(chain.head());
+  process.flush();
+  EXPECT_FALSE(chain.wants_snapshot(context.settings.segment_bytes));
+
+  context.settings.retention_bytes = 2000;
+  for (int tick = 0; tick < 5; ++tick) {  // A sudden loss of room is believed only after a few ticks.
+    context.now += context.settings.floor_tick;
+    process.flush();
+  }
+  ASSERT_TRUE(process.journal.is_nearly_full());
+  ASSERT_TRUE(chain.wants_snapshot(context.settings.segment_bytes));
+  chain.write_snapshot(chain.head(), std::string(100, 's'));
+  process.flush();
+  EXPECT_FALSE(process.journal.is_nearly_full());
+  EXPECT_FALSE(chain.wants_snapshot(context.settings.segment_bytes));
+}
+
 TEST_F(ChainTest, ComesBackAfterARestart) {
   write({"a", "", "c"});
   Process process(disk);

@@ -118,12 +118,15 @@ bool Journal::fetch(Location location) {
 }
 
 void Journal::release(Location location) {
-  if (location.segment == 0) return;
-  std::uint64_t& live_records = live_records_.at(location.segment);
-  WEIR_CHECK(live_records > 0);  // Or a segment that is still needed could be removed.
-  --live_records;
-  budget_.release_record();
-  if (location.segment != segment_) retire_if_unused(location.segment);
+  if (location.segment != 0) release(location.segment, 1);
+}
+
+void Journal::release(std::uint64_t segment, std::uint64_t count) {
+  std::uint64_t& live_records = live_records_.at(segment);
+  WEIR_CHECK(live_records >= count);  // Or a segment that is still needed could be removed.
+  live_records -= count;
+  budget_.release_records(count);
+  if (segment != segment_) retire_if_unused(segment);
 }
 
 void Journal::retire_if_unused(std::uint64_t segment) {

@@ -55,6 +55,8 @@ class Journal {
   bool fetch(Location location);
   /// The record is no longer needed, once all that has been written so far is on disk.
   void release(Location location);
+  /// The same, for so many records of one segment.
+  void release(std::uint64_t segment, std::uint64_t count);
 
   Mark written() const { return written_; }
   Mark flushed() const { return flushed_; }
@@ -66,6 +68,8 @@ class Journal {
   std::uint64_t spare_bytes() const { return budget_.spare_bytes(disk_.free_bytes()); }
   /// Which segments would have to go, to keep well clear of that.
   const SpaceBudget::Assessment& space() const { return budget_.assessment(); }
+  std::uint64_t recent_growth() const { return budget_.recent_growth(); }
+  std::uint64_t index_bytes() const { return budget_.index_bytes(); }
   std::uint64_t index_percent() const { return budget_.index_percent(); }
   bool is_nearly_full() const { return spare_bytes() == 0; }
   DiskHealth disk_health() const { return monitor_.health(); }

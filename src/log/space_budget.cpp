@@ -31,8 +31,13 @@ void SpaceBudget::remove_segment(std::uint64_t segment) {
   removed_ += removed.mapped();
 }
 
+std::uint64_t SpaceBudget::most_index_bytes() const {
+  if (settings_.log_index_bytes != 0) return settings_.log_index_bytes;
+  return settings_.memory_limit != 0 ? settings_.memory_limit / 6 : kLargestDisk;
+}
+
 std::uint64_t SpaceBudget::most_records() const {
-  return std::max<std::uint64_t>(settings_.log_index_bytes / kIndexBytesPerRecord * 9 / 10, 1);
+  return std::max<std::uint64_t>(most_index_bytes() / kIndexBytesPerRecord * 9 / 10, 1);
 }
 
 std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
@@ -41,7 +46,7 @@ std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
 }
 
 std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
-  if (records_ * kIndexBytesPerRecord >= settings_.log_index_bytes) return 0;
+  if (index_bytes() >= most_index_bytes()) return 0;
   return less_or_zero(room(free_bytes), bytes_);
 }
 
@@ -61,7 +66,7 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
   assessment_ = {};
   // Something else has filled the disk, and no trimming would make it fit for use.
   if (room < 2 * settings_.segment_bytes) return;
-  const std::uint64_t margin = std::clamp(grown_ - readings_.back().grown, room / 10, room / 2);
+  const std::uint64_t margin = std::clamp(recent_growth(), room / 10, room / 2);
   const std::uint64_t most_bytes = room - margin;
   const auto percent_of_budget = [&](std::uint64_t bytes, std::uint64_t records) {
     return std::max(100 * bytes / most_bytes, 100 * records / most_records());

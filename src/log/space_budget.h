@@ -14,8 +14,8 @@ namespace weir {
 /// short of either by a margin, so that there is time to end sessions and trim before publishes are refused.
 class SpaceBudget {
  public:
-  /// The memory that a live record takes in the index of its log.
-  static constexpr std::uint64_t kIndexBytesPerRecord = 68;
+  /// The memory that a live record takes in the index of its log: eight bytes, and their share of the containers'.
+  static constexpr std::uint64_t kIndexBytesPerRecord = 9;
 
   /// Segments are named rather than amounts, so that asking again before a trim has taken effect asks for no more.
   struct Assessment {
@@ -30,12 +30,16 @@ class SpaceBudget {
 
   /// `is_growth` is false for history that is only being read at start, or copied from another broker.
   void add_record(std::uint64_t segment, std::uint64_t bytes, bool is_growth);
-  void release_record() { --records_; }
+  void release_records(std::uint64_t count) { records_ -= count; }
   void remove_segment(std::uint64_t segment);
 
   /// How much more may be written before publishes are refused, if the disk has that much free.
   std::uint64_t spare_bytes(std::uint64_t free_bytes) const;
 
+  /// What the journal has grown by in the last sixty ticks, which is a minute by default.
+  std::uint64_t recent_growth() const { return readings_.empty() ? 0 : grown_ - readings_.back().grown; }
+
+  std::uint64_t index_bytes() const { return records_ * kIndexBytesPerRecord; }
   /// How much of the budget for the index is in use. The assessment has the larger of this and the disk's share.
   std::uint64_t index_percent() const { return 100 * records_ / most_records(); }
 
@@ -50,6 +54,7 @@ class SpaceBudget {
     std::uint64_t removed;  ///< What `removed_` was.
   };
 
+  std::uint64_t most_index_bytes() const;
   std::uint64_t most_records() const;
   std::uint64_t room(std::uint64_t free_bytes) const;
   /// The latest reading of room, or more if that may be too low, or may soon cease to matter.

@@ -20,7 +20,7 @@ class ASpaceBudget : public testing::Test {
     }
   }
   void remove(std::uint64_t segment) {
-    for (int record = 0; record < 10; ++record) budget.release_record();
+    for (int record = 0; record < 10; ++record) budget.release_records(1);
     live.erase(segment);
     budget.remove_segment(segment);
   }

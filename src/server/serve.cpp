@@ -70,11 +70,12 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
           .tls = std::move(tls)};
 }
 
-/// A quarter is left for the allocator's spare memory, the kernel's buffers and etcd. Where very many brokers share a
-/// machine, a few of them need far more than the rest, so a share is never less than one busy broker needs.
+/// A third is left for the logs' index, STOMP, the allocator's spare memory, the kernel's buffers and etcd. Where very
+/// many brokers share a machine, a few of them need far more than the rest, so a share is never less than one busy
+/// broker needs.
 Settings with_memory_limit(const Tuning& tuning) {
   constexpr std::uint64_t kLeastShare = 512 << 20;
-  const std::uint64_t usable = os::available_memory() / 4 * 3;
+  const std::uint64_t usable = os::available_memory() / 3 * 2;
   Settings settings = tuning;
   if (settings.memory_limit == 0)
     settings.memory_limit = std::max(usable / tuning.brokers_on_host, std::min(usable, kLeastShare));

@@ -78,24 +78,25 @@ void Outlet::read_for(const std::vector<Reading*>& children, Position limit) {
   for (Reading* child : children) audience_.choose(*child, !is_filtered(*child));
   std::size_t bytes = 0;
   Position cursor = children.front()->cursor;
-  for (auto entry = chain.after(cursor); bytes < context_.settings.chunk_bytes; ++entry) {
-    if (entry == chain.end() || entry->position > limit) {
+  for (auto next = chain.after(cursor); bytes < context_.settings.chunk_bytes; ++next) {
+    if (next == chain.end() || next->position > limit) {
       cursor = limit;
       break;
     }
-    if (!chain.fetch(*entry)) {
+    const Chain::Entry entry = *next;
+    if (!chain.fetch(entry)) {
       limit = cursor;  // The journal asks for another turn.
       break;
     }
-    Reader in(StreamEntry::read(chain.body(*entry)).events);
+    Reader in(StreamEntry::read(chain.body(entry)).events);
     audience_.offer([&](flow::Event& event) {
       if (in.empty()) return false;
       const auto publication = wire::Publication::read(in.sized_bytes());
-      event = {entry->position, publication, kinship_.of(publication)};
+      event = {entry.position, publication, kinship_.of(publication)};
       return true;
     });
-    cursor = entry->position;
-    bytes += entry->location.length + 128;
+    cursor = entry.position;
+    bytes += entry.location.length + 128;
   }
   audience_.clear_choice();
   for (Reading* child : children) child->cursor = cursor, child->scanned_bytes += bytes;
