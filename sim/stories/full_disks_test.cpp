@@ -76,6 +76,24 @@ TEST_F(FullDisk, DoesNotSendALogWhereItWouldNotFit) {
   successor(absent);
 }
 
+TEST_F(FullDisk, DoesNotPassLogsRoundAmongBrokersThatEachFillInSeconds) {
+  plan.settings.segment_bytes = 4 << 10;
+  plan.settings.retention_bytes = 64 << 10;
+  begin();
+  cluster->history().disk_was_full = true;
+  Publisher& feed = publisher();
+  acknowledged(subscriber().subscribe(1, topic_is("red")));
+  const auto publish_for = [&](Duration time) {
+    for (const Duration end = world.now() + time; world.now() < end; pass(20ms))
+      feed.publish({.topic = "red", .payload_bytes = 1000});
+  };
+  publish_for(10s);
+  const std::uint64_t before = epoch();
+  publish_for(30s);
+  EXPECT_GT(std::ranges::count(cluster->history().events, Code::disk_full, &Publication::code), 0);
+  EXPECT_EQ(epoch(), before);
+}
+
 TEST_F(FullDisk, IsPassedOverInAFailover) {
   begin();
   stand_in().drive().set_full(true);

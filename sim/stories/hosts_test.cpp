@@ -89,6 +89,18 @@ TEST_F(SharedHosts, DisksThatHangAreLeftForAnotherHostWhileThereIsOne) {
   until([&] { return cluster->census().why_not_apart().empty(); }, "the copies to part");
 }
 
+TEST_F(SharedHosts, CopiesPartThoughOnlyTheBackupCanReachTheOtherHost) {
+  begin_with(2);
+  for (Machine* machine : host_of("a3")) kill_for_good(*machine);
+  pass(5s);
+  until_whole();
+  cluster->cut({&broker("a1").host()}, {&broker("a3").host()});
+  broker("a3").gone = false;
+  broker("a3").start();
+  pass(10s);
+  expect_apart_for(30s);
+}
+
 TEST_F(SharedHosts, TwoOfFourAreLostInTurnWithTheirDisks) {
   begin_with(4);
   for (const char* name : {"a1", "a3"}) {

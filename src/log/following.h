@@ -30,6 +30,8 @@ class Following {
   void on(const replication::Probe& probe);
   void on(const replication::Part&) { parted_ = true; }
 
+  /// The next report of progress passes it on.
+  void set_could_part_copies(bool could) { could_part_copies_ = could; }
   void work();
 
  private:
@@ -43,7 +45,7 @@ class Following {
   std::optional<replication::Begin> goal_;
   std::optional<Journal::Mark> in_step_at_;
   std::uint64_t round_ = 0;
-  bool parted_ = false;
+  bool parted_ = false, could_part_copies_ = false;
   replication::Progress told_{};
 };
 

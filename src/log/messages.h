@@ -86,6 +86,7 @@ struct Progress {
   std::uint64_t round;
   bool complete, disk_nearly_full;
   Shortage shortage;
+  bool could_part_copies;  ///< Both copies are on one machine, and the sender knows a fit broker on another.
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };

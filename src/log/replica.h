@@ -129,6 +129,8 @@ class Replica {
 
   // Planned moves (replica_moves.cpp).
   void rebalance();
+  BrokerId first_on_another_machine(const std::vector<BrokerId>& brokers) const;
+  bool could_part_copies();
   void begin_handing_over();
   void make_way_for(const std::vector<BrokerId>& best);
   std::vector<BrokerId> best_holders();

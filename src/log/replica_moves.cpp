@@ -10,11 +10,13 @@ void Replica::rebalance() {
   if (context_.now - since_ < 2 * context_.settings.heartbeat || context_.now < next_invite_) return;
   const std::vector<BrokerId> best = best_holders();
   if (best.empty()) return;
-  const auto elsewhere = std::ranges::find_if(
-      best, [this](BrokerId holder) { return holder != context_.self && !shares_our_machine(holder); });
-  if (shares_our_machine(placement_.backup) && elsewhere != best.end()) {
-    enlist(*elsewhere);  // Parting the copies comes before any other step.
-  } else if (best[0] == placement_.backup) {
+  const bool is_together = shares_our_machine(placement_.backup);
+  // A broken link may keep us, but not our backup, from the only broker on another machine.
+  const bool only_backup_can_part =
+      is_together && backup_->progress().could_part_copies && !can_reach_a_machine_besides(context_.self);
+  if (const BrokerId elsewhere = first_on_another_machine(best); is_together && elsewhere != kNoBroker) {
+    enlist(elsewhere);  // Parting the copies comes before any other step.
+  } else if (best[0] == placement_.backup || only_backup_can_part) {
     begin_handing_over();
   } else if (shares_our_machine(best[0]) && !shares_our_machine(placement_.backup) &&
              can_reach_a_machine_besides(context_.self)) {
@@ -22,6 +24,18 @@ void Replica::rebalance() {
   } else if (const BrokerId newcomer = best[0] == context_.self ? best.back() : best[0]; !placement_.names(newcomer)) {
     enlist(newcomer);
   }
+}
+
+BrokerId Replica::first_on_another_machine(const std::vector<BrokerId>& brokers) const {
+  const auto found = std::ranges::find_if(
+      brokers, [this](BrokerId broker) { return broker != context_.self && !shares_our_machine(broker); });
+  return found == brokers.end() ? kNoBroker : *found;
+}
+
+/// As the backup: whether both copies are on our machine, and we would part them if we were the primary.
+bool Replica::could_part_copies() {
+  return placement_.backup == context_.self && shares_our_machine(placement_.primary) &&
+         first_on_another_machine(best_holders()) != kNoBroker;
 }
 
 void Replica::begin_handing_over() {
@@ -43,6 +57,7 @@ void Replica::make_way_for(const std::vector<BrokerId>& best) {
 }
 
 std::vector<BrokerId> Replica::best_holders() {
+  const BrokerId partner = placement_.partner_of(context_.self);
   bool may_share = false;
   const auto first_two = [&](auto is_fit) {
     std::vector<BrokerId> best;
@@ -55,11 +70,14 @@ std::vector<BrokerId> Replica::best_holders() {
   };
   const auto is_healthy = [this](BrokerId holder) { return peers_.disk_of(holder).is_healthy(); };
   // A broker that the log has left has room again for that very reason, so it takes more than that to get it back.
+  // It must also have room for the traffic that comes with the log, or it would soon be full and pass the log on. Only
+  // parting the copies is worth that.
+  const std::uint64_t for_traffic = shares_our_machine(partner) ? 0 : copy_.host().journal.recent_growth();
   std::optional<std::uint64_t> needed;
   const auto has_room = [&](BrokerId holder) {
     if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
     if (is_last_resort(holder)) return false;
-    if (!needed) needed = 2 * chain().bytes();
+    if (!needed) needed = 2 * chain().bytes() + for_traffic;
     return peers_.spare_bytes(holder) > *needed;
   };
   const auto choose = [&] {
@@ -76,8 +94,7 @@ std::vector<BrokerId> Replica::best_holders() {
   if (apart.size() != 1) return apart;
   // Refusing publishes loses nothing, so a full disk is no reason to bring the copies together. An order to drain is,
   // if no other machine is left.
-  may_share =
-      shares_our_machine(placement_.backup) || (is_draining_a_holder() && !can_reach_a_machine_besides(apart[0]));
+  may_share = shares_our_machine(partner) || (is_draining_a_holder() && !can_reach_a_machine_besides(apart[0]));
   return may_share ? choose() : apart;
 }
 
