@@ -63,16 +63,11 @@ bool Census::has_several_hosts() const {
   return hosts.size() > 1;
 }
 
-std::string Census::why_not_apart(const std::set<std::string>& broken_link) const {
+std::string Census::why_not_apart() const {
   for (const auto& [log, copies] : logs) {
     const Copy* primary = find(log, "primary");
     if (!primary || !host_of.contains(primary->partner)) continue;
-    const std::string& host = host_of.at(primary->broker);
-    const auto is_a_choice = [&](const auto& other) {
-      return other.second != host && !draining.contains(other.first) && !broken_link.contains(other.first);
-    };
-    if (broken_link.contains(primary->broker) && std::ranges::none_of(host_of, is_a_choice)) continue;
-    if (host == host_of.at(primary->partner))
+    if (const std::string& host = host_of.at(primary->broker); host == host_of.at(primary->partner))
       return fmt::format("{} is held by {} and {}, which are both on {}", log, primary->broker, primary->partner, host);
   }
   return {};

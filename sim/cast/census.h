@@ -35,9 +35,8 @@ struct Census {
   std::string why_not_whole() const;
   /// Whether the brokers that may take roles are on two hosts or more, so that copies can be kept apart.
   bool has_several_hosts() const;
-  /// Empty unless some log has both copies on one host. `broken_link` names two brokers that cannot reach each other.
-  /// That excuses a primary only if the other is the one broker in service that is not on its host.
-  std::string why_not_apart(const std::set<std::string>& broken_link = {}) const;
+  /// Empty unless some log has both copies on one host.
+  std::string why_not_apart() const;
 };
 
 }  // namespace weir::sim

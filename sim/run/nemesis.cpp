@@ -84,7 +84,7 @@ void Nemesis::reset_links_between_brokers() {
       cluster_.fabric().reset(*socket);
 }
 
-std::set<std::string> Nemesis::break_one_link() {
+void Nemesis::break_one_link() {
   Fabric& fabric = cluster_.fabric();
   std::vector<std::pair<Host*, Host*>> pairs;
   const std::vector<Socket*> sockets = fabric.open_sockets();
@@ -98,14 +98,13 @@ std::set<std::string> Nemesis::break_one_link() {
   const auto [one, other] = random_.pick(pairs);
   if (random_.percent(70)) {
     undos_.push_back(cut({one}, {other}));
-    return {one->name, other->name};
+    return;
   }
   const bool both_ways = random_.percent(60);
   world_.note("nemesis", "refuses calls {} {}-> {}", one->name, both_ways ? "<" : "", other->name);
   fabric.refuse(*one, *other);
   if (both_ways) fabric.refuse(*other, *one);
   undos_.push_back([&fabric] { fabric.stop_refusing(); });
-  return {one->name, other->name};
 }
 
 void Nemesis::lengthen_paths() {

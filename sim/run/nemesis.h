@@ -15,8 +15,8 @@ class Nemesis {
   /// Keeps a stream's primary, and some who trust it, apart from its backup and the directory, for a good while.
   void split_brain();
   void reset_links_between_brokers();
-  /// Breaks the link between two brokers, most often one that is in use, until `heal`. Returns their names.
-  std::set<std::string> break_one_link();
+  /// Breaks the link between two brokers, most often one that is in use, until `heal`.
+  void break_one_link();
   /// Moves a site, a broker, the clients or etcd up to a second's round trip away from the rest, until `heal`.
   void lengthen_paths();
   /// Ends every fault now.

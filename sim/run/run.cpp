@@ -41,9 +41,9 @@ class Run {
       nemesis_.heal();
     }
     // Summaries must drain and logs be trimmed in spite of a broken link, too.
-    std::set<std::string> still_broken;
-    if (random_.percent(10) && cluster_.machines().size() >= 3 && recover()) still_broken = broken_link();
-    if (!stuck_ && recover()) finish(still_broken);
+    const bool breaks_link = random_.percent(10) && cluster_.machines().size() >= 3 && recover();
+    if (breaks_link) broken_link();
+    if (!stuck_ && recover()) finish(breaks_link);
 
     History& history = cluster_.history();
     Violations found = check_all(history, !stuck_);
@@ -59,10 +59,7 @@ class Run {
     for (Machine* machine : cluster_.machines())
       if (random_.percent(40)) machine->drive().back_up();
     const bool spare_broker = cluster_.machines().size() >= 3;
-    if (random_.percent(8) && spare_broker) {
-      broken_link();
-      return;
-    }
+    if (random_.percent(8) && spare_broker) return broken_link();
     if (random_.percent(6)) return long_path();
     if (!cluster_.plan().brokers_on_host.empty() && random_.percent(30) && lose_host()) return;
     const auto draw = random_.below(100);
@@ -194,13 +191,13 @@ class Run {
   }
 
   /// Waits until the cluster is whole and any one host may be lost. Returns false if there is only one host.
-  bool await_copies_apart(const std::set<std::string>& still_broken = {}) {
+  bool await_copies_apart() {
     bool has_several_hosts = false;
     const auto obstacle = [&] {
       const Census census = cluster_.census();
       has_several_hosts = census.has_several_hosts();
       const std::string why = census.why_not_whole();
-      return why.empty() && has_several_hosts ? census.why_not_apart(still_broken) : why;
+      return why.empty() && has_several_hosts ? census.why_not_apart() : why;
     };
     return await("copies_apart", obstacle) && has_several_hosts;
   }
@@ -249,28 +246,18 @@ class Run {
   }
 
   /// While one link stays broken, clients are answered and every log comes to have two copies that can talk.
-  /// Returns the names of the link's two ends.
-  std::set<std::string> broken_link() {
+  void broken_link() {
     begin("broken_link");
-    const std::set<std::string> ends = nemesis_.break_one_link();
+    nemesis_.break_one_link();
     expect_progress("with one link broken");
     recover();
-    return ends;
   }
 
   void long_path() {
     begin("long_path");
-    const std::size_t earlier = count_refused_for_room();
     nemesis_.lengthen_paths();
     expect_progress("with a long path");
-    // Trimming takes several round trips. Brokers with no room for that much traffic are full for as long as the path
-    // is long, and logs keep moving off them, so the cluster can settle only afterwards.
-    if (has_little_room(cluster_.plan()) && count_refused_for_room() > earlier) nemesis_.heal();
     recover();
-  }
-
-  std::size_t count_refused_for_room() {
-    return std::ranges::count(cluster_.history().events, Code::disk_full, &Publication::code);
   }
 
   void etcd_outage() {
@@ -350,7 +337,7 @@ class Run {
   }
 
   /// With nothing failing and nothing sent, all debts are paid, and then the cluster lets go of everything.
-  void finish(const std::set<std::string>& still_broken) {
+  void finish(bool has_broken_link) {
     workload_.set_running(false);
     world_.note("nemesis", "FINISHES");
     const auto settled = [this] {
@@ -366,11 +353,10 @@ class Run {
       return entries == 0 || cluster_.plan().settings.summary_policy == "flood" ? ""
                                                                                 : fmt::format("{} remain", entries);
     });
-    await_copies_apart(still_broken);
+    await_copies_apart();
     await("logs_trimmed", [this] { return untrimmed(); });
-    if (!still_broken.empty()) {
+    if (has_broken_link) {
       nemesis_.heal();
-      await_copies_apart();
       world_.run_for(3s);  // Until the link is back, an alarm about it is true.
     }
     expect_no_false_alarm();

@@ -83,9 +83,13 @@ bool Workload::has_trouble(const Desk& desk) {
   const auto is_cut_from = [&](Machine* machine) {
     return fabric.is_cut(host, machine->host()) || fabric.is_cut(machine->host(), host);
   };
-  // A long path counts only if it leads to its own broker, or if it is looking for one.
+  // A long path counts only if it leads to its own broker, or it is looking for one, and only against a time limit of
+  // a few round trips, which no client could keep.
+  constexpr int kFewRoundTrips = 3;
   const auto is_far_from = [&, broker = desk.subscriber->broker()](Machine* machine) {
-    return Fabric::distance(host, machine->host()) > 0s && (broker.empty() || broker == machine->name());
+    const Duration round_trip = 2 * Fabric::distance(host, machine->host());
+    return cluster_.plan().settings.session_limit < kFewRoundTrips * round_trip &&
+           (broker.empty() || broker == machine->name());
   };
   return host.lag > 0s || std::ranges::any_of(cluster_.machines(), is_cut_from) ||
          std::ranges::any_of(cluster_.machines(), is_far_from);
