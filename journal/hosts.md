@@ -40,9 +40,9 @@ ten `settle`s.
   since it is an order.
 - **With no other host up**, a log pairs on one host rather than stop. `weir status` exits 1 until the copies have parted. It only
   warns if the roster has one host in service, because nothing could then ever make it exit 0.
-- **With a broken link to the only broker on another host**, a log stays paired on one host until the link is mended, and
-  `weir status` exits 1. Ten of seeds 1 to 5,000 end so. The backup might have reached that broker, but the primary cannot know
-  that, and handing over on the chance would interrupt every log again and again while the other host is simply down.
+- **With a broken link to the only broker on another host**, a log stayed paired on one host, in 8 of seeds 1 to 5,000. The checker
+  was at first made to excuse that, since the primary could not know whether its backup reached that broker. A second reader found that
+  the check had been right. The backup now says so in its reports of progress, the primary hands the log to it, and the check is as it was.
 
 None of this runs for an event or a change. A primary compares a few more machine numbers in each round of chores.
 

@@ -57,7 +57,7 @@ the log would move home again once trimmed. Logs still move off a disk that is f
 
 | | |
 |---|---|
-| The index of entries | 64 bytes each. Measured at 100,000 events a second on 3 brokers: 420 to 510 entries a second for each stream. It counts as room, through `log_index_bytes` |
+| The index of entries | 64 bytes each at first, and [now 8](#a-second-reading). Measured at 100,000 events a second on 3 brokers: 420 to 510 entries a second for each stream. It counts as room, through `log_index_bytes` |
 | The edge's history of cuts | Older samples are thinned. A day takes under 400 |
 | `Chain::bytes()` | It went through every entry, at every round of chores while a log had nowhere to move. It is now a running sum |
 | Letting go of an hour's entries | At most 32,768 at each round of chores |
@@ -96,14 +96,39 @@ Each has a story that failed before it was mended.
   is now as long as the outage was.
 - **The warning did not say when the index, and not the disk, was running out**, so an operator would have added disk in vain.
 
-The default `log_index_bytes` has room for 14.2 million entries. Nine brokers hold two streams each, and three after a crash. At 1,000
+The first default of `log_index_bytes` had room for 14.2 million entries. Nine brokers hold two streams each, and three after a crash. At 1,000
 entries a second, twice the rate measured above, that is 118 and 79 minutes. Eighty brokers hold at most one each, which is 237 minutes.
-So an hour's absence is survived, by arithmetic, but a night's is not, however large the disks, unless that setting is raised.
+So an hour's absence was survived, by arithmetic, but a night's was not, however large the disks.
 
 Once the simulator also drew long paths, `own_fault` failed in 5 of seeds 1 to 8,000 (1358, 2147, 3641, 3673 and 5782). In each the client
-was 250 ms to 1 s from its broker, and the time limit was less than one and a half round trips. The checker now counts a long path between a client
-and its own broker as the client's trouble, as it already did a cut or a delay there. A long path between brokers still excuses no expiry.
+was 250 ms to 1 s from its broker, and the time limit was less than one and a half round trips. The checker was changed to count a long path between a client
+and its own broker as the client's trouble. Seed 2930 gave each broker 70 kB and put a site 1 s away. Logs then moved from one full broker to the next
+for as long as the path was long, and such seeds were allowed to settle only afterwards.
 
-Seed 2930 gave each broker 70 kB and put a site 1 s away. Trimming then takes longer than filling, so the brokers stayed full, and logs moved
-from one to the next for as long as the path was long. Every request was answered, and nothing was lost. The brokers were not changed: that is far less
-than the minute of room that they need. If such a seed has publishes refused in that round, it now has to settle only once the path is short again.
+## A second reading
+
+Somebody who had written none of it judged those two changes to the checks, and [one to `copies_apart`](hosts.md).
+
+**`own_fault` had been wrong**, since no broker can tell a far client from a slow one, and no client can keep a limit of one round trip. But its
+replacement excused too much: any expiry during a long path, whatever the limit, and also an ending for room. A long path now counts only
+against a limit of less than three of its round trips.
+
+**Seed 2930 had found a defect**, and the check is as it was. A log moved to any broker with room for twice its size, which says nothing of the
+traffic that comes with it. The new holder was full within seconds, the old one was empty, and the log moved back. In one story a stream changed
+epoch ten times in 30 s. A broker must now also have room for what the primary's journal grew by in the last minute, and that stream does not move.
+Shunning a broker for longer each time that it fills was ruled out on paper, since it would also shun one whose disk an operator has just cleared.
+With little room in every seed and a long path in half of the rounds, `recovery` failed in 2 of 1,500 seeds before, and in none after.
+
+The same runs found a broker that stayed full for ever (seeds 201 and 270), as [the check of `weir status` did](status.md#what-it-found-once-there-was-a-budget-for-disk-space).
+
+**The index** now takes 8 bytes for an entry, and holds positions and segments once for each range of entries. A plain entry without its cached body
+would have taken 32, which only doubles the time. Keeping the index on disk would remove the limit, but every search of it could then wait for a read.
+With 100 million entries, on a busy machine, it took 8.48 bytes for each, a search took 83 ns, and going through it all and freeing it took 96 ms.
+
+Its default is a sixth of `memory_limit`, and it is left out of the reading by which firms are shed. Letting it have whatever the firms leave free
+would last longer, but then a firm could end the sessions of others by taking memory. To leave room for it and for STOMP, the default
+`memory_limit` went from three quarters of the machine to two thirds.
+
+**Fetched history is still freed only as a whole.** It arrives newest first, and shares its segments with the entries that are written meanwhile,
+which are newer than all of it. So trimming its older half frees no segment, in whatever order it is fetched. It would need segments of its own,
+and the journal's marks, its flushes and its recovery all rest on there being one sequence of segments.
