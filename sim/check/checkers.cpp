@@ -32,7 +32,7 @@ void check_endings(const std::string& name, const Tenures& tenures, std::optiona
     const std::optional<Code> ending = tenures[i].ending;
     if (!ending || ending == excused || (ending == Code::closed && tenures[i].asked_to_close)) continue;
     if (ending == Code::fenced && has_rival(tenures, i)) continue;
-    // A broker that is short of memory takes no new session, but never ends one that it has.
+    // A broker that is short of memory may refuse a new session, but never ends one that it has.
     if (ending == Code::quota_exceeded && tenures[i].left > short_of_memory_from && tenures[i].opened == kNotYet)
       continue;
     found.push_back({"answers", fmt::format("{} was ended @{} with {}", name, tenures[i].left, name_of(*ending))});

@@ -344,7 +344,10 @@ class Run {
   bool recover() {
     return await("recovery", [this] {
       workload_.revive();
-      const std::string why = cluster_.census().why_not_whole();
+      Census census = cluster_.census();
+      // Clients stay shed for a pause after memory has come back, and until then an alarm about them is true.
+      const std::string why =
+          census.totals["firms_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
       return why.empty() && !workload_.all_present() ? "a client has not found its broker" : why;
     });
   }

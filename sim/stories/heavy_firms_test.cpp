@@ -51,6 +51,15 @@ TEST_F(AHeavyFirm, IsUnloadedIfItsFiltersHoldAnotherUp) {
   EXPECT_GT(notices["firm_unloaded"], 0);
 }
 
+TEST_F(AHeavyFirm, IsToldToTryAgainIfItAsksForANewSessionWhileItIsUnloaded) {
+  subscribe_to_patterns(2000);
+  publish_long("rival", "s");
+  RawConnection& connection = secure.connect("acme");
+  connection.send(wire::Open{.channel = 1, .role = Role::subscriber, .name = "new", .instance = 1});
+  secure.until([&] { return connection.frames().size() == 2; }, "an answer");
+  EXPECT_EQ(connection.received<wire::Redirect>().size(), 1u);
+}
+
 TEST_F(AHeavyFirm, MayHaveAllTheTimeIfItIsAlone) {
   subscribe_to_patterns(2000);
   publish_long("acme", "s");

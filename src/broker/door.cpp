@@ -311,6 +311,7 @@ void Door::admit_newcomer(Seat seat, const wire::Open& open, LogId log, Edge::Ti
 }
 
 void Door::refuse(Seat seat, const Error& why) {
+  if (why.code == Code::unavailable) return redirect(seat, kNoLog);  // The client will try again.
   if (why.code == Code::quota_exceeded) context_.notice("name_refused", why.message);
   wire::write(network_.output(seat.connection), wire::Ended{seat.channel, why.code, why.message});
 }

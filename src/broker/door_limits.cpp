@@ -18,7 +18,8 @@ void Door::count_publishers(Account& account) {
 Error Door::check_room_for_name(Account* account, wire::Role role, LogId log) {
   const Settings& settings = context_.settings;
   if (role == wire::Role::subscriber) {
-    if (const auto* shed = context_.shedder.find(firm_of(account))) return {Code::quota_exceeded, shed->reason()};
+    if (const auto* shed = context_.shedder.find(firm_of(account)))
+      return {shed->stage == LoadShedder::Stage::unloaded ? Code::unavailable : Code::quota_exceeded, shed->reason()};
     std::size_t sessions = 0;
     for (const auto& [id, group] : edge_.groups()) sessions += group.registry().sessions().size();
     if (sessions >= settings.most_sessions)
