@@ -191,6 +191,10 @@ bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
     const std::uint64_t worth = location.segment <= journal_.space().remove_now ? 2 : 64;
     return location.segment && journal_.segments_since(location) * segment_bytes > worth * snapshot_bytes_;
   };
+  // The state may have shrunk, and then a snapshot that takes most of the room is itself what there is to free.
+  if (!snapshot_.empty() && head_ != snapshot_position_ && snapshot_.front().segment <= journal_.space().remove_now &&
+      journal_.segments_since(snapshot_.back()) * segment_bytes > snapshot_bytes_ / 2)
+    return true;
   // History is fetched newest first, so any such entry may be the one in the oldest segment. Of the rest, the first is.
   const Iterator in_order = after(out_of_order_to_);
   const Iterator last = in_order < kept ? in_order + 1 : kept;

@@ -109,6 +109,20 @@ TEST_F(ChainTest, LetsGoOfTrimmedEntriesSoonerWhenTheyFillTheBroker) {
   EXPECT_FALSE(chain.wants_snapshot(context.settings.segment_bytes));
 }
 
+TEST_F(ChainTest, ReplacesAnOutdatedSnapshotThatTakesMostOfTheRoom) {
+  Process process(disk);
+  Context& context = process.context;
+  context.settings.retention_bytes = 3000;
+  process.chain.write_snapshot(0, std::string(1800, 's'));
+  for (std::uint32_t count = 1; count <= 12; ++count) process.chain.append(position_at(1, count), std::string(90, 'x'));
+  process.chain.trim(process.chain.head());
+  process.flush();
+  ASSERT_TRUE(process.journal.is_nearly_full());
+  EXPECT_TRUE(process.chain.wants_snapshot(context.settings.segment_bytes));
+  process.chain.write_snapshot(process.chain.head(), std::string(1800, 's'));
+  EXPECT_FALSE(process.chain.wants_snapshot(context.settings.segment_bytes));
+}
+
 TEST_F(ChainTest, ComesBackAfterARestart) {
   write({"a", "", "c"});
   Process process(disk);
