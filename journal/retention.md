@@ -120,6 +120,9 @@ Shunning a broker for longer each time that it fills was ruled out on paper, sin
 With little room in every seed and a long path in half of the rounds, `recovery` failed in 2 of 1,500 seeds before, and in none after.
 
 The same runs found a broker that stayed full for ever (seeds 201 and 270), as [the check of `weir status` did](status.md#what-it-found-once-there-was-a-budget-for-disk-space).
+A third (4708) stayed full because of a 59 kB snapshot of a state that had since shrunk. Such a snapshot is now replaced, unless it takes more than two thirds of
+the room. In seed 5760 `status` called it a false alarm that a broker was full, but it was: it had been trimmed 0.1 s before. That check now first
+waits until no broker is full, and fails if one stays so.
 
 **The index** now takes 8 bytes for an entry, and holds positions and segments once for each range of entries. A plain entry without its cached body
 would have taken 32, which only doubles the time. Keeping the index on disk would remove the limit, but every search of it could then wait for a read.

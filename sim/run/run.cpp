@@ -117,6 +117,12 @@ class Run {
     using About = admin::Problem::About;
     // A write that began to crawl before its disk was mended crawls to its end, and an alarm about that is true.
     await("status", [this] { return cluster_.census().totals["disk_slow"] ? "a mended disk is still slow" : ""; });
+    // So is one about a broker that has only just been trimmed, until it has freed the room and the others have heard.
+    const auto still_full = [this] {
+      return cluster_.census().totals["disk_nearly_full"] ? "a broker stays full" : "";
+    };
+    if (has_little_room(cluster_.plan()) && await("status", still_full))
+      world_.run_for(cluster_.plan().settings.settle + silence_);
     await("status", [this] {
       const bool has_lost_a_broker = cluster_.has_lost_a_broker();
       std::string passing;
