@@ -82,6 +82,13 @@ std::vector<Machine*> Cluster::machines() {
   return present;
 }
 
+std::vector<std::string> Cluster::dead_for_good() const {
+  std::vector<std::string> names;
+  for (const Machine& machine : machines_)
+    if (machine.gone) names.push_back(machine.name());
+  return names;
+}
+
 std::vector<Machine*> Cluster::on_host_of(const Machine& machine) {
   std::vector<Machine*> together = machines();
   std::erase_if(together, [&](const Machine* other) { return other->member().machine != machine.member().machine; });

@@ -58,6 +58,11 @@ class Run {
   void play_round() {
     for (Machine* machine : cluster_.machines())
       if (random_.percent(40)) machine->drive().back_up();
+    if (random_.percent(40)) cluster_.etcd().back_up();
+    if (random_.percent(10)) {
+      begin("etcd_goes_back");
+      return etcd_goes_back();
+    }
     const bool spare_broker = cluster_.machines().size() >= 3;
     if (random_.percent(8) && spare_broker) return broken_link();
     if (random_.percent(6)) return long_path();
@@ -201,6 +206,7 @@ class Run {
     bool has_several_hosts = false;
     const auto obstacle = [&] {
       const Census census = cluster_.census();
+      give_up_dead_brokers(census);
       has_several_hosts = census.has_several_hosts();
       const std::string why = census.why_not_whole();
       return why.empty() && has_several_hosts ? census.why_not_apart() : why;
@@ -272,6 +278,64 @@ class Run {
     cluster_.etcd().set_down(false);
   }
 
+  /// etcd loses its latest writes, or all of them, in the middle of a storm. Some brokers may have missed those writes,
+  /// and they come back at the same moment.
+  void etcd_goes_back() {
+    Etcd& etcd = cluster_.etcd();
+    std::vector<Host*> absent;
+    for (Machine* machine : cluster_.machines())
+      if (2 * (absent.size() + 1) < cluster_.machines().size() && random_.percent(30))
+        absent.push_back(&machine->host());
+    std::vector<Host*> present = cluster_.hosts_other_than(etcd.host());
+    std::erase_if(present, [&](Host* host) { return std::ranges::count(absent, host) > 0; });
+    present.push_back(&etcd.host());
+    cluster_.cut(absent, present);
+    if (random_.percent(50)) etcd.back_up();
+    workload_.add_names();
+    if (random_.percent(25))
+      damage_disk();
+    else
+      nemesis_.storm(true);
+
+    for (auto losses = random_.one_of({1, 1, 1, 2}); losses > 0; --losses) {
+      const bool is_wiped = random_.percent(30);
+      world_.note("nemesis", "etcd {}", is_wiped ? "IS WIPED" : "IS RESTORED");
+      if (is_wiped)
+        etcd.lose_data();
+      else
+        etcd.restore();
+      for (auto tries = random_.below(4); tries > 0; --tries) workload_.usurp_one();
+      if (absent.empty() || random_.percent(50)) {
+        world_.run_for(random_.scaled(1ms, 4 * silence_));
+        continue;
+      }
+      // Those that know least reach etcd well before they reach the others.
+      cluster_.mend(absent, {&etcd.host()});
+      world_.run_for(random_.scaled(1ms, 4 * silence_));
+      cluster_.cut(absent, {&etcd.host()});
+    }
+    cluster_.mend(absent, present);
+    nemesis_.storm(true);
+    nemesis_.heal();
+    // The cluster looks whole until a broker next asks etcd something, so this does, as weir status would.
+    await("recovery", [this] {
+      give_up_dead_brokers(cluster_.census());
+      for (Machine* machine : cluster_.machines())
+        if (const std::string reply = cluster_.ask(*machine, R"({"op":"roster"})"); reply.find("members") == reply.npos)
+          return fmt::format("{} cannot use etcd: {}", machine->name(), reply);
+      return std::string();
+    });
+  }
+
+  /// A rebuild of etcd waits for every broker, until an operator names those that are dead for good.
+  void give_up_dead_brokers(const Census& census) {
+    const std::vector<std::string> dead = cluster_.dead_for_good();
+    if (census.rebuilding.empty() || dead.empty()) return;
+    const auto& [broker, generation] = *census.rebuilding.begin();
+    cluster_.ask(cluster_.machine(broker), fmt::format(R"({{"op":"rebuild","replace":{},"without":["{}"]}})",
+                                                       generation, fmt::join(dead, R"(",")")));
+  }
+
   /// Logs begin to move, and etcd goes while one broker's swaps are on their way. That broker may not live to hear.
   void stalled_move() {
     // A silence left over from the last round may yet start a failover, which is not promised to finish without etcd.
@@ -338,6 +402,7 @@ class Run {
     return await("recovery", [this] {
       workload_.revive();
       Census census = cluster_.census();
+      give_up_dead_brokers(census);
       // Clients stay shed for a pause after memory has come back, and until then an alarm about them is true.
       const std::string why =
           census.totals["firms_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
@@ -373,7 +438,7 @@ class Run {
 
   std::string untrimmed() {
     const Census census = cluster_.census();
-    std::uint64_t largest_snapshot = 0;
+    std::uint64_t largest_snapshot = census.largest_directory_copy;
     for (const auto& [log, copies] : census.logs)
       for (const Census::Copy& copy : copies) {
         if (copy.entries_kept) return fmt::format("{} keeps {} entries of {}", copy.broker, copy.entries_kept, log);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "broker/logs.h"
+#include "broker/ties.h"
 #include "firm/directory_limiter.h"
 #include "firm/register.h"
 
@@ -50,11 +51,6 @@ class Door {
   /// counters that firms shared would tell each of them how many names the others were opening.
   struct RoundRobin {
     std::uint32_t streams = 0, groups = 0;
-  };
-  /// The directory's record of where a name lives.
-  struct Tie {
-    LogId log;
-    std::uint32_t era;
   };
 
   void on(ConnectionId connection, Visitor& visitor, const wire::Hello& hello);

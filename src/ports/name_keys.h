@@ -7,4 +7,13 @@ namespace weir {
 /// How the directory's keys for clients' names begin. They are the only keys that clients can have written.
 inline constexpr std::string_view kSessionKeys = "sessions/", kPublisherKeys = "publishers/";
 
+/// Once etcd has been rebuilt, every key in it begins with this, the number of its generation and a slash.
+inline constexpr std::string_view kGenerationKeys = "generation-";
+
+/// Whether a key in the Store, of any generation, is that of a client's name.
+constexpr bool is_name_key(std::string_view key) {
+  if (key.starts_with(kGenerationKeys)) key.remove_prefix(key.find('/') + 1);
+  return key.starts_with(kSessionKeys) || key.starts_with(kPublisherKeys);
+}
+
 }  // namespace weir
