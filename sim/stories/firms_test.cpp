@@ -49,7 +49,7 @@ TEST_F(AFirm, ThatFloodsEveryBrokerGetsOneQuotaInAllAndIsToldWhyWhileARivalGoesO
   secure.set_terms("acme", R"(,"lookups_per_second":20)");
   std::vector<RawConnection*> connections;
   for (const char* broker : {"a1", "a2", "a3"}) connections.push_back(&secure.connect("acme", broker));
-  const std::uint64_t before = etcd().requests();
+  const std::uint64_t before = etcd().requests(), root_reads_before = etcd().root_reads();
   for (RawConnection* connection : connections)
     for (int n = 0; n < 3000; ++n) ask_for(*connection, fmt::format("nobody-{}", n), /*erase=*/true);
   secure.world().run_for(1s);
@@ -62,6 +62,8 @@ TEST_F(AFirm, ThatFloodsEveryBrokerGetsOneQuotaInAllAndIsToldWhyWhileARivalGoesO
   // It had a burst of 400 at each broker before they heard of each other, and owes that for the next 40 s.
   secure.world().run_for(58s);
   EXPECT_LE(etcd().requests() - before - 1000, 400 + 60 * 20 + 50u);
+  // Each broker reads the root once a second. The rival sends 32 names at a time, and they share one or two reads.
+  EXPECT_LE(etcd().root_reads() - root_reads_before, 3 * 61 + 2 * (1000 / 32 + 1u));
   const auto endings = connections[0]->received<wire::Ended>();
   const auto refusal = std::ranges::find(endings, Code::quota_exceeded, &wire::Ended::code);
   ASSERT_NE(refusal, endings.end());

@@ -111,6 +111,9 @@ json::object gauges_of(Roles& roles) {
           {"memory_limit_bytes", roles.host.context.settings.memory_limit},
           {"firms_shed", shedder.shed().size()},
           {"sessions_quarantined", quarantined_at(roles).size()},
+          {"etcd_generation", roles.directory.generation()},
+          {"etcd_rebuilding", roles.directory.rebuild() ? 1 : 0},
+          {"directory_copy_bytes", roles.directory.local_copy().snapshot_bytes()},
           {"peer_links", roles.host.peers.count()},
           {"detours", roles.host.peers.detours()},
           {"journal_segments", roles.host.journal.segment_count()},
@@ -256,6 +259,8 @@ Findings findings_of(Roles& roles) {
                                 std::to_string(disk.latency_ms) + " ms");
   else if (!disk.is_healthy())
     findings.warnings.push_back("its disk was very slow a short while ago, so it is given no logs for now");
+  if (std::string trouble = roles.directory.trouble(); !trouble.empty())
+    findings.problems.push_back(std::move(trouble));
   if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)
     findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
                                 "% of its room in memory; more disk will not help, but raising log_index_bytes will");

@@ -19,6 +19,11 @@ struct Heartbeat {
   DiskHealth disk;
 };
 
+struct NewKnownWrite {
+  static constexpr auto kType = wire::PeerType::known_write;
+  KnownWrite write;
+};
+
 }  // namespace
 
 struct Peers::Greeting {
@@ -32,6 +37,7 @@ struct Peers::Greeting {
   std::uint64_t links_made = 0;
   std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
   DiskHealth disk;
+  KnownWrite known_write;
 };
 
 Peers::Peers(Context& context, Network& network)
@@ -134,7 +140,23 @@ std::size_t Peers::count() const { return connections_.size() + forwarder_.conne
 
 Buffer& Peers::output(Link link) {
   if (!is_alive(link)) return discarded_.clear(), discarded_;
-  return link.connection == kLoopback ? loopback_ : network_.output(link.connection);
+  if (link.connection == kLoopback) return loopback_;
+  Slot& direct = slots_[raw(link.peer)];
+  return output(link.connection == direct.established ? direct : detours_[raw(link.peer)]);
+}
+
+Buffer& Peers::output(Slot& state) {
+  Buffer& out = network_.output(state.established);
+  if (state.known_write_told != known_write_changes_) {
+    state.known_write_told = known_write_changes_;
+    wire::write(out, NewKnownWrite{known_write_});
+  }
+  return out;
+}
+
+void Peers::set_known_write(const KnownWrite& write) {
+  known_write_ = write;
+  ++known_write_changes_;
 }
 
 void Peers::expedite(Link link) {
@@ -173,7 +195,7 @@ void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
   wire::write(
       network_.output(connection),
       Greeting{kMagic, wire::kVersion, context_.self, path.peer, via, /*is_forwarded=*/false, links_made, incarnation_,
-               slot(context_.self).spare_bytes, context_.roster.identity, disk_of(context_.self)});
+               slot(context_.self).spare_bytes, context_.roster.identity, disk_of(context_.self), known_write_});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = {}; }
@@ -195,6 +217,8 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   hear(state);
   if (context_.roster[peer].site != context_.roster[context_.self].site)
     context_.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
+  if (wire::dispatch<NewKnownWrite>(frame, [this](const NewKnownWrite& news) { on_known_write(news.write); }))
+    return {};
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
     state.round_trip.on_received(heartbeat.stamps, context_.now);
     note_spare_bytes(state, heartbeat.spare_bytes);
@@ -276,6 +300,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .wanted_by_peer_at = context_.now};
   note_spare_bytes(state, greeting.spare_bytes);
   state.disk = greeting.disk;
+  on_known_write(greeting.known_write);
   beat(state, /*is_answer=*/true);
 }
 
@@ -415,7 +440,7 @@ void Peers::beat(Slot& state, bool is_answer) {
       context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
   if (context_.now - state.beat_at < (is_answer ? period / 2 : period)) return;
   state.beat_at = context_.now;
-  wire::write(network_.output(state.established),
+  wire::write(output(state),
               Heartbeat{state.round_trip.stamps_to_send(context_.now), context_.now - state.wanted_at < kLinger / 2,
                         is_answer, spare_bytes(context_.self), disk_of(context_.self)});
 }

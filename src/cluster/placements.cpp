@@ -10,9 +10,11 @@ constexpr std::string_view kStreams = "streams/", kGroups = "groups/";
 constexpr Duration kLeastSpacing = 10ms, kMostSpacing = 200ms;
 }  // namespace
 
-std::string Placements::key_of(LogId log) const {
-  return std::string(context_.roster.is_stream(log) ? kStreams : kGroups) + std::to_string(raw(log));
+std::string Placements::key_of(const Roster& roster, LogId log) {
+  return std::string(roster.is_stream(log) ? kStreams : kGroups) + std::to_string(raw(log));
 }
+
+bool Placements::is_key(std::string_view key) { return key.starts_with(kStreams) || key.starts_with(kGroups); }
 
 void Placements::watch_streams() {
   directory_.watch(std::string(kStreams), [this](const std::string& key, const Directory::Value& value) {
@@ -26,6 +28,7 @@ void Placements::learn(LogId log, const Placement& placement) {
   Known& known = known_[log];
   if (placement.revision <= known.placement.revision || !is_plausible_epoch(placement.epoch)) return;
   known.placement = placement;
+  directory_.remember(key_of(log), {encoded(placement), placement.revision});
   known.spacing = {};
   known.next_read = known.next_swap = {};
 }

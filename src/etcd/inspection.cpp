@@ -11,9 +11,6 @@ namespace {
 constexpr int kRounds = 5;
 constexpr Duration kBetweenRounds = 1s, kPatience = kRounds * kBetweenRounds;
 
-/// An empty etcd is at revision 1, so no key was ever written at that revision.
-constexpr Directory::Revision kImpossibleRevision = 1;
-
 }  // namespace
 
 Inspection::Inspection(http::Client& http, const Members& members, std::string key, Done done)
@@ -55,9 +52,8 @@ void Inspection::ask_status(std::size_t member) {
   http_.send({members_[member], "/v3/maintenance/status", "{}", kPatience}, on_response);
 }
 
-/// A swap that is bound to fail goes through etcd's log like any write, but adds no revision.
 void Inspection::ask_to_commit(std::size_t member) {
-  const std::string request = transaction_request({{key_, true, kImpossibleRevision, "never written"}});
+  const std::string request = failing_swap_request(key_);
   http_.send({members_[member], "/v3/kv/txn", request, kPatience},
              [self = shared_from_this(), member](int status, std::string_view) {
                if (status == 200) self->conclude(member, "");

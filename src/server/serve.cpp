@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-#include "etcd/etcd_directory.h"
+#include "etcd/etcd_store.h"
 #include "gateway/gateway.h"
 #include "os/files.h"
 #include "os/memory.h"
@@ -102,18 +102,22 @@ accept::Acceptor::Options acceptor_options(const TcpNetwork& network, const gate
   }};
 }
 
-BrokerOptions broker_options(const Config& config, const EventLoop& loop, const accept::Figures& acceptor,
-                             const gateway::Figures& stomp, Allegiance allegiance, etcd::EtcdDirectory& directory) {
+std::uint64_t random_number() {
   std::random_device random;
+  return std::uint64_t{random()} << 32 | random();
+}
+
+BrokerOptions broker_options(const Config& config, const EventLoop& loop, const accept::Figures& acceptor,
+                             const gateway::Figures& stomp, directory::Shell shell, etcd::EtcdStore& store) {
   return {.self = config.place.member(),
           .founders = config.founders,
           .settings = with_memory_limit(config.tuning),
-          .seed = std::uint64_t{random()} << 32 | random(),
+          .seed = random_number(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
-          .allegiance = std::move(allegiance),
-          .inspect_directory = std::bind_front(&etcd::EtcdDirectory::inspect, &directory),
+          .shell = std::move(shell),
+          .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
           .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
 }
 
@@ -136,11 +140,11 @@ class Shell final : public Protocol {
   Shell(const Config& config, Claims claims, const TcpNetwork::Options& network, std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
-        directory_({config.etcd, "/weir/" + config.cluster + "/", network.source,
-                    std::bind_front(&EventLoop::post, &loop_), os::log, network.tls.as_caller}),
-        broker_(
-            broker_options(config, loop_, acceptor_figures_, stomp_figures_, allegiance(config, cluster), directory_),
-            loop_.network(), disk_, directory_, Instant::clock::now()),
+        store_({config.etcd, "/weir/" + config.cluster + "/", network.source, std::bind_front(&EventLoop::post, &loop_),
+                os::log, network.tls.as_caller, random_number()}),
+        broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, shell_for_directory(config, cluster),
+                               store_),
+                loop_.network(), disk_, store_, Instant::clock::now()),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config)),
         http_(std::bind_front(&Shell::answer_http, this)),
@@ -151,6 +155,7 @@ class Shell final : public Protocol {
   EventLoop& loop() { return loop_; }
   /// Why the loop stopped, unless it was asked to.
   const std::optional<Error>& failure() const { return failure_; }
+  bool must_restart() const { return must_restart_; }
 
   void begin_turn(Instant now) override {
     broker_.begin_turn(now, loop_.strain().pressure());
@@ -189,7 +194,7 @@ class Shell final : public Protocol {
     });
   }
 
-  Allegiance allegiance(const Config& config, std::optional<std::uint64_t> labelled) {
+  directory::Shell shell_for_directory(const Config& config, std::optional<std::uint64_t> labelled) {
     const auto label = [&config, labelled](std::uint64_t cluster) {
       if (labelled) return;
       // A full disk is no reason to stay away. The next start tries again.
@@ -200,13 +205,18 @@ class Shell final : public Protocol {
       failure_ = refuse_folder(config.data, "belongs to a cluster that this etcd does not hold");
       loop_.stop();
     };
-    return {labelled, label, refuse};
+    const auto restart = [this] {
+      must_restart_ = true;
+      loop_.stop();
+    };
+    return {labelled, label, refuse, restart};
   }
 
   EventLoop loop_;
   std::optional<Error> failure_;
+  bool must_restart_ = false;
   FileDisk disk_;
-  etcd::EtcdDirectory directory_;
+  etcd::EtcdStore store_;
   accept::Figures acceptor_figures_;
   gateway::Figures stomp_figures_;
   Broker broker_;
@@ -226,6 +236,27 @@ void on_stop_signal(int) {
   alarm(2);
 }
 
+enum class Ending { stopped, restart };
+
+Result<Ending> run_broker(const Config& config, const Tls& tls) {
+  auto claims = claim_patiently(config);
+  if (!claims) return claims.error();
+  const auto cluster = check_label(config.data, config.place.name);
+  if (!cluster) return cluster.error();
+  const TcpNetwork::Options network = network_options(config.tuning, claims->peer, tls);
+  const os::Undertaker undertaker(*claims->folder);  // No successor may load the folder while a write is under way.
+  const os::LoggingInBackground logging;
+  Shell shell(config, std::move(*claims), network, *cluster);
+  os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
+                                 network.most_connections, config.place.address.text()));
+  running_loop = &shell.loop();
+  shell.loop().run(shell);
+  const bool was_signalled = running_loop.exchange(nullptr) == nullptr;
+  os::log("stopped", config.place.name);
+  if (shell.failure()) return *shell.failure();
+  return shell.must_restart() && !was_signalled ? Ending::restart : Ending::stopped;
+}
+
 }  // namespace
 
 std::optional<Error> serve(const Config& config) {
@@ -234,21 +265,11 @@ std::optional<Error> serve(const Config& config) {
   for (const char* variable : {"WEIR_CREDENTIAL", "WEIR_CA"}) unsetenv(variable);
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
-  auto claims = claim_patiently(config);
-  if (!claims) return claims.error();
-  const auto cluster = check_label(config.data, config.place.name);
-  if (!cluster) return cluster.error();
-  const TcpNetwork::Options network = network_options(config.tuning, claims->peer, *tls);
-  const os::Undertaker undertaker(*claims->folder);  // No successor may load the folder while a write is under way.
-  const os::LoggingInBackground logging;
-  Shell shell(config, std::move(*claims), network, *cluster);
-  os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
-                                 network.most_connections, config.place.address.text()));
-  running_loop = &shell.loop();
-  shell.loop().run(shell);
-  running_loop = nullptr;
-  os::log("stopped", config.place.name);
-  return shell.failure();
+  for (;;) {
+    const Result<Ending> ending = run_broker(config, *tls);
+    if (!ending) return ending.error();
+    if (*ending == Ending::stopped) return std::nullopt;
+  }
 }
 
 }  // namespace weir::server
