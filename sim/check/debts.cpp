@@ -113,21 +113,29 @@ class Judge {
   }
 
   /// Tries the explanations in which at least one of the tenure's changes, from `first` on, took effect. `latest`
-  /// refutes `explanation` as it stands, and `all` gathers the grounds of every refutation.
-  bool explain_unanswered(std::size_t index, std::size_t first, Explanation explanation, Grounds latest, Grounds& all) {
+  /// refutes `explanation` as it stands. The grounds of every refutation that it relies on are added to `all`.
+  bool explain_unanswered(std::size_t index, std::size_t first, const Explanation& explanation, Grounds latest,
+                          Grounds& all) {
     const auto& changes = session_.tenures[index].changes;
-    for (auto change = changes.begin() + first; change != changes.end(); ++change) {
-      if (explanation.deserved(*change) != Code::ok) continue;
-      // It may have been refused, and later ones have taken effect all the same.
-      if (may_lack_memory(*change) && explain_unanswered(index, change - changes.begin() + 1, explanation, latest, all))
-        return true;
-      explanation.versions[change->id].push_back({&*change, next_opening(index), index});
-      if (search_ == Search::pruned && !latest.include(change->id, index)) continue;
-      if (explain(index + 1, explanation)) return true;
-      latest = grounds_;
-      all.add(latest);
+    while (first < changes.size() && explanation.deserved(changes[first]) != Code::ok) ++first;
+    if (first == changes.size()) return false;
+    const Change& change = changes[first];
+    const auto matters = [&](const Grounds& grounds) {
+      return search_ != Search::pruned || grounds.include(change.id, index);
+    };
+
+    Explanation taken = explanation;
+    taken.versions[change.id].push_back({&change, next_opening(index), index});
+    Grounds against_taken = latest;
+    if (matters(latest)) {
+      if (explain(index + 1, taken)) return true;
+      against_taken = grounds_;
     }
-    return false;
+    if (explain_unanswered(index, first + 1, taken, against_taken, against_taken)) return true;
+    all.add(against_taken);
+    // It may have been refused, and later ones have taken effect all the same.
+    return may_lack_memory(change) && matters(against_taken) &&
+           explain_unanswered(index, first + 1, explanation, std::move(latest), all);
   }
 
   bool may_lack_memory(const Change& change) const {
