@@ -63,7 +63,9 @@ class Machine {
 
   std::function<void()> on_crash;
   std::function<void(Bytes frame)> on_client_frame;
-  bool gone = false;  ///< Dead for good, or retired: nobody should wait for it.
+  std::vector<std::function<void()>> on_next_memory_reading;
+  std::uint64_t memory_in_use = 0;  ///< What its processes read, whatever they hold.
+  bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.
 
  private:
   Fabric& fabric_;

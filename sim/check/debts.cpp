@@ -104,17 +104,45 @@ class Judge {
     if (!answers_fit(kNotYet)) return false;
 
     if (explain(index + 1, explanation)) return true;
-    Grounds latest = grounds_, all = grounds_;
-    for (; tenure.opened != kNotYet && change != tenure.changes.end(); ++change) {
-      if (explanation.deserved(*change) != Code::ok) continue;
-      explanation.versions[change->id].push_back({&*change, next_opening(index), index});
-      if (search_ == Search::pruned && !latest.include(change->id, index)) continue;
-      if (explain(index + 1, explanation)) return true;
-      latest = grounds_;
-      all.add(latest);
-    }
+    Grounds all = grounds_;
+    if (tenure.opened != kNotYet &&
+        explain_unanswered(index, change - tenure.changes.begin(), explanation, grounds_, all))
+      return true;
     grounds_ = std::move(all);
     return false;
+  }
+
+  /// Tries the explanations in which at least one of the tenure's changes, from `first` on, took effect. `latest`
+  /// refutes `explanation` as it stands. The grounds of every refutation that it relies on are added to `all`.
+  bool explain_unanswered(std::size_t index, std::size_t first, const Explanation& explanation, Grounds latest,
+                          Grounds& all) {
+    const auto& changes = session_.tenures[index].changes;
+    while (first < changes.size() && explanation.deserved(changes[first]) != Code::ok) ++first;
+    if (first == changes.size()) return false;
+    const Change& change = changes[first];
+    const auto matters = [&](const Grounds& grounds) {
+      return search_ != Search::pruned || grounds.include(change.id, index);
+    };
+
+    Explanation taken = explanation;
+    taken.versions[change.id].push_back({&change, next_opening(index), index});
+    Grounds against_taken = latest;
+    if (matters(latest)) {
+      if (explain(index + 1, taken)) return true;
+      against_taken = grounds_;
+    }
+    if (explain_unanswered(index, first + 1, taken, against_taken, against_taken)) return true;
+    all.add(against_taken);
+    // It may have been refused, and later ones have taken effect all the same.
+    return may_lack_memory(change) && matters(against_taken) &&
+           explain_unanswered(index, first + 1, explanation, std::move(latest), all);
+  }
+
+  bool may_lack_memory(const Change& change) const {
+    return change.op != ChangeOp::unsubscribe &&
+           std::ranges::any_of(history_.memory_shortages, [&](const auto& shortage) {
+             return change.answered > shortage.first && change.sent <= shortage.second;
+           });
   }
 
   Moment next_opening(std::size_t index) const {
@@ -128,6 +156,7 @@ class Judge {
     // A change with two things wrong with it may be refused for either.
     const bool excused =
         (change.code == Code::disk_full && history_.disk_was_full) ||
+        (change.code == Code::quota_exceeded && may_lack_memory(change)) ||
         (change.malformed && change.code == explanation.deserved({{}, change.op, change.id}) && change.refused());
     if (change.code != deserved && !excused) {
       grounds_ = explanation.grounds(change.id);

@@ -40,7 +40,8 @@ struct Settings {
   /// What gives way when the events kept for sessions would fill a disk: "end-sessions" or "refuse-publishes".
   std::string when_full = "end-sessions";
   std::uint64_t retention_bytes = ~std::uint64_t{0};  ///< A broker whose journal is this large counts as full.
-  std::uint64_t log_index_bytes = 1 << 30;            ///< So does one whose logs' entries take this much memory.
+  /// So does one whose logs' entries take this much memory. Zero is a sixth of `memory_limit`.
+  std::uint64_t log_index_bytes = 0;
 
   /// How many of its two disks an event must be on before subscribers get it. journal/flush-policy.md has the choice.
   std::uint32_t flushes_before_delivery = 1;
@@ -63,6 +64,12 @@ struct Settings {
   std::uint64_t pending_bytes = 256 << 20;    ///< Of one firm's unanswered requests. Beyond it they are refused.
   std::uint32_t most_sessions = 200'000;      ///< A broker that has this many takes no new ones.
   std::uint32_t most_publishers = 1'000'000;  ///< A stream that knows this many names takes no new ones.
+
+  /// Near this, the heaviest firm is shed. Zero is no limit, which the server replaces by a share of the machine's.
+  std::uint64_t memory_limit = 0;
+  Duration matching_per_turn = 80ms;  ///< Of estimated work. If events need more, sessions catch up on them in slices.
+  std::uint64_t heavy_session_bytes = 64 << 20;  ///< Loading a session with more filters is recorded in its log.
+  Duration quarantine = 1min;                    ///< How long a session that brought brokers down is kept out.
 
   PlantedBugs planted;
 

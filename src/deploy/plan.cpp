@@ -27,6 +27,15 @@ os::Address to_listen_on(const os::Address& address) {
   return {address.host == "localhost" ? "127.0.0.1" : "0.0.0.0", address.port};
 }
 
+/// Every loopback address is on the one machine, whatever the inventory calls it.
+bool share_memory(const server::Place& one, const server::Place& other) {
+  const auto is_local = [](const server::Place& broker) {
+    const auto endpoint = os::Endpoint::numeric(to_listen_on(broker.address));
+    return endpoint && endpoint->is_loopback();
+  };
+  return one.machine == other.machine || (is_local(one) && is_local(other));
+}
+
 json::object describe(const Job& job, std::uint32_t site, const std::map<std::string, int>& pids) {
   json::object entry{{"name", job.name}, {"site", site}, {"host", job.host}};
   if (pids.contains(job.name)) entry["pid"] = pids.at(job.name);
@@ -164,12 +173,16 @@ std::string Plan::broker_file(const server::Place& broker, bool may_found, const
   std::stable_partition(members.begin(), members.end(), [&](const auto& member) { return member.site == broker.site; });
   std::vector<std::string> etcd;
   for (const auto& member : members) etcd.push_back(member.client.text());
+  Overrides settings = inventory_.settings;
+  const auto neighbours = std::ranges::count_if(
+      inventory_.brokers, [&](const server::Place& other) { return share_memory(other, broker); });
+  if (neighbours > 1) settings.try_emplace("brokers_on_host", std::to_string(neighbours));
   return fmt::format("name = {}\nsite = {}\nhost = {}\nport = {}\nlisten = {}\n", quote(broker.name), broker.site,
                      quote(broker.address.host), broker.address.port, quote(to_listen_on(broker.address).host)) +
          fmt::format("machine = {}\ndata = {}\ncluster = {}\netcd = {}\n", quote(broker.machine),
                      quote((inventory_.data / broker.name).string()), quote(inventory_.cluster), quote_all(etcd)) +
          (may_found ? fmt::format("founders = \"../{}\"\n", kFoundersFile) : "") +
-         security_lines(broker.name, operator_hash) + to_toml(inventory_.settings);
+         security_lines(broker.name, operator_hash) + to_toml(settings);
 }
 
 std::string Plan::founders_file() const {

@@ -36,9 +36,12 @@ struct Quotas {
 };
 
 /// For a new firm: far more than an honest one needs, and far less than a broker has.
-inline constexpr Quotas kDefaultQuotas{
-    .most = {.connections = 1000, .sessions = 1000, .filter_bytes = 64 << 20, .publishers = 10'000},
-    .lookups_per_second = 200};
+inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
+                                                .sessions = 1000,
+                                                .filter_bytes = 512 << 20,
+                                                .publishers = 10'000,
+                                                .filter_work = 2'000'000},
+                                       .lookups_per_second = 200};
 
 /// What the directory holds about a firm.
 struct Firm {
