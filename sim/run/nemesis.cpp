@@ -20,6 +20,7 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(drain_briefly, 1),      KIND(cut_anyhow, 4),        KIND(stall_links, 4),
       KIND(back_up_disk, 1),       KIND(hung_disk, 3),         KIND(crawling_disk, 2),
       KIND(all_disks_stall, 1),    KIND(stop_confirming, 2),   KIND(rebuild_etcd, 1),
+      KIND(short_of_memory, 2),
   };
 #undef KIND
   const unsigned share = random_.one_of({20, 50, 100});
@@ -86,7 +87,7 @@ void Nemesis::reset_links_between_brokers() {
       cluster_.fabric().reset(*socket);
 }
 
-std::set<std::string> Nemesis::break_one_link() {
+void Nemesis::break_one_link() {
   Fabric& fabric = cluster_.fabric();
   std::vector<std::pair<Host*, Host*>> pairs;
   const std::vector<Socket*> sockets = fabric.open_sockets();
@@ -100,14 +101,13 @@ std::set<std::string> Nemesis::break_one_link() {
   const auto [one, other] = random_.pick(pairs);
   if (random_.percent(70)) {
     undos_.push_back(cut({one}, {other}));
-    return {one->name, other->name};
+    return;
   }
   const bool both_ways = random_.percent(60);
   world_.note("nemesis", "refuses calls {} {}-> {}", one->name, both_ways ? "<" : "", other->name);
   fabric.refuse(*one, *other);
   if (both_ways) fabric.refuse(*other, *one);
   undos_.push_back([&fabric] { fabric.stop_refusing(); });
-  return {one->name, other->name};
 }
 
 void Nemesis::lengthen_paths() {
@@ -356,6 +356,19 @@ Nemesis::Undo Nemesis::full_disk() {
   Drive& drive = victim().drive();
   drive.set_full(cluster_.history().disk_was_full = true);
   return [&drive] { drive.set_full(false); };
+}
+
+/// Near the limit a broker refuses what is new, and beyond it also disconnects its sessions.
+Nemesis::Undo Nemesis::short_of_memory() {
+  Machine& machine = victim();
+  machine.memory_in_use = cluster_.plan().settings.memory_limit / 100 * random_.between(86, 130);
+  History& history = cluster_.history();
+  history.memory_shortages.emplace_back(history.latest, kNotYet);
+  return [&machine, &history, index = history.memory_shortages.size() - 1] {
+    machine.memory_in_use = 0;
+    machine.on_next_memory_reading.push_back(
+        [&history, index] { history.memory_shortages[index].second = history.latest; });
+  };
 }
 
 /// Harmless until a later round restores it.

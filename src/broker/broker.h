@@ -29,6 +29,8 @@ struct BrokerOptions {
   std::function<void(boost::json::object& report)> add_to_report;
   directory::Shell shell;
   InspectDirectory inspect_directory;  ///< May be null.
+  /// How many bytes the process is using. It is called once in each heartbeat, if there is a `memory_limit`.
+  std::function<std::uint64_t()> read_memory;
 };
 
 enum class Port { peer, client };

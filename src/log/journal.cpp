@@ -96,6 +96,13 @@ Location Journal::write(const Record& record) {
   return at;
 }
 
+bool Journal::could_overtake(Mark mark) const {
+  constexpr std::uint64_t kSmallRecordBytes = 256;
+  const bool shares_its_segment =
+      mark > end_of({segment_}) && offset_ + kSmallRecordBytes <= context_.settings.segment_bytes;
+  return mark > flushed_ && !shares_its_segment;
+}
+
 Journal::Mark Journal::write_probe() {
   release(write({.kind = Record::Kind::probe}));
   return written_;
@@ -118,12 +125,15 @@ bool Journal::fetch(Location location) {
 }
 
 void Journal::release(Location location) {
-  if (location.segment == 0) return;
-  std::uint64_t& live_records = live_records_.at(location.segment);
-  WEIR_CHECK(live_records > 0);  // Or a segment that is still needed could be removed.
-  --live_records;
-  budget_.release_record();
-  if (location.segment != segment_) retire_if_unused(location.segment);
+  if (location.segment != 0) release(location.segment, 1);
+}
+
+void Journal::release(std::uint64_t segment, std::uint64_t count) {
+  std::uint64_t& live_records = live_records_.at(segment);
+  WEIR_CHECK(live_records >= count);  // Or a segment that is still needed could be removed.
+  live_records -= count;
+  budget_.release_records(count);
+  if (segment != segment_) retire_if_unused(segment);
 }
 
 void Journal::retire_if_unused(std::uint64_t segment) {

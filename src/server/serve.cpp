@@ -9,6 +9,7 @@
 #include "etcd/etcd_store.h"
 #include "gateway/gateway.h"
 #include "os/files.h"
+#include "os/memory.h"
 #include "os/process.h"
 #include "os/undertaker.h"
 #include "server/endpoints.h"
@@ -69,6 +70,29 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
           .tls = std::move(tls)};
 }
 
+/// A third is left for the logs' index, STOMP, the allocator's spare memory, the kernel's buffers and etcd. Where very
+/// many brokers share a machine, a few of them need far more than the rest, so a share is never less than one busy
+/// broker needs.
+Settings with_memory_limit(const Tuning& tuning) {
+  constexpr std::uint64_t kLeastShare = 512 << 20;
+  const std::uint64_t usable = os::available_memory() / 3 * 2;
+  Settings settings = tuning;
+  if (settings.memory_limit == 0)
+    settings.memory_limit = std::max(usable / tuning.brokers_on_host, std::min(usable, kLeastShare));
+  return settings;
+}
+
+/// The gateway keeps its own limit. Shedding a firm's native sessions for what another holds there would not help.
+std::uint64_t memory_besides_stomp(const gateway::Figures& stomp) {
+  const std::uint64_t all = os::memory_in_use();
+  return all - std::min(all, stomp.held_bytes.load());
+}
+
+std::uint64_t memory_for_stomp(const Tuning& tuning) {
+  constexpr std::uint64_t kLeast = 32 << 20;
+  return std::min(tuning.stomp_bytes, std::max(with_memory_limit(tuning).memory_limit / 4, kLeast));
+}
+
 /// Newcomers may have the files that established connections are not using, and a part of the reserve in any case.
 accept::Acceptor::Options acceptor_options(const TcpNetwork& network, const gateway::Figures& stomp) {
   static constexpr std::size_t kMostNewcomers = 32'768;
@@ -88,13 +112,14 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
                              const gateway::Figures& stomp, directory::Shell shell, etcd::EtcdStore& store) {
   return {.self = config.place.member(),
           .founders = config.founders,
-          .settings = config.tuning,
+          .settings = with_memory_limit(config.tuning),
           .seed = random_number(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
           .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
           .shell = std::move(shell),
-          .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store)};
+          .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
+          .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
 }
 
 ClientOptions as_own_client(const Config& config) {
@@ -107,7 +132,7 @@ gateway::Options gateway_options(const Config& config, const Tls& tls, gateway::
           .tls = tls.for_clients,
           .authenticate = std::move(authenticate),
           .most_descriptors = files_for_stomp(),
-          .most_bytes = config.tuning.stomp_bytes};
+          .most_bytes = memory_for_stomp(config.tuning)};
 }
 
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
