@@ -11,7 +11,7 @@ std::vector<BrokerId> sample_of_brokers(const Roster& roster, BrokerId self) {
   for (std::uint32_t id = 0; id < roster.members.size(); ++id)
     if (BrokerId{id} == self || !roster.members[id].retired) ring.push_back(BrokerId{id});
   std::ranges::stable_sort(ring, {}, [&](BrokerId broker) { return roster[broker].site; });
-  std::ranges::rotate(ring, std::ranges::find(ring, self));
+  std::rotate(ring.begin(), std::ranges::find(ring, self), ring.end());
 
   std::vector<BrokerId> sample;
   const std::size_t size = std::min(kSampleSize, ring.size());

@@ -1,7 +1,7 @@
 #include "log/entry_index.h"
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "base/check.h"
 
@@ -42,7 +42,7 @@ bool EntryIndex::contains(Position position) const {
 
 Position EntryIndex::last_within(std::uint64_t segment) const {
   // History that was fetched from another holder lies in the journal newest first, so segments are in no order here.
-  for (const Range& range : ranges_ | std::views::reverse)
+  for (const Range& range : boost::adaptors::reverse(ranges_))
     if (range.segment <= segment) return range.last;
   return 0;
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+// Clang 14, which builds the fuzzers, cannot compile the version of this library that uses concepts.
+#define BOOST_STL_INTERFACES_DISABLE_CONCEPTS
+
 #include <boost/stl_interfaces/iterator_interface.hpp>
 #include <deque>
 #include <functional>

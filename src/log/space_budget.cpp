@@ -1,7 +1,7 @@
 #include "log/space_budget.h"
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 namespace weir {
 namespace {
@@ -51,11 +51,12 @@ std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
 }
 
 std::uint64_t SpaceBudget::room_to_plan_for() const {
-  const auto recent = readings_ | std::views::take(kTicksOfDoubt + 1);
-  const std::uint64_t latest = readings_.front().room, best = std::ranges::max(recent, {}, &Reading::room).room;
+  const auto recent_end = readings_.begin() + std::min<std::size_t>(kTicksOfDoubt + 1, readings_.size());
+  const std::uint64_t latest = readings_.front().room;
+  const std::uint64_t best = std::ranges::max_element(readings_.begin(), recent_end, {}, &Reading::room)->room;
   // Publishes are refused already, so it is worth a moment to see whether the logs move away at no session's cost.
   if (latest <= bytes_) return best;
-  return std::min(best, latest + removed_ - recent.back().removed);
+  return std::min(best, latest + removed_ - std::prev(recent_end)->removed);
 }
 
 void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records) {
@@ -75,7 +76,7 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
   if (assessment_.used_percent < 50) return;
 
   std::uint64_t bytes = 0, records = 0;
-  for (const auto& [segment, size] : segment_bytes_ | std::views::reverse) {
+  for (const auto& [segment, size] : boost::adaptors::reverse(segment_bytes_)) {
     const auto live = live_records.find(segment);
     if (live == live_records.end()) continue;  // It is about to be removed.
     const bool is_being_written = segment == segment_bytes_.rbegin()->first;

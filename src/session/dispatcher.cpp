@@ -88,7 +88,8 @@ void Dispatcher::sort_by_session(const Matches::Tags& matches) {
   // The index finds matches in an order that all firms' filters have shaped, so a client must not be shown that order.
   // Only sessions that share a connection could show it.
   const auto is_alone = [](const Session* session) { return session->line->sessions.size() == 1; };
-  std::ranges::sort(std::ranges::partition(sessions_, is_alone), {}, &Session::channel);
+  const auto sharing = std::partition(sessions_.begin(), sessions_.end(), is_alone);
+  std::ranges::sort(sharing, sessions_.end(), {}, &Session::channel);
 }
 
 [[gnu::always_inline]] inline bool Dispatcher::collect(const Session& session, Phase excluded, Ids& ids) const {
