@@ -121,7 +121,12 @@ class Run {
   void expect_no_false_alarm() {
     using About = admin::Problem::About;
     // A write that began to crawl before its disk was mended crawls to its end, and an alarm about that is true.
-    await("status", [this] { return cluster_.census().totals["disk_slow"] ? "a mended disk is still slow" : ""; });
+    // The drives are asked too, since a broker may not have judged such a write slow yet.
+    await("status", [this] {
+      const auto is_crawling = [](Machine* machine) { return machine->drive().has_slowed_flush(); };
+      const bool is_slow = std::ranges::any_of(cluster_.machines(), is_crawling);
+      return is_slow || cluster_.census().totals["disk_slow"] ? "a mended disk is still slow" : "";
+    });
     // So is one about a broker that has only just been trimmed, until it has freed the room and the others have heard.
     const auto still_full = [this] {
       return cluster_.census().totals["disk_nearly_full"] ? "a broker stays full" : "";

@@ -94,6 +94,28 @@ TEST_F(FullDisk, DoesNotPassLogsRoundAmongBrokersThatEachFillInSeconds) {
   EXPECT_EQ(epoch(), before);
 }
 
+TEST_F(FullDisk, GetsBackTheRoomOfASnapshotWhoseStateHasShrunk) {
+  plan.settings.segment_bytes = 4 << 10;
+  plan.settings.retention_bytes = 256 << 10;
+  begin();
+  Subscriber& desk = subscriber();
+  for (int id = 1; id <= 60; ++id) acknowledged(desk.subscribe(id, topic_is(std::string(1000, 'x'))));
+  const auto largest_snapshot = [&] {
+    std::uint64_t largest = 0;
+    for (const auto& [log, copies] : cluster->census().logs)
+      for (const Census::Copy& copy : copies) largest = std::max(largest, copy.snapshot_bytes);
+    return largest;
+  };
+  // The backup that takes its place is sent the whole state.
+  kill_for_good(broker("b1"));
+  pass(5s);
+  until_whole();
+  ASSERT_GT(largest_snapshot(), 60'000);
+
+  for (int id = 1; id <= 60; ++id) acknowledged(desk.unsubscribe(id));
+  until([&] { return largest_snapshot() < 2 * plan.settings.segment_bytes; }, "a smaller snapshot");
+}
+
 TEST_F(FullDisk, IsPassedOverInAFailover) {
   begin();
   stand_in().drive().set_full(true);

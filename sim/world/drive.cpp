@@ -14,7 +14,7 @@ void Drive::mount(std::function<void(std::uint64_t)> flushed) {
 void Drive::unmount(bool power_lost) {
   Random& random = world_.random();
   ++mounts_;
-  busy_until_ = {};
+  busy_until_ = slowed_until_ = {};
   hung_flush_.reset();
   has_hung_read_ = false;
   if (!unflushed_.empty()) world_.count("disk.unflushed_writes_at_crash");
@@ -108,6 +108,7 @@ void Drive::flush(std::uint64_t token) {
   const Duration takes = world_.random().between(flush_time_ / 2, flush_time_ + extra_flush_time_) +
                          crawl_for_each_flush_ + crawl_for_each_kib_ * bytes / 1024;
   busy_until_ = std::max(busy_until_, world_.now() + takes);
+  if (extra_flush_time_ + crawl_for_each_flush_ + crawl_for_each_kib_ > Duration{}) slowed_until_ = busy_until_;
   const Flush flush{token, flushed_writes_ + unflushed_.size()};
   world_.after(busy_until_ - world_.now(), [this, flush, mount = mounts_] {
     if (mount == mounts_) end_flush(flush);

@@ -28,6 +28,8 @@ class Drive : public Disk {
     crawl_for_each_flush_ = for_each_flush;
     crawl_for_each_kib_ = for_each_kib;
   }
+  /// Whether a flush that one of those two faults drew out has yet to end, as it may after the fault itself has.
+  bool has_slowed_flush() const { return world_.now() < slowed_until_; }
   /// While writes hang no flush ends. Those that were held back end when the fault does.
   void hang_writes(bool hung);
   /// While reads hang fetch() never succeeds.
@@ -82,7 +84,7 @@ class Drive : public Disk {
   void tear(Write& write);
 
   World& world_;
-  Duration flush_time_, extra_flush_time_{}, busy_until_{};
+  Duration flush_time_, extra_flush_time_{}, busy_until_{}, slowed_until_{};
   Duration crawl_for_each_flush_{}, crawl_for_each_kib_{};
   bool writes_hang_ = false, reads_hang_ = false, has_hung_read_ = false;
   std::optional<Flush> hung_flush_;  ///< The latest.

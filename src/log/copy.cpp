@@ -79,8 +79,18 @@ void Copy::work() {
   if (context.chores && context.roster.is_stream(id_)) assess_shortage();
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
   if (context.priority.events_first() || incoming_) return;
-  if (context.chores && !draft_ && chain_->wants_snapshot(context.settings.segment_bytes)) draft_ = Draft{};
+  if (context.chores && !draft_ && wants_snapshot()) draft_ = Draft{};
   if (draft_) compact();
+}
+
+bool Copy::wants_snapshot() {
+  const Context& context = host_.context;
+  if (chain_->wants_snapshot(context.settings.segment_bytes)) return true;
+  // Measuring takes time, so it is done only for a snapshot that is large beside the room that is left.
+  constexpr std::uint64_t kShareOfRoom = 16;
+  const std::size_t stored = chain_->snapshot_bytes();
+  return stored > context.settings.segment_bytes && stored > host_.journal.spare_bytes() / kShareOfRoom &&
+         shrink_detector_.has_shrunk(context.now, *machine_, chain_->head(), stored);
 }
 
 void Copy::assess_shortage() {

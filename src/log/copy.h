@@ -8,6 +8,7 @@
 #include "cluster/placements.h"
 #include "log/chain.h"
 #include "log/machine.h"
+#include "log/shrink_detector.h"
 
 namespace weir {
 
@@ -46,6 +47,7 @@ class Copy {
   void work();
 
  private:
+  bool wants_snapshot();
   void compact();
   void add_to_draft(Bytes parts);
   void assess_shortage();
@@ -68,6 +70,7 @@ class Copy {
   std::deque<std::pair<Position, Journal::Mark>> unflushed_;
   Shortage shortage_;
   SpaceBudget::Assessment assessed_;  ///< What that was worked out from.
+  ShrinkDetector shrink_detector_{host_.context.settings.floor_tick};
 };
 
 }  // namespace weir
