@@ -68,6 +68,8 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | 2053642 | With etcd down, a session never opened | Just after a hand-over the new backup lost its link, and proposed a takeover because etcd had answered a moment before it went | Only a read begun since the recruit was enlisted counts |
 | 4090036, 4096830 | A new log was never founded | The fix above, at first, wanted a new read for every try, and founders took one recruit from each other faster than that | Only the first try counts |
 | 4088465 | A fenced publisher was told `protocol_error` | A late copy of its first Open had taken the name back, with its count at zero | More answers than were given means `fenced` |
+| 22492, 1034683, 1039918 | An idle broker stayed full, or two copies stayed on one host | A 60 kB snapshot outlived its state, and its size decided both when it was replaced and how much room a move asked for | Where room is short the state is measured, and a snapshot of twice its size is replaced |
+| 6883, with little room in every seed | An idle broker stayed full | What a new snapshot would free was reckoned in segments, and entries can be larger than those | The bytes of trimmed entries count too |
 | A story | `weir recover` said that all was well, and did nothing | A broker that had never held the log forgot the order when it learned the placement | Read the placement first |
 
 ## Where the simulator was wrong
@@ -87,6 +89,12 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 - **The round of stalled moves began too soon** (seed 1022041). A silence left from the round before started a takeover,
   whose swap was held up until etcd had gone. A backup with such a swap undecided cannot follow its old primary, which the
   promises own up to. The round now lets such silences play out first.
+- **Two false alarms were true.** In seed 1043115 a flush that began to crawl before its disk was mended was still under way, and its
+  broker had not yet judged it slow. The check now asks the drives too. In seed 1005919 a full broker had been trimmed a moment before,
+  [as in seed 5760](retention.md).
+- **The silent client's round published more than the network could carry** (seed 24805): 10 kB every 85 ms, through windows of 2.4 kB.
+  Other sessions fell behind through no fault of their own, so refusing was right. The round now widens the windows while it fills the
+  disks. Its rate, its room and its verdict are unchanged.
 
 ### Two seeds that the checkers get wrong
 

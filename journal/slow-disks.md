@@ -84,13 +84,3 @@ whose positions cannot be true now costs its link.
 
 The broker's fuzzer was fed 60,000 random corruptions of replication frames. At first some tripped the assertion that a position does not
 wrap, so an epoch or a count near its end is now refused where it arrives. After that none did.
-
-## Two seeds that still fail
-
-With retention and hosts merged in, 2 of 16,000 seeds failed. No disk is slow at the time in either, and neither gives a wrong answer.
-
-- Seed 22492 (`copies_apart`) gives each broker 76 kB. A group's state shrank from 43 kB to 369 bytes, but a snapshot is rewritten only after 64
-  times its size has been written, and a shortage of room does not hasten that. So its broker stayed full, no other had room for twice the
-  old snapshot, and the two copies stayed on one host. A snapshot that holds segments which the budget wants gone should be rewritten sooner, and [now is](status.md#what-it-found-once-there-was-a-budget-for-disk-space).
-- Seed 24805 (`room`) has an `edge_backlog_bytes` of 5.6 kB and events of 10 kB. Subscribers of the workload fell behind again and again, with changes
-  unanswered for about 10 s, and seem to be what held the stream back. The checker blamed the refusal on the silent client, which had been ended 9 s before.

@@ -23,6 +23,7 @@ class SilentRound {
   std::optional<Violation> play() {
     std::optional<Violation> violation = judge();
     for (Machine* machine : cluster_.machines()) machine->drive().make_roomy();
+    cluster_.fabric().set_window(cluster_.plan().network.window_bytes);
     client_.leave();
     return violation;
   }
@@ -83,6 +84,9 @@ class SilentRound {
     const bool keeps_sessions = settings_.when_full == "refuse-publishes";
     cluster_.history().disk_was_full |= keeps_sessions;
     world_.count("round.small_disks");
+    // The network must be able to carry these events. Otherwise the workload's sessions fall behind through no fault of
+    // their own, and the brokers are right to refuse publishes rather than end them.
+    cluster_.fabric().set_window(std::max<std::size_t>(cluster_.plan().network.window_bytes, 4 * room / kEventsToFill));
     for (Machine* machine : cluster_.machines())
       machine->drive().set_capacity(settings_.disk_reserve_bytes + machine->drive().used_bytes() + room);
 

@@ -57,6 +57,7 @@ class Fabric {
   Fabric(World& world, Conditions conditions) : world_(world), conditions_(conditions) {}
 
   World& world() { return world_; }
+  void set_window(std::size_t bytes) { conditions_.window_bytes = bytes; }
   Host& add_host(std::string name, std::uint32_t site) { return hosts_.emplace_back(Host{std::move(name), site}); }
   std::deque<Host>& hosts() { return hosts_; }
   Duration latency(const Host& from, const Host& to);

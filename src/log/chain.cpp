@@ -195,6 +195,11 @@ bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
   if (!snapshot_.empty() && head_ != snapshot_position_ && snapshot_.front().segment <= journal_.space().remove_now &&
       journal_.segments_since(snapshot_.back()) * segment_bytes > snapshot_bytes_ / 2)
     return true;
+  // Counting segments says too little of entries that are larger than a segment, so their bytes are counted too.
+  if (journal_.space().remove_now != 0) {
+    const std::uint64_t trimmed_bytes = snapshot_bytes_ + entry_bytes_ - bytes();
+    if (trimmed_bytes > std::max<std::uint64_t>(segment_bytes, snapshot_bytes_ / 4)) return true;
+  }
   // History is fetched newest first, so any such entry may be the one in the oldest segment. Of the rest, the first is.
   const Iterator in_order = after(out_of_order_to_);
   const Iterator last = in_order < kept ? in_order + 1 : kept;

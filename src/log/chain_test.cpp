@@ -123,6 +123,22 @@ TEST_F(ChainTest, ReplacesAnOutdatedSnapshotThatTakesMostOfTheRoom) {
   EXPECT_FALSE(process.chain.wants_snapshot(context.settings.segment_bytes));
 }
 
+TEST_F(ChainTest, LetsGoOfAFewLargeTrimmedEntriesThatFillTheBroker) {
+  Process process(disk);
+  Context& context = process.context;
+  const std::size_t segment = context.settings.segment_bytes;
+  context.settings.retention_bytes = 20 * segment;
+  for (std::uint32_t count = 1; count <= 2; ++count)
+    process.chain.append(position_at(1, count), std::string(5 * segment, 'x'));
+  process.chain.write_snapshot(process.chain.head(), std::string(10 * segment, 's'));
+  process.chain.trim(process.chain.head());
+  process.flush();
+  ASSERT_TRUE(process.journal.is_nearly_full());
+  EXPECT_TRUE(process.chain.wants_snapshot(segment));
+  process.chain.write_snapshot(process.chain.head(), std::string(10 * segment, 's'));
+  EXPECT_FALSE(process.chain.wants_snapshot(segment));
+}
+
 TEST_F(ChainTest, ComesBackAfterARestart) {
   write({"a", "", "c"});
   Process process(disk);
