@@ -91,6 +91,9 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | 6883, with little room in every seed | An idle broker stayed full | What a new snapshot would free was reckoned in segments, and entries can be larger than those | The bytes of trimmed entries count too |
 | A story | `weir recover` said that all was well, and did nothing | A broker that had never held the log forgot the order when it learned the placement | Read the placement first |
 
+**Still open.** With little room in every seed, 1 of 5,000 (seed 10427) kept two copies on one host. Its group's snapshot is 43 kB, each broker
+has 78 kB, and a move asks for twice the log's size, so no broker can take it.
+
 ## Where the simulator was wrong
 
 - **Its first faults were too polite.** It caught `narrow_before_swap` in 1 seed of 100, and `answer_fence_without_backup`
