@@ -78,8 +78,8 @@ the reading would stay high after a firm was unloaded, and every other firm woul
 A firm that is only refused may still connect. Otherwise, at a broker that stayed near its limit, it could never again publish, or delete
 the sessions that are the trouble.
 
-One long turn remains, since a snapshot takes each session whole. In the test of the memory limit it took 96 ms, and up to 1.8 s under
-ThreadSanitizer, so that test allows a longer `silence` in that build alone.
+The test of the memory limit found a long turn: a snapshot took each session whole. That was 96 ms, up to 480 ms on a busy machine, and up
+to 1.8 s under ThreadSanitizer, where the broker was taken for dead. A large session's filters are now written in about 16 parts.
 
 An unloaded firm is told `unavailable` and not `quota_exceeded`, which clients take as final. It then comes back by itself.
 

@@ -2,9 +2,8 @@
 
 import os
 import unittest
-from pathlib import Path
 
-from harness import WEIR, stop, wait_until, weir
+from harness import stop, wait_until, weir
 from load_harness import LoadTest, members, next_status, subscribe_all
 
 
@@ -13,10 +12,7 @@ class Shedding(LoadTest):
         return weir("status", "--server", self.server)
 
     def test_near_its_memory_limit_it_refuses_the_heaviest_firm_and_beyond_it_unloads_it(self):
-        # A snapshot takes each session in one turn. For the large one here that is about 0.1 s, and 20 times as long under
-        # ThreadSanitizer, which would pass for a crash.
-        patience = ["--set", "silence=10s"] if b"__tsan_init" in Path(WEIR).read_bytes() else []
-        self.up_secure(2, 1, "--set", "memory_limit=200MiB", *patience)
+        self.up_secure(2, 1, "--set", "memory_limit=200MiB")
         self.await_health()
         heavy, light = (self.firm("add", name, "--max-filter-work", 0) for name in ("heavy", "light"))
         small, large, other = self.listen(heavy, "small", "n > 0"), self.session(heavy, "large"), self.session(light, "s")

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/buffer.h"
@@ -19,6 +20,7 @@ class Machine {
   struct Cursor {
     std::uint64_t number = 0;
     std::string name;
+    std::optional<std::int64_t> item;
   };
 
   virtual ~Machine() = default;

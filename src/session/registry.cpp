@@ -94,7 +94,6 @@ void Registry::restate(Buffer& out, const Session& session) {
   wire::write(out, Claimed{number, session.name, session.instance, session.tie, session.entitlement});
   wire::write(out, Took{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
-  for (const auto& [id, selector] : session.selectors) wire::write(out, Put{number, id, selector});
   wire::write(out, Charged{number, session.cost});
   if (session.failed_loads) wire::write(out, Loading{number, session.failed_loads});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
@@ -103,13 +102,30 @@ void Registry::restate(Buffer& out, const Session& session) {
   wire::write(out, Reached{number});
 }
 
+/// Entries that come between two parts put and remove filters by id, so they are right whether or not that id has been
+/// written yet. Each part may have to tidy all the session's filters, so there are only a few.
+std::optional<wire::SubscriptionId> Registry::restate_filters(Buffer& out, const Session& session,
+                                                              wire::SubscriptionId first) {
+  constexpr std::size_t kLeastBytes = 256 << 10, kMostParts = 16;
+  const std::size_t end = out.size() + std::max(kLeastBytes, session.selectors.text_bytes() / kMostParts);
+  for (const auto& [id, selector] : session.selectors) {
+    if (id < first) continue;
+    if (out.size() > end) return id;
+    wire::write(out, Put{session.number, id, selector});
+  }
+  return std::nullopt;
+}
+
 bool Registry::write_snapshot_part(Buffer& out, Cursor& cursor) const {
   constexpr std::size_t kSessions = 8, kBytes = 32 << 10;
   auto next = sessions().lower_bound(cursor.number);
   for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {
-    cursor.number = next->first;
+    if (std::exchange(cursor.number, next->first) != next->first) cursor.item.reset();
     if (count++ == kSessions || out.size() > end) return false;
-    restate(out, next->second);
+    if (!cursor.item) restate(out, next->second);
+    cursor.item =
+        restate_filters(out, next->second, cursor.item.value_or(std::numeric_limits<wire::SubscriptionId>::min()));
+    if (cursor.item) return false;
   }
   return true;
 }

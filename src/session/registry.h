@@ -121,7 +121,11 @@ class Registry : public Machine {
   std::size_t divide_snapshot(Bytes parts, std::size_t bytes) const override;
 
  private:
+  /// All but its filters.
   static void restate(Buffer& out, const Session& session);
+  /// Writes some of its filters, from the id `first` on. Returns the id to go on from, if any are left.
+  static std::optional<wire::SubscriptionId> restate_filters(Buffer& out, const Session& session,
+                                                             wire::SubscriptionId first);
   const Registry& current() const;
   void read(Bytes notes);
   void prefetch_sessions(Bytes notes);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace weir {
 namespace {
 
@@ -47,6 +49,42 @@ TEST(Registry, ReadsOneLargeSessionFromASnapshotALittleAtATime) {
   }
   EXPECT_EQ(copy.at(1).selectors.size(), 1000u);
   EXPECT_EQ(*copy.at(1).cursor, (Positions{3, 4}));
+}
+
+TEST(Registry, ALargeSessionIsWrittenInPartsWhileItChanges) {
+  const auto filters_of = [](const Registry& registry) {
+    std::map<std::pair<Registry::Number, wire::SubscriptionId>, std::string> filters;
+    for (const auto& [number, session] : registry.sessions())
+      for (const auto& [id, selector] : session.selectors) filters[{number, id}] = selector;
+    return filters;
+  };
+  for (const bool is_erased_midway : {false, true}) {
+    Registry source, copy;
+    Buffer entry, snapshot;
+    for (const Registry::Number number : {1, 2}) {
+      wire::write(entry, Registry::Claimed{number, number == 1 ? "one" : "two", 7});
+      for (int id = -500; id < 500; ++id) wire::write(entry, Registry::Put{number, id, std::string(2000, 'a')});
+    }
+    source.apply(1, entry.view());
+
+    std::mt19937 random(1);
+    const auto any_id = [&] { return static_cast<int>(random() % 1200) - 600; };
+    Machine::Cursor cursor;
+    int parts = 1;
+    for (; !source.write_snapshot_part(snapshot, cursor); ++parts) {
+      entry.clear();
+      for (int change = 0; change < 20; ++change) {
+        wire::write(entry, Registry::Put{1 + change % 2u, any_id(), std::to_string(random())});
+        wire::write(entry, Registry::Removed{1 + change % 2u, any_id()});
+      }
+      if (is_erased_midway && parts == 3) wire::write(entry, Registry::Erased{1});
+      source.apply(1 + parts, entry.view());
+      source.write_snapshot_entry(snapshot, 1 + parts, entry.view());
+    }
+    copy.read_snapshot(snapshot.view());
+    EXPECT_GT(parts, 8);
+    EXPECT_TRUE(filters_of(copy) == filters_of(source));
+  }
 }
 
 }  // namespace
