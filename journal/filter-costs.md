@@ -78,8 +78,10 @@ the reading would stay high after a firm was unloaded, and every other firm woul
 A firm that is only refused may still connect. Otherwise, at a broker that stayed near its limit, it could never again publish, or delete
 the sessions that are the trouble.
 
-The test of the memory limit found a long turn: a snapshot took each session whole. That was 96 ms, up to 480 ms on a busy machine, and up
-to 1.8 s under ThreadSanitizer, where the broker was taken for dead. A large session's filters are now written in about 16 parts.
+The test of the memory limit found long turns: 96 ms, up to 800 ms on a very busy machine, and up to 1.8 s under ThreadSanitizer, so that
+the broker was taken for dead. The first guess was that a snapshot took each session whole. It now writes a large one in about 16 parts, but
+the turns stayed, at intervals that grew by a third. A session's text was one block of memory, which was moved whenever it was full. A block
+of over 1 MiB is now split.
 
 An unloaded firm is told `unavailable` and not `quota_exceeded`, which clients take as final. It then comes back by itself.
 

@@ -103,7 +103,7 @@ void Registry::restate(Buffer& out, const Session& session) {
 }
 
 /// Entries that come between two parts put and remove filters by id, so they are right whether or not that id has been
-/// written yet. Each part may have to tidy all the session's filters, so there are only a few.
+/// written yet. Each part has to pass over the filters before it, so there are only a few.
 std::optional<wire::SubscriptionId> Registry::restate_filters(Buffer& out, const Session& session,
                                                               wire::SubscriptionId first) {
   constexpr std::size_t kLeastBytes = 256 << 10, kMostParts = 16;

@@ -8,6 +8,8 @@ namespace {
 /// A block is made with room for a third more than it holds, and kept while it has room for an eighth. A change so pays
 /// for moving a few records, and a session whose filters only change stays where it is.
 constexpr std::size_t kSpareShare = 3, kLeastSpareShare = 8;
+/// A block that is full and holds more is split.
+constexpr std::size_t kLargeBlockBytes = 1 << 20;
 
 struct Record {
   wire::SubscriptionId id;
@@ -39,6 +41,7 @@ std::vector<Record> latest_of(Bytes records) {
 }  // namespace
 
 Selectors::Iterator& Selectors::Iterator::operator++() {
+  for (; rest_.empty() && !later_.empty(); later_ = later_.subspan(1)) rest_ = Reader(later_.front().records());
   if ((is_done_ = rest_.empty())) return *this;
   const Record record = Record::read(rest_);
   item_ = {record.id, *record.selector};
@@ -48,9 +51,50 @@ Selectors::Iterator& Selectors::Iterator::operator++() {
 void Selectors::append(wire::SubscriptionId id, std::optional<Bytes> selector) {
   const Bytes text = selector.value_or(Bytes{});
   const std::size_t most = 2 * kMaxVarintBytes + text.size();
-  if (block_.capacity - block_.used < most) rewrite(most);
-  char* to = store_varint(store_varint(block_.bytes.get() + block_.used, zigzag(id)), selector ? text.size() + 1 : 0);
-  block_.used = std::copy(text.begin(), text.end(), to) - block_.bytes.get();
+  Block* block = &block_for(id);
+  if (block->capacity - block->used < most) {
+    block->rewrite(most);
+    if (block->used > kLargeBlockBytes && block->count > 1) {
+      split(*block);
+      block = &block_for(id);
+      block->rewrite(most);
+    }
+  }
+  char* to = store_varint(store_varint(block->bytes.get() + block->used, zigzag(id)), selector ? text.size() + 1 : 0);
+  block->used = std::copy(text.begin(), text.end(), to) - block->bytes.get();
+}
+
+Selectors::Block& Selectors::block_for(wire::SubscriptionId id) {
+  if (blocks_.size() == 1) return blocks_.front();
+  return *std::prev(std::ranges::upper_bound(blocks_, id, {}, &Block::first_id));
+}
+
+void Selectors::split(Block& block) {
+  Reader in(block.records());
+  Record::read(in);
+  for (std::size_t left = block.count - 1; left > 1 && in.rest().size() > block.used / 2; --left) Record::read(in);
+  const Bytes moving = in.rest();
+
+  Block upper{.bytes = std::make_unique_for_overwrite<char[]>(moving.size()), .first_id = Record::read(in).id};
+  upper.used = upper.capacity = upper.sorted = moving.size();
+  std::ranges::copy(moving, upper.bytes.get());
+  block.used = block.sorted = block.used - moving.size();
+  // This counts what each has.
+  block.rewrite(0);
+  upper.rewrite(0);
+  blocks_.insert(blocks_.begin() + (&block - blocks_.data()) + 1, std::move(upper));
+}
+
+std::size_t Selectors::size() const {
+  std::size_t count = 0;
+  for (const Block& block : tidy()) count += block.count;
+  return count;
+}
+
+std::size_t Selectors::text_bytes() const {
+  std::size_t bytes = 0;
+  for (const Block& block : tidy()) bytes += block.text_bytes;
+  return bytes;
 }
 
 std::optional<Bytes> Selectors::find(wire::SubscriptionId id) const {
@@ -59,37 +103,40 @@ std::optional<Bytes> Selectors::find(wire::SubscriptionId id) const {
   return std::nullopt;
 }
 
-const Selectors::Block& Selectors::tidy() const {
-  if (block_.sorted < block_.used) rewrite(0);
-  return block_;
+std::span<const Selectors::Block> Selectors::tidy() const {
+  for (Block& block : blocks_)
+    if (block.sorted < block.used) block.rewrite(0);
+  const auto is_empty = [](const Block& block) { return block.used == 0; };
+  blocks_.erase(std::remove_if(blocks_.begin() + 1, blocks_.end(), is_empty), blocks_.end());
+  return {blocks_.data(), blocks_.size()};
 }
 
-void Selectors::rewrite(std::size_t room) const {
-  weir::prefetch(block_.bytes.get(), std::min<std::size_t>(block_.used, 16 << 10));
-  const std::vector<Record> news = latest_of(block_.records().substr(block_.sorted));
+void Selectors::Block::rewrite(std::size_t room) {
+  weir::prefetch(bytes.get(), std::min<std::size_t>(used, 16 << 10));
+  const std::vector<Record> news = latest_of(records().substr(sorted));
   Buffer kept;
-  kept.room(block_.used);
-  block_.count = block_.text_bytes = 0;
+  kept.room(used);
+  count = text_bytes = 0;
   const auto keep = [&](const Record& record) {
     if (!record.selector) return;
     kept.append(record.whole);
-    ++block_.count, block_.text_bytes += record.selector->size();
+    ++count, text_bytes += record.selector->size();
   };
   auto next = news.begin();
-  for (Reader in(block_.records().substr(0, block_.sorted)); !in.empty();) {
+  for (Reader in(records().substr(0, sorted)); !in.empty();) {
     const Record old = Record::read(in);
     for (; next != news.end() && next->id < old.id; ++next) keep(*next);
     if (next == news.end() || next->id != old.id) keep(old);
   }
   std::for_each(next, news.end(), keep);
 
-  const std::size_t size = block_.used = block_.sorted = kept.size();
+  const std::size_t size = used = sorted = kept.size();
   const std::size_t least = room ? size + size / kLeastSpareShare + room : size;
-  if (block_.capacity < least || block_.capacity > 2 * least) {
-    block_.capacity = size + size / kSpareShare + room;
-    block_.bytes = std::make_unique_for_overwrite<char[]>(block_.capacity);
+  if (capacity < least || capacity > 2 * least) {
+    capacity = size + size / kSpareShare + room;
+    bytes = std::make_unique_for_overwrite<char[]>(capacity);
   }
-  std::ranges::copy(kept.view(), block_.bytes.get());
+  std::ranges::copy(kept.view(), bytes.get());
 }
 
 }  // namespace weir
