@@ -132,7 +132,8 @@ class Judge:
                 if line >= len(answers):
                     continue
                 at, answer = answers[line]
-                self.require((answer["type"] == "ack") == is_allowed, "answers", process, answer, attributes)
+                is_excused = answer.get("code") == "disk_full" and self.history.may_refuse(at)
+                self.require(is_excused or (answer["type"] == "ack") == is_allowed, "answers", process, at, answer, attributes)
                 if answer["type"] == "ack":
                     event.acknowledged = at
                     self.name_event(process, answer["id"], attributes["serial"])
@@ -260,12 +261,14 @@ class Judge:
         for event in map(self.events.get, arrivals):
             newest[event.publisher] = max(event.rank, newest.get(event.publisher, ()))
         owed = set()
+        # No subscription covers an event that was acknowledged before the session began, and none is due after its end.
+        began, ended = lineage[0].began, max(process.ended for process in lineage)
+        events = [(serial, event) for serial, event in self.events.items()
+                  if began <= event.acknowledged < math.inf and event.sent <= ended]
         for timeline in self.versions_of(lineage, outcomes):
             sinces, untils = [version.since for version in timeline], [version.until for version in timeline]
             deadlines = [*itertools.accumulate((version.answer for version in reversed(timeline)), min)][::-1]
-            for serial, event in self.events.items():
-                if event.acknowledged == math.inf:
-                    continue
+            for serial, event in events:
                 first, end = bisect.bisect_left(untils, event.sent), bisect.bisect_right(sinces, event.acknowledged)
                 if not all(version.selector and filters.accepts(version.selector, event.attributes)
                            for version in timeline[first:end]) or not self.entitles(last, event.attributes):

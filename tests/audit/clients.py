@@ -36,8 +36,8 @@ class Client:
     def __init__(self, cluster, name, via, seed, arguments, only=False):
         self.cluster, self.record, self.name, self.dice = cluster, cluster.record, name, random.Random(seed)
         self.actor = f"{name.firm}/{name.name}#{next(processes)}"
-        self.sent = self.answered = self.events = self.extra = 0
-        self.broker = self.fatal = None
+        self.sent = self.answered = self.events = self.extra = self.refused_for_room = 0
+        self.broker = self.fatal = self.last_request = None
         self.busy = True
         self.record.write(self.actor, "began", name.describe(self.KIND))
         servers = cluster.nodes[via]["client"] if only else cluster.servers(via)
@@ -58,6 +58,7 @@ class Client:
             message = json.loads(line)
             self.answered += message["type"] in ("ack", "error")
             self.events += message["type"] == "event"
+            self.refused_for_room += message.get("code") == "disk_full"
             if message.get("state") == "connected":
                 self.broker = message["broker"]
             if message["type"] == "fatal":
@@ -68,10 +69,16 @@ class Client:
         try:
             while self.process.poll() is None:
                 extra, self.extra = self.extra, 0
-                for request in [self.request() for _ in range(self.busy * self.dice.choice(self.BURSTS) + extra)]:
+                requests = [self.request() for _ in range(self.busy * self.dice.choice(self.BURSTS) + extra)]
+                if last := self.last_request:
+                    self.busy = False
+                    requests.append(last)
+                for request in requests:
                     self.sent += 1
                     self.record.write(self.actor, "sent", text := json.dumps(request))
                     os.write(self.process.stdin.fileno(), text.encode() + b"\n")
+                if last:
+                    self.last_request = None
                 time.sleep(self.GAP)
         except BrokenPipeError:
             pass

@@ -26,11 +26,12 @@ def nft(script):
 
 
 class Cluster:
-    def __init__(self, weir, folder, record, secure, settings):
+    def __init__(self, weir, folder, record, secure, settings, machines=None):
         self.program, self.folder, self.record, self.secure = weir, folder, record, secure
         self.sites = {site: [f"127.{number}.0.{host}" for host in (1, 2, 3)] for number, site in enumerate("abc", 1)}
         self.running, self.retired, self.options = {}, set(), []
         self.settings = [f"--set={setting}" for setting in settings]
+        self.machines, self.environment, self.mounts = machines or {}, {}, []
         self.plan_folder = folder / "plan"
         self.ca = self.plan_folder / "tls" / "ca.pem"
         (folder / "logs").mkdir()
@@ -43,6 +44,8 @@ class Cluster:
         for number, (site, hosts) in enumerate(self.sites.items(), 1):
             lines += ["[[site]]", f'name = "{site}"', f"brokers = {json.dumps(hosts)}",
                       f'etcd = ["127.{number}.0.200"]']
+        for machine, addresses in self.machines.items():
+            lines += ["[[machine]]", f'name = "{machine}"', f"addresses = {json.dumps(addresses)}"]
         lines += ["[settings]", *(f'{name} = "{value}"' for name, value in SETTINGS.items())]
         (self.folder / "sites.toml").write_text("\n".join(lines))
         subprocess.run([self.program, "plan", self.folder / "sites.toml", "--out", self.plan_folder,
@@ -58,6 +61,10 @@ class Cluster:
     def site_of(self, name):
         return self.nodes[name]["site"]
 
+    def machine_of(self, name):
+        host = self.nodes[name]["host"] if name in self.nodes else None
+        return next((machine for machine, addresses in self.machines.items() if host in addresses), host)
+
     def servers(self, first=None):
         names = sorted(self.brokers(), key=lambda name: (name != first, name not in self.running))
         return ",".join(self.nodes[name]["client"] for name in names)
@@ -70,6 +77,7 @@ class Cluster:
             command = self.nodes[name]["command"] + ([] if name in self.etcd else [*self.settings, *self.options])
             with open(self.folder / "logs" / f"{name}.log", "a") as log:
                 self.running[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                                                      env=os.environ | ({} if name in self.etcd else self.environment),
                                                       start_new_session=True)
 
     def send(self, how, *names):
@@ -95,6 +103,8 @@ class Cluster:
         for process in self.running.values():
             process.kill()
             process.wait()
+        for mount in self.mounts:
+            subprocess.run(["umount", mount], check=True)
 
     def disk(self, name):
         return self.folder / "data" / name
@@ -103,14 +113,49 @@ class Cluster:
         self.send(signal.SIGSTOP, name)
         stat = Path(f"/proc/{self.running[name].pid}/task")
         wait_until(lambda: all(") T " in task.read_text() for task in stat.glob("*/stat")), f"{name} to stop")
-        shutil.rmtree(self.folder / "old-disk", ignore_errors=True)
-        shutil.copytree(self.disk(name), self.folder / "old-disk")
+        shutil.rmtree(self.folder / "old-disks" / name, ignore_errors=True)
+        shutil.copytree(self.disk(name), self.folder / "old-disks" / name)
         self.send(signal.SIGCONT, name)
 
     def replace_disk(self, name, old=False):
         self.record.note("disk", node=name, old=old)
         shutil.rmtree(self.disk(name))
-        shutil.copytree(self.folder / "old-disk", self.disk(name)) if old else self.disk(name).mkdir()
+        shutil.copytree(self.folder / "old-disks" / name, self.disk(name)) if old else self.disk(name).mkdir()
+
+    def prepare_slow_disks(self):
+        library = self.folder / "slow_disk.so"
+        source = Path(__file__).resolve().parents[1] / "slow_disk.c"
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+        self.environment = {"LD_PRELOAD": str(library), "SLOW_DISK_FOLDER": str(self.folder)}
+
+    def slow_disk(self, name, delay_ms):
+        """Each write takes that long, as tests/slow_disk.c explains. So does each read."""
+        self.record.note("disk_slowed", node=name, delay_ms=delay_ms)
+        for kind in ("writes", "reads"):
+            with open(self.folder / f"{self.running[name].pid}.{kind}", "w") as file:
+                file.truncate(delay_ms)
+
+    def mend_disk(self, name):
+        """Only one disk fails at a time."""
+        self.record.note("disk_mended", node=name)
+        for file in [*self.folder.glob("*.writes"), *self.folder.glob("*.reads")]:
+            file.unlink()
+
+    def mount_small_disks(self, size):
+        for name in self.brokers():
+            self.disk(name).mkdir(parents=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", self.disk(name)], check=True)
+            self.mounts.append(self.disk(name))
+
+    def share_used(self, name):
+        usage = shutil.disk_usage(self.disk(name))
+        return usage.used / usage.total
+
+    def fullest_broker(self):
+        return max(self.brokers(), key=self.share_used)
+
+    def fullest_disk(self):
+        return self.share_used(self.fullest_broker())
 
     def live_an_earlier_life(self):
         """Leaves the folders of another cluster, whose brokers had the same names."""
@@ -176,8 +221,9 @@ class Cluster:
     def await_calm(self):
         """Until no role has moved for longer than the setting `settle`."""
         places = None
-        while places != (places := holders(self.await_health())):
+        while places != (places := holders(status := self.await_health())):
             time.sleep(3.5)
+        return status
 
     def await_two_copies(self):
         """As good as it gets while a dead broker is still on the roster."""

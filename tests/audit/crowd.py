@@ -56,6 +56,10 @@ class Crowd:
         for client, is_answered in [(client, client.await_answer()) for client in clients or self.live()]:
             wait_until(is_answered, f"an answer for {client.actor}")
 
+    def await_stomp_deliveries(self):
+        for client, before in [(client, client.events) for client in self.stomp]:
+            wait_until(lambda: client.events > before, f"a delivery to {client.actor}")
+
     def settle(self):
         """Stops the load until all that is owed must have come, and says so in the record."""
         clients = self.live()
@@ -75,12 +79,12 @@ class Crowd:
         for client in clients:
             client.busy = True
 
-    def start_bench(self, load=("--scale", "0.004")):
+    def start_bench(self, load=("--scale", "0.004"), thorough=("--check-all", "--threads", "1")):
         with open(self.cluster.folder / "logs" / "bench.log", "a") as log:
             self.bench = subprocess.Popen(
                 [self.cluster.program, "bench", "--cluster", self.cluster.plan_folder / "cluster.json", "--json",
-                 *load, "--seconds", "0", "--seed", str(self.dice.randint(1, 10**9)), "--check-all",
-                 "--threads", "1", "--patience", str(PATIENCE)], stdout=subprocess.PIPE, stderr=log, text=True)
+                 *load, "--seconds", "0", "--seed", str(self.dice.randint(1, 10**9)), *thorough,
+                 "--patience", str(PATIENCE)], stdout=subprocess.PIPE, stderr=log, text=True)
 
     def finish_bench(self, noted_as="bench"):
         if self.bench.poll() is not None:

@@ -63,6 +63,10 @@ class History:
                    and (note.message.get("firm", process.firm), note.message.get("name", process.name))
                    == (process.firm, process.name) for note in self.notes["may_end"])
 
+    def may_refuse(self, at):
+        """Whether disks were being filled on purpose at that time."""
+        return sum(note.at < at for note in self.notes["may_refuse"]) > sum(note.at < at for note in self.notes["may_not_refuse"])
+
 
 def is_passing(code, frames):
     """A connection that was given up may wake and take the name from its successor, and a broker that has not reached

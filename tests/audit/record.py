@@ -11,8 +11,8 @@ class Stuck(Exception):
     """Something that is promised to happen did not."""
 
 
-def wait_until(condition, what):
-    deadline = time.monotonic() + PATIENCE
+def wait_until(condition, what, patience=PATIENCE):
+    deadline = time.monotonic() + patience
     while not (result := condition()):
         if time.monotonic() > deadline:
             raise Stuck(f"gave up waiting for {what}")

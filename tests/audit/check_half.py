@@ -1,0 +1,204 @@
+"""Judges what a record says about `weir status`, hosts, revocations, full disks and STOMP's headers, and forges the
+record to show that each of those checks can fail."""
+
+import bisect
+import collections
+import copy
+import itertools
+import math
+import re
+
+import headers
+from history import Line
+
+RESUMING = 5  # Seconds for which a client may still be finding its broker, once the cluster is well.
+NOTICING = 6  # Seconds in which a disk that crawls must be noticed. docs/disk.md says about 3.
+MOVING = 10  # "Within seconds", for logs to leave a disk that hangs or crawls.
+LEAST_USE = 0.35  # Of a disk, before anything gives way: half of what the reserve leaves, less a segment or two.
+
+
+def faults(history):
+    """Each time during which a node was dead or paused or had a failing disk, as its name, start and end."""
+    notes = history.notes
+    ends = collections.defaultdict(list)
+    for at, note in notes["start"] + notes["retiring"]:
+        ends["SIGKILL", note["node"]].append(at)
+    for at, note in notes["signal"]:
+        for node in note["nodes"]:
+            ends["SIGSTOP", node].append(at)
+    for at, note in notes["disk_mended"]:
+        ends["disk", note["node"]].append(at)
+    end_of = lambda kind, node, at: min((end for end in ends[kind, node] if end > at), default=math.inf)
+    for at, note in notes["signal"]:
+        if note["signal"] in ("SIGKILL", "SIGSTOP"):
+            yield from ((node, at + 0.2, end_of(note["signal"], node, at)) for node in note["nodes"])
+    for at, note in notes["disk_slowed"]:
+        yield note["node"], at + (0.2 if note["delay_ms"] > 60_000 else NOTICING), end_of("disk", note["node"], at)
+
+
+def long_waits(history):
+    """Each request that waited for long, as its process and the times of its sending and its answer."""
+    for lineage in itertools.chain(history.publishers.values(), history.sessions.values()):
+        for process in lineage:
+            if process.kind == "stomp" or "SIGSTOP" in process.signals:
+                continue
+            answered = itertools.chain((line.at for line in process.answers()), itertools.repeat(process.ended))
+            yield from ((process, sent.at, at) for sent, at in zip(process.sent, answered) if RESUMING < at - sent.at < math.inf)
+
+
+def refusals(history):
+    """Each time during which all of a publisher's events were refused for lack of room."""
+    for process in itertools.chain(*history.publishers.values()):
+        answers = [line for line in process.answers() if line.message["type"] == "ack" or line.message["code"] == "disk_full"]
+        for kind, run in itertools.groupby(answers, lambda line: line.message["type"]):
+            if kind == "error":
+                run = list(run)
+                yield process, run[0].at, run[-1].at
+
+
+class HalfJudge:
+    def __init__(self, history):
+        self.history, self.broken, self.seen = history, collections.defaultdict(list), collections.Counter()
+
+    def require(self, holds, promise, *evidence):
+        if not holds:
+            self.broken[promise].append(" ".join(map(str, evidence))[:600])
+
+    def judge(self):
+        self.check_status()
+        notes = self.history.notes
+        for at, note in notes["logs_left_a_disk"]:
+            self.require(note["seconds"] < MOVING, "failing disk", at, note)
+        revoked = {note["firm"] for _, note in notes["revoked"]}
+        for process in itertools.chain(*self.history.sessions.values()):
+            if process.firm in revoked:
+                self.require(not process.lines("ack", "event"), "revoked", process.actor, "was let in")
+                self.seen["revoked credentials tried"] += 1
+        for at, note in notes["room_ran_out"]:
+            self.require(note["fullest"] > LEAST_USE, "room", at, note)
+            self.require(any(then < at - 1 and note["session"] in " ".join(status["warnings"])
+                             for then, status in notes["status"]), "warning", at, note)
+        for _, note in notes["headers"]:
+            due = [turn for turn, text in enumerate(note["texts"]) if headers.MEANINGS[note["selector"]](text)]
+            wrong = [note["texts"][turn] for turn in set(due) ^ set(note["taken"])]
+            self.require(note["taken"] == due, "headers", note["by"], note["selector"], "is wrong about", wrong)
+        for what in ("names_reopened", "killed_on_the_word_of_status", "etcd_went_back", "logs_left_a_disk",
+                     "link_was_broken", "host_was_lost", "room_ran_out", "headers"):
+            if notes[what]:
+                self.seen[what.replace("_", " ")] = len(notes[what])
+        return self
+
+    def check_status(self):
+        notes = self.history.notes
+        failures, waits, refused = list(faults(self.history)), list(long_waits(self.history)), list(refusals(self.history))
+        blows = sorted([at for at, note in notes["signal"] if note["signal"] != "SIGCONT"]
+                       + [at for kind in ("cut", "disk_slowed") for at, _ in notes[kind]]) + [math.inf]
+        for ended, status in notes["status"]:
+            began, is_healthy, said = status["began"], status["exit"] == 0, " ".join(status["problems"])
+            asked = f"asked at {began:.1f} s, it exited {status['exit']} at {ended:.1f} s:"
+            self.seen[f"status exited {status['exit']}"] += 1
+            self.require((status["exit"], bool(said)) in ((0, False), (1, True)), "status has a cause", asked, status["warnings"])
+            failed = [node for node, start, end in failures if start < began and ended < end]
+            self.require(not (is_healthy and failed), "status while unsafe", asked, failed, "had failed")
+            if len(failed) == 1 and not is_healthy:
+                self.seen["status asked during a single failure"] += 1
+                self.require(self.names(failed[0], said), "status names the cause", asked, failed, said)
+
+            # A request that the next fault may have caught says nothing against this answer.
+            next_blow = blows[bisect.bisect_left(blows, began)]
+            stalled = [process.actor for process, sent, answered in waits
+                       if sent < began and ended + RESUMING < min(answered, next_blow)]
+            stalled += [process.actor for process, first, last in refused if first + 1 < began and ended + 1 < last]
+            self.seen["status asked during a stall"] += bool(stalled)
+            self.require(not (is_healthy and stalled), "status during a stall", asked, sorted(set(stalled)), "waited")
+            together = [log for log, (first, second) in status["machines"].items() if first == second]
+            self.require(not (is_healthy and together), "copies apart", asked, together)
+
+    def names(self, node, said):
+        host = self.history.notes["hosts"][0].message[node]
+        return re.search(rf"\b({node}|{re.escape(host)})\b", said)
+
+
+# ---- Forgeries. Each alters a copy of the run's notes, and returns False if the run gave it nothing to work on. ----
+
+def statuses(history, is_wanted):
+    return [status for _, status in history.notes["status"] if is_wanted(status)]
+
+
+def single_failures(history):
+    failures = list(faults(history))
+    return [status for ended, status in history.notes["status"]
+            if sum(start < status["began"] and ended < end for _, start, end in failures) == 1]
+
+
+def alter(notes, **fields):
+    for note in notes:
+        note.update(fields)
+    return bool(notes)
+
+
+def call_a_failure_healthy(history):
+    return alter(single_failures(history)[:1], exit=0, problems=[])
+
+
+def blame_something_else(history):
+    return alter(single_failures(history)[:1], problems=["something is wrong"])
+
+
+def fail_without_a_cause(history):
+    return alter(statuses(history, lambda status: status["exit"])[:1], problems=[])
+
+
+def call_a_stall_healthy(history):
+    return HalfJudge(history).judge().seen["status asked during a stall"] > 0 \
+        and alter(statuses(history, lambda status: status["exit"]), exit=0, problems=[])
+
+
+def keep_both_copies_on_a_host(history):
+    return alter(statuses(history, lambda status: not status["exit"])[:1], machines={"stream-0": ["rack", "rack"]})
+
+
+def cling_to_a_failing_disk(history):
+    return alter([note for _, note in history.notes["logs_left_a_disk"]], seconds=MOVING + 1)
+
+
+def let_a_revoked_firm_in(history):
+    history.notes["revoked"].append(Line(0, {"firm": "zenith"}))
+    return True
+
+
+def give_way_on_an_empty_disk(history):
+    return alter([note for _, note in history.notes["room_ran_out"]], fullest=0.1)
+
+
+def give_way_without_warning(history):
+    return bool(history.notes["room_ran_out"]) and alter(statuses(history, bool), warnings=[])
+
+
+def miss_a_numeric_header(history):
+    notes = [note for _, note in history.notes["headers"] if note["selector"] == "code <> 'AAB'"][:1]
+    return any(alter([note], taken=[turn for turn in note["taken"] if note["texts"][turn] != "7203"]) for note in notes)
+
+
+def take_another_spelling(history):
+    notes = [note for _, note in history.notes["headers"] if note["selector"] == "code = '1.10'"][:1]
+    return any(alter([note], taken=sorted(note["taken"] + [note["texts"].index("1.1")])) for note in notes)
+
+
+FORGERIES = {call_a_failure_healthy: "status while unsafe", blame_something_else: "status names the cause",
+             fail_without_a_cause: "status has a cause", call_a_stall_healthy: "status during a stall",
+             keep_both_copies_on_a_host: "copies apart", cling_to_a_failing_disk: "failing disk",
+             let_a_revoked_firm_in: "revoked", give_way_on_an_empty_disk: "room", give_way_without_warning: "warning",
+             miss_a_numeric_header: "headers", take_another_spelling: "headers"}
+
+
+def try_forgeries(history, verdict):
+    """Returns the names of those that were caught, and of those that were not."""
+    caught, missed = [], []
+    for forge, promise in FORGERIES.items():
+        forged = copy.copy(history)
+        forged.notes = copy.deepcopy(history.notes)
+        if forge(forged):
+            is_caught = len(HalfJudge(forged).judge().broken[promise]) > len(verdict.broken.get(promise, []))
+            (caught if is_caught else missed).append(forge.__name__)
+    return caught, missed

@@ -1,0 +1,434 @@
+"""Scenarios in which something fails only in part, or comes back with less than it had. Each starts from health, with
+the load running, and takes the variant of its fault as arguments."""
+
+import itertools
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+
+import filters
+import headers
+from clients import Name, Publisher, Subscriber
+from cluster import holders
+from record import wait_until
+from scenarios import all_but, any_stream, known_as, linger
+
+visits = itertools.count()
+
+
+class Visitors:
+    """A new firm, publisher and session, which are used and left at once, so that etcd has only just heard of them.
+    Under security, the credential of another new firm is revoked too."""
+
+    def __init__(self, cluster, crowd, dice):
+        self.cluster, self.crowd, self.dice = cluster, crowd, dice
+        firm, credential, self.revoked = f"visitor{next(visits)}", None, None
+        if cluster.secure:
+            credential = cluster.order("firm", "add", firm, "--rights", "publish,subscribe")
+            if all(name in cluster.running for name in cluster.brokers()):  # Every broker must confirm a revocation.
+                self.revoked = Name(f"{firm}-gone", "desk", cluster.order("firm", "add", f"{firm}-gone"))
+                cluster.order("firm", "revoke", self.revoked.firm)
+        prefix = "" if cluster.secure else f"{firm}-"
+        self.home = dice.choice([name for name in cluster.brokers() if name in cluster.running])
+        self.clients = [crowd.add(Publisher, Name(firm, f"{prefix}feed", credential), self.home),
+                        crowd.add(Subscriber, Name(firm, f"{prefix}desk", credential), self.home,
+                                  standing=filters.draw(dice))]
+        wait_until(lambda: all(client.answered or client.fatal for client in self.clients), f"{firm}'s first answers")
+        for client in self.clients:
+            client.stop()
+
+    def come_back(self):
+        """Through another site, where a name that was taken for a new one would be given another log."""
+        elsewhere = [name for name in self.cluster.brokers() if self.cluster.site_of(name) != self.cluster.site_of(self.home)]
+        self.clients = [self.crowd.add(type(client), client.name, self.dice.choice(elsewhere)) for client in self.clients]
+        if self.revoked:
+            self.crowd.record.note("may_end", firm=self.revoked.firm, code="unauthenticated")
+            self.crowd.record.note("revoked", firm=self.revoked.firm)
+            self.intruder = self.crowd.add(Subscriber, self.revoked, standing=filters.EVERYTHING)
+
+    def leave(self):
+        """The last change is to the standing subscription, so that all that it was owed falls due."""
+        self.crowd.await_progress(self.clients)
+        publisher, subscriber = self.clients
+        subscriber.last_request = {"op": "unsubscribe", "id": 0}
+        wait_until(lambda: subscriber.fatal or not subscriber.last_request and subscriber.answered == subscriber.sent,
+                   f"the last answer for {subscriber.actor}")
+        publisher.stop()
+        subscriber.stop(signal.SIGTERM)
+        if self.revoked:
+            wait_until(lambda: self.intruder.fatal or self.intruder.answered, f"an answer for {self.intruder.actor}")
+            self.intruder.stop()
+        self.crowd.record.note("names_reopened")
+
+
+def take_status_at_its_word(cluster, crowd, dice, among=None):
+    """As soon as it exits 0, a broker or an etcd member is lost with its disk. Old and new clients must go on without it."""
+    cluster.await_health()
+    cluster.kill(victim := dice.choice(among or all_but(cluster)))
+    cluster.replace_disk(victim)
+    crowd.record.note("killed_on_the_word_of_status", node=victim)
+    crowd.await_progress()
+    visitors = Visitors(cluster, crowd, dice)
+    visitors.come_back()
+    visitors.leave()
+    cluster.start(victim)
+
+
+def restart_with(cluster, *settings):
+    cluster.options = [f"--set={setting}" for setting in settings]
+    cluster.kill(*cluster.brokers())
+    cluster.start(*cluster.brokers())
+    cluster.await_health()
+
+
+# ---- etcd ----
+
+ETCD_LOSSES = ["restored", "wiped", "outvoted"]
+COMPANIONS = ["alone", "crash", "lost_disk", "pause", "cut", "all_restart"]
+
+
+def etcd_goes_back(cluster, crowd, dice, loss, companion):
+    """etcd forgets a failover, new names and new firms, while something else may befall the brokers."""
+    behind, old, newest = dice.sample(cluster.etcd, 3)
+    _, victim, backup = any_stream(cluster, dice)
+    for member in cluster.etcd:
+        cluster.copy_disk(member)
+    if loss == "outvoted":
+        cluster.kill(behind)
+    cluster.kill(moved := dice.choice([victim, backup]))
+    cluster.await_two_copies()
+    cluster.start(moved)
+    cluster.await_status(lambda status: all(broker["up"] and broker["report"]["ready"] for broker in status["brokers"]),
+                         f"{moved} to be back")
+    visitors = Visitors(cluster, crowd, dice)
+
+    # The broker that knows most about the visitors is as likely a victim as one that leads a stream.
+    victim = dice.choice([victim, visitors.home])
+    if companion == "lost_disk":
+        cluster.await_two_copies()
+    steps = [lambda: cluster.kill(*(member for member in cluster.etcd if member in cluster.running))]
+    if companion in ("crash", "lost_disk"):
+        steps.append(lambda: cluster.kill(victim))
+    elif companion == "pause":
+        steps.append(lambda: cluster.send(signal.SIGSTOP, victim))
+    elif companion == "cut":
+        steps.append(lambda: cluster.cut([victim], all_but(cluster, victim)))
+    elif companion == "all_restart":
+        steps.append(lambda: cluster.kill(*cluster.brokers()))
+    for step in dice.sample(steps, len(steps)):
+        step()
+        linger(dice, 0, dice.choice([0, 1.5]))
+
+    for member in [old] if loss == "outvoted" else cluster.etcd:
+        cluster.replace_disk(member, old=loss != "wiped")
+    cluster.start(*([behind, old] if loss == "outvoted" else cluster.etcd))
+    visitors.come_back()
+    if companion == "all_restart":
+        for broker in dice.sample(cluster.brokers(), len(cluster.brokers())):
+            cluster.start(broker)
+            linger(dice, 0, 0.5)
+    linger(dice, 2, 5)
+    if companion == "lost_disk":
+        cluster.replace_disk(victim)
+    if companion in ("crash", "lost_disk"):
+        cluster.start(victim)
+    elif companion == "pause":
+        cluster.send(signal.SIGCONT, victim)
+    elif companion == "cut":
+        cluster.heal()
+    if loss == "outvoted":
+        crowd.await_progress()
+        cluster.start(newest)
+    take_status_at_its_word(cluster, crowd, dice)
+    visitors.leave()
+    crowd.record.note("etcd_went_back")
+
+
+def lone_member(cluster, crowd, dice, disk):
+    """One member comes back with an old or empty disk. Once status exits 0, its vote is needed."""
+    member = dice.choice(cluster.etcd)
+    cluster.copy_disk(member)
+    visitors = Visitors(cluster, crowd, dice)
+    cluster.kill(member)
+    cluster.replace_disk(member, old=disk == "old")
+    cluster.start(member)
+    if dice.random() < 0.5:  # It may be killed at any point.
+        linger(dice, 0, 2)
+        cluster.kill(member)
+        cluster.start(member)
+    visitors.come_back()
+    take_status_at_its_word(cluster, crowd, dice, [other for other in cluster.etcd if other != member])
+    visitors.leave()
+
+
+def empty_member_beside_one_that_is_behind(cluster, crowd, dice):
+    """The only member that has the newest names is paused, for longer than it takes to found a new etcd."""
+    behind, emptied, newest = dice.sample(cluster.etcd, 3)
+    cluster.kill(behind)
+    visitors = Visitors(cluster, crowd, dice)
+    cluster.send(signal.SIGSTOP, newest)
+    cluster.kill(emptied)
+    cluster.replace_disk(emptied)
+    cluster.start(behind, emptied)
+    visitors.come_back()
+    linger(dice, 8, 10)
+    cluster.send(signal.SIGCONT, newest)
+    visitors.leave()
+
+
+def rebuild_command(cluster, crowd, dice, variant):
+    """On a sound etcd, or on a wiped one while a stream's primary stays dead. That broker is taken back later."""
+    _, dead, _ = any_stream(cluster, dice)
+    visitors = Visitors(cluster, crowd, dice)
+    if variant == "on_demand":
+        visitors.come_back()
+        cluster.order("rebuild-etcd")
+    else:
+        cluster.kill(dead, *cluster.etcd)
+        for member in cluster.etcd:
+            cluster.replace_disk(member)
+        cluster.start(*cluster.etcd)
+        visitors.come_back()
+        cluster.await_status(lambda status: any("rebuil" in problem and dead in problem for problem in status["problems"]),
+                             f"status to say that the rebuild waits for {dead}")
+        crowd.record.note("retiring", node=dead)
+        cluster.order("rebuild-etcd", "--without", dead)
+        crowd.await_progress()
+        cluster.await_health()
+        cluster.order("drain", dead, "--undo")
+        cluster.start(dead)
+    take_status_at_its_word(cluster, crowd, dice)
+    visitors.leave()
+
+
+def long_etcd_outage(cluster, crowd, dice, variant):
+    """For well over `session_limit`, and nobody may be ended. With a stream's holder dead, all changes wait."""
+    _, *pair = any_stream(cluster, dice)
+    cluster.await_calm()
+    members = dice.sample(cluster.etcd, dice.choice([2, 3]))
+    cluster.kill(*members)
+    if variant == "calm":
+        linger(dice, 2, 3)
+        crowd.await_progress()
+    else:
+        cluster.kill(broker := dice.choice(pair))
+        if variant == "restart":
+            cluster.start(broker)
+    for client in dice.sample(crowd.live(Subscriber), 3):
+        client.stop()
+        crowd.again(client)
+    linger(dice, 22, 25)
+    cluster.start(*members)
+    crowd.await_progress()
+    if variant == "crash":
+        cluster.start(broker)
+
+
+# ---- Disks, links and hosts ----
+
+def failing_disk(cluster, crowd, dice, role, delay_ms):
+    """It lasts longer than `session_limit`. Its logs must move, so that the broker may then die."""
+    _, primary, backup = any_stream(cluster, dice)
+    victim = primary if role == "primary" else backup
+    began = time.monotonic()
+    cluster.slow_disk(victim, delay_ms)
+    visitors = Visitors(cluster, crowd, dice)
+    visitors.come_back()
+    cluster.await_status(lambda status: status["logs"] == status["sound_logs"] > 0
+                         and not any(victim in pair for pair in holders(status).values()), f"{victim} to lose its logs")
+    crowd.record.note("logs_left_a_disk", seconds=time.monotonic() - began)
+    crowd.await_progress()
+    visitors.leave()
+    time.sleep(max(0, began + 13 - time.monotonic()))
+    if dies := dice.random() < 0.5:
+        cluster.kill(victim)
+    cluster.mend_disk(victim)
+    if dies:
+        cluster.start(victim)
+    take_status_at_its_word(cluster, crowd, dice)
+
+
+def disk_hangs_and_its_partner_dies(cluster, crowd, dice):
+    """Before the log has moved, or just as it does. That may stall it, for longer than `session_limit`."""
+    _, *pair = any_stream(cluster, dice)
+    hung, dead = dice.sample(pair, 2)
+    cluster.slow_disk(hung, HANGS)
+    linger(dice, 0.2, 2)
+    cluster.kill(dead)
+    linger(dice, 13, 15)
+    for step in dice.sample([lambda: cluster.mend_disk(hung), lambda: cluster.start(dead)], 2):
+        step()
+        linger(dice, 0, 2)
+
+
+def broken_link(cluster, crowd, dice, kind, one_way):
+    """Everyone must go on while it is broken. If status then exits 0, any one broker or member may be lost too."""
+    status = cluster.await_calm()
+    if kind == "holders":
+        links = [pair for log, pair in holders(status).items() if log.startswith("stream")]
+    elif kind == "etcd":
+        links = list(itertools.product(cluster.brokers(), cluster.etcd))
+    else:
+        links = [(broker["name"], link["peer"]) for broker in status["brokers"] for link in broker["report"]["links"]
+                 if link["role"] == kind and link["peer"] != broker["name"]]
+    this, that = dice.sample(dice.choice(sorted(links)), 2)
+    if kind == "etcd":  # The member that it is using.
+        broker = this if this in cluster.brokers() else that
+        this, that = dice.sample([broker, cluster.etcd[cluster.site_of(broker)]], 2)
+    cluster.cut([this], [that], one_way)
+    linger(dice, 1, 3)
+    crowd.await_progress()
+    crowd.await_stomp_deliveries()
+    crowd.record.note("link_was_broken")
+    if cluster.status()["exit"] == 0:
+        take_status_at_its_word(cluster, crowd, dice)
+    cluster.heal()
+
+
+def host_is_lost(cluster, crowd, dice, machine):
+    """With all its brokers, its etcd member and their disks, just after a failover has placed logs anew."""
+    cluster.kill(first := dice.choice(cluster.brokers()))
+    cluster.await_two_copies()
+    cluster.start(first)
+    visitors = Visitors(cluster, crowd, dice)
+    cluster.await_health()
+    cluster.kill(*(lost := [name for name in all_but(cluster) if cluster.machine_of(name) == machine]))
+    for name in lost:
+        cluster.replace_disk(name)
+    visitors.come_back()
+    crowd.await_progress()
+    cluster.await_two_copies()
+    visitors.leave()
+    crowd.record.note("host_was_lost")
+    cluster.start(*lost)
+
+
+def numeric_headers(cluster, crowd, dice):
+    """Each listener has few selectors, so that its broker's summary is narrow. A broker dies halfway through."""
+    _, victim, _ = any_stream(cluster, dice)
+    others = [name for name in cluster.brokers() if name != victim]
+    credential = crowd.credentials.get("zenith")
+    shares = lambda meanings, count: [drawn[start::count] for drawn in [dice.sample(sorted(meanings), len(meanings))]
+                                      for start in range(count)]
+    listeners = [headers.StompListener(cluster, dice.choice(others), credential, selectors)
+                 for selectors in shares(headers.MEANINGS, 6)]
+    listeners += [headers.NativeListener(cluster, dice.choice(cluster.brokers()), crowd.name("zenith", f"codes{next(visits)}"),
+                                         selectors, stays=index % 2)
+                  for index, selectors in enumerate(shares(headers.FOR_ANY_CLIENT, 4))]
+    beside = dice.choice([name for name in others if cluster.site_of(name) == cluster.site_of(victim)])
+    sender = headers.StompConnection(cluster, beside, credential)
+    texts = dice.sample(2 * headers.TEXTS, 2 * len(headers.TEXTS))
+    for turn, text in enumerate(texts):
+        if turn == len(texts) // 2:
+            cluster.kill(victim)
+        sender.ask("SEND", {"destination": "/topic/codes", "turn": turn} | dict.fromkeys(headers.HEADERS, text))
+    sender.ask("SEND", {"destination": "/topic/codes", "finished": "yes", "priority": "0"})
+    sender.wire.close()
+    for listener in reversed(listeners):
+        for selector, turns in listener.collect().items():
+            crowd.record.note("headers", selector=selector, texts=texts, taken=turns, by=type(listener).__name__)
+    cluster.start(victim)
+
+
+# ---- Disks that fill ----
+
+class Ballast:
+    """Large events that match no filter. They are not recorded."""
+
+    def __init__(self, cluster, crowd, via):
+        name = crowd.name("zenith", f"ballast{next(visits)}")
+        environment = os.environ | ({"WEIR_CREDENTIAL": name.credential} if name.credential else {})
+        self.process = subprocess.Popen([cluster.program, "pub", "--json", "--name", name.name, "--server", cluster.servers(via)],
+                                        stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, env=environment)
+        threading.Thread(target=self._write, daemon=True).start()
+
+    def _write(self):
+        line = json.dumps({"ballast": 1, "$payload": "x" * 30_000}).encode() + b"\n"
+        try:
+            while os.write(self.process.stdin.fileno(), line):
+                time.sleep(0.1)
+        except BrokenPipeError:
+            pass
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.process.kill()
+        self.process.wait()
+
+
+def disks_fill(cluster, crowd, dice, when_full, with_crash):
+    """A session stays away until real disks are full. One that left much later, and everyone else, must lose nothing."""
+    restart_with(cluster, f"when_full={when_full}")
+    crowd.await_progress()
+    number = next(visits)
+    oldest, younger = (crowd.add(Subscriber, crowd.name("zenith", f"{age}{number}"), standing=filters.draw(dice))
+                       for age in ("oldest", "younger"))
+    crowd.await_progress([oldest, younger])
+    oldest.stop()
+    is_named = lambda status: any(known_as(cluster, oldest.name) in warning for warning in status["warnings"])
+    has_expired = lambda: cluster.logged("session_expired", known_as(cluster, oldest.name))
+    refusals = lambda: sum(client.refused_for_room for client in crowd.live(Publisher))
+    refused_before, fullest = refusals(), 0
+
+    def is_full():
+        nonlocal fullest
+        fullest = max(fullest, cluster.fullest_disk())
+        return has_expired() if when_full == "end-sessions" else refusals() > refused_before
+
+    with Ballast(cluster, crowd, dice.choice(cluster.brokers())):
+        wait_until(lambda: time.sleep(0.5) or is_full() or is_named(cluster.status()), "a warning", patience=180)
+        if when_full == "end-sessions":
+            crowd.record.note("may_end", firm=oldest.name.firm, name=oldest.name.name, code="session_expired")
+        if with_crash or when_full == "refuse-publishes":
+            crowd.record.note("may_refuse")
+        if with_crash:
+            cluster.kill(victim := cluster.fullest_broker())
+            crowd.await_progress()
+            cluster.start(victim)
+        else:  # History that was fetched after a crash is freed only as a whole, and might take this one with it.
+            younger.stop()
+        wait_until(lambda: time.sleep(0.2) or is_full(), f"{when_full} to take effect", patience=240)
+        crowd.record.note("room_ran_out", session=known_as(cluster, oldest.name), fullest=fullest)
+        if when_full == "refuse-publishes":
+            linger(dice, 8, 10)
+    younger.stop()
+    returned = [crowd.again(oldest), crowd.again(younger)]
+    crowd.await_progress(returned)
+    cluster.await_health()
+    crowd.settle()
+    crowd.record.note("may_not_refuse")
+    for client in returned:
+        client.stop(signal.SIGTERM)
+        cluster.order("session", "delete", known_as(cluster, client.name))
+
+
+# ---- The series. Each is a list of a scenario and its arguments. ----
+
+HANGS = 10**9  # Milliseconds.
+LINKS = ["holders", "stream", "relay", "etcd"]
+
+
+def etcd_series(dice, is_long):
+    pairs = itertools.product(ETCD_LOSSES, COMPANIONS) if is_long else zip(dice.sample(2 * ETCD_LOSSES, 6), COMPANIONS)
+    return [*((etcd_goes_back, *pair) for pair in pairs), (lone_member, "old"), (lone_member, "empty"),
+            (empty_member_beside_one_that_is_behind,), (rebuild_command, "on_demand"), (rebuild_command, "without")]
+
+
+def stalls_series(dice, is_long):
+    some = lambda variants, count: variants if is_long else dice.sample(variants, count)
+    return [*((failing_disk, role, delay) for delay in (HANGS, 500) for role in some(["primary", "backup"], 1)),
+            (disk_hangs_and_its_partner_dies,),
+            *((broken_link, kind, one_way) for kind in LINKS for one_way in some([True, False], 1)),
+            *((long_etcd_outage, variant) for variant in some(["calm"], 0) + some(["crash", "restart"], 1)),
+            (host_is_lost, "rack-a"), (host_is_lost, "rack-b"), (numeric_headers,)]
+
+
+def room_series(dice, is_long):
+    crashes = dice.sample([True, False], 2)
+    modes = ["end-sessions", "refuse-publishes"]
+    return [(disks_fill, *pair) for pair in (itertools.product(modes, crashes) if is_long else zip(modes, crashes))]
