@@ -36,6 +36,13 @@ def faults(history):
         yield note["node"], at + (0.2 if note["delay_ms"] > 60_000 else NOTICING), end_of("disk", note["node"], at)
 
 
+def sole_failure(history, failures, began, ended):
+    """The node that was failed throughout that time, if no other has failed since the cluster was last seen healthy."""
+    healthy = max((note["began"] for at, note in history.notes["status"] if at < began and not note["exit"]), default=0)
+    since = [(node, start, end) for node, start, end in failures if start - NOTICING < ended and healthy < end]
+    return next((node for node, start, end in since if len(since) == 1 and start < began and ended < end), None)
+
+
 def long_waits(history):
     """Each request that waited for long, as its process and the times of its sending and its answer."""
     for lineage in itertools.chain(history.publishers.values(), history.sessions.values()):
@@ -100,9 +107,9 @@ class HalfJudge:
             self.require((status["exit"], bool(said)) in ((0, False), (1, True)), "status has a cause", asked, status["warnings"])
             failed = [node for node, start, end in failures if start < began and ended < end]
             self.require(not (is_healthy and failed), "status while unsafe", asked, failed, "had failed")
-            if len(failed) == 1 and not is_healthy:
+            if not is_healthy and (culprit := sole_failure(self.history, failures, began, ended)):
                 self.seen["status asked during a single failure"] += 1
-                self.require(self.names(failed[0], said), "status names the cause", asked, failed, said)
+                self.require(self.names(culprit, said), "status names the cause", asked, culprit, said)
 
             # A request that the next fault may have caught says nothing against this answer.
             next_blow = blows[bisect.bisect_left(blows, began)]
@@ -128,7 +135,7 @@ def statuses(history, is_wanted):
 def single_failures(history):
     failures = list(faults(history))
     return [status for ended, status in history.notes["status"]
-            if sum(start < status["began"] and ended < end for _, start, end in failures) == 1]
+            if status["exit"] and sole_failure(history, failures, status["began"], ended)]
 
 
 def alter(notes, **fields):
