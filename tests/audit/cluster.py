@@ -104,7 +104,7 @@ class Cluster:
             process.kill()
             process.wait()
         for mount in self.mounts:
-            subprocess.run(["umount", mount], check=True)
+            subprocess.run(["umount", "--lazy", mount], check=True)
 
     def disk(self, name):
         return self.folder / "data" / name

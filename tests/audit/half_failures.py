@@ -2,11 +2,7 @@
 the load running, and takes the variant of its fault as arguments."""
 
 import itertools
-import json
-import os
 import signal
-import subprocess
-import threading
 import time
 
 import filters
@@ -335,30 +331,12 @@ def numeric_headers(cluster, crowd, dice):
 
 # ---- Disks that fill ----
 
-class Ballast:
-    """Large events that match no filter. They are not recorded."""
+class Ballast(Publisher):
+    """Large events that few filters take."""
+    GAP, BURSTS = 0.1, (1,)
 
-    def __init__(self, cluster, crowd, via):
-        name = crowd.name("zenith", f"ballast{next(visits)}")
-        environment = os.environ | ({"WEIR_CREDENTIAL": name.credential} if name.credential else {})
-        self.process = subprocess.Popen([cluster.program, "pub", "--json", "--name", name.name, "--server", cluster.servers(via)],
-                                        stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, env=environment)
-        threading.Thread(target=self._write, daemon=True).start()
-
-    def _write(self):
-        line = json.dumps({"ballast": 1, "$payload": "x" * 30_000}).encode() + b"\n"
-        try:
-            while os.write(self.process.stdin.fileno(), line):
-                time.sleep(0.1)
-        except BrokenPipeError:
-            pass
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        self.process.kill()
-        self.process.wait()
+    def request(self):
+        return super().request() | {"hue": "none", "level": 99, "venue": "south", "$payload": "x" * 30_000}
 
 
 def disks_fill(cluster, crowd, dice, when_full, with_crash):
@@ -372,34 +350,35 @@ def disks_fill(cluster, crowd, dice, when_full, with_crash):
     oldest.stop()
     is_named = lambda status: any(known_as(cluster, oldest.name) in warning for warning in status["warnings"])
     has_expired = lambda: cluster.logged("session_expired", known_as(cluster, oldest.name))
-    refusals = lambda: sum(client.refused_for_room for client in crowd.live(Publisher))
-    refused_before, fullest = refusals(), 0
+    fullest = 0
 
     def is_full():
         nonlocal fullest
         fullest = max(fullest, cluster.fullest_disk())
-        return has_expired() if when_full == "end-sessions" else refusals() > refused_before
+        return has_expired() if when_full == "end-sessions" else ballast.refused_for_room > 20
 
-    with Ballast(cluster, crowd, dice.choice(cluster.brokers())):
-        wait_until(lambda: time.sleep(0.5) or is_full() or is_named(cluster.status()), "a warning", patience=180)
-        if when_full == "end-sessions":
-            crowd.record.note("may_end", firm=oldest.name.firm, name=oldest.name.name, code="session_expired")
-        if with_crash or when_full == "refuse-publishes":
-            crowd.record.note("may_refuse")
-        if with_crash:
-            cluster.kill(victim := cluster.fullest_broker())
-            crowd.await_progress()
-            cluster.start(victim)
-        else:  # History that was fetched after a crash is freed only as a whole, and might take this one with it.
-            younger.stop()
-        wait_until(lambda: time.sleep(0.2) or is_full(), f"{when_full} to take effect", patience=240)
-        crowd.record.note("room_ran_out", session=known_as(cluster, oldest.name), fullest=fullest)
-        if when_full == "refuse-publishes":
-            linger(dice, 8, 10)
+    ballast = crowd.add(Ballast, crowd.name("zenith", f"ballast{number}"))
+    wait_until(lambda: time.sleep(0.5) or is_full() or is_named(cluster.status()), "a warning", patience=180)
+    if when_full == "end-sessions":
+        crowd.record.note("may_end", firm=oldest.name.firm, name=oldest.name.name, code="session_expired")
+    if with_crash or when_full == "refuse-publishes":
+        crowd.record.note("may_refuse")
+    if with_crash:
+        cluster.kill(victim := cluster.fullest_broker())
+        crowd.await_progress()
+        cluster.start(victim)
+    else:  # History that was fetched after a crash is freed only as a whole, and might take this one with it.
+        younger.stop()
+    wait_until(lambda: time.sleep(0.2) or is_full(), f"{when_full} to take effect", patience=240)
+    crowd.record.note("room_ran_out", session=known_as(cluster, oldest.name), fullest=fullest)
+    if when_full == "refuse-publishes":
+        linger(dice, 12, 14)
+    ballast.busy = False
     younger.stop()
     returned = [crowd.again(oldest), crowd.again(younger)]
     crowd.await_progress(returned)
     cluster.await_health()
+    ballast.stop()
     crowd.settle()
     crowd.record.note("may_not_refuse")
     for client in returned:
