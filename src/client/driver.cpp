@@ -10,13 +10,6 @@
 namespace weir::client {
 namespace {
 
-/// An empty buffer keeps no more memory than this.
-constexpr std::size_t kKeptBytes = 128 << 10;
-
-void trim(Buffer& buffer) {
-  if (buffer.empty() && buffer.capacity() > kKeptBytes) buffer.release();
-}
-
 std::uint64_t fresh_seed() {
   thread_local std::random_device device("/dev/urandom");
   return std::uint64_t{device()} << 32 | device();
@@ -44,12 +37,14 @@ Instant Driver::turn(Instant now, int readable_fd) {
   const bool overdue = now >= due_;
   core_.warm_up(2);
   core_.begin_turn(now);
+  // The pause is applied as this turn ends, and when it is lifted epoll reports the socket again.
+  const bool may_read = !may_read_ || may_read_();
   for (std::size_t index = 0; index < connections_.size(); ++index) {  // The core may dial meanwhile.
     Connection& connection = *connections_[index];
     if (connection.closed) continue;
     if (connection.socket.fd() < 0) {
       fail(connection);
-    } else if ((overdue || connection.socket.fd() == readable_fd) && !connection.paused) {
+    } else if (may_read && (overdue || connection.socket.fd() == readable_fd) && !connection.paused) {
       read(connection);
     }
   }
@@ -129,6 +124,28 @@ void Driver::flush(Connection& connection) {
   const std::uint32_t in = connection.paused ? 0u : EPOLLIN,
                       out = connection.socket.has_to_send(connection.output) ? EPOLLOUT : 0u;
   watch(connection, connection.closed ? 0 : in && !out ? Reactor::kArrivals : in | out);
+}
+
+void Driver::trim(Buffer& buffer) const {
+  if (buffer.empty() && buffer.capacity() > kept_bytes_) buffer.release();
+}
+
+std::size_t Driver::buffered_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& connection : connections_) {
+    bytes += connection->output.bytes_held() + connection->partial.bytes_held();
+    if (const tls::Stream* tls = connection->socket.tls()) bytes += tls->outgoing().bytes_held();
+  }
+  return bytes;
+}
+
+std::size_t Driver::arriving_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& connection : connections_) {
+    const Bytes partial = connection->partial.view();
+    if (partial.size() >= wire::kLengthBytes) bytes += load<std::uint32_t>(partial.data());
+  }
+  return bytes;
 }
 
 void Driver::watch(Connection& connection, std::uint32_t events) {

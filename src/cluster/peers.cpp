@@ -16,6 +16,7 @@ struct Heartbeat {
   RoundTrip::Stamps stamps;
   bool wanted = false, is_answer = false;
   std::uint64_t spare_bytes = 0;
+  DiskHealth disk;
 };
 
 }  // namespace
@@ -30,6 +31,7 @@ struct Peers::Greeting {
   /// How many links the sender has had on this path. That tells a call made before the present link from one after it.
   std::uint64_t links_made = 0;
   std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
+  DiskHealth disk;
 };
 
 Peers::Peers(Context& context, Network& network)
@@ -168,9 +170,10 @@ void Peers::dial(Path path) {
 
 void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
   const std::uint64_t links_made = context_.roster.has(path.peer) ? slot(path).links_made : 0;
-  wire::write(network_.output(connection),
-              Greeting{kMagic, wire::kVersion, context_.self, path.peer, via, /*is_forwarded=*/false, links_made,
-                       incarnation_, slot(context_.self).spare_bytes, context_.roster.identity});
+  wire::write(
+      network_.output(connection),
+      Greeting{kMagic, wire::kVersion, context_.self, path.peer, via, /*is_forwarded=*/false, links_made, incarnation_,
+               slot(context_.self).spare_bytes, context_.roster.identity, disk_of(context_.self)});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = {}; }
@@ -195,6 +198,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
     state.round_trip.on_received(heartbeat.stamps, context_.now);
     note_spare_bytes(state, heartbeat.spare_bytes);
+    state.disk = heartbeat.disk;
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.now;
     if (!heartbeat.is_answer) beat(state, /*is_answer=*/true);
   });
@@ -271,6 +275,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .wanted_at = state.wanted_at,
            .wanted_by_peer_at = context_.now};
   note_spare_bytes(state, greeting.spare_bytes);
+  state.disk = greeting.disk;
   beat(state, /*is_answer=*/true);
 }
 
@@ -412,7 +417,7 @@ void Peers::beat(Slot& state, bool is_answer) {
   state.beat_at = context_.now;
   wire::write(network_.output(state.established),
               Heartbeat{state.round_trip.stamps_to_send(context_.now), context_.now - state.wanted_at < kLinger / 2,
-                        is_answer, spare_bytes(context_.self)});
+                        is_answer, spare_bytes(context_.self), disk_of(context_.self)});
 }
 
 }  // namespace weir

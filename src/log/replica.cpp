@@ -5,13 +5,15 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
+
 namespace weir {
 
 using namespace replication;
 
 namespace {
-/// When every disk is full, the search for room must not link every broker to every other.
-constexpr std::size_t kMostFullPassedOver = 6;
+/// When every disk is full or slow, the search for a better one must not link every broker to every other.
+constexpr std::size_t kMostPassedOver = 6;
 /// Nor must the search for another machine, when there is none.
 constexpr std::size_t kMostWarmOnOurMachine = 2;
 }  // namespace
@@ -28,16 +30,44 @@ Replica::Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique
 void Replica::work() {
   if (const Placement& known = placements_.of(id()); known.revision > placement_.revision) adopt(known);
   copy_.work();
+  for (Follower* follower : {backup_.get(), recruit_.get()})
+    if (follower) follower->work();
   if (proposal_) placements_.propose(id(), *proposal_);
   leading_ ? lead() : stand_by();
+  if (recruit_ && !proposal_ && context_.chores) replace_slow_recruit();
   if (recruit_ && !proposal_) advance_recruit();
   if (context_.chores && placement_.names(context_.self)) keep_links_warm();
+  if (context_.chores) check_invariants();
+}
+
+/// What must hold between one turn and the next, whatever part this broker has.
+void Replica::check_invariants() const {
+  const Chain& chain = copy_.chain();
+  WEIR_CHECK(chain.trimmed() <= chain.saved());
+  WEIR_CHECK(chain.start() <= chain.head());
+  // We are a source or a follower, and never both.
+  WEIR_CHECK(!following_ || (!leading_ && !recruit_ && !proposal_));
+  WEIR_CHECK(!recruit_counts_ || recruit_);
+  WEIR_CHECK(!proposal_ || proposal_->revision == placement_.revision);
+  WEIR_CHECK(!evacuation_ || (backup_ && (evacuation_->from == context_.self) == !recruit_));
+  if (!leading_) {
+    WEIR_CHECK(!backup_ && !handing_over_);
+    WEIR_CHECK(unsaved_.empty() && unsaved_bytes_ == 0);
+    return;
+  }
+  WEIR_CHECK(trusted_ && placement_.primary == context_.self);
+  WEIR_CHECK(chain.is_complete());
+  WEIR_CHECK(epoch_of(chain.head()) == placement_.epoch);
+  WEIR_CHECK(!backup_ || backup_->link().peer == placement_.backup);
+  WEIR_CHECK(!handing_over_ || backup_);
+  WEIR_CHECK(unsaved_.empty() == (unsaved_bytes_ == 0));
+  WEIR_CHECK(unsaved_.empty() ? chain.saved() == chain.head() : unsaved_.back().position == chain.head());
 }
 
 /// A stand-in is no use in a hurry unless its link is already up.
 void Replica::keep_links_warm() {
   peers_.reach(placement_.partner_of(context_.self));
-  std::size_t wanted = 3, full = 0, on_our_machine = 0;
+  std::size_t wanted = 3, passed_over = 0, on_our_machine = 0;
   for (const BrokerId holder : holders()) {
     if (shares_our_machine(holder) && on_our_machine == kMostWarmOnOurMachine) continue;
     peers_.reach(holder);
@@ -46,7 +76,7 @@ void Replica::keep_links_warm() {
       ++on_our_machine;
       continue;
     }
-    if (peers_.is_full(holder) ? ++full > kMostFullPassedOver : --wanted == 0) return;
+    if (is_last_resort(holder) ? ++passed_over > kMostPassedOver : --wanted == 0) return;
   }
 }
 
@@ -68,11 +98,15 @@ void Replica::hear(const Placement& placement) {
 }
 
 void Replica::adopt(const Placement& next) {
+  WEIR_CHECK(next.revision > placement_.revision);
   const BrokerId self = context_.self;
-  const bool is_our_proposal = proposal_ && proposal_->ticket == next.ticket && proposal_->epoch == next.epoch;
+  const bool is_our_proposal = proposal_ && proposal_->ticket == next.ticket && proposal_->epoch == next.epoch &&
+                               proposal_->primary == next.primary && proposal_->backup == next.backup;
   const auto title = titles_.find(next.partner_of(self));
+  const bool can_lead = chain().is_complete() && next.epoch > epoch_of(std::max(chain().head(), chain().saved()));
   const bool we_were_recruited = title != titles_.end() && title->second == next.ticket &&
-                                 (next.backup == self || (next.primary == self && chain().is_complete()));
+                                 next.primary != next.backup &&
+                                 (next.backup == self || (next.primary == self && can_lead));
   placement_ = next;
   proposal_.reset();
   forced_era_.reset();
@@ -84,6 +118,7 @@ void Replica::adopt(const Placement& next) {
 
   if (backup_) std::exchange(backup_, nullptr)->part(placement_);
   if (is_our_proposal && next.primary == self) {
+    WEIR_CHECK(recruit_ && recruit_->link().peer == next.backup);
     backup_ = std::move(recruit_);
     peers_.send(backup_->link(), News{id(), placement_});
   }
@@ -93,15 +128,25 @@ void Replica::adopt(const Placement& next) {
     following_.reset();
   }
   if (!trusted_ || next.primary == self) titles_.clear();
-  trusted_&& next.primary == self ? start_epoch() : stop_leading();
+  if (!trusted_ || next.primary != self) return stop_leading();
+  start_epoch();
+  // If the log was handed over to us, our backup was its primary, and has its history whatever state its disk is in.
+  if (!is_our_proposal) backup_was_complete_ = true;
 }
 
 void Replica::enlist(BrokerId candidate) {
+  // Only a broker that holds every committed entry may pass its copy on, or else the founder of a new log.
+  WEIR_CHECK(trusted_ || placement_.revision == 0);
+  WEIR_CHECK(!recruit_ && !proposal_ && !following_);
   const Link link = peers_.reach(candidate);
   if (!link) return;
   recruit_ = std::make_unique<Follower>(copy_, link, placement_, forced_era_.has_value());
   // Only the first try, or two brokers that keep taking one recruit from each other would never have read in time.
   if (enlisted_at_ < since_) enlisted_at_ = context_.now;
+}
+
+bool Replica::is_last_resort(BrokerId broker) const {
+  return peers_.is_full(broker) || !peers_.disk_of(broker).is_healthy();
 }
 
 void Replica::enlist_stand_in() {
@@ -125,18 +170,23 @@ void Replica::enlist_stand_in() {
 
 /// Enlists nobody if none is up, or if it is better to wait a moment for one that is being dialled.
 void Replica::enlist_first_of(const std::vector<BrokerId>& candidates) {
-  std::vector<BrokerId> full;
+  std::vector<BrokerId> passed_over;
   for (const BrokerId holder : candidates) {
-    if (peers_.is_full(holder)) {
-      full.push_back(holder);
-      if (full.size() < kMostFullPassedOver) continue;
-      return enlist(full.front());
+    if (is_last_resort(holder)) {
+      passed_over.push_back(holder);
+      if (passed_over.size() < kMostPassedOver) continue;
+      break;
     }
     enlist(holder);
     // In a hurry take whoever is up, but do not go far afield just because a nearer link is still being dialled.
     if (recruit_ || (!peers_.is_down(holder) && !context_.due(since_ + context_.settings.heartbeat))) return;
   }
-  if (!full.empty()) enlist(full.front());
+  // A disk that was slow a while ago is better than a full one, which at least answers, and that than a slow one.
+  const auto drawback = [this](BrokerId broker) {
+    const DiskHealth disk = peers_.disk_of(broker);
+    return std::pair(disk.is_slow() ? 1 + std::uint64_t{disk.latency_ms} : 0, peers_.is_full(broker));
+  };
+  if (!passed_over.empty()) enlist(std::ranges::min(passed_over, {}, drawback));
 }
 
 /// Whether some broker that may hold the log, and is not on that one's machine, is up or has yet to be found down.
@@ -147,9 +197,11 @@ bool Replica::can_reach_a_machine_besides(BrokerId broker) {
   });
 }
 
+/// This also ends any attempt to leave a slow disk.
 void Replica::dismiss_recruit() {
   if (recruit_) std::exchange(recruit_, nullptr)->part(placement_);
   recruit_counts_ = false;
+  evacuation_.reset();
 }
 
 /// A proposal cannot be taken back, and restricts us until it is decided. So none is made to a silent directory.
@@ -163,13 +215,15 @@ bool Replica::directory_is_answering() {
 }
 
 void Replica::advance_recruit() {
-  if (recruit_->is_gone() || (backup_ && recruit_->progress().disk_nearly_full && !is_draining_a_holder())) {
+  const bool may_be_full = !backup_ || evacuation_ || is_draining_a_holder();
+  if (recruit_->is_gone() || (recruit_->progress().disk_nearly_full && !may_be_full)) {
     next_invite_ = context_.now + context_.settings.heartbeat / 4;
     return dismiss_recruit();
   }
   const Progress& progress = recruit_->progress();
   // While there is a working backup, it is not given up for anything less than a complete copy.
-  const bool is_ready = backup_ ? progress.complete : recruit_->is_in_step();
+  bool is_ready = backup_ ? progress.complete : recruit_->is_in_step();
+  if (evacuation_) is_ready = may_evacuate_to(*recruit_);
   const bool counted = std::exchange(recruit_counts_, directory_is_answering() && is_ready);
   // Nor for a broker that may have died while we waited for the directory, so it is asked once more.
   if (leading_ && recruit_counts_ && !counted) recruit_->probe(recruit_round_ = confirm());
@@ -187,6 +241,12 @@ void Replica::advance_recruit() {
 
 void Replica::propose(BrokerId primary, const Follower& partner) {
   const BrokerId self = context_.self, other = partner.link().peer;
+  WEIR_CHECK(trusted_ || placement_.revision == 0);
+  WEIR_CHECK(!proposal_ && chain().is_complete());
+  WEIR_CHECK(primary == self || primary == other);
+  // The partner has all that has been committed, and from now on nothing commits without it.
+  WEIR_CHECK(partner.is_in_step() && (!leading_ || partner.progress().head >= committed_));
+  WEIR_CHECK(&partner == backup_.get() || recruit_counts_);
   Placement next = placement_;
   next.epoch = std::max(placement_.epoch, epoch_of(chain().head())) + 1;
   next.primary = primary;
@@ -215,14 +275,23 @@ void Replica::on(Link from, const Accept& accept) {
     if (proposal_) return backup_->part(placement_);
     dismiss_recruit();
     recruit_ = std::move(backup_);
+    partner_restarted_ = true;
   }
   if (Follower* paired = follower(from, accept.ticket)) return paired->on(accept);
   peers_.send(from, Part{id(), accept.ticket, placement_});
 }
 
 void Replica::on(Link from, const Progress& progress) {
-  if (Follower* paired = follower(from, progress.ticket)) return paired->on(progress);
-  peers_.send(from, Part{id(), progress.ticket, placement_});
+  Follower* paired = follower(from, progress.ticket);
+  if (!paired) return peers_.send(from, Part{id(), progress.ticket, placement_});
+  if (progress.flushed > progress.head || progress.head > chain().head() || progress.round > round_)
+    return peers_.cut(from, "it claimed to have what we never sent");
+  paired->on(progress);
+}
+
+void Replica::on(Link from, const SnapshotAck& ack) {
+  if (Follower* paired = follower(from, ack.ticket)) return paired->on(ack);
+  peers_.send(from, Part{id(), ack.ticket, placement_});
 }
 
 void Replica::on(Link from, const Part& part) {
