@@ -76,6 +76,8 @@ class HalfJudge:
         notes = self.history.notes
         for at, note in notes["logs_left_a_disk"]:
             self.require(note["seconds"] < MOVING, "failing disk", at, note)
+        for at, note in notes["etcd_members_compared"]:
+            self.require(len(set(note["contents"])) == 1, "one etcd", at, note)
         revoked = {note["firm"] for _, note in notes["revoked"]}
         for process in itertools.chain(*self.history.sessions.values()):
             if process.firm in revoked:
@@ -169,6 +171,10 @@ def cling_to_a_failing_disk(history):
     return alter([note for _, note in history.notes["logs_left_a_disk"]], seconds=MOVING + 1)
 
 
+def let_etcd_members_differ(history):
+    return alter([note for _, note in history.notes["etcd_members_compared"]], contents=["7:a", "7:a", "7:b"])
+
+
 def let_a_revoked_firm_in(history):
     history.notes["revoked"].append(Line(0, {"firm": "zenith"}))
     return True
@@ -196,7 +202,7 @@ FORGERIES = {call_a_failure_healthy: "status while unsafe", blame_something_else
              fail_without_a_cause: "status has a cause", call_a_stall_healthy: "status during a stall",
              keep_both_copies_on_a_host: "copies apart", cling_to_a_failing_disk: "failing disk",
              let_a_revoked_firm_in: "revoked", give_way_on_an_empty_disk: "room", give_way_without_warning: "warning",
-             miss_a_numeric_header: "headers", take_another_spelling: "headers"}
+             let_etcd_members_differ: "one etcd", miss_a_numeric_header: "headers", take_another_spelling: "headers"}
 
 
 def try_forgeries(history, verdict):

@@ -1,11 +1,14 @@
 """A cluster of real processes, made by `weir plan`, and the things that can be done to it."""
 
+import hashlib
 import json
 import os
 import shutil
 import signal
+import ssl
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 
 from record import PATIENCE, Stuck, wait_until
@@ -228,6 +231,28 @@ class Cluster:
     def await_two_copies(self):
         """As good as it gets while a dead broker is still on the roster."""
         return self.await_status(lambda status: 0 < status["logs"] == status["sound_logs"], "two copies of every log")
+
+    def etcd_contents(self, member):
+        """A digest of the keys that this member would give a broker, asked of etcd itself."""
+        context = None
+        if self.secure:
+            context = ssl.create_default_context(cafile=self.ca)
+            key = next(self.plan_folder.glob(f"hosts/*/tls/{member}.key"))
+            context.load_cert_chain(key.with_suffix(".pem"), key)
+        address = f"{'https' if self.secure else 'http'}://{self.nodes[member]['client']}/v3/kv/range"
+        try:
+            with urllib.request.urlopen(address, b'{"key": "AA==", "range_end": "AA=="}', 10, context=context) as reply:
+                answer = json.load(reply)
+        except OSError as failure:
+            return f"{member}: {failure}"
+        return f"{answer['header']['revision']}:{hashlib.sha1(json.dumps(answer.get('kvs')).encode()).hexdigest()[:8]}"
+
+    def compare_etcd_members(self):
+        """Writes may come between the reads, so members differ only if they do so again and again."""
+        deadline = time.monotonic() + 10
+        while len(set(contents := [self.etcd_contents(member) for member in self.etcd])) > 1 and time.monotonic() < deadline:
+            time.sleep(0.2)
+        self.record.note("etcd_members_compared", contents=contents)
 
     def logged(self, *words):
         """How many lines of the brokers' logs have all those words."""

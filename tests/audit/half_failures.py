@@ -175,6 +175,29 @@ def empty_member_beside_one_that_is_behind(cluster, crowd, dice):
     visitors.leave()
 
 
+def outvoted_member_returns(cluster, crowd, dice):
+    """Two members have gone on from an older state. The third has writes that they never had, and it comes back just
+    when one of them is down, so that its vote is needed."""
+    behind, old, newest = dice.sample(cluster.etcd, 3)
+    cluster.copy_disk(old)
+    cluster.kill(behind)
+    first = Visitors(cluster, crowd, dice)
+    linger(dice, 0.5, 1)  # etcd saves its database ten times a second.
+    cluster.kill(old, newest)
+    cluster.replace_disk(old, old=True)
+    cluster.start(behind, old)
+    first.come_back()
+    first.leave()
+    second = Visitors(cluster, crowd, dice)
+    cluster.kill(absent := dice.choice([behind, old]))
+    cluster.start(newest)
+    second.come_back()
+    linger(dice, 4, 6)
+    cluster.start(absent)
+    take_status_at_its_word(cluster, crowd, dice)
+    second.leave()
+
+
 def rebuild_command(cluster, crowd, dice, variant):
     """On a sound etcd, or on a wiped one while a stream's primary stays dead. That broker is taken back later."""
     _, dead, _ = any_stream(cluster, dice)
@@ -395,7 +418,8 @@ LINKS = ["holders", "stream", "relay", "etcd"]
 def etcd_series(dice, is_long):
     pairs = itertools.product(ETCD_LOSSES, COMPANIONS) if is_long else zip(dice.sample(2 * ETCD_LOSSES, 6), COMPANIONS)
     return [*((etcd_goes_back, *pair) for pair in pairs), (lone_member, "old"), (lone_member, "empty"),
-            (empty_member_beside_one_that_is_behind,), (rebuild_command, "on_demand"), (rebuild_command, "without")]
+            (empty_member_beside_one_that_is_behind,), (outvoted_member_returns,),
+            (rebuild_command, "on_demand"), (rebuild_command, "without")]
 
 
 def stalls_series(dice, is_long):

@@ -65,7 +65,8 @@ class History:
 
     def may_refuse(self, at):
         """Whether disks were being filled on purpose at that time."""
-        return sum(note.at < at for note in self.notes["may_refuse"]) > sum(note.at < at for note in self.notes["may_not_refuse"])
+        latest = lambda what: max((note.at for note in self.notes[what] if note.at < at), default=0)
+        return latest("may_refuse") > latest("may_not_refuse")
 
 
 def is_passing(code, frames):
