@@ -1,8 +1,33 @@
 #include "sim/cast/cluster.h"
 
 #include "base/check.h"
+#include "filter/event.h"
+#include "wire/client_messages.h"
 
 namespace weir::sim {
+namespace {
+
+void note_resent_events(History& history, Bytes frame) {
+  wire::dispatch<wire::Publish>(frame, [&](const wire::Publish& publish) {
+    if (!publish.resent) return;
+    for (Reader in(publish.events); !in.empty();) {
+      const Bytes event = in.sized_bytes();
+      if (validate_event(event).code != Code::ok) continue;
+      const std::optional<Value> serial = EventView(event).find("serial");
+      if (serial) history.events.at(get<std::int64_t>(*serial)).resent.push_back(history.latest);
+    }
+  });
+}
+
+/// Call it just before the damage is done.
+void note_lost_disk(History& history, Machine& machine) {
+  history.disks_lost.push_back({machine.name(), history.latest});
+  for (const Publication& event : history.events)
+    if (event.answered == kNotYet && machine.drive().holds(event.fact.encode(event.serial).bytes()))
+      history.disks_lost.back().events_held.insert(event.serial);
+}
+
+}  // namespace
 
 Cluster::Cluster(World& world, ClusterPlan plan)
     : world_(world), plan_(std::move(plan)), fabric_(world, plan_.network), etcd_(fabric_), founders_{plan_.shape} {
@@ -38,8 +63,9 @@ Machine& Cluster::add_machine(const Member& member) {
     if (on_notice) on_notice(machines_[index], what);
   };
   Machine& machine = machines_.emplace_back(fabric_, etcd_, std::move(options), plan_.flush_time);
-  machine.on_crash = [this] { history_.crashes.push_back(history_.latest); };
-  machine.drive().on_damage = [this] { history_.disks_lost.push_back(history_.latest); };
+  machine.on_crash = [this, name = member.name] { history_.crashes.push_back({name, history_.latest}); };
+  machine.drive().on_damage = [this, &machine] { note_lost_disk(history_, machine); };
+  machine.on_client_frame = [this](Bytes frame) { note_resent_events(history_, frame); };
   return machine;
 }
 

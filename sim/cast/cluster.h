@@ -31,6 +31,7 @@ class Cluster {
 
   /// Those that are not gone.
   std::vector<Machine*> machines();
+  bool has_lost_a_broker() const { return std::ranges::any_of(machines_, &Machine::gone); }
   Machine& machine(std::string_view name);
   /// Those that are not gone and share a host with `machine`, itself included.
   std::vector<Machine*> on_host_of(const Machine& machine);

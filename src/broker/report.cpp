@@ -1,5 +1,7 @@
 #include "broker/report.h"
 
+#include <fmt/format.h>
+
 #include <boost/json.hpp>
 
 #include "cluster/findings.h"
@@ -164,16 +166,30 @@ json::array unreachable_of(Roles& roles) {
   json::array list;
   for (const auto& [peer, is_needed, via] : peers.unreachable()) {
     std::string harm;
-    if (is_needed && via == kNoBroker)
+    const bool holds_up_work = is_needed && via == kNoBroker;
+    if (holds_up_work)
       harm = "no other broker forwards for it, so what needs that broker waits";
     else if (holds_a_log && peers.linked_peers() < 2)
       harm = "it reaches too few other brokers to replace a log's partner";
-    list.push_back({{"peer", context.name_of(peer)}, {"via", context.name_of(via)}, {"harm", harm}});
+    list.push_back({{"peer", context.name_of(peer)},
+                    {"via", context.name_of(via)},
+                    {"harm", harm},
+                    {"only_a_risk", !holds_up_work}});
   }
   return list;
 }
 
-/// Copies that share a machine are a problem where that could be otherwise. Where it could not, the operator has chosen
+void add_refusing_streams(Roles& roles, Findings& findings) {
+  const Context& context = roles.host.context;
+  for (const auto& [log, replica] : roles.logs.replicas()) {
+    if (!context.roster.is_stream(log) || !replica->is_leading() || !replica->is_disk_nearly_full()) continue;
+    const BrokerId full = roles.host.journal.is_nearly_full() ? context.self : replica->placement().backup;
+    findings.problems.push_back(fmt::format("{} refuses publishes, because the disk of {} is nearly full",
+                                            context.roster.name_of(log), context.name_of(full)));
+  }
+}
+
+/// Copies that share a machine are a risk where that could be otherwise. Where it could not, the operator has chosen
 /// so, and one broker gives a warning for all.
 void note_shared_machines(Roles& roles, Findings& findings) {
   const Context& context = roles.host.context;
@@ -193,14 +209,16 @@ void note_shared_machines(Roles& roles, Findings& findings) {
       logs += (logs.empty() ? "" : ", ") + context.roster.name_of(log);
   }
   if (!logs.empty())
-    findings.problems.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
+    findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
 }
 
 Findings findings_of(Roles& roles) {
   Findings findings;
   note_shared_machines(roles, findings);
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
-  if (const DiskHealth disk = roles.host.journal.disk_health(); disk.is_slow())
+  // A disk counts as slow for some seconds after it has become quick again, and nothing waits for it then.
+  const DiskHealth disk = roles.host.journal.disk_health();
+  if (disk.is_slow() && disk.latency() >= roles.host.context.settings.slow_disk)
     findings.problems.push_back("its disk hangs or is very slow: the latest read or flush waited " +
                                 std::to_string(disk.latency_ms) + " ms");
   else if (!disk.is_healthy())
@@ -227,21 +245,26 @@ json::object empty_report() {
           {"gauges", json::object()}};
 }
 
-json::object report_of(Roles& roles) {
+json::object report_of(Roles& roles, HealthCheck::Number check) {
   const Context& context = roles.host.context;
   const Member& self = context.roster[context.self];
   const bool logs_are_settled = std::ranges::all_of(roles.logs.replicas(), [](const auto& held) {
     const Replica::Standing standing = held.second->standing();
     return standing.settled || (standing.role == "spare" && held.second->placement().revision != 0);
   });
-  const Findings findings = findings_of(roles);
+  Findings findings = findings_of(roles);
+  add_refusing_streams(roles, findings);
+  roles.health_check.add_findings(check, findings);
   return {{"broker", self.name},
           {"site", self.site},
           {"ready", logs_are_settled && roles.edge.intake().is_attached()},
           {"draining", self.draining},
           {"incarnation", std::to_string(roles.host.peers.incarnation())},
+          {"check_unfinished", !roles.health_check.has_finished(check)},
+          {"roster_revision", context.roster_revision},
           {"uptime_ms", (context.now - context.started) / 1ms},
           {"problems", json::value_from(findings.problems)},
+          {"risks", json::value_from(findings.risks)},
           {"warnings", json::value_from(findings.warnings)},
           {"logs", logs_of(roles)},
           {"links", links_of(roles)},
