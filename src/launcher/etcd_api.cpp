@@ -102,6 +102,7 @@ Survey EtcdApi::survey() {
     questions.push_back({config_.others[place].client, "/debug/vars", "", patience_});
   }
   const std::vector<Reply> replies = ask_all(questions);
+  survey.is_anyone_serving = std::ranges::any_of(replies, [](const Reply& reply) { return reply.status == 200; });
   for (std::size_t n = 0; n < replies.size() && !survey.leader; ++n)
     if (!leaders_status_in(replies[n].body).is_null()) survey.leader = confirm_leader(running[n]);
 

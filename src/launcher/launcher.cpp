@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <limits>
 #include <thread>
 #include <utility>
 
@@ -218,8 +219,8 @@ class Launcher {
     }
   }
 
-  /// Runs etcd out of the clients' sight until it is a voting member with the same keys as the others. If there is no
-  /// leader to compare with, it is enough that etcd has loaded its data.
+  /// Runs etcd out of the clients' sight until it is a voting member with the same keys as the others. It votes
+  /// meanwhile. If no other member serves clients, it is enough that etcd has loaded its data.
   Outcome run_trial(const Bootstrap& bootstrap, std::uint64_t member, bool has_leader) {
     Trial trial(config_, bootstrap);
     WatchedTime clock;
@@ -232,10 +233,18 @@ class Launcher {
       const auto own_list = api_.members_at(config_.self);
       const auto is_us_voting = [&](const Listing& listed) { return listed.id == member && !listed.is_learner; };
       const bool is_voter = own_list && std::ranges::any_of(*own_list, is_us_voting);
-      if (is_voter && (clock.look() > leader_awaited_until || clock.look() > deadline)) return Outcome::sound;
-
-      const std::optional<Leader> leader = api_.survey().leader;
-      if (!leader) continue;
+      const Survey survey = api_.survey();
+      const std::optional<Leader>& leader = survey.leader;
+      if (!leader) {
+        if (!is_voter || clock.look() <= leader_awaited_until) continue;
+        // A member that is serving may have gone on from an older state without us. Then our history has forked from
+        // its own, and clients must never see both. Stopping the trial lets the others elect a leader to judge us.
+        if (!survey.is_anyone_serving || has_anothers_keys()) return Outcome::sound;
+        if (clock.look() - advanced_at > kStall) return Outcome::interrupted;
+        report_waiting("out of the clients' sight, until its keys are the same as another member's");
+        continue;
+      }
+      if (is_voter && clock.look() > deadline) return Outcome::sound;
       leader_awaited_until = clock.look() + kElection;
       const Listing* listed = leader->find(own_url_);
       if (!listed || listed->id != member) return Outcome::interrupted;
@@ -281,6 +290,8 @@ class Launcher {
     }
     return keys;
   }
+
+  bool has_anothers_keys() { return compare_keys(0, std::numeric_limits<std::uint64_t>::max()) == Keys::agree; }
 
   /// Tells a fault in the data from one in the program, its options or the machine, which rejoining would not mend.
   bool starts_on_an_empty_folder() {

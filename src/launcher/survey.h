@@ -43,6 +43,7 @@ struct Leader {
 struct Survey {
   std::vector<Presence> others;
   std::optional<Leader> leader;
+  bool is_anyone_serving = false;  ///< Another member answers clients, as it does once it has been in a majority.
 
   /// Whether enough of the others are running to elect a leader without us.
   bool others_can_elect() const;

@@ -1,0 +1,50 @@
+"""An etcd member whose history has forked from the others' comes back just when they need its vote."""
+
+import unittest
+from pathlib import Path
+
+from etcd_harness import ALL, EtcdTest
+from harness import wait_until
+
+
+class ForkedMember(EtcdTest):
+    def return_while_the_third_is_down(self, restarts, writes_since):
+        self.found()
+        self.crash(*ALL)
+        for name in ALL[1:]:
+            self.back_up(name)
+        kept = dict(self.written)
+        self.start(*ALL)
+        self.await_serving(*ALL)
+        self.write("etcd-1", "lost")
+        self.crash("etcd-1")
+        self.start("etcd-1")  # So that its database has those writes, and not only its log.
+        self.await_serving("etcd-1")
+        self.crash(*ALL)
+        self.written = kept
+        for name in ALL[1:]:
+            self.restore(name)
+        for _ in range(restarts):
+            self.crash(*ALL[1:])
+            self.start(*ALL[1:])
+            self.await_serving(*ALL[1:])
+        self.write("etcd-2", "since", writes_since)
+
+        self.crash("etcd-3")
+        self.start("etcd-1")
+        is_etcd = lambda: Path(f"/proc/{self.processes['etcd-1'].pid}/comm").read_text() == "etcd\n"
+        wait_until(lambda: "etcd_waiting" in self.output("etcd-1") or is_etcd(), "a verdict")
+        self.assertFalse(is_etcd(), "it was shown to clients unchecked")
+        self.start("etcd-3")
+        self.assert_is_back("etcd-1")
+        self.assertTrue((self.disk("etcd-1") / "set-aside" / "wal").exists())
+
+    def test_it_rejoins_if_the_others_have_reached_a_later_term(self):
+        self.return_while_the_third_is_down(restarts=3, writes_since=1)
+
+    def test_it_rejoins_if_they_have_written_other_entries_in_the_same_term(self):
+        self.return_while_the_third_is_down(restarts=1, writes_since=60)
+
+
+if __name__ == "__main__":
+    unittest.main()
