@@ -31,6 +31,8 @@ class Cluster {
 
   /// Those that are not gone.
   std::vector<Machine*> machines();
+  /// The names of the others.
+  std::vector<std::string> dead_for_good() const;
   bool has_lost_a_broker() const { return std::ranges::any_of(machines_, &Machine::gone); }
   Machine& machine(std::string_view name);
   /// Those that are not gone and share a host with `machine`, itself included.

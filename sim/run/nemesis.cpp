@@ -1,5 +1,7 @@
 #include "sim/run/nemesis.h"
 
+#include <boost/json.hpp>
+
 namespace weir::sim {
 
 Nemesis::Nemesis(Cluster& cluster, Workload& workload)
@@ -17,7 +19,7 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(reopen_name, 2),        KIND(usurp_name, 2),        KIND(erase_session, 1),
       KIND(drain_briefly, 1),      KIND(cut_anyhow, 4),        KIND(stall_links, 4),
       KIND(back_up_disk, 1),       KIND(hung_disk, 3),         KIND(crawling_disk, 2),
-      KIND(all_disks_stall, 1),    KIND(stop_confirming, 2),
+      KIND(all_disks_stall, 1),    KIND(stop_confirming, 2),   KIND(rebuild_etcd, 1),
   };
 #undef KIND
   const unsigned share = random_.one_of({20, 50, 100});
@@ -383,6 +385,21 @@ Nemesis::Undo Nemesis::etcd_slow() {
   cluster_.etcd().host().lag = random_.scaled(1ms, 500ms);
   cluster_.etcd().set_watch_lag(random_.scaled(10ms, 2s));
   return [this] { cluster_.etcd().host().lag = {}, cluster_.etcd().set_watch_lag({}); };
+}
+
+/// An operator may ask for this at any time, though nothing is wrong with etcd.
+Nemesis::Undo Nemesis::rebuild_etcd() {
+  BrokerProcess& process = victim().process();
+  // If a paused broker answers only after the storm, the order would fall into the next round.
+  const auto is_over = std::make_shared<bool>(false);
+  process.ask(R"({"op":"rebuild"})", [&process, is_over](std::string reply) {
+    if (*is_over) return;
+    const boost::json::value state = boost::json::parse(reply);
+    if (const boost::json::value* generation = state.as_object().if_contains("generation"))
+      process.ask(boost::json::serialize(boost::json::object{{"op", "rebuild"}, {"replace", *generation}}),
+                  [](std::string) {});
+  });
+  return [is_over] { *is_over = true; };
 }
 
 // ---- Clients ----

@@ -49,6 +49,8 @@ constexpr Plain kPlain[] = {
     {"gauges", "lookups_waiting", "lookups_waiting", "Names that wait their turn to be looked up in etcd."},
     {"gauges", "client_backlog_bytes", "client_backlog_bytes", "Deliveries that clients have yet to read."},
     {"gauges", "recording_bytes", "recording_bytes", "Events kept at this edge for sessions that are behind."},
+    {"gauges", "etcd_generation", "etcd_generation", "How many times the brokers have rebuilt etcd's contents."},
+    {"gauges", "etcd_rebuilding", "etcd_rebuilding", "1 while this broker waits for etcd's contents to be rebuilt."},
     {"gauges", "peer_links", "peer_links", "Connections to other brokers."},
     {"gauges", "detours", "detours", "Links to other brokers that a third forwards, because the direct one is broken."},
     {"gauges", "journal_segments", "journal_segments", "Files of the journal on disk."},

@@ -1,16 +1,11 @@
 #include "broker/door.h"
 
 #include "base/check.h"
-#include "ports/name_keys.h"
 
 namespace weir {
 namespace {
 
 constexpr std::size_t kMostResolving = 65'536, kMostQuestions = 64;
-
-std::string key_of(wire::Role role, std::string_view name) {
-  return std::string(role == wire::Role::publisher ? kPublisherKeys : kSessionKeys).append(name);
-}
 
 bool is_valid_name(std::string_view name) {
   const auto is_printable = [](char letter) { return letter > ' ' && letter < 0x7f; };
@@ -263,11 +258,12 @@ void Door::on_tie(const Request& request, const Directory::Answer& answer, bool 
   const LogId log = tie->log;
   const Edge::Tie held{answer.value.revision, tie->era < placements_.of(log).era};
   if (!leads(log) || knows(log, open.name)) return admit(request.seat, open, log, held);
-  if (is_fresh || open.role == wire::Role::publisher) return admit_newcomer(request.seat, open, log, held);
+  if (is_fresh) return admit_newcomer(request.seat, open, log, held);
   rewrite_tie(visitor->second, request, log, answer.value, held.predates_loss);
 }
 
-/// The tie may be that of a deleted session, and about to be cut. Writing it again makes that cut miss.
+/// The tie may be that of a deleted session, and about to be cut. Writing it again makes that cut miss. And only for a
+/// write of our own does the directory make sure that the other brokers would notice if etcd lost it.
 void Door::rewrite_tie(Visitor& visitor, const Request& request, LogId log, const Directory::Value& tie,
                        bool predates_loss) {
   visitor.resolving.insert(request.seat.channel);

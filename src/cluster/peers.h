@@ -6,6 +6,7 @@
 #include "cluster/context.h"
 #include "cluster/disk_health.h"
 #include "cluster/forwarder.h"
+#include "cluster/known_write.h"
 #include "cluster/round_trip.h"
 #include "ports/network.h"
 #include "wire/frame.h"
@@ -85,6 +86,11 @@ class Peers {
     return raw(peer) < slots_.size() && raw(slots_[raw(peer)].established) ? slots_[raw(peer)].disk : DiskHealth{};
   }
 
+  /// Sets the newest write to etcd that this broker knows of. A peer is told of it before it is sent anything else, so
+  /// no broker hears of what a write led to without hearing of the write.
+  void set_known_write(const KnownWrite& write);
+  std::function<void(const KnownWrite& theirs)> on_known_write = [](const KnownWrite&) {};
+
   Buffer& output(Link link);
   std::size_t backlog(Link link) const;
   void expedite(Link link);
@@ -137,6 +143,7 @@ class Peers {
     DiskHealth disk;
     std::size_t partial_bytes = 0;
     int failures = 0;
+    std::uint64_t known_write_told = 0;  ///< The value of known_write_changes_ when the peer was last told.
   };
   /// Whose a connection is, and so which slot it belongs to.
   struct Path {
@@ -155,6 +162,7 @@ class Peers {
   void forward(ConnectionId connection, Greeting greeting);
   void establish(ConnectionId connection, Path path, const Greeting& greeting);
   void refuse_foreigner(ConnectionId connection, const Greeting& greeting);
+  Buffer& output(Slot& slot);
   void hear(Slot& slot);
   void note_spare_bytes(Slot& slot, std::uint64_t bytes);
   void tend_calls(Path path, Slot& slot);
@@ -176,6 +184,8 @@ class Peers {
   bool is_busy_ = true;
   Instant suspect_until_;  ///< After a stall of our own, peers may have given us up.
   Instant next_foreigner_notice_;
+  KnownWrite known_write_;
+  std::uint64_t known_write_changes_ = 0;
 };
 
 }  // namespace weir
