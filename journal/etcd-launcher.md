@@ -71,4 +71,5 @@ etcd adds no member until its links to the others have been up for that long.
 ## What is left
 
 With no majority to ask, an old disk cannot be told from one that is behind, and refusing to vote would keep etcd from starting after
-a power cut. Such a member starts unchecked, and it is for the brokers to notice if etcd has gone back.
+a power cut. Such a member votes, and it is for the brokers to notice if etcd has gone back. At first it also served clients unchecked,
+which [let the members differ](half-failures-check.md#violations).

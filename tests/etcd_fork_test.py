@@ -8,7 +8,7 @@ from harness import wait_until
 
 
 class ForkedMember(EtcdTest):
-    def return_while_the_third_is_down(self, restarts, writes_since):
+    def fork(self, restarts, writes_since):
         self.found()
         self.crash(*ALL)
         for name in ALL[1:]:
@@ -30,20 +30,27 @@ class ForkedMember(EtcdTest):
             self.await_serving(*ALL[1:])
         self.write("etcd-2", "since", writes_since)
 
-        self.crash("etcd-3")
+    def start_the_first_before(self, *others):
+        self.crash(*others)
         self.start("etcd-1")
         is_etcd = lambda: Path(f"/proc/{self.processes['etcd-1'].pid}/comm").read_text() == "etcd\n"
         wait_until(lambda: "etcd_waiting" in self.output("etcd-1") or is_etcd(), "a verdict")
         self.assertFalse(is_etcd(), "it was shown to clients unchecked")
-        self.start("etcd-3")
+        self.start(*others)
         self.assert_is_back("etcd-1")
         self.assertTrue((self.disk("etcd-1") / "set-aside" / "wal").exists())
 
     def test_it_rejoins_if_the_others_have_reached_a_later_term(self):
-        self.return_while_the_third_is_down(restarts=3, writes_since=1)
+        self.fork(restarts=3, writes_since=1)
+        self.start_the_first_before("etcd-3")
 
     def test_it_rejoins_if_they_have_written_other_entries_in_the_same_term(self):
-        self.return_while_the_third_is_down(restarts=1, writes_since=60)
+        self.fork(restarts=1, writes_since=60)
+        self.start_the_first_before("etcd-3")
+
+    def test_it_rejoins_if_it_is_the_first_of_all_to_start(self):
+        self.fork(restarts=3, writes_since=60)
+        self.start_the_first_before("etcd-2", "etcd-3")
 
 
 if __name__ == "__main__":

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -44,6 +46,23 @@ std::vector<char*> arguments_of(std::vector<std::string>& command) {
   return arguments;
 }
 
+/// Our own environment, in which etcd is told to report to `socket` as it would to systemd. The kernel names the
+/// socket.
+std::vector<std::string> environment_reporting_to(int socket) {
+  constexpr std::string_view kVariable = "NOTIFY_SOCKET=";
+  sockaddr_un address{};
+  address.sun_family = AF_UNIX;
+  socklen_t length = sizeof address;
+  std::vector<std::string> environment;
+  for (char** entry = environ; *entry; ++entry)
+    if (!std::string_view(*entry).starts_with(kVariable)) environment.emplace_back(*entry);
+  if (bind(socket, reinterpret_cast<sockaddr*>(&address), sizeof address.sun_family) != 0 ||
+      getsockname(socket, reinterpret_cast<sockaddr*>(&address), &length) != 0)
+    return {};
+  environment.push_back(fmt::format("{}@{}", kVariable, address.sun_path + 1));
+  return environment;
+}
+
 }  // namespace
 
 Bootstrap Bootstrap::found(const Config& config) {
@@ -69,18 +88,21 @@ Error become_etcd(const Config& config, const Bootstrap& bootstrap) {
   return os::last_error("cannot run " + config.program);
 }
 
-Trial::Trial(const Config& config, const Bootstrap& bootstrap) {
+Trial::Trial(const Config& config, const Bootstrap& bootstrap)
+    : reports_(socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
   // etcd must listen for clients somewhere, so it gets a port that nobody knows.
   auto command = command_for(config, bootstrap, {"127.0.0.1", 0});
   command.push_back("--enable-grpc-gateway=false");
   const std::vector<char*> arguments = arguments_of(command);
+  auto environment = environment_reporting_to(*reports_);
+  const std::vector<char*> variables = arguments_of(environment);
   std::signal(SIGCHLD, SIG_DFL);  // If whoever started us ignored it, the child's end would not be reported.
   const pid_t parent = getpid();
-  pid_ = fork();
+  pid_ = environment.empty() ? -1 : fork();
   if (pid_ < 0) state_ = State::killed;
   if (pid_ != 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() == parent) execv(arguments[0], arguments.data());
+  if (getppid() == parent) execve(arguments[0], arguments.data(), variables.data());
   _exit(127);
 }
 
@@ -88,6 +110,13 @@ Trial::~Trial() {
   if (state_ != State::running) return;
   kill(pid_, SIGKILL);
   waitpid(pid_, nullptr, 0);
+}
+
+bool Trial::has_reached_majority() {
+  char report[64];
+  const ssize_t length = recv(*reports_, report, sizeof report, 0);
+  if (length > 0 && std::string_view(report, length).starts_with("READY=1")) has_reached_majority_ = true;
+  return has_reached_majority_;
 }
 
 Trial::State Trial::state() {

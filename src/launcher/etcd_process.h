@@ -2,6 +2,7 @@
 
 #include "launcher/config.h"
 #include "launcher/survey.h"
+#include "os/descriptor.h"
 
 namespace weir::launcher {
 
@@ -34,8 +35,12 @@ class Trial {
   ~Trial();
 
   State state();
+  /// Whether etcd has said that it is ready, which it does once it has committed and applied an entry of its own.
+  bool has_reached_majority();
 
  private:
+  os::Descriptor reports_;
+  bool has_reached_majority_ = false;
   int pid_ = -1;
   State state_ = State::running;
 };

@@ -19,7 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kPoll = 50ms;
-/// How long the others get to elect a leader, before a member with data starts without having been checked.
+/// How long the others get to elect a leader, before a member with data lends them its vote.
 constexpr Duration kElection = 5s;
 /// How long a member's keys may disagree with the others' although it has their whole log. It may still be applying
 /// that log, or compacting.
@@ -220,7 +220,7 @@ class Launcher {
   }
 
   /// Runs etcd out of the clients' sight until it is a voting member with the same keys as the others. It votes
-  /// meanwhile. If no other member serves clients, it is enough that etcd has loaded its data.
+  /// meanwhile, so the members can all be on trial at once.
   Outcome run_trial(const Bootstrap& bootstrap, std::uint64_t member, bool has_leader) {
     Trial trial(config_, bootstrap);
     WatchedTime clock;
@@ -236,12 +236,18 @@ class Launcher {
       const Survey survey = api_.survey();
       const std::optional<Leader>& leader = survey.leader;
       if (!leader) {
+        if (!survey.is_anyone_serving) advanced_at = clock.look();
+        if (!trial.has_reached_majority()) deadline = clock.look() + kLongestTrial;
         if (!is_voter || clock.look() <= leader_awaited_until) continue;
-        // A member that is serving may have gone on from an older state without us. Then our history has forked from
-        // its own, and clients must never see both. Stopping the trial lets the others elect a leader to judge us.
-        if (!survey.is_anyone_serving || has_anothers_keys()) return Outcome::sound;
+        // All may be on trial, or this one may lead. Whether its history has forked shows only after an election.
+        if (trial.has_reached_majority()) {
+          const bool is_sole_voter = std::ranges::count(*own_list, false, &Listing::is_learner) == 1;
+          const Keys keys = is_sole_voter ? Keys::agree : compare_keys(0, std::numeric_limits<std::uint64_t>::max());
+          if (keys == Keys::agree || (keys == Keys::unknown && clock.look() > deadline)) return Outcome::sound;
+        }
+        // Stopping the trial lets the others elect a leader, which can judge our data.
         if (clock.look() - advanced_at > kStall) return Outcome::interrupted;
-        report_waiting("out of the clients' sight, until its keys are the same as another member's");
+        report_waiting("out of the clients' sight, until it is part of a majority and has another member's keys");
         continue;
       }
       if (is_voter && clock.look() > deadline) return Outcome::sound;
@@ -257,7 +263,10 @@ class Launcher {
         deadline = clock.look() + kLongestTrial;
         continue;
       }
-      if (!first_leader) first_leader = leader;
+      if (!first_leader) {
+        first_leader = leader;
+        advanced_at = clock.look();
+      }
       if (!own_list && clock.look() > deadline) return Outcome::sound;
       if (std::exchange(match, listed->match) != listed->match || listed->awaits_snapshot || !own_list)
         advanced_at = clock.look();
@@ -290,8 +299,6 @@ class Launcher {
     }
     return keys;
   }
-
-  bool has_anothers_keys() { return compare_keys(0, std::numeric_limits<std::uint64_t>::max()) == Keys::agree; }
 
   /// Tells a fault in the data from one in the program, its options or the machine, which rejoining would not mend.
   bool starts_on_an_empty_folder() {
