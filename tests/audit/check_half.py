@@ -172,7 +172,8 @@ def cling_to_a_failing_disk(history):
 
 
 def let_etcd_members_differ(history):
-    return alter([note for _, note in history.notes["etcd_members_compared"]], contents=["7:a", "7:a", "7:b"])
+    history.notes["etcd_members_compared"].append(Line(0, {"contents": ["7:a", "7:a", "7:b"]}))
+    return True
 
 
 def let_a_revoked_firm_in(history):

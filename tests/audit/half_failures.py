@@ -175,9 +175,9 @@ def empty_member_beside_one_that_is_behind(cluster, crowd, dice):
     visitors.leave()
 
 
-def outvoted_member_returns(cluster, crowd, dice):
+def outvoted_member_returns(cluster, crowd, dice, down):
     """Two members have gone on from an older state. The third has writes that they never had, and it comes back just
-    when one of them is down, so that its vote is needed."""
+    when one or both of them are down, so that its vote is needed."""
     behind, old, newest = dice.sample(cluster.etcd, 3)
     cluster.copy_disk(old)
     cluster.kill(behind)
@@ -189,11 +189,11 @@ def outvoted_member_returns(cluster, crowd, dice):
     first.come_back()
     first.leave()
     second = Visitors(cluster, crowd, dice)
-    cluster.kill(absent := dice.choice([behind, old]))
+    cluster.kill(*(absent := dice.sample([behind, old], down)))
     cluster.start(newest)
     second.come_back()
-    linger(dice, 4, 6)
-    cluster.start(absent)
+    linger(dice, *((4, 6) if down == 1 else (0, 0.3)))
+    cluster.start(*absent)
     take_status_at_its_word(cluster, crowd, dice)
     second.leave()
 
@@ -409,6 +409,35 @@ def disks_fill(cluster, crowd, dice, when_full, with_crash):
         cluster.order("session", "delete", known_as(cluster, client.name))
 
 
+def crash_on_full_disks(cluster, crowd, dice):
+    """An absent session has nearly filled a stream's disks, and status still exits 0. Then one of them is lost."""
+    restart_with(cluster, "when_full=refuse-publishes")
+    number = next(visits)
+    absent = crowd.add(Subscriber, crowd.name("zenith", f"absent{number}"), standing=filters.draw(dice))
+    crowd.await_progress()
+    absent.stop()
+    crowd.record.note("may_refuse")
+    ballast = crowd.add(Ballast, crowd.name("zenith", f"ballast{number}"))
+    wait_until(lambda: time.sleep(0.2) or cluster.fullest_disk() > 0.75, "a disk to be nearly full", patience=240)
+    ballast.busy = False
+    if cluster.status()["exit"] == 0:
+        cluster.kill(victim := cluster.fullest_broker())
+        crowd.record.note("killed_on_the_word_of_status", node=victim)
+        linger(dice, 3, 5)
+        crowd.await_progress([client for client in crowd.live() if client is not ballast])
+        crowd.await_progress([absent := crowd.again(absent)])
+        cluster.await_two_copies()
+        cluster.start(victim)
+    else:
+        crowd.await_progress([absent := crowd.again(absent)])
+    ballast.stop()
+    cluster.await_health()
+    crowd.settle()
+    crowd.record.note("may_not_refuse")
+    absent.stop(signal.SIGTERM)
+    cluster.order("session", "delete", known_as(cluster, absent.name))
+
+
 # ---- The series. Each is a list of a scenario and its arguments. ----
 
 HANGS = 10**9  # Milliseconds.
@@ -418,7 +447,8 @@ LINKS = ["holders", "stream", "relay", "etcd"]
 def etcd_series(dice, is_long):
     pairs = itertools.product(ETCD_LOSSES, COMPANIONS) if is_long else zip(dice.sample(2 * ETCD_LOSSES, 6), COMPANIONS)
     return [*((etcd_goes_back, *pair) for pair in pairs), (lone_member, "old"), (lone_member, "empty"),
-            (empty_member_beside_one_that_is_behind,), (outvoted_member_returns,),
+            (empty_member_beside_one_that_is_behind,),
+            *((outvoted_member_returns, down) for down in ([1, 2] if is_long else [dice.randint(1, 2)])),
             (rebuild_command, "on_demand"), (rebuild_command, "without")]
 
 
@@ -434,4 +464,5 @@ def stalls_series(dice, is_long):
 def room_series(dice, is_long):
     crashes = dice.sample([True, False], 2)
     modes = ["end-sessions", "refuse-publishes"]
-    return [(disks_fill, *pair) for pair in (itertools.product(modes, crashes) if is_long else zip(modes, crashes))]
+    pairs = itertools.product(modes, crashes) if is_long else zip(modes, crashes)
+    return [(disks_fill, *pair) for pair in pairs] + [(crash_on_full_disks,)] * is_long
