@@ -16,6 +16,7 @@ bool is_valid_name(std::string_view name) {
 
 Door::Door(Host& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask)
     : context_(host.context),
+      journal_(host.journal),
       placements_(host.placements),
       network_(network),
       limiter_(directory, context_.accounts, context_.now),
@@ -288,8 +289,10 @@ void Door::admit(Seat seat, const wire::Open& open, LogId log, Edge::Tie tie) {
   if (const auto stream = logs_.streams().find(log);
       stream != logs_.streams().end() && stream->second.inlet.is_accepting())
     return stream->second.inlet.open(seat, open, account);
-  if (const auto group = edge_.groups().find(log); group != edge_.groups().end() && group->second.is_accepting())
-    return edge_.open(log, seat, open, tie);
+  if (const auto group = edge_.groups().find(log); group != edge_.groups().end() && group->second.is_accepting()) {
+    if (open.erase || !keeps_out(seat.connection)) edge_.open(log, seat, open, tie);
+    return;
+  }
   redirect(seat, log);
 }
 
@@ -305,6 +308,7 @@ void Door::admit_newcomer(Seat seat, const wire::Open& open, LogId log, Edge::Ti
 }
 
 void Door::refuse(Seat seat, const Error& why) {
+  if (why.code == Code::unavailable) return redirect(seat, kNoLog);  // The client will try again.
   if (why.code == Code::quota_exceeded) context_.notice("name_refused", why.message);
   wire::write(network_.output(seat.connection), wire::Ended{seat.channel, why.code, why.message});
 }
@@ -322,6 +326,8 @@ void Door::redirect(Seat seat, LogId log) {
 
 void Door::work() {
   context_.wake_at(limiter_.work());
+  if (context_.chores) check_memory();
+  shed_firms();
   if (!context_.chores) return;
   for (const auto& [log, stream] : logs_.streams()) {
     // A client that is held back from a healthy stream has only its own flood to blame, and could keep that up for

@@ -99,7 +99,15 @@ class Door {
   void recount_if_changed();
   void cut_hoarders();
 
+  // door_shedding.cpp
+  void check_memory();
+  std::size_t buffered_bytes(ConnectionId connection) const;
+  void shed_firms();
+  /// Whether the connection's firm is unloaded, and so may open no session. If so, the connection has been closed.
+  bool keeps_out(ConnectionId connection);
+
   Context& context_;
+  const Journal& journal_;
   Placements& placements_;
   Network& network_;
   DirectoryLimiter limiter_;  ///< All that clients cause reaches the directory through this.

@@ -15,18 +15,36 @@ struct Parts {
 
 Parts parts_of(const char* code) {
   if (!code) return {};
+  code += sizeof(Footprint);
   const Bytes remainder(code + 2 * sizeof(std::uint32_t), load<std::uint32_t>(code + sizeof(std::uint32_t)));
   return {Bytes(remainder.data() + remainder.size(), load<std::uint32_t>(code)), remainder};
 }
 
+std::size_t length_of(Bytes attribute, EventView event) {
+  const std::optional<Value> value = ConstraintView{.attribute = attribute, .facet = Facet::text}.value_in(event);
+  return value ? Literal::of(*value).text.size() : 0;
+}
+
+std::size_t longest_searched_by(Bytes steps, EventView event) {
+  std::size_t longest = 0;
+  while (!steps.empty()) {
+    const Step step = Step::take(steps);
+    if (step.op == Op::all || step.op == Op::any) longest = std::max(longest, longest_searched_by(step.operand, event));
+    if (step.op == Op::like) longest = std::max(longest, length_of(step.attribute, event));
+  }
+  return longest;
+}
+
 }  // namespace
 
-Filter::Filter(Bytes encoded_terms, Bytes remainder) {
+Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled) {
   const std::uint32_t sizes[] = {static_cast<std::uint32_t>(encoded_terms.size()),
                                  static_cast<std::uint32_t>(remainder.size())};
-  auto code = std::make_shared_for_overwrite<char[]>(sizeof sizes + encoded_terms.size() + remainder.size());
-  std::memcpy(code.get(), sizes, sizeof sizes);
-  std::ranges::copy(encoded_terms, std::ranges::copy(remainder, code.get() + sizeof sizes).out);
+  constexpr std::size_t kHeadBytes = sizeof(Footprint) + sizeof sizes;
+  auto code = std::make_shared_for_overwrite<char[]>(kHeadBytes + encoded_terms.size() + remainder.size());
+  store(code.get(), Footprint(encoded_terms, remainder, handled));
+  std::memcpy(code.get() + sizeof(Footprint), sizes, sizeof sizes);
+  std::ranges::copy(encoded_terms, std::ranges::copy(remainder, code.get() + kHeadBytes).out);
   code_ = std::move(code);
 }
 
@@ -40,10 +58,10 @@ Result<Filter> Filter::parse(Bytes selector) {
 }
 
 Filter Filter::compile(Bytes program) {
-  const auto [terms, remainder] = expand(program);
+  const auto [terms, remainder, handled] = expand(program);
   Buffer encoded;
   for (const Term& term : terms) encode_term(encoded, term);
-  return Filter(encoded.view(), remainder.view());
+  return Filter(encoded.view(), remainder.view(), handled);
 }
 
 Filter Filter::of(const Term& term) {
@@ -63,6 +81,17 @@ bool Filter::accepts(EventView event) const {
     if (accepted) return true;
   }
   return false;
+}
+
+std::size_t Filter::longest_string_searched(EventView event) const {
+  std::size_t longest = longest_searched_by(parts_of(code_.get()).remainder, event);
+  for (Reader in(encoded_terms()); !in.empty();) {
+    for (std::uint64_t count = in.varint(); count > 0; --count) {
+      const ConstraintView constraint = ConstraintView::read(in);
+      if (constraint.facet == Facet::infix) longest = std::max(longest, length_of(constraint.attribute, event));
+    }
+  }
+  return longest;
 }
 
 bool Filter::confirms(EventView event) const { return run_program(parts_of(code_.get()).remainder, event); }

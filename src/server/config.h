@@ -43,6 +43,7 @@ struct ShellSettings {
   std::uint32_t client_pace_us = 12'000;  ///< Least time between writes to clients, when there are many to write to.
   std::uint64_t stomp_bytes = 1 << 30;    ///< Of the STOMP gateway's connections, subscriptions and buffers.
   bool flush_on_thread = false;           ///< Every flush goes through the disk's thread.
+  std::uint32_t brokers_on_host = 1;      ///< They share the machine's memory, unless `memory_limit` is set.
 };
 
 struct Tuning : Settings, ShellSettings {};

@@ -16,6 +16,10 @@ class CatchUp {
     virtual ~Listener() = default;
     virtual void on_caught_up(Session& session) = 0;
     virtual void on_events_lost(Session& session) = 0;
+    /// The session has had the whole of a batch that took several turns, so a window could open where it is now.
+    virtual void on_batch_finished(Session& session) = 0;
+    /// The session cannot be sent the rest of the batch that it is in.
+    virtual void on_overflowed(Session& session) = 0;
     virtual bool has_room(const Line& line) const = 0;
     /// Whether it has more unread than a connection may.
     virtual bool is_full(const Line& line) const = 0;
@@ -60,6 +64,16 @@ class CatchUp {
     Instant last_delivery;
     bool is_paused = false;  ///< It waits for some member's client to read.
 
+    /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
+    struct Batch {
+      flow::Stream stream = 0;
+      Position to = 0;
+      flow::EventList events;
+      std::size_t next = 0;
+    } batch;
+    flow::Stream first_stream = 0;  ///< Which it reads first in a turn.
+    bool is_within_batch = false;
+
     std::size_t filters() const;
     std::unique_ptr<Summary> summarise(const Settings& settings) const;
     bool waits_on(flow::Stream stream) const { return landmark && cursor[stream] >= (*landmark)[stream]; }
@@ -68,6 +82,7 @@ class CatchUp {
 
   void start(const Cut& now, bool far);
   void find_landmark(Cohort& cohort) const;
+  bool has_reader_with_room(const Cohort& cohort) const;
   /// Returns false if the cohort is paused and must stay so.
   bool resume(Cohort& cohort);
   bool is_orphan(const Session& session) const;
@@ -80,6 +95,8 @@ class CatchUp {
   bool read_log(Cohort& cohort, flow::Stream stream);
   void read_recording(Cohort& cohort, flow::Stream stream, std::ptrdiff_t& budget);
   void deliver(Cohort& cohort, const flow::Batch& batch);
+  void deliver_slice(Cohort& cohort);
+  void resume_batch(Cohort& cohort);
   void trim_recording();
 
   Switchboard& board_;
