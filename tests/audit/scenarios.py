@@ -325,6 +325,7 @@ def blackouts_among_many_filters(cluster, crowd, dice):
                    for parts in disks.parts_of_snapshots(cluster.disk(name)).values())
 
     crowd.start_bench(("--scale", "0.1", "--events", "2000", "--changes", "3000"))
+    wait_until(lambda: cluster.logged(" events/s "), "weir bench to have made its subscriptions")
     wait_until(lambda: time.sleep(1) or drafted() >= 24, "snapshots in many parts")
     for _ in range(2):
         cluster.kill(*(brokers := cluster.brokers()))
