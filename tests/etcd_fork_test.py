@@ -7,8 +7,8 @@ from etcd_harness import ALL, EtcdTest
 from harness import wait_until
 
 
-class ForkedMember(EtcdTest):
-    def fork(self, restarts, writes_since):
+class Fork(EtcdTest):
+    def fork(self, restarts, writes_since, lost_writes=20):
         self.found()
         self.crash(*ALL)
         for name in ALL[1:]:
@@ -16,7 +16,9 @@ class ForkedMember(EtcdTest):
         kept = dict(self.written)
         self.start(*ALL)
         self.await_serving(*ALL)
-        self.write("etcd-1", "lost")
+        self.write("etcd-1", "lost", lost_writes)
+        for _ in range(0 if lost_writes else 100):  # Entries of the log that change no key.
+            wait_until(lambda: self.ask("etcd-1", "kv/deleterange", key="AQ=="), "a deletion of nothing")
         self.crash("etcd-1")
         self.start("etcd-1")  # So that its database has those writes, and not only its log.
         self.await_serving("etcd-1")
@@ -40,6 +42,8 @@ class ForkedMember(EtcdTest):
         self.assert_is_back("etcd-1")
         self.assertTrue((self.disk("etcd-1") / "set-aside" / "wal").exists())
 
+
+class BesideOneThatServes(Fork):
     def test_it_rejoins_if_the_others_have_reached_a_later_term(self):
         self.fork(restarts=3, writes_since=1)
         self.start_the_first_before("etcd-3")
@@ -48,7 +52,13 @@ class ForkedMember(EtcdTest):
         self.fork(restarts=1, writes_since=60)
         self.start_the_first_before("etcd-3")
 
-    def test_it_rejoins_if_it_is_the_first_of_all_to_start(self):
+
+class StartingFirst(Fork):
+    def test_it_rejoins_if_only_its_log_differs(self):
+        self.fork(restarts=3, writes_since=0, lost_writes=0)
+        self.start_the_first_before("etcd-2", "etcd-3")
+
+    def test_it_rejoins_if_its_keys_differ(self):
         self.fork(restarts=3, writes_since=60)
         self.start_the_first_before("etcd-2", "etcd-3")
 

@@ -270,8 +270,10 @@ class Launcher {
       if (!own_list && clock.look() > deadline) return Outcome::sound;
       if (std::exchange(match, listed->match) != listed->match || listed->awaits_snapshot || !own_list)
         advanced_at = clock.look();
-      if (match < first_leader->commit && clock.look() - advanced_at > kStall) return Outcome::differs;
-      if (!is_voter || match < first_leader->commit) continue;
+      // A member that has committed more than the leader has claims all of that as a match, though it follows nothing.
+      const bool is_following = match >= first_leader->commit && (!is_voter || trial.has_reached_majority());
+      if (!is_following && clock.look() - advanced_at > kStall) return Outcome::differs;
+      if (!is_voter || !is_following) continue;
 
       const Keys keys = compare_keys(first_leader->revision, leader->revision);
       if (keys == Keys::agree) return Outcome::sound;
