@@ -5,6 +5,8 @@ with a checker of its own, and the code was read afterwards for what the documen
 
     tests/audit/run [--secure] [--seed N] [--set NAME=VALUE]      # about five minutes; needs unshare, ip and nft
 
+This page is about its series `crashes`. The other three are [half failures](half-failures-check.md).
+
 It runs nine brokers and three etcd members in a network namespace, under `weir bench` at 0.004 of full scale. Two firms
 have 9 `weir pub`, 10 `weir sub` that keep changing their filters, and 2 durable STOMP subscribers. Every line that they
 send or get is recorded with its time, and the record is judged afterwards. Buffers are set small so that they overflow.

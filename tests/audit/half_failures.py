@@ -24,7 +24,8 @@ class Visitors:
         firm, credential, self.revoked = f"visitor{next(visits)}", None, None
         if cluster.secure:
             credential = cluster.order("firm", "add", firm, "--rights", "publish,subscribe")
-            if all(name in cluster.running for name in cluster.brokers()):  # Every broker must confirm a revocation.
+            # Every broker must confirm a revocation.
+            if all(name in cluster.running for name in cluster.brokers()) and not any(cluster.folder.glob("*.writes")):
                 self.revoked = Name(f"{firm}-gone", "desk", cluster.order("firm", "add", f"{firm}-gone"))
                 cluster.order("firm", "revoke", self.revoked.firm)
         prefix = "" if cluster.secure else f"{firm}-"
