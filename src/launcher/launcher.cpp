@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <limits>
 #include <thread>
 #include <utility>
 
@@ -18,7 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kPoll = 50ms;
-/// How long the others get to elect a leader, before a member with data starts without having been checked.
+/// How long the others get to elect a leader, before a member with data lends them its vote.
 constexpr Duration kElection = 5s;
 /// How long a member's keys may disagree with the others' although it has their whole log. It may still be applying
 /// that log, or compacting.
@@ -218,8 +219,8 @@ class Launcher {
     }
   }
 
-  /// Runs etcd out of the clients' sight until it is a voting member with the same keys as the others. If there is no
-  /// leader to compare with, it is enough that etcd has loaded its data.
+  /// Runs etcd out of the clients' sight until it is a voting member with the same keys as the others. It votes
+  /// meanwhile, so the members can all be on trial at once.
   Outcome run_trial(const Bootstrap& bootstrap, std::uint64_t member, bool has_leader) {
     Trial trial(config_, bootstrap);
     WatchedTime clock;
@@ -232,10 +233,24 @@ class Launcher {
       const auto own_list = api_.members_at(config_.self);
       const auto is_us_voting = [&](const Listing& listed) { return listed.id == member && !listed.is_learner; };
       const bool is_voter = own_list && std::ranges::any_of(*own_list, is_us_voting);
-      if (is_voter && (clock.look() > leader_awaited_until || clock.look() > deadline)) return Outcome::sound;
-
-      const std::optional<Leader> leader = api_.survey().leader;
-      if (!leader) continue;
+      const Survey survey = api_.survey();
+      const std::optional<Leader>& leader = survey.leader;
+      if (!leader) {
+        if (!survey.is_anyone_serving) advanced_at = clock.look();
+        if (!trial.has_reached_majority()) deadline = clock.look() + kLongestTrial;
+        if (!is_voter || clock.look() <= leader_awaited_until) continue;
+        // All may be on trial, or this one may lead. Whether its history has forked shows only after an election.
+        if (trial.has_reached_majority()) {
+          const bool is_sole_voter = std::ranges::count(*own_list, false, &Listing::is_learner) == 1;
+          const Keys keys = is_sole_voter ? Keys::agree : compare_keys(0, std::numeric_limits<std::uint64_t>::max());
+          if (keys == Keys::agree || (keys == Keys::unknown && clock.look() > deadline)) return Outcome::sound;
+        }
+        // Stopping the trial lets the others elect a leader, which can judge our data.
+        if (clock.look() - advanced_at > kStall) return Outcome::interrupted;
+        report_waiting("out of the clients' sight, until it is part of a majority and has another member's keys");
+        continue;
+      }
+      if (is_voter && clock.look() > deadline) return Outcome::sound;
       leader_awaited_until = clock.look() + kElection;
       const Listing* listed = leader->find(own_url_);
       if (!listed || listed->id != member) return Outcome::interrupted;
@@ -248,12 +263,17 @@ class Launcher {
         deadline = clock.look() + kLongestTrial;
         continue;
       }
-      if (!first_leader) first_leader = leader;
+      if (!first_leader) {
+        first_leader = leader;
+        advanced_at = clock.look();
+      }
       if (!own_list && clock.look() > deadline) return Outcome::sound;
       if (std::exchange(match, listed->match) != listed->match || listed->awaits_snapshot || !own_list)
         advanced_at = clock.look();
-      if (match < first_leader->commit && clock.look() - advanced_at > kStall) return Outcome::differs;
-      if (!is_voter || match < first_leader->commit) continue;
+      // A member that has committed more than the leader has claims all of that as a match, though it follows nothing.
+      const bool is_following = match >= first_leader->commit && (!is_voter || trial.has_reached_majority());
+      if (!is_following && clock.look() - advanced_at > kStall) return Outcome::differs;
+      if (!is_voter || !is_following) continue;
 
       const Keys keys = compare_keys(first_leader->revision, leader->revision);
       if (keys == Keys::agree) return Outcome::sound;

@@ -63,6 +63,11 @@ class History:
                    and (note.message.get("firm", process.firm), note.message.get("name", process.name))
                    == (process.firm, process.name) for note in self.notes["may_end"])
 
+    def may_refuse(self, at):
+        """Whether disks were being filled on purpose at that time."""
+        latest = lambda what: max((note.at for note in self.notes[what] if note.at < at), default=0)
+        return latest("may_refuse") > latest("may_not_refuse")
+
 
 def is_passing(code, frames):
     """A connection that was given up may wake and take the name from its successor, and a broker that has not reached

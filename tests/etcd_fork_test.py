@@ -1,0 +1,67 @@
+"""An etcd member whose history has forked from the others' comes back just when they need its vote."""
+
+import unittest
+from pathlib import Path
+
+from etcd_harness import ALL, EtcdTest
+from harness import wait_until
+
+
+class Fork(EtcdTest):
+    def fork(self, restarts, writes_since, lost_writes=20):
+        self.found()
+        self.crash(*ALL)
+        for name in ALL[1:]:
+            self.back_up(name)
+        kept = dict(self.written)
+        self.start(*ALL)
+        self.await_serving(*ALL)
+        self.write("etcd-1", "lost", lost_writes)
+        for _ in range(0 if lost_writes else 100):  # Entries of the log that change no key.
+            wait_until(lambda: self.ask("etcd-1", "kv/deleterange", key="AQ=="), "a deletion of nothing")
+        self.crash("etcd-1")
+        self.start("etcd-1")  # So that its database has those writes, and not only its log.
+        self.await_serving("etcd-1")
+        self.crash(*ALL)
+        self.written = kept
+        for name in ALL[1:]:
+            self.restore(name)
+        for _ in range(restarts):
+            self.crash(*ALL[1:])
+            self.start(*ALL[1:])
+            self.await_serving(*ALL[1:])
+        self.write("etcd-2", "since", writes_since)
+
+    def start_the_first_before(self, *others):
+        self.crash(*others)
+        self.start("etcd-1")
+        is_etcd = lambda: Path(f"/proc/{self.processes['etcd-1'].pid}/comm").read_text() == "etcd\n"
+        wait_until(lambda: "etcd_waiting" in self.output("etcd-1") or is_etcd(), "a verdict")
+        self.assertFalse(is_etcd(), "it was shown to clients unchecked")
+        self.start(*others)
+        self.assert_is_back("etcd-1")
+        self.assertTrue((self.disk("etcd-1") / "set-aside" / "wal").exists())
+
+
+class BesideOneThatServes(Fork):
+    def test_it_rejoins_if_the_others_have_reached_a_later_term(self):
+        self.fork(restarts=3, writes_since=1)
+        self.start_the_first_before("etcd-3")
+
+    def test_it_rejoins_if_they_have_written_other_entries_in_the_same_term(self):
+        self.fork(restarts=1, writes_since=60)
+        self.start_the_first_before("etcd-3")
+
+
+class StartingFirst(Fork):
+    def test_it_rejoins_if_only_its_log_differs(self):
+        self.fork(restarts=3, writes_since=0, lost_writes=0)
+        self.start_the_first_before("etcd-2", "etcd-3")
+
+    def test_it_rejoins_if_its_keys_differ(self):
+        self.fork(restarts=3, writes_since=60)
+        self.start_the_first_before("etcd-2", "etcd-3")
+
+
+if __name__ == "__main__":
+    unittest.main()
