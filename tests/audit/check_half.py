@@ -39,7 +39,9 @@ def faults(history):
 def sole_failure(history, failures, began, ended):
     """The node that was failed throughout that time, if no other has failed since the cluster was last seen healthy."""
     healthy = max((note["began"] for at, note in history.notes["status"] if at < began and not note["exit"]), default=0)
-    since = [(node, start, end) for node, start, end in failures if start - NOTICING < ended and healthy < end]
+    slowed = {note["node"] for at, note in history.notes["disk_slowed"] if ended - NOTICING < at < ended}
+    since = [(node, start, end) for node, start, end in failures
+             if start - (NOTICING if node in slowed else 0.2) < ended and healthy < end]
     return next((node for node, start, end in since if len(since) == 1 and start < began and ended < end), None)
 
 

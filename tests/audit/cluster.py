@@ -209,14 +209,14 @@ class Cluster:
             raise Stuck(f"weir {' '.join(arguments)} failed: {result.stdout} {result.stderr}")
         return result.stdout.strip()
 
-    def status(self):
+    def status(self, *options):
         self.check_alive()
-        result = self.run("status", "--json")
+        result = self.run("status", "--json", *options)
         (self.folder / "status.json").write_text(result.stdout)
         return json.loads(result.stdout) | {"exit": result.returncode}
 
-    def await_status(self, condition, what):
-        return wait_until(lambda: condition(status := self.status()) and status, what)
+    def await_status(self, condition, what, *options):
+        return wait_until(lambda: condition(status := self.status(*options)) and status, what)
 
     def await_health(self):
         return self.await_status(lambda status: status["exit"] == 0, "weir status to exit 0")

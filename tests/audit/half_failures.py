@@ -258,7 +258,8 @@ def failing_disk(cluster, crowd, dice, role, delay_ms):
     visitors = Visitors(cluster, crowd, dice)
     visitors.come_back()
     cluster.await_status(lambda status: status["logs"] == status["sound_logs"] > 0
-                         and not any(victim in pair for pair in holders(status).values()), f"{victim} to lose its logs")
+                         and not any(victim in pair for pair in holders(status).values()), f"{victim} to lose its logs",
+                         "--timeout", "1")  # Or a broker that has fallen silent would add 7 s to the measurement.
     crowd.record.note("logs_left_a_disk", seconds=time.monotonic() - began)
     crowd.await_progress()
     visitors.leave()
