@@ -68,11 +68,33 @@ broker, or its traffic could be forwarded too. It should also call from the brok
 | Status did not name a paused member while two others were still starting | The failure was taken for a single one | Single only if nothing else has failed since status last exited 0 |
 | `crashes`: the large `weir bench` gave no report | On a busy machine its snapshots came before it had loaded, and it was stopped while loading | The scenario also waits until it has loaded |
 | `stalls`: `weir firm revoke` exited 1 while a broker with a hung disk had fallen silent | It may, and it named that broker | Nothing is revoked while a disk is failing, as when a broker is dead |
+| `stalls`: logs seemed to take 14.5 s to leave a hung disk | They took 2 s. The broker then fell silent, and two calls of `weir status` waited 7 s each for it | Those calls have `--timeout 1`. The limit is still 10 s |
+| `stalls`: too few forgeries had anything to work on | A failure did not count as single if another began within the next 6 s | That allowance is made only for failing disks, so more answers are checked |
 
-Nobody else has yet reviewed these four corrections.
+Nobody else has yet reviewed these corrections. Each failed run was repeated on its own seed afterwards.
+
+Two things were noticed and left alone. Under the larger load a broker whose reads hang fell silent after handing over its logs, probably because
+`slow_disk.c` holds up even reads from the kernel's cache. And in that failover `weir status` once also said that writes at the new,
+healthy primary were "waiting for its own disk".
 
 ## Runs
 
 The machine had between one and five times as much work as cores.
 
-RUNS
+| Code | Series | Seed | Result |
+|---|---|---|---|
+| Parts of the work, before they were merged | `etcd`, secure | 2 | A rebuild that did not finish (1) |
+| Step 1 | `stalls --long` secure; `stalls --load 0.1`; `room` secure; `room --long`; `crash_on_full_disks` twice; `etcd --load 0.1` secure | 11; 12; 13; 24; 1, 2; 23 | Passed |
+| Step 1 | `etcd --long`, secure and plain | 21, 22 | **Both failed** (1) |
+| Step 1 | A draft of `outvoted_member_returns`, with all members starting together | 1 to 4 | **All failed** (1) |
+| Step 2 | That draft; the same two `etcd --long` | 1, 3; 21, 22 | Passed |
+| Step 2 | `etcd --long` with one more scenario, and so in another order | 21, 22 | Secure passed. **Plain failed** (1) |
+| Step 2 | All four, secure, in 7 min 52 s | 847200 | Three passed. `crashes` failed by the audit's fault |
+| Step 2, everything merged | All four, plain, in 6 min 48 s | 711235 | Three passed. `stalls` had too few forgeries |
+| The same | `crashes` secure; `etcd --load 0.1` secure | 847200; 125569 | Passed |
+| The same, and step 3 | `stalls --load 0.1`, secure | 559278 | Failed twice by the audit's fault |
+| Step 3 | `etcd --long`; `etcd` secure; `stalls`; `stalls --load 0.1` secure | 22; 119094; 711235; 559278 | Passed |
+
+A series checks 55,000 to 190,000 acknowledged events, 160,000 to 720,000 owed deliveries, and 200 to 1,100 answers of `weir status`.
+With `--load 0.1`, `weir bench` checks about 25 million deliveries more. `crashes` and `room` were not run again after step 3, and the four
+were not run side by side on the last commit. A seed fixes the faults and not their timing, so the regression test is the better evidence for (1).
