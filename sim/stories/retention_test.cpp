@@ -86,6 +86,24 @@ TEST_F(Retention, SparesClientsThatWereTurnedAwayWhileEtcdWasDown) {
   expect_whole(desk);
 }
 
+/// Found by the simulator. The client connected to other brokers first, and to its own only when they had named it.
+TEST_F(Retention, SparesAClientWhosePathSuddenlyBecomesLong) {
+  constexpr Duration kRoundTrip = 500ms;
+  plan.settings.session_limit = 7 * kRoundTrip / 2;
+  plan.settings.floor_tick = 100ms;
+  plan.settings.silence = 300ms;
+  plan.network.handshakes = 1;
+  begin();
+  Subscriber& desk = reader("desk");
+  pass(15s);
+
+  desk.app().host().distance = kRoundTrip / 2;
+  for (Socket* socket : cluster->fabric().open_sockets())
+    if (socket->host == &desk.app().host()) cluster->fabric().reset(*socket);
+  pass(10s);
+  expect_whole(desk);
+}
+
 TEST_F(Retention, SparesClientsThatWereAllDisconnectedForLackOfMemory) {
   plan.settings.session_limit = 10s;
   plan.settings.memory_limit = 1 << 30;

@@ -36,6 +36,7 @@ void Finder::start(Channel& channel) {
 }
 
 void Finder::stop(Channel& channel) {
+  lost_addresses_.erase(channel.serial());
   abandon_pending(channel.search);
   if (channel.search.open()) abandon(std::exchange(channel.search.current, {}));
   schedule(channel, kNever);
@@ -109,7 +110,10 @@ void Finder::on_link_lost(Channel& channel, Link& link, std::string_view reason)
   const bool directed = attempt_at(search, link.address)->directed;
   forget(channel, link);
   if (search.open()) return;
-  if (was_open) search.since = now_;
+  if (was_open) {
+    search.since = now_;
+    lost_addresses_[channel.serial()] = link.address;
+  }
   // Whoever named a dead broker would name it again if asked at once.
   const bool at_once = was_open || (!directed && !book_.all_failed_last_time() && !whom_to_ask(search).doubtful);
   schedule(channel, at_once ? now_ : now_ + pause(search));
@@ -143,6 +147,19 @@ void Finder::ask_around(Channel& channel) {
   const std::string address = whom_to_ask(search).address;
   if (address.empty()) return schedule(channel, now_ + patience(search));
   attempt(channel, address, /*directed=*/false);
+  retry_lost_broker(channel);
+}
+
+/// If the other brokers are silent too, it is probably the path that has changed, and the lost broker is well. On a
+/// long path, waiting for another broker to name it would take two connections' time, one after the other.
+void Finder::retry_lost_broker(Channel& channel) {
+  Search& search = channel.search;
+  const auto is_welcomed = [](const Attempt& attempt) { return attempt.link->welcomed; };
+  if (search.pending.size() != kMaxPending - 1 || std::ranges::any_of(search.pending, is_welcomed)) return;
+  const auto lost = lost_addresses_.extract(channel.serial());
+  if (!lost || attempt_at(search, lost.mapped())) return;
+  // It goes first, since later attempts displace the last. The time of the next attempt stays as it is.
+  search.pending.insert(search.pending.begin(), send_open(channel, lost.mapped(), /*directed=*/true));
 }
 
 AddressBook::Choice Finder::whom_to_ask(const Search& search) const {
@@ -159,15 +176,20 @@ void Finder::attempt(Channel& channel, const std::string& address, bool directed
     abandon(search.pending.back());  // Not the oldest, which may be a long recovery that is nearly done.
     search.pending.pop_back();
   }
+  search.pending.push_back(send_open(channel, address, directed));
+  const Link& link = *search.pending.back().link;
+
+  const bool hedge = !link.welcomed && !search.open() && (placed(search) || book_.failed_last_time(address));
+  schedule(channel, now_ + (hedge ? std::max(welcome_patience(search), pause(search)) : patience(search)));
+}
+
+Attempt Finder::send_open(Channel& channel, const std::string& address, bool directed) {
   Link& link = links_.to(address, now_);
   wire::Open open = channel.open_message();
   open.channel = ++link.last_channel;
   links_.send(link, open);
   link.channels.emplace(open.channel, &channel);
-  search.pending.push_back({&link, open.channel, directed});
-
-  const bool hedge = !link.welcomed && !search.open() && (placed(search) || book_.failed_last_time(address));
-  schedule(channel, now_ + (hedge ? std::max(welcome_patience(search), pause(search)) : patience(search)));
+  return {&link, open.channel, directed};
 }
 
 void Finder::abandon(const Attempt& attempt) {

@@ -40,6 +40,8 @@ class Finder {
   void ask_around(Channel& channel);
   void check_progress(Channel& channel);
   void attempt(Channel& channel, const std::string& address, bool directed);
+  void retry_lost_broker(Channel& channel);
+  Attempt send_open(Channel& channel, const std::string& address, bool directed);
   void abandon(const Attempt& attempt);
   void abandon_pending(Search& search);
   void report_loss(Channel& channel, const Link& link, std::string_view reason);
@@ -56,6 +58,8 @@ class Finder {
   Instant due_ = kNever;  ///< The first of the timers, which every turn asks for.
   Instant round_;         ///< When the latest pause ends.
   std::map<std::pair<Instant, std::uint64_t>, Channel*> timers_;
+  /// By a searching channel's serial: the broker to which it lost its connection, until that has been tried again.
+  std::map<std::uint64_t, std::string> lost_addresses_;
 };
 
 }  // namespace weir::client
