@@ -424,9 +424,12 @@ class Run {
       const Violations found = check_all(cluster_.history(), true);
       return found.empty() ? "" : found[0].detail;
     };
-    if (!await("progress", settled)) return stuck_.reset();  // The checkers say it better.
+    const bool has_settled = await("progress", settled);
+    stuck_.reset();  // The checkers say it better.
+    if (!has_settled && !only_resent_events_await_room()) return;
 
     await("progress", [this] { return workload_.revive(), workload_.unsubscribe_all() ? "subscriptions remain" : ""; });
+    if (!has_settled) await("progress", settled);
     await("summaries_drain", [this] {
       const std::uint64_t entries = cluster_.census().totals.at("summary_entries");
       return entries == 0 || cluster_.plan().settings.summary_policy == "flood" ? ""
@@ -439,6 +442,21 @@ class Run {
       world_.run_for(3s);  // Until the link is back, an alarm about it is true.
     }
     expect_no_false_alarm();
+  }
+
+  /// Events that are sent again to a full stream are promised an answer only once there is room. If stored filters have
+  /// taken all the room, that is after they have been removed.
+  bool only_resent_events_await_room() {
+    const History& history = cluster_.history();
+    for (const Violation& violation : check_all(history, true))
+      if (violation.promise != "progress") return false;
+    std::set<std::string> waiting;
+    for (const Publication& event : history.events)
+      if (event.answered == kNotYet && history.publishers.at(event.publisher)[event.tenure].left == kNotYet)
+        waiting.insert(event.publisher);
+    Census census = cluster_.census();
+    return has_little_room(cluster_.plan()) && census.totals["disk_nearly_full"] > 0 && !waiting.empty() &&
+           waiting.size() <= census.totals["publisher_awaits_room"];
   }
 
   std::string untrimmed() {
