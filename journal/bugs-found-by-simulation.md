@@ -62,6 +62,21 @@ Each cause was confirmed by replaying its seed with that one fix switched on, an
   `weir drain`, and the simulator's operator, also wait until every broker has the new roster and none names that broker as its
   recruit (`Move.IsGivenUpWhenItsDestinationIsDrained`).
 
+## Four seeds at `34d1b75`
+
+- **2032196 and 2054157.** A client's path suddenly became 500 ms long, and it lost its connection. It connected to other brokers,
+  and to its own only when one of them had named it. That took over five round trips, against time limits of three and four. A client
+  now also tries the broker that it lost, as soon as it turns to a third other one with no word from any
+  (`Retention.SparesAClientWhosePath...`). That is after 300 ms, so a limit below that plus two round trips can still be missed.
+- **2071334: the check was wrong.** Stored filters took 58 kB of a broker's 60 kB. Events that were sent again after a restart waited for
+  room, [as promised](../docs/promises.md#the-limits), but the run removed the filters only once every event had its answer. In that one
+  case (a full broker, and no more publishers waiting than were told to) it now removes them first, and then insists on every answer.
+- **2129189 is not mended.** Two of four brokers were cut off, and the other two moved logs to themselves. etcd was then restored to
+  before those moves, and the sides changed places. The first two knew of no lost write, made do with exactly half of the replies
+  after `settle`, and took the same logs over again. Both pairs acknowledged work, and one pair's was lost: `protocol_error` was a client
+  finding that its answered changes were gone. This is the [known limit](etcd-going-back.md) of placements, which do not wait for a
+  poll. Here it was the former backup that took over. Closing it would add a poll to every failover.
+
 ## The rest
 
 These stopped a log or a client, kept disk space, or repeated events after a clean close.
