@@ -64,5 +64,40 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
   acknowledged(feed.publish({"red"}));
 }
 
+/// Found by the simulator. A new backup, whose copy was only in memory, sent a snapshot to the restarted primary. That
+/// replaced the only complete copy on a disk, and a power cut then kept the snapshot and lost the entries below it.
+TEST_F(PowerCut, CannotStrikeWhileTheOnlyCopyOnADiskIsBeingReplaced) {
+  plan.settings.slow_disk = 60s;
+  begin();
+  Publisher& feed = publisher("feed", "a4");
+  acknowledged(feed.publish({"red"}));
+  stand_in().drive().hang_writes(true);
+  kill_for_good(backup());
+  pass(4 * plan.settings.silence);
+  ASSERT_EQ(holder(kStream, "backup").name(), stand_in().name());
+
+  // The primary gets an entry that the backup lacks, so that it can follow the backup only from a snapshot.
+  hold(primary().host(), stand_in().host());
+  const Publication& last = feed.publish({"red"});
+  pass(plan.settings.heartbeat);
+  const std::uint64_t head = cluster->census().find(kStream, "primary")->head;
+  ASSERT_GT(head, cluster->census().find(kStream, "backup")->head);
+  primary().crash();
+  reset_link(stand_in(), primary());
+  release_all();
+  primary().start();
+  pass(4 * plan.settings.silence);
+  ASSERT_EQ(holder(kStream, "primary").name(), primary().name());
+  EXPECT_EQ(cluster->census().find(kStream, "primary")->head, head);
+
+  lose_unflushed(stand_in());
+  primary().crash(Crash::power_cut);
+  stand_in().drive().hang_writes(false);
+  stand_in().start();
+  primary().start();
+  until_whole();
+  acknowledged(last);
+}
+
 }  // namespace
 }  // namespace weir::sim

@@ -43,7 +43,9 @@ void Replica::stand_by() {
 
 void Replica::take_over() {
   WEIR_CHECK(trusted_ && !following_ && !proposal_);
-  if (recruit_ || !chain().is_complete()) return;
+  // Our snapshot may replace the partner's copy, which must not be the only complete one on a disk. The takeover could
+  // not be proposed before this flush anyway.
+  if (recruit_ || !copy_.is_complete_on_disk()) return;
   // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
   const BrokerId partner = placement_.partner_of(context_.self);
   const bool partner_may_lead = placement_.names(context_.self) && !partner_restarted_ && !forced_era_ &&
