@@ -327,5 +327,23 @@ TEST_F(EtcdLoss, BrokersThatAreDeadForGoodDoNotStopFailoverEvenIfTheyAreMost) {
   EXPECT_THAT(cluster->ask(edge(), R"({"op":"roster"})"), Not(HasSubstr("error")));
 }
 
+/// Found by the simulator. The survivor would not use etcd until a broker in its roster had answered, so it never read
+/// the roster that named the only other broker alive.
+TEST_F(EtcdLoss, ABrokerWhoseOnlyPeerIsDeadLearnsOfOneThatJoins) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_whole();
+  kill_for_good(broker("a1"));
+  // After an interruption, a broker polls its peers before it uses etcd again.
+  etcd().set_down(true);
+  pass(5s);
+  etcd().set_down(false);
+  pass(5s);
+  cluster->join(0);
+  until_whole();
+  acknowledged(publisher("feed", "a2").publish({"red"}));
+}
+
 }  // namespace
 }  // namespace weir::sim

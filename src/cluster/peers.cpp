@@ -242,6 +242,9 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
   if (can_talk && is_new_caller && greeting.via == context_.self && greeting.to != context_.self &&
       context_.roster.has(greeting.to))
     return forward(connection, greeting);
+  // A broker that joined after our roster was written is refused below, but what it knows of etcd counts.
+  if (can_talk && is_new_caller && greeting.to == context_.self && !context_.roster.has(peer))
+    on_known_write(greeting.known_write);
   if (!can_talk || greeting.to != context_.self || !context_.roster.has(peer) || peer == context_.self ||
       (!is_new_caller && (peer != expected.peer || path.is_detour != expected.is_detour)))
     return fail(connection, "it is not who we expected");

@@ -39,6 +39,7 @@ void Guard::note_write(const Store::WriteId& write) {
 
 /// A broker passes on only writes that it has checked, so a peer that knows of any belongs to a real cluster.
 void Guard::hear(const KnownWrite& theirs) {
+  if (state_ == State::checking) poll_.note_contact();
   if (must_restart_ || theirs == KnownWrite{} || theirs.generation < generation()) return;
   if (local_.header().has_cluster && local_.header().identity != context_.roster.identity)
     return restart_broker(kMistakenRoster);

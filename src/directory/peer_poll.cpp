@@ -22,6 +22,7 @@ std::vector<BrokerId> sample_of_brokers(const Roster& roster, BrokerId self) {
 void PeerPoll::restart() {
   ++number_;
   began_ = context_.now;
+  has_had_contact_ = false;
   sample_.clear();
   asked_.clear();
   holders_.clear();
@@ -30,6 +31,7 @@ void PeerPoll::restart() {
 void PeerPoll::repeat() {
   if (2 * replies() > sample_.size()) return restart();
   ++number_;
+  has_had_contact_ = false;
   asked_.clear();
 }
 
@@ -73,8 +75,10 @@ std::vector<BrokerId> PeerPoll::missing() const {
 bool PeerPoll::has_enough_replies() const {
   if (context_.settings.planted.use_etcd_without_polling) return true;
   if (2 * replies() > sample_.size()) return true;
-  // A broker that reaches nobody has no use for etcd, since every log needs a partner.
-  const bool is_alone = std::ranges::none_of(asked_, [](const auto& asked) { return asked.second.has_replied; });
+  // A broker that reaches nobody has no use for etcd, since every log needs a partner. One that has been called by a
+  // broker which joined lately does: it can reach that broker only once it has read the new roster.
+  const bool is_alone =
+      !has_had_contact_ && std::ranges::none_of(asked_, [](const auto& asked) { return asked.second.has_replied; });
   if (is_alone || !is_overdue()) return false;
   return 2 * replies() == sample_.size() || has_heard_from_every_stream();
 }

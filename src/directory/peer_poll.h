@@ -38,6 +38,8 @@ class PeerPoll {
   /// Asks whoever has not been asked on its present link. Call it in every turn until has_enough_replies().
   void work();
   bool has_enough_replies() const;
+  /// Some broker of this cluster has been in touch. That is no reply, but this broker is then not alone.
+  void note_contact() { has_had_contact_ = true; }
   /// Whether it has waited so long for a majority that less will do.
   bool is_overdue() const { return context_.now - began_ >= context_.settings.settle; }
   void set_holders(LogId stream, BrokerId primary, BrokerId backup) { holders_[stream] = {primary, backup}; }
@@ -62,6 +64,7 @@ class PeerPoll {
   Peers& peers_;
   std::uint64_t number_ = 1;
   Instant began_;
+  bool has_had_contact_ = false;  ///< During this poll.
   std::vector<BrokerId> sample_;
   std::map<BrokerId, Asked> asked_;
   std::map<LogId, std::pair<BrokerId, BrokerId>> holders_;
