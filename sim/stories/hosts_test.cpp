@@ -142,5 +142,28 @@ TEST_F(SharedHosts, TheOnlyOtherHostMayBeDrainedWithAWarning) {
               HasSubstr(R"("problems":[],"risks":[],"warnings":["every broker in service is on the host host-a1)"));
 }
 
+/// Found by the simulator. A log was handed over and straight back at the same pace for as long as a link was broken.
+TEST_F(SharedHosts, ALogThatKeepsComingBackIsHandedOverLessAndLessOften) {
+  plan.settings.settle = 250ms;
+  plan.brokers_in_site = {2, 2};
+  plan.brokers_on_host = {{2}, {1}};
+  plan.shape = {.sites = 2, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_whole();
+  kill_for_good(holder(kStream, "backup"));
+  until_whole();
+  broker("a1").crash();
+  pass(5s);
+  // The best primary returns, but can reach only a2, which is on its own host.
+  cluster->cut({&broker("a1").host()}, {&broker("b1").host(), &broker("b2").host()});
+  broker("a1").start();
+  pass(45s);
+  const std::uint64_t epoch = cluster->census().find(kStream, "primary")->epoch;
+  pass(30s);
+  EXPECT_LE(cluster->census().find(kStream, "primary")->epoch, epoch + 2);
+  release_all();
+  until_whole();
+}
+
 }  // namespace
 }  // namespace weir::sim

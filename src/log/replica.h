@@ -197,6 +197,7 @@ class Replica {
   bool handing_over_ = false, backup_was_complete_ = false;
   Instant next_invite_, enlisted_at_, partnered_at_, resume_at_;
   Instant next_making_way_;  ///< Until then we do not again hand over just to make way for a broker on our machine.
+  int times_made_way_ = 0;   ///< Each time doubles that wait, up to a limit.
   Position epoch_start_ = 0, committed_ = 0;
   std::uint64_t round_ = 0, confirmed_ = 0, recruit_round_ = 0;
   std::deque<Unsaved> unsaved_;

@@ -53,7 +53,11 @@ void Replica::make_way_for(const std::vector<BrokerId>& best) {
   // If the backup cannot reach that broker, it hands the log back, and we must not pass it to and fro without rest.
   if (context_.now < next_making_way_ && !is_draining_a_holder()) return;
   begin_handing_over();
-  if (handing_over_) next_making_way_ = context_.now + 10 * context_.settings.settle;
+  if (!handing_over_) return;
+  // Every handover interrupts the log's clients and adds entries to be trimmed, so each wait is twice the last.
+  constexpr int kMostDoublings = 5;
+  next_making_way_ = context_.now + 10 * context_.settings.settle * (1 << times_made_way_);
+  times_made_way_ = std::min(times_made_way_ + 1, kMostDoublings);
 }
 
 std::vector<BrokerId> Replica::best_holders() {
