@@ -90,8 +90,9 @@ Replay these at `34d1b75`. Seeds 2104542, 2015770 and 2039299 pass after the fix
   keep the replay was not established.
 - **2181760** (the same complaint). Partly diagnosed. The relay a1 finds its parent behind in fences and repairs a gap in `stream-1` once in
   every round trip, 116 times, with `link_backlog_bytes` at 603. Why it never gets level was not established.
-- **2039299** (the same complaint). Not diagnosed. While disks are full, one publisher stays open at its stream's primary and gets no answer
-  for 29 s, though others get refusals.
+- **2039299** (the same complaint). Partly diagnosed. After a takeover a publisher sends its events again to a stream whose disk is full. They
+  may have been delivered already, so they are neither taken nor refused (`publisher_awaits_room`), and no room comes for 29 s. Why the disk
+  stays full was not established.
 - **2192124** (a broker stays full). Not diagnosed. Both holders of `sessions-c3-0`, which has no subscriptions left, keep a snapshot of 82,299 bytes
   in a room of 84,203. It was 537 bytes just before the last filters were removed.
 
