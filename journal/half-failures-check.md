@@ -71,7 +71,8 @@ broker, or its traffic could be forwarded too. It should also call from the brok
 | `stalls`: logs seemed to take 14.5 s to leave a hung disk | They took 2 s. The broker then fell silent, and two calls of `weir status` waited 7 s each for it | Those calls have `--timeout 1`. The limit is still 10 s |
 | `stalls`: too few forgeries had anything to work on | A failure did not count as single if another began within the next 6 s | That allowance is made only for failing disks, so more answers are checked |
 
-Nobody else has yet reviewed these corrections. Each failed run was repeated on its own seed afterwards.
+Each failed run was repeated on its own seed afterwards. A second reader found five of these corrections sound. The fourth is less
+strict than what it replaced, because no revocation is now tried while a disk is failing.
 
 Two things were noticed and left alone. Under the larger load a broker whose reads hang fell silent after handing over its logs, probably because
 `slow_disk.c` holds up even reads from the kernel's cache. And in that failover `weir status` once also said that writes at the new,
