@@ -62,7 +62,9 @@ sessions that return together failed on that.
 Placements do not wait. A failover would pay that price twice, and every broker that reads a stream's new placement would have to
 poll as well, which for 800 brokers is 6,400 new connections in the middle of a failover. To go wrong, a placement also needs the
 old primary to be alive and taking over at the same time. That case is in [the limits](../docs/promises.md#the-limits). The
-simulator takes no care to avoid it: it restores etcd at any moment of a storm.
+simulator takes no care to avoid it: it restores etcd at any moment of a storm. It has since
+[reached that case once in 200,000 seeds](bugs-found-by-simulation.md#four-seeds-at-34d1b75), and acknowledged work was lost. So this part of the decision is
+still open. That seed also went through the rule that exactly half will do, which lets two halves pass a poll without meeting.
 
 ## Repairing
 

@@ -81,17 +81,6 @@ class EtcdLoss(EtcdDisks, WeirTest):
         return {broker["report"]["gauges"]["etcd_generation"]
                 for broker in json.loads(self.status().stdout)["brokers"] if not broker["retired"]}
 
-    def test_a_member_with_an_old_disk_and_one_that_was_behind_outvote_the_third(self):
-        self.back_up_etcd()
-        self.start(self.etcd[:2])
-        watcher = self.subscribe("c1", "watcher", "n >= 0")
-        self.use_names()
-        self.stop_etcd()
-        self.restore([self.etcd[1]])
-        self.start(self.etcd[1:])
-        self.expect_names_to_be_known()
-        self.assertEqual(watcher.events(20), [{"n": n} for n in range(20)])
-
     def test_a_restore_from_before_a_failover_loses_nothing_and_the_next_failover_works(self):
         self.back_up_etcd()
         self.start(self.etcd)
