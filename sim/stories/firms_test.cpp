@@ -89,7 +89,7 @@ TEST_F(AFirm, LeavesNoKeysBehindHoweverItRacesOpeningWithDeleting) {
 TEST_F(AFirm, CannotKeepEtcdBusyByNamingLogsThatAreElsewhere) {
   secure.set_terms("acme", R"(,"lookups_per_second":1)");
   RawConnection& connection = secure.connect("acme");
-  const std::uint64_t before = etcd().requests();
+  const std::uint64_t before = etcd().requests(), root_reads_before = etcd().root_reads();
   for (int round = 0; round < 1000; ++round) {
     for (std::uint32_t group_of_a2_or_a3 = 4; group_of_a2_or_a3 < 10; ++group_of_a2_or_a3)
       ask_for(connection, "s", /*erase=*/false, LogId{group_of_a2_or_a3});
@@ -97,15 +97,17 @@ TEST_F(AFirm, CannotKeepEtcdBusyByNamingLogsThatAreElsewhere) {
   }
   EXPECT_EQ(connection.received<wire::Redirect>().size(), 6000u);
   EXPECT_LE(etcd().requests() - before, 20 + 10 + 1u);
+  EXPECT_LE(etcd().root_reads() - root_reads_before, 3 * 11u);  // Each broker reads the root once a second.
 }
 
 TEST_F(AFirm, ThatDoesNotExistCannotKeepEtcdBusyWithItsCredential) {
-  const std::uint64_t before = etcd().requests();
+  const std::uint64_t before = etcd().requests(), root_reads_before = etcd().root_reads();
   for (int n = 0; n < 1000; ++n) {
     secure.connect("stranger");
     secure.world().run_for(2ms);
   }
   EXPECT_LE(etcd().requests() - before, 200 + 2 * 10 + 1u);
+  EXPECT_LE(etcd().root_reads() - root_reads_before, 3 * 3u);
   open("acme", Role::subscriber, "unaffected");
 }
 
