@@ -99,3 +99,10 @@ The machine had between one and five times as much work as cores.
 A series checks 55,000 to 190,000 acknowledged events, 160,000 to 720,000 owed deliveries, and 200 to 1,100 answers of `weir status`.
 With `--load 0.1`, `weir bench` checks about 25 million deliveries more. `crashes` and `room` were not run again after step 3, and the four
 were not run side by side on the last commit. A seed fixes the faults and not their timing, so the regression test is the better evidence for (1).
+
+## A later failure of the audit
+
+At `ceb33be`, the series `crashes` failed with seed 902771. A session was deleted just as its group changed hands, so its process was sent
+elsewhere. The audit opened the name again 9 ms later, before that process had found the new primary. It was then told `fenced`, which was
+true, where the audit expected `session_deleted`. No broker can tell the two apart once the name has been used again. The audit now lets the old
+process end before it reuses the name, and still accepts only `session_deleted`.

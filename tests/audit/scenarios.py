@@ -340,9 +340,13 @@ def blackouts_among_many_filters(cluster, crowd, dice):
     crowd.finish_bench("large_bench")
 
 
-def start_afresh(cluster, crowd, name):
+def start_afresh(cluster, crowd, name, holder=None):
+    """`holder` is a process that still has the session. It must hear of the deletion before the name is used again:
+    if it is between two brokers just then, it finds the new session, and is rightly told that it has been fenced."""
     crowd.record.note("may_end", firm=name.firm, name=name.name, code="session_deleted")
     cluster.order("session", "delete", known_as(cluster, name))
+    if holder:
+        holder.await_end()
     return crowd.add(Subscriber, dataclasses.replace(name, life=name.life + 1), standing=filters.draw(crowd.dice))
 
 
@@ -353,8 +357,7 @@ def expiry_and_deletion(cluster, crowd, dice):
         crowd.record.note("may_end", firm=client.name.firm, name=client.name.name, code="session_expired")
     away.stop()
     stopped.send(signal.SIGSTOP)
-    start_afresh(cluster, crowd, deleted.name)
-    deleted.await_end()
+    start_afresh(cluster, crowd, deleted.name, holder=deleted)
     for client in (away, stopped):
         wait_until(lambda: cluster.logged("session_expired", known_as(cluster, client.name)),
                    f"{client.actor} to expire")
