@@ -47,7 +47,15 @@ class EventList {
  public:
   /// Leaves out repeats. The batch must be well formed.
   void add(const Batch& batch);
-  void clear() { bytes_.clear(), places_.clear(); }
+  void clear() {
+    clear_within_run();
+    kinship_.forget_if_many();
+  }
+  /// Like clear(), but the events that are added next may go on with the same runs for clients (see Kinship).
+  void clear_within_run() {
+    bytes_.clear();
+    places_.clear();
+  }
   std::size_t size() const { return places_.size(); }
   std::size_t bytes() const { return bytes_.size(); }
 

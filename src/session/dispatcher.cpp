@@ -12,6 +12,17 @@ namespace {
 constexpr std::size_t kLongFrameBytes = 32 << 10;
 /// Events are made whole about this many bytes at a time, which stay in the nearest cache.
 constexpr std::size_t kSliceBytes = 12 << 10;
+
+constexpr std::size_t most_recipient_bytes(std::size_t ids) { return (3 + ids) * kMaxVarintBytes; }
+
+/// Adds a session to an event's list of recipients, and ends the list. Returns the end.
+[[gnu::always_inline]] inline char* write_recipient(char* to, wire::Channel channel,
+                                                    std::span<const wire::SubscriptionId> ids) {
+  to = store_varint(store_varint(to, channel), ids.size());
+  for (const wire::SubscriptionId id : ids) to = store_varint(to, zigzag(id));
+  *to = 0;
+  return to + 1;
+}
 }  // namespace
 
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
@@ -113,15 +124,6 @@ Buffer& Dispatcher::output(Line& line) {
   return *line.output;
 }
 
-[[gnu::always_inline]] inline void Dispatcher::write_recipient(Buffer& out, const Session& session, Chosen ids) {
-  char* to = out.room((3 + ids.size()) * kMaxVarintBytes);
-  to = store_varint(store_varint(to, session.channel), ids.size());
-  for (const wire::SubscriptionId id : ids) to = store_varint(to, zigzag(id));
-  *to = 0;
-  out.commit_to(to + 1);
-  ++context_.counters.deliveries;
-}
-
 std::int64_t Dispatcher::bytes_per_turn() const { return context_.settings.edge_backlog_bytes / 8; }
 
 /// Once the turn has written all that it should, a connection is still sent events while it has less than an equal
@@ -153,16 +155,21 @@ void Dispatcher::begin_frame(Line& line) {
   Line& line = *session.line;
   if (room_ < 0 && overflows(session, event)) [[unlikely]]
     return;
+  const wire::Channel channel = session.channel;
+  const std::size_t recipient_bytes = most_recipient_bytes(ids.size());
   room_ -= (1 + ids.size()) * kMaxVarintBytes;
+  ++context_.counters.deliveries;
   if (std::exchange(line.last_event, event_) == event_) {
-    line.output->shrink_to(line.output->size() - 1);  // The list of sessions has not ended after all.
-  } else {
-    if (line.frame_start == Line::kNoFrame || line.output->size() - line.frame_start > kLongFrameBytes)
-      begin_frame(line);
-    room_ -= event.publication.event.size();
-    line.abridger.write(*line.output, event.publication, event.kin);
+    // The list of sessions has not ended after all, so its last byte is written over.
+    Buffer& out = *line.output;
+    out.commit_to(write_recipient(out.room(recipient_bytes) - 1, channel, ids));
+    return;
   }
-  write_recipient(*line.output, session, ids);
+  if (line.frame_start == Line::kNoFrame || line.output->size() - line.frame_start > kLongFrameBytes) begin_frame(line);
+  room_ -= event.publication.event.size();
+  Buffer& out = *line.output;
+  char* const to = out.room(wire::Abridger::most_bytes(event.publication) + recipient_bytes);
+  out.commit_to(write_recipient(line.abridger.write(to, event.publication, event.kin), channel, ids));
 }
 
 Account* Dispatcher::account_of(Version version) const {
@@ -231,8 +238,10 @@ void Dispatcher::end_frames() {
 [[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, const flow::Event& event) {
   if (session.state != State::live) return;
   const Match& first = matches_[session.first_match];
-  if (first.is_sole_and_steady && !session.is_holding) [[likely]]
-    return send(session, event, {&first.id, 1});
+  if (first.is_sole_and_steady && !session.is_holding) [[likely]] {
+    const wire::SubscriptionId id = first.id;
+    return send(session, event, {&id, 1});
+  }
   if (session.has_overflowed) return;
   if (!collect(session, Phase::leaving, ids_) && !session.is_holding) {
     // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
@@ -254,13 +263,14 @@ bool Dispatcher::deliver_live() {
   work_limit_ = context_.settings.matching_per_turn / 1ns;
   room_ = bytes_per_turn() - live_.bytes;
   std::size_t arrived = 0;
-  for (Reader in(gathered_.view()); !in.empty(); events_.clear()) {
+  for (Reader in(gathered_.view()); !in.empty(); events_.clear_within_run()) {
     while (!in.empty() && events_.bytes() < kSliceBytes)
       events_.add({.from = in.fixed<Position>(), .events = in.sized_bytes()});
     arrived += events_.size();
     dispatch(events_, 0, [&](const flow::Event& event, Session& session) { deliver_live(session, event); });
   }
   end_frames();
+  events_.clear();
   gathered_.clear();
   live_.bytes = bytes_per_turn() - room_;
   live_.work.count_events(event_ - events, arrived);
@@ -310,7 +320,8 @@ void Dispatcher::hold(Session& session, const flow::Event& event) {
   if (out.size() > settings.hold_bytes || held_bytes_ > settings.edge_backlog_bytes) return overflow(session);
   const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
   wire::Abridger::write_alone(out, event.publication);
-  write_recipient(out, session, collected());
+  out.commit_to(write_recipient(out.room(most_recipient_bytes(ids_.size())), session.channel, collected()));
+  ++context_.counters.deliveries;
   wire::end_frame(out, start);
   held_bytes_ += out.size() - start;
   ++context_.counters.deliveries_held;

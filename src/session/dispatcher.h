@@ -115,7 +115,6 @@ class Dispatcher final : private CheckObserver {
   void begin_frame(Line& line);
   void end_frames();
   void hold(Session& session, const flow::Event& event);
-  void write_recipient(Buffer& out, const Session& session, Chosen ids);
   Buffer& output(Line& line);
 
   Context& context_;

@@ -119,14 +119,14 @@ struct Claim {
 };
 
 /// A client's connection, with the sessions that share it.
-struct Line {
+struct alignas(64) Line {
   static constexpr std::size_t kNoFrame = ~std::size_t{0};
 
-  // For the Dispatcher.
+  // The first cache line is what every delivery touches.
   Buffer* output = nullptr;  ///< Null unless it has been written to in this turn.
   std::uint64_t last_event = 0;
   std::size_t frame_start = kNoFrame;  ///< Of the frame that events are being added to.
-  wire::ClientAbridger abridger;
+  wire::Abridger abridger;
   bool has_unconfirmed = false;  ///< Something was delivered since the last checkpoint.
 
   ConnectionId connection{};

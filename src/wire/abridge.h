@@ -9,11 +9,9 @@
 //   shape      varint length, and the event up to its first cell (weir/event.h)
 //   values     the rest of the event
 
-#include <string>
-
-#include "base/same_bytes.h"
 #include "weir/event.h"
 #include "wire/publication.h"
+#include "wire/string_numbers.h"
 
 namespace weir::wire {
 
@@ -24,64 +22,60 @@ struct Kin {
   std::uint32_t shape_bytes = 0;
 };
 
+/// Numbers the publishers and shapes of events. Until forget_if_many() is called, equal ones get equal numbers too.
+///
+/// A run for a client relies on that. A needless repeat of a name or a shape would tell the client that its broker had
+/// fetched an event in between, for some other firm's filter.
 class Kinship {
  public:
+  /// For a caller who does not mind a needless repeat.
   const Kin& of(const Publication& next) {
+    forget_if_many();
     note_publisher(next.publisher);
     note_shape(EventView(next.event).shape());
     return kin_;
   }
   /// For a caller who knows that whatever it does not note is unchanged.
   const Kin& last() const { return kin_; }
-  void note_publisher(Bytes name) {
-    if (name != publisher_) publisher_ = name, ++kin_.publisher;
-  }
+  void note_publisher(Bytes name) { kin_.publisher = publishers_.number_of(name); }
   void note_shape(Bytes shape) {
-    if (shape != shape_) shape_ = shape, kin_.shape_bytes = shape.size(), ++kin_.shape;
+    kin_.shape = shapes_.number_of(shape);
+    kin_.shape_bytes = shape.size();
+  }
+  void forget_if_many() {
+    publishers_.forget_if_large();
+    shapes_.forget_if_large();
   }
 
  private:
-  std::string publisher_, shape_;
-  Kin kin_{1, 1};
+  StringNumbers publishers_, shapes_;
+  Kin kin_;
 };
 
-/// Where the parts of one abridged event were written. Those that were left out are null.
-struct AbridgedParts {
-  char *name = nullptr, *shape = nullptr, *end = nullptr;
-};
-
-/// `last_number` is that of the event before it in the run, and becomes this one's.
-[[gnu::always_inline]] inline AbridgedParts write_abridged(char* to, const Publication& next, std::uint32_t shape_bytes,
-                                                           bool names, bool shapes, std::uint64_t& last_number) {
-  AbridgedParts parts;
-  const Bytes values(next.event.data() + shape_bytes, next.event.size() - shape_bytes);
-  to = store_varint(to, values.size() * 4 + shapes * 2 + names);
-  if (names) {
-    *to = static_cast<char>(next.publisher.size());
-    parts.name = to + 1;
-    to = store_bytes(parts.name, next.publisher);
-    last_number = 0;
-  }
-  to = store_varint(to, next.number - std::exchange(last_number, next.number));
-  if (shapes) {
-    parts.shape = store_varint(to, shape_bytes);
-    to = store_bytes(parts.shape, {next.event.data(), shape_bytes});
-  }
-  parts.end = store_bytes(to, values);
-  return parts;
-}
-
-/// Writes one run for another broker. It repeats a name or a shape whenever the Kin's number for it has changed, as it
-/// does if some event that is not in this run came between.
+/// Writes one run.
 class Abridger {
  public:
   static std::size_t most_bytes(const Publication& next) { return next.size() + 3 * kMaxVarintBytes; }
 
   /// `to` has room for most_bytes(). Returns the end.
   [[gnu::always_inline]] char* write(char* to, const Publication& next, const Kin& kin) {
+    // Everything is read before anything is written, since a store through `to` would make the compiler read it again.
     const bool names = std::exchange(publisher_, kin.publisher) != kin.publisher;
     const bool shapes = std::exchange(shape_, kin.shape) != kin.shape;
-    return write_abridged(to, next, kin.shape_bytes, names, shapes, number_).end;
+    const std::uint64_t step = next.number - (names ? 0 : number_);
+    const Bytes name = next.publisher;
+    const Bytes shape(next.event.data(), kin.shape_bytes);
+    const Bytes values(shape.data() + shape.size(), next.event.size() - shape.size());
+    number_ = next.number;
+
+    to = store_varint(to, values.size() * 4 + shapes * 2 + names);
+    if (names) {
+      *to = static_cast<char>(name.size());
+      to = store_bytes(to + 1, name);
+    }
+    to = store_varint(to, step);
+    if (shapes) to = store_bytes(store_varint(to, shape.size()), shape);
+    return store_bytes(to, values);
   }
 
   /// Writes a run of one.
@@ -91,36 +85,6 @@ class Abridger {
 
  private:
   std::uint64_t publisher_ = 0, shape_ = 0, number_ = 0;
-};
-
-/// Writes one run for a client. Its bytes depend on nothing but the events in the run. A needless repeat of a name or a
-/// shape would tell the client that its broker had fetched an event in between, for some other firm's filter.
-class ClientAbridger {
- public:
-  /// Appends to `out`, from whose front nothing may be consumed during the run.
-  [[gnu::always_inline]] void write(Buffer& out, const Publication& next, const Kin& kin) {
-    char* const to = out.room(Abridger::most_bytes(next));
-    const char* const base = out.data();
-    const Bytes shape(next.event.data(), kin.shape_bytes);
-    const bool names =
-        std::exchange(publisher_kin_, kin.publisher) != kin.publisher && !same_bytes(next.publisher, name_.in(base));
-    const bool shapes = std::exchange(shape_kin_, kin.shape) != kin.shape && !same_bytes(shape, shape_.in(base));
-    const AbridgedParts parts = write_abridged(to, next, kin.shape_bytes, names, shapes, number_);
-    if (names) name_ = {std::size_t(parts.name - base), std::uint32_t(next.publisher.size())};
-    if (shapes) shape_ = {std::size_t(parts.shape - base), kin.shape_bytes};
-    out.commit_to(parts.end);
-  }
-
- private:
-  /// Something that was written earlier in the run. The buffer may have moved since.
-  struct Span {
-    std::size_t offset = 0;
-    std::uint32_t size = 0;
-    Bytes in(const char* base) const { return {base + offset, size}; }
-  };
-
-  std::uint64_t publisher_kin_ = 0, shape_kin_ = 0, number_ = 0;
-  Span name_, shape_;
 };
 
 /// Reads one run. The views point into it.

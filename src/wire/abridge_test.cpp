@@ -18,17 +18,19 @@ struct Sample {
 std::string run_for_client(const std::vector<Sample>& samples, bool handles_unwanted) {
   Buffer out;
   Kinship kinship;
-  ClientAbridger abridger;
+  Abridger abridger;
   for (const Sample& sample : samples) {
     if (!sample.is_wanted && !handles_unwanted) continue;
     const Publication publication{sample.publisher, sample.number, sample.event.bytes()};
-    const Kin& kin = kinship.of(publication);
-    if (sample.is_wanted) abridger.write(out, publication, kin);
+    kinship.note_publisher(publication.publisher);
+    kinship.note_shape(EventView(publication.event).shape());
+    if (sample.is_wanted)
+      out.commit_to(abridger.write(out.room(Abridger::most_bytes(publication)), publication, kinship.last()));
   }
   return std::string(out.view());
 }
 
-TEST(ClientAbridger, WritesTheWantedEventsWholeAndShowsNothingOfThoseBetween) {
+TEST(Abridger, WritesTheWantedEventsWholeAndShowsNothingOfThoseBetween) {
   std::mt19937 random(1);
   const std::vector<std::string> names{"a", "b", "price", "prize", std::string(100, 'n')};
   std::vector<Sample> samples;
@@ -49,6 +51,19 @@ TEST(ClientAbridger, WritesTheWantedEventsWholeAndShowsNothingOfThoseBetween) {
     EXPECT_EQ(std::string(read.shape).append(read.values), sample.event.bytes());
   }
   EXPECT_TRUE(in.empty());
+}
+
+TEST(StringNumbers, NeverGivesOneNumberToTwoStringsEvenAfterForgetting) {
+  StringNumbers numbers;
+  const std::uint64_t first = numbers.number_of("first");
+  std::uint64_t highest = first;
+  for (int count = 0; count < 20'000; ++count) {
+    const std::uint64_t number = numbers.number_of(std::to_string(count));
+    ASSERT_GT(number, std::exchange(highest, number));
+  }
+  EXPECT_EQ(numbers.number_of("first"), first);
+  numbers.forget_if_large();
+  EXPECT_GT(numbers.number_of("first"), highest);
 }
 
 }  // namespace
