@@ -139,7 +139,7 @@ void Broker::on_accepted(ConnectionId connection, Port port) {
 }
 
 void Broker::on_frame(ConnectionId connection, Bytes frame) {
-  if (parts_->too_early.erase(connection)) {
+  if (!parts_->too_early.empty() && parts_->too_early.erase(connection)) {
     wire::write(parts_->network.output(connection), wire::Ended{0, kNotEnrolled.code, kNotEnrolled.message});
     return parts_->network.close(connection);
   }

@@ -135,10 +135,10 @@ class Guard final : public Directory, private Rebuild::Owner {
   std::uint64_t last_finished_poll_ = 0;
   Instant next_root_check_;
 
-  HeldAnswers unchecked_;                        ///< They came after an interruption.
-  HeldAnswers unannounced_;                      ///< Swaps that wait for the next poll.
-  HeldAnswers announcing_;                       ///< Swaps that the poll under way tells the peers of.
-  std::deque<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
+  HeldAnswers unchecked_;                         ///< They came after an interruption.
+  HeldAnswers unannounced_;                       ///< Swaps that wait for the next poll.
+  HeldAnswers announcing_;                        ///< Swaps that the poll under way tells the peers of.
+  std::vector<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
   std::deque<Watch> watches_;
   std::optional<std::uint64_t> watched_generation_;
   std::map<std::string, Revision> told_;  ///< The revision of each watched key that the watchers have.

@@ -96,7 +96,7 @@ Chain::Entry Chain::write(Record::Kind kind, Position previous, Position positio
 
 void Chain::append(Position position, Bytes body) {
   WEIR_CHECK(position > head_);
-  WEIR_CHECK(run_.empty() || run_.back().position == head_);
+  WEIR_CHECK(run_.empty() || run_.last() == head_);
   run_.push_back(write(Record::Kind::entry, head_, position, body));
   head_ = position;
 }

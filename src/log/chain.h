@@ -23,7 +23,7 @@ class Chain {
 
   Position head() const { return head_; }
   /// Every entry after this one is here.
-  Position start() const { return run_.empty() ? head_ : run_.front().previous; }
+  Position start() const { return run_.empty() ? head_ : run_.start(); }
   /// Nobody is owed the entries up to this one.
   Position trimmed() const { return trimmed_; }
   Position trimmed_on_disk() const { return trimmed_on_disk_; }

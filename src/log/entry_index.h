@@ -46,6 +46,9 @@ class EntryIndex {
   std::size_t size() const { return places_.size(); }
   Iterator begin() const { return {*this, first_number_}; }
   Iterator end() const { return {*this, end_number()}; }
+  /// The positions before the first entry and of the last. These touch less memory than front() and back().
+  Position start() const { return ranges_.front().previous; }
+  Position last() const { return ranges_.back().last; }
   Entry front() const { return entry_in(ranges_.front(), first_number_); }
   Entry back() const { return entry_in(ranges_.back(), end_number() - 1); }
 

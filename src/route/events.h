@@ -45,6 +45,14 @@ bool is_well_formed(const Batch& batch);
 /// The events of any number of batches, made whole again.
 class EventList {
  public:
+  EventList() = default;
+  /// For events that will be written to clients. See Kinship::for_clients().
+  static EventList for_clients() {
+    EventList list;
+    list.kinship_ = wire::Kinship::for_clients();
+    return list;
+  }
+
   /// Leaves out repeats. The batch must be well formed.
   void add(const Batch& batch);
   void clear() {

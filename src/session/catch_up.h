@@ -68,7 +68,7 @@ class CatchUp {
     struct Batch {
       flow::Stream stream = 0;
       Position to = 0;
-      flow::EventList events;
+      flow::EventList events = flow::EventList::for_clients();
       std::size_t next = 0;
     } batch;
     flow::Stream first_stream = 0;  ///< Which it reads first in a turn.

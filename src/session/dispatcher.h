@@ -145,7 +145,7 @@ class Dispatcher final : private CheckObserver {
   Work work_since_clearing_ = 0;
 
   Buffer gathered_;  ///< For each batch, where it starts and its events.
-  flow::EventList events_;
+  flow::EventList events_ = flow::EventList::for_clients();
   std::vector<Match> matches_;
   std::vector<Session*> sessions_;
   Ids ids_, ids_before_;

@@ -121,6 +121,7 @@ Cost Edge::admit(Session& session, Change& change) {
     change.replaces = current->second;
     session.versions.erase(current);
   } else {
+    if (exists) dispatcher_.prefetch(current->second);  // Its cost is needed as soon as the selector is compiled.
     auto filter = session.compile(change.selector);
     if (filter) cost = filter->footprint().cost(change.selector.size());
     change.error =

@@ -22,15 +22,16 @@ struct Kin {
   std::uint32_t shape_bytes = 0;
 };
 
-/// Numbers the publishers and shapes of events. Until forget_if_many() is called, equal ones get equal numbers too.
-///
-/// A run for a client relies on that. A needless repeat of a name or a shape would tell the client that its broker had
-/// fetched an event in between, for some other firm's filter.
+/// Numbers the publishers and shapes of events.
 class Kinship {
  public:
-  /// For a caller who does not mind a needless repeat.
+  /// A name or a shape gets a new number whenever another came between, so a run may repeat it needlessly.
+  Kinship() : Kinship(StringNumbers::Memory::last) {}
+  /// Equal names and shapes get equal numbers until forget_if_many() is called. A needless repeat would tell a client
+  /// that its broker had fetched an event in between, for some other firm's filter.
+  static Kinship for_clients() { return Kinship(StringNumbers::Memory::all); }
+
   const Kin& of(const Publication& next) {
-    forget_if_many();
     note_publisher(next.publisher);
     note_shape(EventView(next.event).shape());
     return kin_;
@@ -48,6 +49,8 @@ class Kinship {
   }
 
  private:
+  explicit Kinship(StringNumbers::Memory memory) : publishers_(memory), shapes_(memory) {}
+
   StringNumbers publishers_, shapes_;
   Kin kin_;
 };

@@ -17,15 +17,13 @@ struct Sample {
 /// The run that a client gets, from a broker that also handles the unwanted events or does not.
 std::string run_for_client(const std::vector<Sample>& samples, bool handles_unwanted) {
   Buffer out;
-  Kinship kinship;
+  Kinship kinship = Kinship::for_clients();
   Abridger abridger;
   for (const Sample& sample : samples) {
     if (!sample.is_wanted && !handles_unwanted) continue;
     const Publication publication{sample.publisher, sample.number, sample.event.bytes()};
-    kinship.note_publisher(publication.publisher);
-    kinship.note_shape(EventView(publication.event).shape());
-    if (sample.is_wanted)
-      out.commit_to(abridger.write(out.room(Abridger::most_bytes(publication)), publication, kinship.last()));
+    const Kin& kin = kinship.of(publication);
+    if (sample.is_wanted) out.commit_to(abridger.write(out.room(Abridger::most_bytes(publication)), publication, kin));
   }
   return std::string(out.view());
 }
@@ -54,7 +52,7 @@ TEST(Abridger, WritesTheWantedEventsWholeAndShowsNothingOfThoseBetween) {
 }
 
 TEST(StringNumbers, NeverGivesOneNumberToTwoStringsEvenAfterForgetting) {
-  StringNumbers numbers;
+  StringNumbers numbers(StringNumbers::Memory::all);
   const std::uint64_t first = numbers.number_of("first");
   std::uint64_t highest = first;
   for (int count = 0; count < 20'000; ++count) {

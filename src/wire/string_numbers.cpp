@@ -11,26 +11,17 @@ std::size_t StringNumbers::Hash::operator()(Bytes text) const {
   return XXH3_64bits_withSeed(text.data(), text.size(), reinterpret_cast<std::uintptr_t>(&anchor));
 }
 
-StringNumbers& StringNumbers::operator=(StringNumbers&& other) noexcept {
-  numbers_.swap(other.numbers_);
-  std::swap(last_, other.last_);
-  std::swap(last_number_, other.last_number_);
-  std::swap(bytes_, other.bytes_);
-  return *this;
+std::uint64_t StringNumbers::look_up(Bytes text) {
+  if (const auto found = numbers_.find(text); found != numbers_.end()) return found->second;
+  numbers_.emplace(text, ++last_number_);
+  bytes_ += text.size() + sizeof(Table::value_type);
+  return last_number_;
 }
 
-void StringNumbers::look_up(Bytes text) {
-  auto found = numbers_.find(text);
-  if (found == numbers_.end()) {
-    found = numbers_.emplace(text, ++last_number_).first;
-    bytes_ += text.size() + sizeof(Table::value_type);
-  }
-  last_ = &*found;
-}
-
-void StringNumbers::forget() {
+void StringNumbers::forget_if_large() {
+  constexpr std::size_t kLargeBytes = 256 << 10;
+  if (bytes_ <= kLargeBytes) return;
   numbers_ = Table();
-  last_ = nullptr;
   bytes_ = 0;
 }
 

@@ -8,39 +8,43 @@
 
 namespace weir::wire {
 
-/// A dictionary that gives each distinct string a number, from 1 upwards. No number is ever given to two different
-/// strings, even after the dictionary has been emptied.
+/// Gives strings numbers, from 1 upwards. No number is ever given to two different strings.
 class StringNumbers {
  public:
-  StringNumbers() = default;
-  StringNumbers(StringNumbers&& other) noexcept { *this = std::move(other); }
-  StringNumbers& operator=(StringNumbers&& other) noexcept;
+  /// Which strings are remembered, and so get the same number again. To remember only the last one is quicker.
+  enum class Memory { last, all };
+
+  explicit StringNumbers(Memory memory) : memory_(memory) {}
 
   std::uint64_t number_of(Bytes text) {
-    if (!last_ || !same_bytes(text, last_->first)) look_up(text);
-    return last_->second;
+    if (memory_ == Memory::all) return look_up(text);
+    if (last_number_ == 0 || text != last_) {
+      last_ = text;
+      ++last_number_;
+    }
+    return last_number_;
   }
-  /// Empties the dictionary if it takes much memory. Strings that were in it will get new numbers.
-  void forget_if_large() {
-    if (bytes_ > kLargeBytes) forget();
-  }
+  /// Forgets all strings if they take much memory.
+  void forget_if_large();
 
  private:
-  static constexpr std::size_t kLargeBytes = 256 << 10;
-
   struct Hash {
     using is_transparent = void;
     using is_avalanching = void;
     std::size_t operator()(Bytes text) const;
   };
-  using Table = boost::unordered_flat_map<std::string, std::uint64_t, Hash, std::equal_to<>>;
+  struct Equal {
+    using is_transparent = void;
+    bool operator()(Bytes left, Bytes right) const { return same_bytes(left, right); }
+  };
+  using Table = boost::unordered_flat_map<std::string, std::uint64_t, Hash, Equal>;
 
-  void look_up(Bytes text);
-  void forget();
+  std::uint64_t look_up(Bytes text);
 
-  Table numbers_;
-  const Table::value_type* last_ = nullptr;  ///< The same string is often asked for many times in a row.
+  Memory memory_;
   std::uint64_t last_number_ = 0;
+  std::string last_;
+  Table numbers_;
   std::size_t bytes_ = 0;
 };
 
