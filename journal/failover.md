@@ -2,7 +2,7 @@
 
 **Decision.** A lost relay's lane is split between two lenders, relays inherit no sessions, and the heirs of a silent broker
 are replayed by the primaries. On 80 two-core machines the longest delay fell from 3.3 s to
-[under 1.5](../docs/performance-field.md#faults). While nothing fails, only the choice of heirs differs.
+[under 1.5](measurements-on-80-machines.md#faults). While nothing fails, only the choice of heirs differs.
 
 ## Where 3.3 s went
 

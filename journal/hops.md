@@ -68,7 +68,7 @@ there and then. Now up to 64 are kept to be written over, and those that are not
 
 ## What is left
 
-No stage dominates now. In [three runs of 60 s](../docs/performance.md), the worst second was 22 to 24 ms on 9 brokers, and 27, 50 and 72 on
+No stage dominates now. In [three runs of 60 s](measurements-on-one-machine.md#the-main-job), the worst second was 22 to 24 ms on 9 brokers, and 27, 50 and 72 on
 80, in step with the processor time that the host withheld. On 80 brokers a relay is the first thread to fill, and on 9 every broker's is
 over 80% full in a burst, so there is little room: a host that was a tenth slower gave 22 to 70 ms at either size. A p99 of 10 needs fewer
 stages, not quicker ones. Changes still miss their target of 25 ms, because in a burst they wait for the events.

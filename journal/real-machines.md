@@ -3,7 +3,7 @@
 There were three rounds. The runs of the first are in [first-round](../bench/results/field/first-round/README.md), those of
 [the second](#the-second-round) in [second-round](../bench/results/field/second-round/README.md), and those of
 [the third](#the-third-round) in [bench/results/field](../bench/results/field/README.md), with their figures in
-[performance-field.md](../docs/performance-field.md). Mostly one run of each: like runs differ by tens of percent.
+[measurements-on-80-machines.md](measurements-on-80-machines.md). Mostly one run of each: like runs differ by tens of percent.
 
 ## 9 brokers: the machines are the floor
 

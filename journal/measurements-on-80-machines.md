@@ -1,4 +1,7 @@
-# Performance on real machines
+# Measurements on 80 machines
+
+**Status: a record of measurements, from commit `887bcb0` to `c25208c`.** It holds the figures of the third round on virtual
+machines. [The performance page](../docs/performance.md) has a summary.
 
 On 80 brokers in three sites, **no event was lost, repeated, reordered or wrongly delivered** in 33 runs and 28 billion
 deliveries, through power losses, a destroyed machine, a pause, packet loss and cut sites. Since the last change to failover, the
@@ -9,7 +12,7 @@ to 35 ms against 15, on machines that give 15 ms when nearly idle. 1,000 machine
 162 brokers on 204 machines.
 
 [Every run](../bench/results/field/README.md) is listed with its settings and commit.
-[The journal](../journal/real-machines.md) tells what broke, and has two earlier rounds.
+[The journal](real-machines.md) tells what broke, and has two earlier rounds.
 
 ## The machines
 
@@ -55,7 +58,7 @@ Times are in milliseconds, and runs lasted 60 s unless a row says otherwise. Not
 | `full-2` | 1.90 billion | 15 | 33 | 55 | 176 | 31 | 94 | 96 | 10.7 |
 | `full-3` | 1.92 billion | 15 | 32 | 57 | 147 | 31 | 72 | 96 | 10.6 |
 
-![Each second's p99 at full load](plots/field-full.svg)
+![Each second's p99 at full load](../docs/plots/field-full.svg)
 
 No second's p99 was under 25 ms. Within a site and between the near two, p99 was 24 to 32 ms, and to or from the far site 31
 to 42.
@@ -73,7 +76,7 @@ The cluster formed in 2 s, and took its 2M subscriptions in 2.4.
 
 With 30,000 connections the median broker sends 24,000 packets a second instead of 3,000, and its machine uses a whole core.
 
-![p99 as events and changes are multiplied](plots/field-headroom.svg)
+![p99 as events and changes are multiplied](../docs/plots/field-headroom.svg)
 
 Four times the load, 2M events and 600,000 changes a second, was carried for the whole minute with a p50 of 29 ms. The knee is
 about there: the longest delay rose to 1.1 s in its last bursts. The limit is the relays, which send up to 272 MB/s through
@@ -81,7 +84,7 @@ their tunnels while their processes use 0.58 of a core.
 
 ## Faults
 
-![Each second's longest delivery, through the loss of a broker in each role](plots/field-faults.svg)
+![Each second's longest delivery, through the loss of a broker in each role](../docs/plots/field-faults.svg)
 
 A machine that lost power was first cut off, so that nobody was told, and 0.7 s of each delay is the wait for its silence.
 Every broker is also an edge, so each loss includes the failover of 375 sessions. No publisher waited over 1 s.
@@ -101,7 +104,7 @@ Every broker is also an edge, so each loss includes the failover of 375 sessions
 | 1% loss between all sites | `packet-loss` | 256 | | 52 |
 | The leader of etcd killed | `etcd-lost` | 113 | | 41 |
 
-Two runs before [the last change to failover](../journal/failover.md) missed the limit: 1,681 ms for a relay (`power-relay`)
+Two runs before [the last change to failover](failover.md) missed the limit: 1,681 ms for a relay (`power-relay`)
 and 1,523 for a primary (`power-primary`). The margin is small, and slower machines would use it up.
 
 The load ran throughout these outages, and until everyone was level:
@@ -114,7 +117,7 @@ The load ran throughout these outages, and until everyone was level:
 
 During a cut, events flow on each side, but changes wait in all sites, since a fence needs every stream.
 
-![Catching up after a power loss everywhere](plots/field-power.svg)
+![Catching up after a power loss everywhere](../docs/plots/field-power.svg)
 
 ## Against flooding
 
@@ -155,14 +158,3 @@ the second set was quicker. That difference hides any cost in time or CPU: what 
 | 50,000 | 1,500 | 12,400 | 5.5 | 1.0 | 0.94 | 30 ms |
 | 250,000 | 60,000 | 10,100 | 19.7 | 1.7 | 1.16 | 59 ms |
 | 250,000 | 1,500 | 24,700 | 21.2 | 1.3 | 1.02 | 40 ms |
-
-## Running it yourself
-
-Make a plan as in [operations.md](operations.md), and put `weir` and `bench/field` on every machine. As `plan`, a broker's or
-etcd member's machine needs only its own folder from `hosts/`, and a load machine only `cluster.json` and `inventory.toml`.
-
-    bench/field/machine broker plan run 10.1.0.4 7402         # on each broker's machine; likewise etcd
-    bench/field/machine load plan run --shard 3/24 --site 0 --reference load0 --seconds 180
-    bench/field/probe 10.2.0.4:7402                           # during a cut: when did the network return?
-    bench/field/summarise --out full.json gathered/*/         # every machine's run folder
-    gnuplot bench/field/plot.gp                               # the plots on this page
