@@ -1,12 +1,104 @@
 # The journal
 
-One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+Each entry records one decision or one set of measurements: the problem, the options with their numbers, the choice, and the wrong
+guesses. [The documents](../docs) say what is true now, and the journal says how it came to be. Designs that lost are in
+[experiments/](../experiments/README.md), and raw figures are in [bench/results/](../bench/results/README.md).
 
-| | |
-|---|---|
-| The protocol | [Replication](replication.md), [delivery and the disk](delivery-and-the-disk.md), [sessions and changes](sessions.md), [relays](relays.md), [catching up](catching-up.md), [retention](retention.md), [failover](failover.md), [broken links and long paths](links.md), [the client](client.md), [hosts](hosts.md), [starting etcd](etcd-launcher.md), [etcd going back in time](etcd-going-back.md), [slow disks and large snapshots](slow-disks.md), [the limits of settings](settings.md) |
-| Matching and routing | [Event encoding](event-encoding.md), [the selector parser](selector-parser.md), [the index](index.md), [summaries](summary-policy.md), [loads of other shapes](shapes.md) |
-| Trade-offs built both ways | [Relays or a mesh](relays-or-mesh.md), [the last hop](last-hop.md), [flushing](flush-policy.md), [failure detection](failure-detection.md) |
-| Speed | [The baseline](baseline.md), [what the defences cost](half-failures-cost.md), [processor time](cpu.md), [changes](changes.md), [beats](beats.md), [bursts](bursts.md), [where an event waits](hops.md), [memory](memory.md), [idle brokers](heartbeats.md), [the disk](disk.md), [etcd](etcd.md), [real machines](real-machines.md), [rivals](rivals.md), [the load generator](load-generator.md) |
-| Finding bugs | [Simulation](bugs-found-by-simulation.md), [the audit](audit.md), [the final check](final-check.md), [the check of half failures](half-failures-check.md) |
-| For member firms | [Security](security.md), [keeping firms apart](tenants.md), [what filters cost](filter-costs.md), [STOMP and Python](gateways.md), [STOMP headers and memory](stomp.md), [floods from strangers](floods.md), [monitoring](monitoring.md), [what `weir status` proves](status.md) |
+An entry opens with its status: it *stands*, it is *partly replaced* or *replaced* by a later entry, or it is a *record* of what was
+measured or found at some commit. When a decision changes, update that status and leave the text below it as it was.
+
+Entries keep the words of their time. In them a *position* is a log offset, and a *firm* is a tenant, except for the trading firms of the
+Tidewater load. A log's *floor* is its low watermark, and a latency's *floor* is the least that the machines allow. A *beat* is one round
+of batched sends, and a *rest* is the linger time after it. A *half failure* is a partial failure, such as a hung disk or one broken link.
+
+## Replication and failover
+
+| Entry | Subject | Status |
+|---|---|---|
+| [replication.md](replication.md) | How each log is kept on two brokers | Stands |
+| [flush-policy.md](flush-policy.md) | When a publish is acknowledged | Partly replaced |
+| [delivery-and-the-disk.md](delivery-and-the-disk.md) | When an event may be delivered | Stands |
+| [failure-detection.md](failure-detection.md) | How long a silent broker is waited for | Stands |
+| [failover.md](failover.md) | How a lost broker's work is shared out | Stands |
+| [hosts.md](hosts.md) | Keeping a log's copies on different machines | Stands |
+| [links.md](links.md) | Broken links and long round trips | Stands |
+| [slow-disks.md](slow-disks.md) | Slow disks and large snapshots | Stands |
+| [disk.md](disk.md) | How log segments are written | Stands |
+
+## etcd
+
+| Entry | Subject | Status |
+|---|---|---|
+| [etcd.md](etcd.md) | How brokers send requests to etcd | Stands |
+| [etcd-launcher.md](etcd-launcher.md) | Starting a member whose disk is empty, old or damaged | Stands |
+| [etcd-going-back.md](etcd-going-back.md) | Recovering when etcd loses confirmed writes | Stands |
+
+## Sessions and clients
+
+| Entry | Subject | Status |
+|---|---|---|
+| [sessions.md](sessions.md) | When a filter change takes effect | Partly replaced |
+| [catching-up.md](catching-up.md) | How a subscriber that is behind gets its events | Stands |
+| [retention.md](retention.md) | When a session is ended | Stands |
+| [client.md](client.md) | The client library | Partly replaced |
+| [gateways.md](gateways.md) | The STOMP gateway and the Python client | Partly replaced |
+| [stomp.md](stomp.md) | STOMP headers, and the gateway's memory | Stands |
+
+## Matching and routing
+
+| Entry | Subject | Status |
+|---|---|---|
+| [event-encoding.md](event-encoding.md) | How an event is encoded | Stands |
+| [selector-parser.md](selector-parser.md) | How a selector is parsed and stored | Partly replaced |
+| [index.md](index.md) | The filter index | Stands |
+| [summary-policy.md](summary-policy.md) | How filters are summarised for upstream brokers | Partly replaced |
+| [shapes.md](shapes.md) | Loads other than Tidewater | Stands |
+| [relays-or-mesh.md](relays-or-mesh.md) | Relays or a direct mesh | Stands |
+| [relays.md](relays.md) | How relays are chosen and replaced | Partly replaced |
+
+## Speed
+
+| Entry | Subject | Status |
+|---|---|---|
+| [beats.md](beats.md) | Batching between brokers | Partly replaced |
+| [last-hop.md](last-hop.md) | Batching writes to clients | Stands |
+| [bursts.md](bursts.md) | What a broker does in a burst | Partly replaced |
+| [hops.md](hops.md) | Where an event waits | Stands |
+| [changes.md](changes.md) | The cost of a filter change | Stands |
+| [memory.md](memory.md) | The heap | Stands |
+| [heartbeats.md](heartbeats.md) | The cost of an idle broker | Stands |
+| [load-generator.md](load-generator.md) | The load generator | Stands |
+
+## Security and operation
+
+| Entry | Subject | Status |
+|---|---|---|
+| [security.md](security.md) | TLS, credentials, entitlements and quotas | Partly replaced |
+| [tenants.md](tenants.md) | Isolating tenants from each other | Stands |
+| [filter-costs.md](filter-costs.md) | Limiting what a tenant's filters cost | Stands |
+| [floods.md](floods.md) | Floods of unauthenticated connections | Stands |
+| [monitoring.md](monitoring.md) | Metrics, explanations and the console | Stands |
+| [status.md](status.md) | What `weir status` proves | Stands |
+| [settings.md](settings.md) | The ranges of settings | Stands |
+
+## Measurements
+
+| Entry | Subject | Status |
+|---|---|---|
+| [baseline.md](baseline.md) | The first version that worked | Record |
+| [cpu.md](cpu.md) | Where processor time went | Record |
+| [measurements-on-one-machine.md](measurements-on-one-machine.md) | Every target, on one machine | Record |
+| [measurements-on-80-machines.md](measurements-on-80-machines.md) | Every target, on 80 machines | Record |
+| [real-machines.md](real-machines.md) | What broke on many machines | Record |
+| [capacity.md](capacity.md) | What limits a cluster's capacity | Record |
+| [half-failures-cost.md](half-failures-cost.md) | What the later defences cost | Record |
+| [rivals.md](rivals.md) | A comparison with ActiveMQ and NATS | Record |
+
+## Finding bugs
+
+| Entry | Subject | Status |
+|---|---|---|
+| [bugs-found-by-simulation.md](bugs-found-by-simulation.md) | Bugs that the simulator found | Record |
+| [audit.md](audit.md) | The black-box test of the promises | Stands |
+| [final-check.md](final-check.md) | Five rounds of checks under crashes | Record |
+| [half-failures-check.md](half-failures-check.md) | Checks under partial failures | Record |

@@ -1,5 +1,8 @@
 # The audit
 
+**Status: stands.** A black-box test records everything that real clients send and receive under faults, and then checks each
+promise against that record. It was later extended to [partial failures](half-failures-check.md).
+
 Tests that are written with the code share its blind spots. This one was written from the requirements and `docs/` alone,
 with a checker of its own, and the code was read afterwards for what the documents had not thought of.
 

@@ -1,5 +1,8 @@
 # The baseline
 
+**Status: a record of measurements at commit `987e097`.** It gives the speed of the first version that worked, against which
+later versions were compared.
+
 Commit `987e097`, tagged `baseline`, is the first that did the job from start to finish. It passed the referee with no
 faults, and with every fault on seeds 1 and 2. A reference trace at `--scale 0.1` on 9 brokers gave nothing wrong with all
 3,000 sessions audited, and summaries kept 1,791,737 events off links while 1,874,662 were forwarded.

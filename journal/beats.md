@@ -1,5 +1,8 @@
 # Beats: one packet for each link
 
+**Status: partly replaced.** Relays and edges send in timed batches, so that each link carries one packet for many events.
+That stands, but [hops.md](hops.md) halved the intervals given here, to 1.5 and 2 ms.
+
 **Decision.** A relay serves all its children together and then rests (`relay_pace`, 3 ms for 24 children or more). An edge
 matches, writes to its clients, opens and closes windows and sends its fence together, and then rests (`edge_tick`, 4 ms).
 Neither rests unless it has just sent events. The few hops before them, to the backup and to the relays, stay at one turn.

@@ -1,5 +1,8 @@
 # Bugs found by simulation
 
+**Status: a record of bugs, which is still added to.** It lists what the simulator found, by seed and commit, with each cause
+and fix. The output of the long run at `7e81e8b` is [kept too](../bench/results/simulation-100000-seeds-7e81e8b.txt).
+
 A seed replays a failure only at the commit before its fix (`git log --grep "seed N"` finds that), and only roughly where
 the simulator changed in between.
 

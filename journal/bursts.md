@@ -1,5 +1,8 @@
 # Getting through a burst
 
+**Status: partly replaced.** A broker that is short of processor time sends larger batches, and lets filter changes wait up
+to 150 ms so that events go first. That stands, but [hops.md](hops.md) replaced the two on-off conditions that trigger it.
+
 **Decision.** A broker watches how late it wakes and how long it works. If it often queues for a processor it is *crowded*,
 and all its rests are half as long again. If it has been short of time in the last few milliseconds it is *strained*: rests
 grow by half once more, and for up to 150 ms **events go first**, while changes of filter, summary sweeps, snapshots and the

@@ -1,5 +1,9 @@
 # The client library
 
+**Status: partly replaced.** The client library asks several brokers at once when it fails over, drops duplicates by event
+ID, and batches its requests. That stands, but [links.md](links.md#long-paths) replaced its connection time-outs. Later
+sections here also revise earlier ones.
+
 ## Finding a broker: several Opens at once
 
 A failover must cost under 500 ms after a crash and under 1.5 s after silence, and the 700 ms to notice silence is

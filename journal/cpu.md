@@ -1,5 +1,8 @@
 # Where the processor time goes
 
+**Status: a record of measurements, from the baseline to commit `ce7a4d5`.** It shows where the brokers' processor time went,
+and what reduced it.
+
 ## The problem
 
 The baseline was correct at full load and seconds behind. Profiles were taken with `perf` under load. Figures marked *busy*

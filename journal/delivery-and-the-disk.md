@@ -1,5 +1,8 @@
 # Must an event be on a disk before it is delivered?
 
+**Status: stands.** An event is delivered only after one of its two copies has been flushed to disk, because otherwise a
+power cut can break a publisher's order.
+
 **Decision.** On one of its two, whichever is first (`flushes_before_delivery=1`). The starting design did not wait for the
 disk at all.
 

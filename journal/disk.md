@@ -1,5 +1,8 @@
 # How segment files are written
 
+**Status: stands.** Log segments overwrite old files, and the event loop flushes them with direct writes through Linux AIO.
+[hops.md](hops.md#what-only-a-longer-run-showed) raised the number of spare files.
+
 **Now.** The event loop hands the kernel one direct, synchronous write (Linux AIO) and collects it in a later turn. The first
 part below chose the files' layout; [the second](#taking-the-thread-out-of-a-flush) chose the way of writing.
 

@@ -1,6 +1,7 @@
 # When etcd goes back in time
 
-This decision stands.
+**Status: stands.** Brokers detect that etcd has lost confirmed writes, stop using it, and rebuild its contents from what
+they know.
 
 **Problem.** The first design assumed that etcd keeps what it has confirmed. An outside check showed three ordinary ways in which
 it does not: a restore from backup, emptied disks, and one member with an old disk voting together with one that was merely

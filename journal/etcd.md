@@ -1,5 +1,9 @@
 # Talking to etcd
 
+**Status: stands.** Brokers use etcd's JSON gateway, batch their operations, and resend a request only on evidence that it
+was lost. [tenants.md](tenants.md#etcd) later gave clients' names a queue of their own, and [links.md](links.md#long-paths)
+made the liveness checks allow for long round trips.
+
 **Problem.** A failover is one compare-and-swap, needed just when something has died, and that may be the etcd member in
 use. Yet the same client carries 30,000 first claims of names within seconds. The first asks for eager retries, and the
 second punishes them.

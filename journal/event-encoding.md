@@ -1,5 +1,8 @@
 # How an event is encoded
 
+**Status: stands.** An event is its attribute names followed by eight-byte values, and a batch leaves out names that repeat.
+[stomp.md](stomp.md#headers) later allowed two values under one name.
+
 An event is validated once and read at three brokers, by up to three indexes in each. Nobody declares a schema, so it
 must describe itself.
 

@@ -1,5 +1,8 @@
 # Losing a machine without a sound
 
+**Status: stands.** When a relay fails, two other relays share its streams, and the sessions of a silent broker catch up
+straight from the primaries.
+
 **Decision.** A lost relay's lane is split between two lenders, relays inherit no sessions, and the heirs of a silent broker
 are replayed by the primaries. On 80 two-core machines the longest delay fell from 3.3 s to
 [under 1.5](measurements-on-80-machines.md#faults). While nothing fails, only the choice of heirs differs.

@@ -1,5 +1,9 @@
 # How long a silence means death
 
+**Status: stands.** Brokers send a heartbeat every 150 ms, and treat 700 ms of silence as a failure.
+[heartbeats.md](heartbeats.md) lets idle brokers send half as many, and [links.md](links.md#long-paths) allows more time on
+long paths.
+
 **Decision.** `silence` is 700 ms, with a heartbeat every 150 ms. That is about the longest that keeps a silent broker's
 cost under 1.5 s. Shorter is safe on a machine that brokers have to themselves, and harmful on one that is short of processors.
 

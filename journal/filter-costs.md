@@ -1,5 +1,8 @@
 # What filters cost, and keeping one firm from taking a broker
 
+**Status: stands.** Quotas count the estimated memory and matching time of a tenant's filters, and a broker unloads a tenant
+that takes more than its share.
+
 Every figure here is from a machine of 32 cores with a load average of 60 to 240, so times are longer and noisier than they would be on a
 quiet one. No run was repeated to get a better figure.
 

@@ -1,5 +1,8 @@
 # The final check
 
+**Status: a record of five rounds of checks, from commit `9e95a12` to `b399aeb`.** In spite of the title,
+[later checks](half-failures-check.md) followed and found more, so "the last code" and "Still open" below describe `b399aeb`.
+
 The promises were checked once more after the last fixes, by someone who had written neither the code nor its tests. Raw
 lines are in `bench/results/final-check/`. The machine had about twice as much work as cores throughout. There was a
 [second round](#the-second-round) after the work on speed, a [third](#the-third-round) after its fixes, a

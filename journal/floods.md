@@ -1,5 +1,8 @@
 # Floods from strangers
 
+**Status: stands.** One thread accepts connections and does the TLS handshakes for all ports, and shares its capacity fairly
+between source addresses, so that unauthenticated callers cannot stall a broker.
+
 An independent check held a broker's clients for 5 to 10 s by replaying one ClientHello (`handshake-flood`). Handshakes were done
 by the event loop, in the same queue as clients' frames. It also closed `/healthz` with 128 idle sockets and the client port with
 15,000. Each of the three threads that accepted connections had its own limit, and each turned away the newest. All figures here are

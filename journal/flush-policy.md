@@ -1,5 +1,8 @@
 # Flushing before the acknowledgement, or after
 
+**Status: partly replaced.** A publish is acknowledged only after both copies are flushed, with at most one flush every 2 ms.
+That stands, but deliveries no longer ignore the disk: they [wait for one flush](delivery-and-the-disk.md).
+
 **Decision.** Acknowledge only what both copies have flushed, and flush at most every 2 ms. The other side is
 `acknowledge_before_flush=true`.
 

@@ -1,5 +1,8 @@
 # STOMP and Python
 
+**Status: partly replaced.** The STOMP gateway and the Python client are both built on the C++ client library. That stands,
+but [stomp.md](stomp.md#headers) replaced the treatment of headers that look like numbers.
+
 Both are ways in for programs that do not link the C++ library. Neither may slow the broker's turn, and neither may be a
 second implementation of failover, which is the part of a client that is hard to get right. So both are built on that
 library. The alternatives below were weighed by argument and not built; the only numbers are at the end.

@@ -1,5 +1,8 @@
 # The check of half failures
 
+**Status: a record of checks.** The audit was extended to partial failures, such as a hung disk, one broken link or a
+restored etcd, and this is what it found.
+
 Written from the requirements and `docs/`, by someone who wrote none of the code that it checks. It extends [the audit](audit.md):
 real processes, every line that a client sends or gets recorded, and the record judged afterwards.
 

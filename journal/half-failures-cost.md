@@ -1,5 +1,8 @@
 # What the defences against half failures and hostile firms cost
 
+**Status: a record of measurements, starting from commit `ec4b7d1`.** It shows what the defences against partial failures and
+hostile tenants cost at full load.
+
 The aim was that a full load on 9 brokers should be no slower than before them. **It is slightly slower**, and the cause has not been
 found yet. These are medians and ranges of five runs of 30 s each, taken alternately, without TLS, with nothing wrong in any
 (`bench/results/half-failures-cost.tsv`). Times are in ms.

@@ -1,5 +1,8 @@
 # What an idle broker costs
 
+**Status: stands.** A heartbeat is answered at once, and an idle broker sends half as many, which keeps it under 1% of a
+core.
+
 The aim is under 1% of a core. In `weir up --brokers 300` a broker has about 27 links, and with a heartbeat each way on
 each every 150 ms, nearly all of its time went on sending those and on being woken by them. Below is the share of a core
 over 4 s, from `/proc/PID/task/*/schedstat`, in single runs on a busy machine.

@@ -1,5 +1,9 @@
 # Where an event waits
 
+**Status: stands.** After each stage of an event's path had been timed, batching intervals were shortened and made to grow
+with contention for the processor, and matching stayed on one thread. [capacity.md](capacity.md) shows that this one thread
+limits heavier loads.
+
 **Decisions.** Changes make half as many packets. Rests are short, and grow smoothly with how much a broker has to queue for a
 processor. A primary and its backup wake for each other. A relay's writes go to a thread. A snapshot is written in parts.
 The edge stays on one thread.

@@ -1,5 +1,8 @@
 # The last hop
 
+**Status: stands.** An edge writes to its clients with plain `send` calls, in batches, because io_uring saved too little.
+[beats.md](beats.md#a-second-thread) later moved large rounds of writes to a second thread.
+
 **Decision.** Plain `send` under epoll, at most once for each connection in a turn. A busy broker's turns are paced
 (`turn_pace_us`), and after writing to clients it rests 50 µs for each, up to 12 ms (`client_pace_us`), or longer if the
 machine cannot keep up. io_uring is in

@@ -1,5 +1,8 @@
 # Broken links and long paths
 
+**Status: stands.** When the link between two brokers breaks, a third broker acts as a proxy for it, and time-outs grow with
+the measured round trip.
+
 ## The problem
 
 Two attacks showed it on real processes, at ec4b7d1.

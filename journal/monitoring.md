@@ -1,5 +1,8 @@
 # Monitoring
 
+**Status: stands.** Each broker reports only latencies that it can time on its own clock, `weir explain` reads summaries in
+slices, and the console is an ordinary client.
+
 ## Latency without comparing clocks
 
 The figure that matters is from publisher to subscriber, and no broker can measure it: clocks differ by more than it.

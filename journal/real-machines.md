@@ -1,5 +1,8 @@
 # Real machines
 
+**Status: a record of three rounds of measurements, from commit `47388a1` to `c25208c`.** It tells what broke on clusters of
+virtual machines. "Floor" here means the p99 of a nearly idle cluster.
+
 There were three rounds. The runs of the first are in [first-round](../bench/results/field/first-round/README.md), those of
 [the second](#the-second-round) in [second-round](../bench/results/field/second-round/README.md), and those of
 [the third](#the-third-round) in [bench/results/field](../bench/results/field/README.md), with their figures in

@@ -1,5 +1,8 @@
 # Relays or a direct mesh
 
+**Status: stands.** Events reach edges through relays, because a direct mesh of 80 brokers sent nine times the bytes between
+sites.
+
 **Decision.** Relays. A mesh is a little faster at 9 brokers, and at 80 it sends nine times the bytes between sites and
 has over ten times the p99. It stays selectable: with `relay_fanout=0` every edge attaches straight to every stream's primary.
 

@@ -1,5 +1,9 @@
 # Relays without agreement
 
+**Status: partly replaced.** Relays hold only soft state, so they fail over without etcd. That stands, but
+[catching-up.md](catching-up.md) replaced the replays from primaries, and [failover.md](failover.md) the single stand-in for
+a failed relay.
+
 The starting design keeps the relays' places in etcd. They turned out to need no agreement at all. A relay holds only
 summaries that its children can send again, and a batch says which range it vouches for, so two relays for one lane cost
 bandwidth and nothing else. Each child walks a list that all brokers compute alike and attaches to the first that is up; a

@@ -1,5 +1,9 @@
 # Replicating a log on two brokers
 
+**Status: stands.** Each log has a primary and a backup, an offset includes its epoch so that no log is ever truncated, and a
+new backup is brought up to date before etcd records it. Deliveries have since come to
+[wait for one flush](delivery-and-the-disk.md).
+
 ## The problem
 
 Two copies cannot outvote each other, so etcd says who holds a log. The hard part is everything around that: a disk that

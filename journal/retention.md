@@ -1,5 +1,8 @@
 # When a session is ended
 
+**Status: stands.** A named session is ended only for a delay that is its own fault, and by default only when a disk would
+otherwise fill.
+
 ## The problem
 
 A session that was away or behind for `session_limit`, 5 minutes by default, was ended. An independent check found three

@@ -1,5 +1,8 @@
 # Against ActiveMQ and NATS
 
+**Status: a record of measurements at commits `29d695f` and `147205c`.** It compares the events carried for each broker core
+with those of ActiveMQ and NATS.
+
 The question is how many events a second each carries for each broker core, with 25,000 subscriptions on 375
 subscribers. The targets were 5,000 times ActiveMQ and 20 times NATS. **The first is missed. The second is met.**
 

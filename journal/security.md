@@ -1,5 +1,9 @@
 # Security
 
+**Status: partly replaced.** Tenants authenticate with a credential over TLS, entitlements are joined to their filters, and
+quotas are summed across the cluster. That stands, but [filter-costs.md](filter-costs.md) added a quota on matching, and
+[tenants.md](tenants.md#slowing-one-publisher) changed how a publisher is slowed.
+
 The firms compete, their filters are trade secrets, and the path without security had to stay as fast as it was.
 [docs/security.md](../docs/security.md) says what was built. The options below were weighed by argument; only those
 that were chosen were built, so there are no figures for the others.

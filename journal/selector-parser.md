@@ -1,5 +1,9 @@
 # The selector parser, and what a filter is kept as
 
+**Status: partly replaced.** A hand-written parser expands each selector into terms that the index can hold. That stands, but
+[filter-costs.md](filter-costs.md#costs-that-were-removed) replaced the limit on expansion, and since
+[shapes.md](shapes.md#the-index) a filter keeps a program only for what its terms leave out.
+
 Selectors are parsed 150,000 times a second, and 2M times at load. The budget was about 1 µs.
 
 ## PEGTL or by hand

@@ -1,5 +1,9 @@
 # When a change takes effect, and what a session must remember
 
+**Status: partly replaced.** A filter change is logged as one record with the offsets at which it takes effect, and meanwhile
+only events on which the old and new filters agree are delivered. That stands, but [catching-up.md](catching-up.md) replaced
+the way of catching up, and [delivery-and-the-disk.md](delivery-and-the-disk.md) narrowed the known limit.
+
 ## The problem
 
 An acknowledgement is an exact point in a subscriber's stream, and that must stay true when the edge, or the subscriber,

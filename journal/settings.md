@@ -1,5 +1,7 @@
 # The limits of settings
 
+**Status: stands.** Every numeric setting has a range that the code can hold, and a value outside it is refused.
+
 `segment_bytes=8GiB` was accepted, although a restart read only 2 GiB of a segment and places within one are 32 bits. Sizes could be
 anything up to 10^15, and times anything up to 10,000 hours. Each use of each setting was read, to find what the code can hold.
 

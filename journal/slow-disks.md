@@ -1,5 +1,8 @@
 # Slow disks and large snapshots
 
+**Status: stands.** Each broker times its own disk and gives up its logs if that disk hangs or is much slower than another,
+and snapshots are sent in parts.
+
 ## A disk that hangs
 
 Nothing watched a flush. With one broker's writes held back and its heartbeats going on, the attack `hung-disk` held a site's

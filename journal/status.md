@@ -1,5 +1,8 @@
 # What `weir status` proves
 
+**Status: stands.** `weir status` has each broker test itself when asked, so that exit code 0 means that the cluster works
+now and can survive one failure.
+
 ## The problem
 
 Status asked each broker what it held, and exited 0 if every log had two settled copies. That is a belief about the past. It

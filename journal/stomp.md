@@ -1,5 +1,8 @@
 # STOMP headers and memory
 
+**Status: stands.** A STOMP header is a string, and also a number if it reads as one, and the gateway makes frames only as
+fast as a client reads them.
+
 An independent check found two faults in the gateway: selectors silently missed headers that look like numbers, and one firm
 could fill a broker's memory (`stomp-memory`). All figures here are from a shared machine of 32 cores with a load average of 170
 to 220, so times are good only for comparing runs that were made side by side.

@@ -1,5 +1,9 @@
 # What a broker tells its upstream
 
+**Status: partly replaced.** A broker sends upstream a few merged and padded ranges that cover its filters, in place of the
+filters themselves. That stands, but [changes.md](changes.md) and [shapes.md](shapes.md#summaries) replaced the amount of
+padding, the rate of narrowing and the size limits.
+
 **Decision.** Merged boxes under a key chosen from the data, padded with slack, widened at once and narrowed by a paced
 sweep (`src/summary/merged.h`). Exact covering and flooding stay selectable as yardsticks.
 

@@ -1,5 +1,8 @@
 # Keeping firms apart
 
+**Status: stands.** What a tenant receives does not depend on other tenants' filters, its use of etcd is limited, and a
+slowed publisher does not block the rest of its connection.
+
 Three problems from an independent check: a firm could read a rival's filter, a firm could block failover through etcd, and a
 slowed publisher stopped everything else on its connection. All figures are from one 32-core machine that was busy with other
 builds and tests, at load averages of 10 to 200, so only large differences mean anything.
