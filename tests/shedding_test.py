@@ -55,7 +55,7 @@ class Shedding(LoadTest):
         modest, dear = self.listen(sly, "modest", "n >= 0"), self.session(sly, "dear")
         self.assert_all_acknowledged(subscribe_all(dear, [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 5001)]))
         honest = self.listen(self.firm("add", "honest"), "s")
-        events = [{"n": n, "s": "b" * 65_000 + "aa"} for n in range(20)]
+        events = [{"n": n, "s": "b" * 254 + "aa"} for n in range(1000)]
         self.publish("a1", events)
         self.assertEqual(honest.events(len(events)), events)
         self.assertEqual({detail.split(":")[0] for detail in self.notices("firm_unloaded")}, {"sly"})
@@ -64,6 +64,45 @@ class Shedding(LoadTest):
         stop(dear.process)
         self.assertEqual(weir("session", "delete", "dear", "--server", self.server, "--credential", sly).returncode, 0)
         self.assertEqual(modest.events(len(events)), events)
+
+    def test_long_strings_from_another_firm_only_slow_the_firm_that_searches_them(self):
+        self.up_secure(2)
+        searcher = self.session(self.firm("add", "searcher"), "s")
+        selectors = [f"n > -{n} AND s LIKE '%a_{n % 100}z%'" for n in range(1, 2001)]
+        self.assert_all_acknowledged(subscribe_all(searcher, selectors))
+        bystander = self.listen(self.firm("add", "bystander"), "s", "s LIKE '%b_b%'")
+        # Each of these is estimated to take more than three turns. Its index passes over no filter for them.
+        everything = "".join(f" {n}z" for n in range(100))
+        events = [{"n": n, "s": "b" * 64_000 + everything + f"a-{n}z"} for n in range(6)]
+        self.assertEqual([answer["type"] for answer in self.answers(self.firm("add", "sender", "--rights", "publish"), events)],
+                         ["ack"] * len(events))
+        self.assertEqual(bystander.events(len(events)), events)
+        for event in events:
+            line = searcher.next()
+            self.assertEqual(self.notices("firm_unloaded"), [])
+            self.assertEqual(line["attributes"], event)
+            self.assertEqual(line["subscriptions"], [n for n in range(1, 2001) if n % 100 == event["n"]])
+
+    def test_one_firms_long_replays_do_not_keep_another_firm_from_catching_up(self):
+        self.up_secure(2)
+        greedy, honest = self.firm("add", "greedy"), self.firm("add", "honest")
+        away = [self.listen(firm, name, "last = TRUE") for firm, name in ((greedy, "one"), (greedy, "two"), (honest, "s"))]
+        for subscriber in away[:2]:
+            selectors = [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 1501)]
+            self.assert_all_acknowledged(subscribe_all(subscriber, selectors, first_id=2))
+        for subscriber in away:
+            stop(subscriber.process)
+        wait_until(lambda: self.report("a1")["gauges"]["subscriptions"] == 0, "the filters to be unloaded")
+        self.publish("a1", [{"n": n, "s": "b" * 250 + "aa"} for n in range(20_000)] + [{"last": True}])
+
+        replaying = []
+        for name in ("one", "two"):
+            before = len(self.notices("catch_up_started"))
+            replaying.append(self.session(greedy, name))
+            wait_until(lambda: len(self.notices("catch_up_started")) > before, "a replay to start")
+        self.assertEqual(self.session(honest, "s").events(1), [{"last": True}])
+        lines = [line for subscriber in replaying for line in list(subscriber.lines.queue) if line["type"] != "status"]
+        self.assertEqual(lines, [], "it had to wait for one of the other firm's replays to end")
 
 
 class Quarantine(LoadTest):

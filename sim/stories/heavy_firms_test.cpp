@@ -30,13 +30,17 @@ class AHeavyFirm : public testing::Test {
   }
 
   /// Publishes 40 events at once, in which that attribute is 60,000 bytes long.
-  void publish_long(const std::string& firm, std::string_view attribute) {
+  void publish_long(const std::string& firm, std::string_view attribute) { publish(firm, attribute, 60'000, 40); }
+  /// Publishes 4,000 at once, in which `s` is no longer than quotas assume.
+  void publish_many(const std::string& firm) { publish(firm, "s", kAssumedStringBytes, 4000); }
+
+  void publish(const std::string& firm, std::string_view attribute, std::size_t bytes, std::size_t count) {
     RawChannel feed = open(firm, Role::publisher, "feed");
     secure.world().run_for(2s);
     Event event;
-    event.set("n", std::int64_t{1}).set(attribute, std::string(60'000, 'a'));
+    event.set("n", std::int64_t{1}).set(attribute, std::string(bytes, 'a'));
     if (attribute != "s") event.set("s", "a");
-    feed.publish(std::vector(40, event));
+    feed.publish(std::vector(count, event));
     secure.until([&] { return feed.is_answered(); }, "the events to be acknowledged");
     secure.world().run_for(2s);
   }
@@ -47,13 +51,13 @@ class AHeavyFirm : public testing::Test {
 
 TEST_F(AHeavyFirm, IsUnloadedIfItsFiltersHoldAnotherUp) {
   subscribe_to_patterns(2000);
-  publish_long("rival", "s");
+  publish_many("rival");
   EXPECT_GT(notices["firm_unloaded"], 0);
 }
 
 TEST_F(AHeavyFirm, IsToldToTryAgainIfItAsksForANewSessionWhileItIsUnloaded) {
   subscribe_to_patterns(2000);
-  publish_long("rival", "s");
+  publish_many("rival");
   RawConnection& connection = secure.connect("acme");
   connection.send(wire::Open{.channel = 1, .role = Role::subscriber, .name = "new", .instance = 1});
   secure.until([&] { return connection.frames().size() == 2; }, "an answer");
@@ -62,7 +66,7 @@ TEST_F(AHeavyFirm, IsToldToTryAgainIfItAsksForANewSessionWhileItIsUnloaded) {
 
 TEST_F(AHeavyFirm, MayHaveAllTheTimeIfItIsAlone) {
   subscribe_to_patterns(2000);
-  publish_long("acme", "s");
+  publish_many("acme");
   EXPECT_GT(notices["matching_cut_short"], 0);
   EXPECT_EQ(notices["firm_unloaded"], 0);
 }
@@ -72,6 +76,47 @@ TEST_F(AHeavyFirm, IsNotChargedForLongStringsThatItsFiltersDoNotSearch) {
   publish_long("rival", "body");
   EXPECT_EQ(notices["matching_cut_short"], 0);
   EXPECT_EQ(notices["firm_unloaded"], 0);
+}
+
+TEST_F(AHeavyFirm, FallsBehindAloneIfAnotherSendsLongStringsForItsFiltersToSearch) {
+  subscribe_to_patterns(4000);
+  RawChannel bystander = open("rival", Role::subscriber, "desk");
+  bystander.subscribe("s LIKE '%a%'");
+  publish_long("rival", "s");
+  EXPECT_EQ(notices["firm_unloaded"], 0);
+  EXPECT_EQ(notices["matching_cut_short"], 0);
+  EXPECT_EQ(notices["output_overflowed"], 1);
+  secure.until([&] { return notices["caught_up"] == 1; }, "the firm to catch up");
+}
+
+TEST_F(AHeavyFirm, CannotSaveUpLargeChangesAndHaveThemIndexedAheadOfAnothers) {
+  RawChannel honest = open("rival", Role::subscriber, "desk");
+  RawConnection& connection = secure.connect("acme");
+  std::vector<RawChannel> desks;
+  for (int n = 0; n < 30; ++n) desks.push_back(secure.open("acme", connection, Role::subscriber, std::to_string(n)));
+  const auto answered = [&](std::uint64_t requests) {
+    return std::ranges::count_if(desks, [&](RawChannel& desk) { return connection.answered(desk.number) >= requests; });
+  };
+  for (RawChannel& desk : desks) desk.subscribe("TRUE");
+  secure.until([&] { return answered(1) == 30; }, "the first answers");
+
+  // Each session's next window waits for an event to be confirmed, and a large change waits behind that.
+  connection.withhold_confirmations();
+  publish("rival", "s", 1, 1);
+  for (RawChannel& desk : desks) desk.subscribe("n = 1");
+  secure.world().run_for(1s);
+  std::string large = "x IN (0";
+  for (int key = 1; key < 10'000; ++key) large += "," + std::to_string(key);
+  for (RawChannel& desk : desks) desk.subscribe(large + ")");
+  secure.world().run_for(10s);
+  ASSERT_EQ(answered(2), 0);
+
+  connection.resume_confirmations();
+  secure.world().run_until([&] { return answered(2) == 30; }, 10s, 100us);
+  honest.subscribe("n = 2");
+  ASSERT_TRUE(secure.world().run_until([&] { return honest.is_answered(); }, 10s, 100us));
+  EXPECT_LE(answered(3), 2);
+  secure.until([&] { return answered(3) == 30; }, "the large changes");
 }
 
 TEST_F(AHeavyFirm, CanStillConnectAndPublishWhileItIsRefusedNewFilters) {

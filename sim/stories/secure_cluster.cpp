@@ -23,7 +23,14 @@ std::uint64_t RawConnection::answered(wire::Channel channel) const {
 
 void RawConnection::on_frame(ConnectionId, Bytes frame) {
   if (frame.front() != raw(wire::ClientType::heartbeat)) frames_.emplace_back(frame);
+  if (is_withholding_) return;
   wire::dispatch<wire::Checkpoint>(frame, [&](const auto& checkpoint) { send(wire::Confirm{checkpoint.number}); });
+}
+
+void RawConnection::resume_confirmations() {
+  is_withholding_ = false;
+  if (const auto checkpoints = received<wire::Checkpoint>(); !checkpoints.empty())
+    send(wire::Confirm{checkpoints.back().number});
 }
 
 void RawChannel::subscribe(std::string_view selector) {

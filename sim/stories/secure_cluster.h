@@ -7,7 +7,7 @@
 namespace weir::sim {
 
 /// One connection of a client that writes its frames by hand, as a hostile firm would, and keeps those that it gets.
-/// It confirms every checkpoint at once.
+/// It confirms every checkpoint at once, unless it is told not to.
 class RawConnection final : public Process {
  public:
   RawConnection(Fabric& fabric, Host& host, std::string_view address, std::string_view credential);
@@ -17,6 +17,9 @@ class RawConnection final : public Process {
     wire::write(output(connection_), message);
     wake();
   }
+  /// Confirms no checkpoint until it is told to go on.
+  void withhold_confirmations() { is_withholding_ = true; }
+  void resume_confirmations();
   wire::Channel new_channel() { return ++last_channel_; }
 
   /// Every frame but heartbeats, byte for byte.
@@ -42,6 +45,7 @@ class RawConnection final : public Process {
   ConnectionId connection_;
   wire::Channel last_channel_ = 0;
   std::vector<std::string> frames_;
+  bool is_withholding_ = false;
 };
 
 /// An open publisher or session.

@@ -52,7 +52,7 @@ constexpr Plain kPlain[] = {
     {"gauges", "memory_used_bytes", "memory_used_bytes", "Memory that counts against the limit."},
     {"gauges", "memory_limit_bytes", "memory_limit_bytes", "The limit that the broker keeps by shedding firms."},
     {"gauges", "firms_shed", "firms_shed", "Firms that are refused anything new here, or are disconnected."},
-    {"gauges", "sessions_quarantined", "sessions_quarantined", "Sessions kept out because brokers were lost loading them."},
+    {"gauges", "sessions_quarantined", "sessions_quarantined", "Sessions kept out because they brought brokers down."},
     {"gauges", "etcd_generation", "etcd_generation", "How many times the brokers have rebuilt etcd's contents."},
     {"gauges", "etcd_rebuilding", "etcd_rebuilding", "1 while this broker waits for etcd's contents to be rebuilt."},
     {"gauges", "peer_links", "peer_links", "Connections to other brokers."},

@@ -129,6 +129,10 @@ bool Broker::holds_a_stream() const {
 
 bool Broker::awaits_the_disk() const { return parts_->journal.is_hurrying(); }
 
+std::optional<Suspect> Broker::suspect() const { return parts_->roles ? parts_->roles->edge.suspect() : std::nullopt; }
+
+std::uint64_t Broker::filter_progress() const { return parts_->roles ? parts_->roles->edge.filter_progress() : 0; }
+
 void Broker::on_accepted(ConnectionId connection, Port port) {
   if (parts_->roles)
     port == Port::peer ? parts_->peers.on_accepted(connection) : parts_->roles->door.on_accepted(connection);

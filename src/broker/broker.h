@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "cluster/crash_report.h"
 #include "cluster/priority.h"
 #include "directory/guard.h"
 #include "firm/firm.h"
@@ -65,6 +66,12 @@ class Broker {
   /// Tells, perhaps in a later turn, what the holder of a credential may do. It is for ports that do not speak the
   /// client protocol. Call it within a turn.
   void authenticate(std::string credential, std::function<void(Result<Rights>)> verdict);
+
+  /// The session in one of whose filters the broker is just now, if any. A signal handler on its thread may call this.
+  std::optional<Suspect> suspect() const;
+  /// Rises whenever it begins or finishes a filter. Such a handler may call this too, and once there has been a
+  /// suspect, so may any thread.
+  std::uint64_t filter_progress() const;
 
  private:
   struct Parts;

@@ -326,7 +326,7 @@ void Door::redirect(Seat seat, LogId log) {
 
 void Door::work() {
   context_.wake_at(limiter_.work());
-  if (context_.chores) check_memory();
+  if (is_memory_check_due()) check_memory();
   shed_firms();
   if (!context_.chores) return;
   for (const auto& [log, stream] : logs_.streams()) {

@@ -100,6 +100,7 @@ class Door {
   void cut_hoarders();
 
   // door_shedding.cpp
+  bool is_memory_check_due() const;
   void check_memory();
   std::size_t buffered_bytes(ConnectionId connection) const;
   void shed_firms();
@@ -119,6 +120,7 @@ class Door {
   std::vector<BrokerId> neighbours_ = context_.layout.neighbours(context_.self);
   std::uint64_t neighbours_revision_ = 0;
   std::map<const Account*, RoundRobin> round_robins_;
+  std::uint64_t bytes_loaded_at_reading_ = 0;
   std::uint64_t logs_when_counted_ = 0;  ///< A hash of how far they had got.
 };
 

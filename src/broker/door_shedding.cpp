@@ -4,9 +4,19 @@
 
 namespace weir {
 
+/// Filters can be loaded at a gigabyte a second, and may take more than they count for. So memory is also read as they
+/// are loaded, or a broker that takes over a heavy session could be killed between two heartbeats.
+bool Door::is_memory_check_due() const {
+  constexpr std::uint64_t kReadingsOnTheWayToTheLimit = 128;
+  const std::uint64_t limit = context_.settings.memory_limit;
+  return context_.chores ||
+         (limit && edge_.bytes_loaded() - bytes_loaded_at_reading_ > limit / kReadingsOnTheWayToTheLimit);
+}
+
 /// The index of filters keeps the memory of those that have gone, for those that come next. The index of the logs has
 /// a limit of its own, and shedding a firm would only make it grow.
 void Door::check_memory() {
+  bytes_loaded_at_reading_ = edge_.bytes_loaded();
   const std::uint64_t allocated = context_.read_memory && context_.settings.memory_limit ? context_.read_memory() : 0;
   const std::uint64_t left_out = edge_.dispatcher().spare_bytes() + journal_.index_bytes();
   const LoadShedder::Reading reading{allocated - std::min(allocated, left_out), context_.settings.memory_limit};

@@ -85,10 +85,13 @@ json::object counters_of(const Context& context) {
   return all;
 }
 
-std::vector<std::string> quarantined_at(Roles& roles) {
-  std::vector<std::string> names;
+std::set<std::string> quarantined_at(Roles& roles) {
+  std::set<std::string> names;
+  for (const auto& [log, group] : roles.edge.groups())
+    for (const auto& [number, record] : group.registry().sessions())
+      if (record.is_reported && record.ended == Code::ok) names.insert(record.name);
   for (const auto& [name, end] : roles.edge.quarantine().sessions())
-    if (roles.host.context.now < end) names.push_back(name);
+    if (roles.host.context.now < end) names.insert(name);
   return names;
 }
 
@@ -190,7 +193,7 @@ void add_shedding(Findings& findings, Roles& roles) {
       findings.warnings.push_back("it refuses new filters and sessions from " + who + why);
   }
   for (const std::string& name : quarantined_at(roles))
-    findings.problems.push_back("the session " + name + " is in quarantine, since brokers were lost while loading it");
+    findings.problems.push_back("the session " + name + " is in quarantine, since it has brought a broker down");
 }
 
 /// The peers that this broker wants and cannot reach. It cannot tell whether they are dead, so `weir status` names a

@@ -12,6 +12,7 @@ Roles::Roles(Host& host, Network& network, directory::Guard& directory, Membersh
       door(host, network, directory, logs, edge, std::move(ask)),
       health_check(host, logs, edge, relays, directory, membership, std::move(inspect_directory)) {
   host.placements.watch_streams();
+  host.peers.on_crash_report = [this](const CrashReport& report) { edge.on_crash_report(report); };
 }
 
 void Roles::on_peer_frame(Link from, Bytes frame) {

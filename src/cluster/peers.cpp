@@ -208,6 +208,12 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   }
   const Path path = found->second;
   const BrokerId peer = path.peer;
+  const auto take_report = [&](const CrashReport& report) {
+    if (report.cluster == context_.roster.identity && report.kind <= CrashReport::Kind::recovered)
+      on_crash_report(report);
+    hang_up(connection);
+  };
+  if (peer == kNoBroker && wire::dispatch<CrashReport>(frame, take_report)) return {};
   if (peer == kNoBroker || slot(path).established != connection) {
     if (!wire::dispatch<Greeting>(frame, [&](const Greeting& greeting) { on_greeting(connection, greeting); }))
       fail(connection, "it did not greet us");

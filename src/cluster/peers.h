@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cluster/context.h"
+#include "cluster/crash_report.h"
 #include "cluster/disk_health.h"
 #include "cluster/forwarder.h"
 #include "cluster/known_write.h"
@@ -90,6 +91,8 @@ class Peers {
   /// no broker hears of what a write led to without hearing of the write.
   void set_known_write(const KnownWrite& write);
   std::function<void(const KnownWrite& theirs)> on_known_write = [](const KnownWrite&) {};
+
+  std::function<void(const CrashReport&)> on_crash_report = [](const CrashReport&) {};
 
   Buffer& output(Link link);
   std::size_t backlog(Link link) const;

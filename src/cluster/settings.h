@@ -69,7 +69,8 @@ struct Settings {
   std::uint64_t memory_limit = 0;
   Duration matching_per_turn = 80ms;  ///< Of estimated work. If events need more, sessions catch up on them in slices.
   std::uint64_t heavy_session_bytes = 64 << 20;  ///< Loading a session with more filters is recorded in its log.
-  Duration quarantine = 1min;                    ///< How long a session that brought brokers down is kept out.
+  Duration quarantine = 1min;                    ///< How long a session is kept out if brokers vanished loading it.
+  Duration crash_quarantine = kNoTimeLimit;      ///< The same, if a broker reported a crash or hang in its filter.
 
   PlantedBugs planted;
 

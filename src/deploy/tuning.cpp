@@ -100,6 +100,7 @@ constexpr Setting kSettings[] = {
     {"matching_per_turn", Time(&Tuning::matching_per_turn, 1ms, 10s)},
     {"heavy_session_bytes", Size(&Tuning::heavy_session_bytes, kKiB, kMostMemory)},
     {"quarantine", Time(&Tuning::quarantine, 0s, 10'000h)},
+    {"crash_quarantine", TimeLimit{Time(&Tuning::crash_quarantine, 0s, 10'000h)}},
     {"most_sessions", Count(&Tuning::most_sessions, 1, 1'000'000'000)},
     {"most_publishers", Count(&Tuning::most_publishers, 1, 1'000'000'000)},
     {"stomp_bytes", Size(&Tuning::stomp_bytes, 32 * kMiB, kMostMemory)},

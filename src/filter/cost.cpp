@@ -29,8 +29,6 @@ constexpr std::uint64_t kGrain = 64;
 /// Starting a check is mostly waiting for memory.
 constexpr Work kWorkToStartACheck = 80;
 constexpr Work kWorkOfAConstraint = 5, kWorkOfAStep = 15, kWorkToPrepareASearch = 200;
-/// Quotas are charged before any event is seen, so they assume strings of this length.
-constexpr std::size_t kAssumedStringBytes = 256;
 
 /// Few events reach any one selective filter, so its quota counts only a fraction of an ordinary amount of work. If a
 /// firm's filters are not as selective as they look, the edge notices as it matches them.

@@ -17,6 +17,8 @@ using Work = std::uint64_t;
 inline constexpr Work kWorkOfAMatch = 30;
 /// A filter that could take more than this for one event is refused.
 inline constexpr Work kMostWorkOfAFilter = 250'000;
+/// Quotas are charged before any event is seen, so they assume strings of this length.
+inline constexpr std::size_t kAssumedStringBytes = 256;
 
 /// What one filter, or the sum of many, counts for against a firm's quotas.
 struct Cost {

@@ -20,6 +20,7 @@ struct Account {
   Usage elsewhere;  ///< At all other brokers, a moment ago.
   Meter changes, publishing;
   Meter matching, loading;  ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
+  Meter indexing;  ///< Paces the step of a change that puts its filter into the index, at the rate of `loading`.
   /// Both run at its quota of lookups. They are apart so that a backlog of new names does not slow its own failover.
   Meter lookups, placement_reads;
   Meter reopening;                       ///< Of names that are held here. Other brokers are not told of it.

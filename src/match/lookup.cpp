@@ -9,6 +9,8 @@ namespace weir::match {
 
 namespace {
 
+using Verdict = CheckObserver::Verdict;
+
 constexpr std::size_t kChecksApart = 8, kTreesPrefetched = 24;
 constexpr std::size_t kMostObservedMatches = 1 << 18;
 /// The mean work between two reports to a CheckObserver.
@@ -184,15 +186,28 @@ void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t
 }
 
 // The gap between samples varies, so that no order of filters can have one firm's work put down to another.
-bool Lookup::may_check(const Record& record, std::size_t event) {
-  const Footprint footprint = record.check.footprint();
-  const Work work =
-      footprint.work_to_check(footprint.scans_strings() ? bytes_to_search(record.check, events_[event]) : 0);
-  if (work >= kWorkBetweenSamples) return observer_->on_check(record.tag, work, event);
+bool Lookup::may_check(std::uint32_t tag, Work work, std::size_t event) {
+  if (work >= kWorkBetweenSamples) return observer_->on_check(tag, work, event);
   until_sample_ -= work;
   if (until_sample_ > 0) return true;
   until_sample_ += kWorkBetweenSamples / 2 + sampling_.next() % kWorkBetweenSamples;
-  return observer_->on_check(record.tag, kWorkBetweenSamples, event);
+  return observer_->on_check(tag, kWorkBetweenSamples, event);
+}
+
+inline Verdict Lookup::check(const Record& record, std::size_t event) {
+  const Footprint footprint = record.check.footprint();
+  const std::size_t bytes = footprint.scans_strings() ? bytes_to_search(record.check, events_[event]) : 0;
+  const bool is_long = bytes > kAssumedStringBytes;
+  const Work work = footprint.work_to_check(is_long ? 0 : bytes);
+  if (!may_check(record.tag, work, event)) return Verdict::stop;
+  if (is_long) {
+    const Verdict verdict = observer_->before_long_check(record.tag, footprint.work_to_check(bytes) - work, event);
+    if (verdict != Verdict::run) return verdict;
+  }
+  const CheckObserver::Marker::Step step(observer_->check_marker, record.tag);
+  const bool accepts = record.upholds(events_[event]);
+  if (is_long) observer_->after_long_check(record.tag, event, accepts);
+  return accepts ? Verdict::accept : Verdict::reject;
 }
 
 // Among the tags are the handles of doubtful entries. Each gives way to its tag, or to nothing.
@@ -214,12 +229,17 @@ void Lookup::settle_doubts(Matches& matches) {
       prefetch_checks(handles, end - handles.data() + 3 * kChecksApart);
       if (Record& record = records_[*end++]; !record.settled) {
         record.settled = true;
-        if (observer_ && record.doubt != Record::Doubt::none && !may_check(record, event)) {
+        if (!observer_ || record.doubt == Record::Doubt::none) {
+          if (record.upholds(events_[event])) tags[to++] = record.tag;
+          continue;
+        }
+        const Verdict verdict = check(record, event);
+        if (verdict == Verdict::stop) {
           count_ = event;
           to = matches.starts_[event];
           break;
         }
-        if (record.upholds(events_[event])) tags[to++] = record.tag;
+        if (verdict == Verdict::accept) tags[to++] = record.tag;
       }
     }
     for (; first != end; ++first) records_[*first].settled = false;

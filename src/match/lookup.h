@@ -31,7 +31,9 @@ class Lookup {
   void break_ties();
   void collect(Matches& matches);
   void prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step);
-  bool may_check(const Record& record, std::size_t event);
+  bool may_check(std::uint32_t tag, Work work, std::size_t event);
+  /// Runs a filter under the observer's eye. Returns accept, reject or stop.
+  CheckObserver::Verdict check(const Record& record, std::size_t event);
   void settle_doubts(Matches& matches);
 
   const Pool& pool_;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/step_marker.h"
 #include "filter/cost.h"
 #include "match/scratch.h"
 
@@ -20,6 +21,16 @@ class CheckObserver {
   /// `work` is to be put down to the filter with that tag, which is about to be run on the event with that index.
   /// If it returns false, that event and the later ones are left unmatched.
   virtual bool on_check(std::uint32_t tag, Work work, std::size_t event) = 0;
+
+  enum class Verdict { run, accept, reject, stop };
+  /// Comes after that for every check that searches a string longer than kAssumedStringBytes. The figures above leave
+  /// out the `extra` work of reading that string. The observer may answer for the filter, or stop matching as above.
+  virtual Verdict before_long_check(std::uint32_t tag, Work extra, std::size_t event) = 0;
+  virtual void after_long_check(std::uint32_t tag, std::size_t event, bool accepts) = 0;
+
+  /// Has the tag of the filter that is being run.
+  using Marker = StepMarker<std::uint32_t>;
+  Marker check_marker;
 
  protected:
   ~CheckObserver() = default;

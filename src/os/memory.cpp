@@ -1,5 +1,6 @@
 #include "os/memory.h"
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -27,6 +28,8 @@ std::uint64_t lowest_limit(fs::path folder, const fs::path& group, const char* f
 
 std::uint64_t available_memory(const fs::path& root) {
   std::uint64_t bytes = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA, RLIMIT_RSS})
+    if (rlimit limit{}; getrlimit(resource, &limit) == 0) bytes = std::min<std::uint64_t>(bytes, limit.rlim_cur);
   // Each line is NUMBER:CONTROLLERS:GROUP. In version 2 of control groups there is one, with no controllers.
   std::ifstream groups(root / "proc/self/cgroup");
   std::string number, controllers, group;

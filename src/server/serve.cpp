@@ -12,6 +12,7 @@
 #include "os/memory.h"
 #include "os/process.h"
 #include "os/undertaker.h"
+#include "server/crash_reporter.h"
 #include "server/endpoints.h"
 #include "server/file_disk.h"
 #include "server/label.h"
@@ -72,13 +73,14 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
 
 /// A third is left for the logs' index, STOMP, the allocator's spare memory, the kernel's buffers and etcd. Where very
 /// many brokers share a machine, a few of them need far more than the rest, so a share is never less than one busy
-/// broker needs.
+/// broker needs. A setting that is beyond what the process can really have would protect nothing, so it is lowered.
 Settings with_memory_limit(const Tuning& tuning) {
   constexpr std::uint64_t kLeastShare = 512 << 20;
   const std::uint64_t usable = os::available_memory() / 3 * 2;
   Settings settings = tuning;
   if (settings.memory_limit == 0)
     settings.memory_limit = std::max(usable / tuning.brokers_on_host, std::min(usable, kLeastShare));
+  settings.memory_limit = std::min(settings.memory_limit, usable);
   return settings;
 }
 
@@ -135,6 +137,17 @@ gateway::Options gateway_options(const Config& config, const Tls& tls, gateway::
           .most_bytes = memory_for_stomp(config.tuning)};
 }
 
+/// Peers take a broker for dead `silence` after its last heartbeat, so a stall has to be reported well before that.
+CrashReporter::Options reporter_options(const Tuning& tuning, const TcpNetwork::Options& network,
+                                        const Broker& broker) {
+  return {.suspect = [&broker] { return broker.suspect(); },
+          .progress = [&broker] { return broker.filter_progress(); },
+          .hang = std::max<Duration>(tuning.silence, 500ms),
+          .stall = tuning.silence / 8,
+          .source = network.source,
+          .tls = network.tls.as_caller};
+}
+
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
 class Shell final : public Protocol {
  public:
@@ -146,6 +159,7 @@ class Shell final : public Protocol {
         broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, shell_for_directory(config, cluster),
                                store_),
                 loop_.network(), disk_, store_, Instant::clock::now()),
+        crash_reporter_(reporter_options(config.tuning, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config)),
         http_(std::bind_front(&Shell::answer_http, this)),
@@ -221,6 +235,7 @@ class Shell final : public Protocol {
   accept::Figures acceptor_figures_;
   gateway::Figures stomp_figures_;
   Broker broker_;
+  CrashReporter crash_reporter_;
   Endpoints endpoints_;
   http::Server http_;
   gateway::Gateway gateway_;
@@ -250,6 +265,8 @@ Result<Ending> run_broker(const Config& config, const Tls& tls) {
   Shell shell(config, std::move(*claims), network, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
                                  network.most_connections, config.place.address.text()));
+  if (const std::uint64_t limit = with_memory_limit(config.tuning).memory_limit; limit < config.tuning.memory_limit)
+    os::log("memory_limit_lowered", fmt::format("to {} MiB, two thirds of what this process may have", limit >> 20));
   running_loop = &shell.loop();
   shell.loop().run(shell);
   const bool was_signalled = running_loop.exchange(nullptr) == nullptr;

@@ -8,7 +8,6 @@ namespace {
 
 using State = Session::State;
 
-constexpr std::ptrdiff_t kCohortsOfEachKind = 2;
 /// These are besides the others, so that clients that do not read cannot keep everybody else from catching up.
 constexpr std::ptrdiff_t kMostPausedCohorts = 16;
 /// A filter counts as one more for each so many bytes of its cost.
@@ -25,6 +24,13 @@ bool is_behind_by(std::uint64_t entries, const Positions& sent, const Positions&
   for (std::size_t stream = 0; stream < now.size(); ++stream)
     if (count_of(now[stream]) > count_of(sent[stream]) + entries) return true;
   return false;
+}
+
+std::uint64_t entries_behind(const Positions& sent, const Positions& now) {
+  std::uint64_t entries = 0;
+  for (std::size_t stream = 0; stream < now.size(); ++stream)
+    entries += count_of(now[stream]) - std::min(count_of(now[stream]), count_of(sent[stream]));
+  return entries;
 }
 
 }  // namespace
@@ -66,19 +72,32 @@ void CatchUp::start(const Cut& now) {
   if (!board_.context.due(next_start_)) return;
   std::erase_if(waiting_, [](const SessionRef& session) { return session->state != State::behind; });
   const std::size_t cohorts = cohorts_.size();
-  for (const bool far : {false, true}) {
-    const auto is_rival = [far](const Cohort& cohort) { return cohort.is_far == far && !cohort.is_paused; };
-    if (std::ranges::count_if(cohorts_, is_rival) < kCohortsOfEachKind) start(now, far);
-  }
+  for (const bool far : {false, true}) start(now, far);
   // Those left are waiting for their clients to read, which wakes nobody.
   if (cohorts_.size() == cohorts) next_start_ = board_.context.now + board_.context.settings.heartbeat / 16;
   if (!waiting_.empty()) board_.context.wake_at(next_start_);
 }
 
+bool CatchUp::is_ready(const Session& session, const Positions& now, bool far) const {
+  return !session.window && listener_.has_room(*session.line) && is_behind_by(kFarEntries, *session.sent, now) == far;
+}
+
 void CatchUp::start(const Cut& now, bool far) {
+  ReplayTurns::Running running;
+  for (const Cohort& cohort : cohorts_) {
+    if (cohort.is_far != far || cohort.is_paused) continue;
+    ++running.replays;
+    for (const SessionRef& member : cohort.members)
+      if (cohort.has(member)) running.firms.insert(member->account);
+  }
+  std::vector<ReplayTurns::Request> requests;
+  for (const SessionRef& session : waiting_)
+    if (is_ready(*session, *now, far))
+      requests.push_back({session->account, far ? entries_behind(*session->sent, *now) : 0});
+  const ReplayTurns::Firms chosen = turns_[far].choose(requests, running, board_.context.now);
+  if (chosen.empty()) return;
   const auto stays = [&](const SessionRef& session) {
-    return session->window || !listener_.has_room(*session->line) ||
-           is_behind_by(kFarEntries, *session->sent, *now) != far;
+    return !chosen.contains(session->account) || !is_ready(*session, *now, far);
   };
   const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), stays);
   if (going == waiting_.end()) return;
@@ -94,7 +113,8 @@ void CatchUp::start(const Cut& now, bool far) {
     member->replayed = &cohort.cursor;
   }
   find_landmark(cohort);
-  if (is_lone(cohort, *now)) cohort.description.emplace(*cohort.summarise(board_.context.settings));
+  if (is_lone(cohort, *now))
+    cohort.description.emplace(*cohort.summarise(board_.context.settings, dispatcher_.load_marker()));
   board_.context.notice("catch_up_started", std::to_string(cohort.members.size()) + " sessions");
   board_.context.wake_at(board_.context.now);
 }
@@ -181,19 +201,27 @@ std::size_t CatchUp::Cohort::filters() const {
   return count;
 }
 
-std::unique_ptr<Summary> CatchUp::Cohort::summarise(const Settings& settings) const {
+bool CatchUp::Cohort::has_several_firms() const {
+  const auto first = std::ranges::find_if(members, std::bind_front(&Cohort::has, this));
+  return std::any_of(first, members.end(),
+                     [&](const SessionRef& member) { return has(member) && member->account != (*first)->account; });
+}
+
+std::unique_ptr<Summary> CatchUp::Cohort::summarise(const Settings& settings, LoadMarker& marker) const {
   std::unique_ptr<Summary> made = make_summary(settings.summary_policy);
   for (const SessionRef& member : members) {
     if (!has(member)) continue;
-    for (const auto& [id, selector] : member->record().selectors)
+    for (const auto& [id, selector] : member->record().selectors) {
+      const LoadMarker::Step step(marker, member.get());
       if (const auto filter = Filter::parse(selector)) made->add(*filter);
+    }
   }
   return made;
 }
 
 const Summary& CatchUp::summary_of(Cohort& cohort) {
   if (!cohort.summary && cohort.filters() <= kMostFiltersToSummarise)
-    cohort.summary = cohort.summarise(board_.context.settings);
+    cohort.summary = cohort.summarise(board_.context.settings, dispatcher_.load_marker());
   return cohort.summary ? *cohort.summary : intake_.summary();
 }
 
@@ -213,6 +241,7 @@ void CatchUp::deliver(Cohort& cohort, const flow::Batch& batch) {
   cohort.batch.stream = batch.stream;
   cohort.batch.to = batch.to;
   cohort.batch.next = 0;
+  cohort.batch.long_searches.clear();
   cohort.batch.events.clear();
   cohort.batch.events.add(batch);
   deliver_slice(cohort);
@@ -220,7 +249,7 @@ void CatchUp::deliver(Cohort& cohort, const flow::Batch& batch) {
 
 void CatchUp::deliver_slice(Cohort& cohort) {
   Cohort::Batch& batch = cohort.batch;
-  batch.next = dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, cohort.cursor);
+  batch.next = dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, cohort.cursor, batch.long_searches);
   for (const SessionRef& session : dispatcher_.take_overflowed()) listener_.on_overflowed(*session);
   cohort.last_delivery = board_.context.now;
   const bool is_finished = batch.next == batch.events.size();
@@ -326,7 +355,7 @@ void CatchUp::trim_recording() {
 void CatchUp::work() {
   const std::size_t sharing = std::max<std::size_t>(std::ranges::count(cohorts_, false, &Cohort::is_paused), 1);
   cohorts_.remove_if([&](Cohort& cohort) {
-    dispatcher_.begin_replay(sharing);
+    dispatcher_.begin_replay(sharing, cohort.has_several_firms());
     return advance(cohort);
   });
   newly_recorded_bytes_ = 0;

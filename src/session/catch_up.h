@@ -5,6 +5,7 @@
 #include "route/intake.h"
 #include "session/dispatcher.h"
 #include "session/recording.h"
+#include "session/replay_turns.h"
 
 namespace weir {
 
@@ -70,17 +71,20 @@ class CatchUp {
       Position to = 0;
       flow::EventList events;
       std::size_t next = 0;
+      LongSearchResults long_searches;
     } batch;
     flow::Stream first_stream = 0;  ///< Which it reads first in a turn.
     bool is_within_batch = false;
 
     std::size_t filters() const;
-    std::unique_ptr<Summary> summarise(const Settings& settings) const;
+    bool has_several_firms() const;
+    std::unique_ptr<Summary> summarise(const Settings& settings, LoadMarker& marker) const;
     bool waits_on(flow::Stream stream) const { return landmark && cursor[stream] >= (*landmark)[stream]; }
     bool has(const SessionRef& session) const { return session->replayed == &cursor; }
   };
 
   void start(const Cut& now, bool far);
+  bool is_ready(const Session& session, const Positions& now, bool far) const;
   void find_landmark(Cohort& cohort) const;
   bool has_reader_with_room(const Cohort& cohort) const;
   /// Returns false if the cohort is paused and must stay so.
@@ -106,6 +110,7 @@ class CatchUp {
   std::vector<SessionRef> waiting_;
   std::list<Cohort> cohorts_;
   Instant next_start_;
+  std::array<ReplayTurns, 2> turns_;  ///< For near cohorts, and for far ones.
   Recording recording_;
   std::size_t newly_recorded_bytes_ = 0;
 };

@@ -191,6 +191,39 @@ bool Dispatcher::on_check(std::uint32_t version, Work work, std::size_t event) {
   return work_of_removable <= most_work_of_a_replay();
 }
 
+/// A search is left out if its session would not be sent the event anyway, so a firm that has fallen behind through
+/// long strings costs the live events, and other firms' replays, no more than short strings would.
+Dispatcher::Verdict Dispatcher::before_long_check(std::uint32_t version, Work extra, std::size_t event) {
+  if (versions_[version].phase == Phase::retired) return Verdict::reject;
+  Session& session = *versions_[version].session;
+  const bool is_served = is_replaying_ ? session.replayed == replaying_.cursor : session.state == State::live;
+  if (!is_served || session.has_overflowed) return Verdict::reject;
+  if (is_replaying_ && event == 0) {
+    if (const auto accepts = replaying_.results->find(event_ - replaying_.first_event, version))
+      return *accepts ? Verdict::accept : Verdict::reject;
+  }
+  Effort& effort = is_replaying_ ? replay_ : live_;
+  const Work share = context_.settings.matching_per_turn / (is_replaying_ ? 8 : 4) / 1ns;
+  if (effort.long_searches.is_used_up(session.account, share)) {
+    if (is_replaying_ && !replaying_.is_shared) return Verdict::stop;
+    overflow(session);
+    return Verdict::reject;
+  }
+  effort.long_searches.add(session.account, extra);
+  return Verdict::run;
+}
+
+/// Matching that is stopped begins again at that event, so only the first of a group need be remembered.
+void Dispatcher::after_long_check(std::uint32_t version, std::size_t event, bool accepts) {
+  if (is_replaying_ && event == 0) replaying_.results->add(event_ - replaying_.first_event, version, accepts);
+}
+
+const Session* Dispatcher::session_at_work() const {
+  if (const auto loading = load_marker_.subject()) return *loading;
+  const auto version = check_marker.subject();
+  return version && versions_[*version].phase != Phase::retired ? versions_[*version].session : nullptr;
+}
+
 /// Events go to the index in groups. It is mostly out of the cache, and this lets the misses overlap.
 template <class Deliver>
 std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver) {
@@ -229,11 +262,10 @@ void Dispatcher::end_frames() {
 }
 
 [[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, const flow::Event& event) {
-  if (session.state != State::live) return;
+  if (session.state != State::live || session.has_overflowed) return;
   const Match& first = matches_[session.first_match];
   if (first.is_sole_and_steady && !session.is_holding) [[likely]]
     return send(session, event, {&first.id, 1});
-  if (session.has_overflowed) return;
   if (!collect(session, Phase::leaving, ids_) && !session.is_holding) {
     // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
     collect(session, Phase::entering, ids_before_);
@@ -269,7 +301,9 @@ bool Dispatcher::deliver_live() {
   return event_ - events == arrived;
 }
 
-void Dispatcher::begin_replay(std::size_t cohorts) {
+void Dispatcher::begin_replay(std::size_t cohorts, bool is_shared) {
+  replaying_.is_shared = is_shared;
+  replay_.long_searches.clear();
   const Work per_turn = context_.settings.matching_per_turn / 1ns;
   // More than the live events took, so that a replay gains on them.
   replay_work_limit_ = replay_.work.total() + std::min(per_turn / cohorts, per_turn / 8 + 2 * live_.work.total());
@@ -277,8 +311,9 @@ void Dispatcher::begin_replay(std::size_t cohorts) {
 }
 
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
-                                         const Positions& cursor) {
+                                         const Positions& cursor, LongSearchResults& results) {
   WEIR_CHECK(gathered_.empty());
+  replaying_ = {replaying_.is_shared, &cursor, &results, event_ - first};
   is_replaying_ = owes_an_event_ = true;
   work_limit_ = replay_work_limit_;
   room_ = bytes_per_turn();
@@ -302,6 +337,7 @@ void Dispatcher::charge_firms() {
   for (const Account* account : replay_.work.take_firms_beyond(most_work_of_a_replay()))
     context_.shedder.on_overwork(account->name, context_.now);
   live_.bytes = replay_.bytes = 0;
+  live_.long_searches.clear();
 }
 
 void Dispatcher::hold(Session& session, const flow::Event& event) {
@@ -333,6 +369,13 @@ void Dispatcher::forget(Line& line) {
   if (line.output) std::erase(written_, &line);
 }
 
+/// A change takes several turns, and must not have to wait for a large filter to be cleared away in each of them.
+bool Dispatcher::rests_from_clearing() {
+  constexpr Duration kRest = 20ms;
+  if (std::exchange(has_cleared_a_large_filter_, false)) next_clearing_ = context_.now + kRest;
+  return context_.accounts.has_several_in_use && context_.shedder.shed().empty() && !context_.due(next_clearing_);
+}
+
 void Dispatcher::end_turn() {
   WEIR_CHECK(open_frames_.empty());
   for (Line* line : written_) line->output = nullptr;
@@ -340,11 +383,14 @@ void Dispatcher::end_turn() {
   // Retired filters are still matched until they are cleared away, so clearing gets as much time as matching took.
   constexpr Work kLeastWork = 2'000'000;
   const Work matching = std::exchange(work_since_clearing_, 0);
-  if (matching < kLeastWork && context_.puts_off()) return;
+  if (matching < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
   constexpr std::size_t kTogether = 16;
   Work work = 0;
   for (std::size_t done = 0; !retired_.empty(); retired_.pop_back(), ++done) {
-    if (work > std::max(kLeastWork, matching)) return context_.wake_at(context_.now);
+    if (work > std::max(kLeastWork, matching)) {
+      has_cleared_a_large_filter_ = work > 2 * kLeastWork;
+      return context_.wake_at(context_.now);
+    }
     if (done % kTogether == 0) prefetch_index(std::span(retired_).last(std::min(kTogether, retired_.size())));
     const Version version = retired_.back();
     WEIR_CHECK(versions_[version].phase == Phase::retired);

@@ -4,6 +4,7 @@
 #include "match/index.h"
 #include "route/events.h"
 #include "session/form_counts.h"
+#include "session/long_searches.h"
 #include "session/matching_work.h"
 #include "session/session.h"
 #include "summary/summary.h"
@@ -46,17 +47,23 @@ class Dispatcher final : private CheckObserver {
   /// The session's subscriptions in force that accept the event. For explanations.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
+  LoadMarker& load_marker() { return load_marker_; }
+  /// The session whose filter is being loaded or run just now, or null. A signal handler may call this and progress().
+  const Session* session_at_work() const;
+  std::uint64_t progress() const { return load_marker_.progress() + check_marker.progress(); }
+
   /// A batch holds only a few events, so a beat's are gathered and then matched together.
   void gather_live(const flow::Batch& batch);
   std::size_t gathered_bytes() const { return gathered_.size(); }
   /// Returns false if the turn's work ran out, so that any session may have missed some of the events.
   [[nodiscard]] bool deliver_live();
   /// Gives the replays that follow, until the next call, an equal share of the turn with so many others.
-  void begin_replay(std::size_t cohorts);
+  /// `is_shared` says that they are for the sessions of several firms.
+  void begin_replay(std::size_t cohorts, bool is_shared);
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
   /// Returns the index of the first that is left for a later turn.
   std::size_t deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
-                               const Positions& cursor);
+                               const Positions& cursor, LongSearchResults& results);
   /// Charges firms for this turn's matching, and tells the LoadShedder of those that have had more than their share.
   void charge_firms();
 
@@ -100,8 +107,11 @@ class Dispatcher final : private CheckObserver {
   template <class Deliver>
   std::size_t dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver);
   bool must_stop() const;
+  bool rests_from_clearing();
   Work most_work_of_a_replay() const;
   bool on_check(std::uint32_t version, Work work, std::size_t event) override;
+  Verdict before_long_check(std::uint32_t version, Work extra, std::size_t event) override;
+  void after_long_check(std::uint32_t version, std::size_t event, bool accepts) override;
   Account* account_of(Version version) const;
   std::int64_t bytes_per_turn() const;
   bool overflows(Session& session, const flow::Event& event);
@@ -136,6 +146,7 @@ class Dispatcher final : private CheckObserver {
   struct Effort {
     MatchingWork work;
     std::int64_t bytes = 0;
+    LongSearchShares long_searches;
   };
   Effort live_, replay_;
   bool is_replaying_ = false;   ///< Which of those the delivery under way adds to.
@@ -144,6 +155,16 @@ class Dispatcher final : private CheckObserver {
   std::int64_t replay_bytes_limit_ = 0;
   std::int64_t room_ = 0;  ///< How many more bytes this delivery may write before connections are held to a share.
   Work work_since_clearing_ = 0;
+  bool has_cleared_a_large_filter_ = false;  ///< In the previous turn.
+  Instant next_clearing_;
+  /// Of the replay under way.
+  struct Replaying {
+    bool is_shared = false;
+    const Positions* cursor = nullptr;
+    LongSearchResults* results = nullptr;
+    std::uint64_t first_event = 0;  ///< What `event_` would be at the start of the batch.
+  } replaying_;
+  LoadMarker load_marker_;
 
   Buffer gathered_;  ///< For each batch, where it starts and its events.
   flow::EventList events_;

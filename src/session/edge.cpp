@@ -98,7 +98,7 @@ void Edge::work() {
     beat();
   else if (int budget = kFiltersPerTurn; !to_admit_.empty())
     admit_changes(budget);
-  context_.wake_at(pacer_.next_release());
+  context_.wake_at(std::min(pacer_.next_release(), window_pacer_.next_release()));
 }
 
 void Edge::beat() {

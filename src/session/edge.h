@@ -55,7 +55,16 @@ class Edge : private Consumer, private CatchUp::Listener, private Retention::Ses
   Error check_room(const Account& account, const Resource& resource, std::uint64_t more);
   /// Adds roughly how many bytes each firm's sessions hold here.
   void weigh_firms(LoadShedder::Weights& weights) const;
+  /// The estimated size of all the filters that have been compiled here so far.
+  std::uint64_t bytes_loaded() const { return bytes_loaded_; }
   bool has_sessions(ConnectionId connection) const;
+
+  // ---- Sessions that bring brokers down (edge_load.cpp) ----
+
+  /// These two are as in Broker.
+  std::optional<Suspect> suspect() const;
+  std::uint64_t filter_progress() const { return dispatcher_.progress(); }
+  void on_crash_report(const CrashReport& report);
 
   // ---- For reports ----
 
@@ -143,7 +152,7 @@ class Edge : private Consumer, private CatchUp::Listener, private Retention::Ses
 
   // edge_load.cpp
   /// How much of a turn's budget for filters one of them takes.
-  int share_of_turn(const Session& session, Cost cost) const;
+  static int share_of_turn(Work work);
   /// Charges the session's firm for loading a filter, and returns its share_of_turn().
   int charge_for_loading(const Session& session, Cost cost);
   void postpone_loading(Session& session);
@@ -156,6 +165,8 @@ class Edge : private Consumer, private CatchUp::Listener, private Retention::Ses
   bool check_quarantine(Session& session, const Registry::Session& record);
   void note_load_begun(Session& session, Registry::Number number);
   void note_load_ended(Session& session, bool is_finished);
+  void log_crash_reports();
+  static Error reason_for_quarantine(const Registry::Session& record);
   void tidy_quarantine();
 
   // edge_upkeep.cpp
@@ -180,7 +191,10 @@ class Edge : private Consumer, private CatchUp::Listener, private Retention::Ses
   Cut cut_;        ///< Null if a cursor has moved since it was made.
   Cut delivered_;  ///< What cut() was after the last delivery of live events.
   LoadPacer pacer_;
-  Quarantine quarantine_{context_.settings.quarantine};
+  /// A client decides when its windows open, so it could save up admitted changes and have them all indexed at once.
+  LoadPacer window_pacer_{&Account::indexing};
+  std::uint64_t bytes_loaded_ = 0;
+  Quarantine quarantine_{context_.settings.quarantine, context_.settings.crash_quarantine};
 
   std::vector<Arrival> arrivals_;
   std::vector<SessionRef> to_close_;  ///< Their windows are saved.

@@ -121,6 +121,7 @@ Cost Edge::admit(Session& session, Change& change) {
     change.replaces = current->second;
     session.versions.erase(current);
   } else {
+    const LoadMarker::Step step(dispatcher_.load_marker(), &session);
     auto filter = session.compile(change.selector);
     if (filter) cost = filter->footprint().cost(change.selector.size());
     change.error =
@@ -171,6 +172,10 @@ void Edge::open_windows(int& budget) {
   for (; !to_wake_.empty() && budget > 0; to_wake_.pop_front()) {
     Session& session = *to_wake_.front();
     if (!session.is_active() || session.state == State::opening || session.window || session.is_within_batch) continue;
+    if (session.admitted > 0 && window_pacer_.must_wait(session, context_.now)) {
+      window_pacer_.hold(&session, context_.now);
+      continue;
+    }
     if (session.state == State::live && session.admitted > 0) open_window(session, intake_.passed(), cut(), budget);
     if (session.is_behind()) check_landmark(session, budget);
     if (!session.wants_to_close || !session.changes.empty() || session.is_ahead_of_sent) continue;
@@ -208,13 +213,17 @@ void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at
   WEIR_CHECK(session.window == 0 && session.admitted <= session.changes.size());
   WEIR_CHECK(session.state == State::live || session.state == State::behind);
   const std::size_t most = std::min(session.admitted, kMostChangesInAWindow);
+  Work work = 0;
   for (std::size_t bytes = 0; session.window < most && bytes < kMostBytesInAWindow; ++session.window, --budget) {
     Change& change = session.changes[session.window];
     if (change.fence > passed) break;
     bytes += change.selector.size() + change.error.message.size();
     if (change.brings != kNoVersion) {
+      const LoadMarker::Step step(dispatcher_.load_marker(), &session);
       dispatcher_.index(change.brings, std::exchange(change.filter, {}), Phase::entering, change.replaces);
-      const int extra = share_of_turn(session, dispatcher_.cost(change.brings)) - 1;
+      const Work to_load = dispatcher_.forms().work_to_load(session.account, dispatcher_.cost(change.brings));
+      const int extra = share_of_turn(to_load) - 1;
+      work += to_load;
       budget -= extra;
       bytes += extra * kBytesForAShareOfTheTurn;
     }
@@ -228,6 +237,7 @@ void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at
     }
   }
   if (!session.window) return;
+  if (context_.accounts.has_several_in_use) window_pacer_.charge(session, work, context_.now);
   if (!session.logged) session.first_window = at;
   claim(session, Claim::Kind::window, session.sent = at);
 }

@@ -56,9 +56,11 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   session.line = &line;
   session.group = &group;
   session.account = context_.accounts.owner_of(open.name);
+  session.name = open.name;
   session.client_has = open.answered;
   session.is_ahead_of_sent = open.resuming;
 
+  log_crash_reports();
   group.flush();  // So that the registry is up to date.
   const Registry::Session* record = group.registry().find(open.name);
   if (open.erase) {
@@ -149,6 +151,7 @@ void Edge::join(int& budget) {
     for (; next != selectors.end(); ++next) {
       if (budget <= 0) return;
       if (pacer_.must_wait(session, context_.now)) break;
+      const LoadMarker::Step step(dispatcher_.load_marker(), &session);
       const auto filter = session.compile(next->selector);
       if (!filter) {
         context_.notice("stored_filter_invalid", session.record().name);

@@ -4,8 +4,10 @@
 
 #include "session/form_counts.h"
 #include "session/load_pacer.h"
+#include "session/long_searches.h"
 #include "session/matching_work.h"
 #include "session/quarantine.h"
+#include "session/replay_turns.h"
 
 namespace weir {
 namespace {
@@ -81,6 +83,79 @@ TEST_F(Load, SessionsWaitOnlyWhileTheirOwnFirmIsOutOfTime) {
   EXPECT_EQ(pacer.next_release(), kNever);
 }
 
+TEST_F(Load, AFirmRestsAfterALargeFilterHoweverLongThatReallyTook) {
+  const SessionRef session = new Session;
+  session->account = &heavy;
+  LoadPacer pacer;
+  pacer.charge(*session, 45'000'000, now);
+  pacer.hold(session, now);
+  EXPECT_TRUE(pacer.release(now).empty());
+  EXPECT_TRUE(pacer.release(now + 500ms).empty());
+  EXPECT_EQ(pacer.next_release(), now + 520ms);
+  EXPECT_EQ(pacer.release(now + 520ms), std::vector{session});
+  EXPECT_EQ(pacer.next_release(), kNever);
+}
+
+TEST_F(Load, OnlyAFirmThatIsInNoReplayMayStartAnExtraOne) {
+  ReplayTurns turns;
+  const std::vector<ReplayTurns::Request> both{{&heavy, 10}, {&light, 10}};
+  EXPECT_EQ(turns.choose(both, {1, {&heavy}}, now), (ReplayTurns::Firms{&heavy, &light}));
+  EXPECT_TRUE(turns.choose(both, {2, {&heavy}}, now).empty());
+  EXPECT_EQ(turns.choose(both, {2, {&heavy}}, now + ReplayTurns::kLongestWait), ReplayTurns::Firms{&light});
+  for (const Duration later : {1s, 2s}) EXPECT_TRUE(turns.choose(both, {3, {&heavy, &light}}, now + later).empty());
+}
+
+TEST_F(Load, FirmsShareAReplayOnlyIfTheyAreAboutAsFarBehind) {
+  const std::vector<ReplayTurns::Request> requests{{&light, 100}, {&heavy, 100}, {&unlimited, 150}, {&heavy, 9000}};
+  EXPECT_EQ(ReplayTurns().choose(requests, {}, now), (ReplayTurns::Firms{&light, &unlimited}));
+}
+
+TEST_F(Load, EachFirmHasItsOwnShareOfLongSearchesAndResultsHoldForOneEvent) {
+  LongSearchShares shares;
+  shares.add(&heavy, 10);
+  EXPECT_TRUE(shares.is_used_up(&heavy, 10));
+  EXPECT_FALSE(shares.is_used_up(&light, 10));
+  shares.add(&unlimited, 30);
+  EXPECT_TRUE(shares.is_used_up(&light, 10));
+
+  LongSearchResults results;
+  results.add(3, 7, true);
+  EXPECT_EQ(results.find(3, 7), true);
+  EXPECT_EQ(results.find(4, 7), std::nullopt);
+  results.add(4, 8, false);
+  EXPECT_EQ(results.find(4, 7), std::nullopt);
+  EXPECT_EQ(results.find(4, 8), false);
+}
+
+TEST_F(Load, OneReportKeepsASessionOutUnlessTheOperatorHasSetATime) {
+  Quarantine by_default(1min), lenient(1min, 0s);
+  for (const Duration later : {0h, 1000h}) EXPECT_FALSE(by_default.admits("s", 0, now + later, /*is_reported=*/true));
+  EXPECT_TRUE(lenient.admits("s", 0, now, /*is_reported=*/true));
+}
+
+TEST_F(Load, ASessionWhoseBrokerHasStalledWaitsOnlyUntilThatBrokerSaysMoreOrFallsSilent) {
+  Quarantine quarantine(1min);
+  quarantine.on_stall("s", now);
+  EXPECT_TRUE(quarantine.awaits_verdict("s", now + 1s));
+  EXPECT_FALSE(quarantine.awaits_verdict("other", now));
+  EXPECT_FALSE(quarantine.awaits_verdict("s", now + 2s));
+  quarantine.on_report("s", false, now);
+  EXPECT_FALSE(quarantine.awaits_verdict("s", now));
+}
+
+TEST_F(Load, AReportWaitsForItsSessionButNotForEver) {
+  Quarantine quarantine(1min);
+  std::map<std::string, bool> logged;
+  const auto log = [&](const std::string& name, bool is_guilty) { return logged.emplace(name, is_guilty).second; };
+  quarantine.on_report("old", true, now - 1h);
+  quarantine.on_report("fatal", true, now);
+  quarantine.on_report("slow", true, now);
+  quarantine.on_report("slow", false, now);
+  quarantine.log_reports(now, [](const std::string&, bool) { return false; });
+  quarantine.log_reports(now + 1s, log);
+  EXPECT_EQ(logged, (std::map<std::string, bool>{{"fatal", true}, {"slow", false}}));
+}
+
 TEST_F(Load, AFormCountsUntilItsLastFilterHasGone) {
   const auto filter = [](std::size_t number) { return *Filter::parse("a" + std::to_string(number) + " > 1"); };
   FormCounts forms;
@@ -111,6 +186,7 @@ TEST_F(Load, ASnapshotKeepsASessionsCostAndFailedLoads) {
   wire::write(notes, Registry::Claimed{1, "s", 7});
   wire::write(notes, Registry::Charged{1, {640, 3}});
   wire::write(notes, Registry::Loading{1, 2});
+  wire::write(notes, Registry::Reported{1, true});
   Registry first, second;
   first.apply(1, notes.view());
   Machine::Cursor cursor;
@@ -118,6 +194,7 @@ TEST_F(Load, ASnapshotKeepsASessionsCostAndFailedLoads) {
   second.read_snapshot(snapshot.view());
   EXPECT_EQ(second.at(1).cost, (Cost{640, 3}));
   EXPECT_EQ(second.at(1).failed_loads, 2u);
+  EXPECT_TRUE(second.at(1).is_reported);
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ void Registry::prefetch_sessions(Bytes notes) {
 
 void Registry::read(Bytes notes) {
   for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;)
-    wire::dispatch<Reached, Put, Took, At, Removed, Charged, Claimed, Refused, Ended, Erased, Loading>(
+    wire::dispatch<Reached, Put, Took, At, Removed, Charged, Claimed, Refused, Ended, Erased, Loading, Reported>(
         note, [this](const auto& read) { apply(read); });
 }
 
@@ -96,6 +96,7 @@ void Registry::restate(Buffer& out, const Session& session) {
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
   wire::write(out, Charged{number, session.cost});
   if (session.failed_loads) wire::write(out, Loading{number, session.failed_loads});
+  if (session.is_reported) wire::write(out, Reported{number, true});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, At{*session.cursor});

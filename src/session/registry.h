@@ -34,6 +34,7 @@ class Registry : public Machine {
     Code ended = Code::ok;          ///< If not ok, this is a tombstone, kept so that the gap can never pass unnoticed.
     Cost cost;  ///< Of all its filters, so that its firm is charged for them without their being compiled.
     std::uint32_t failed_loads = 0;  ///< Attempts in a row to load it that were begun and not ended. See Quarantine.
+    bool is_reported = false;        ///< A broker has crashed or hung in one of its filters.
   };
 
   enum class Note : std::uint8_t {
@@ -47,7 +48,8 @@ class Registry : public Machine {
     ended,
     erased,
     charged = 32,
-    loading
+    loading,
+    reported
   };
 
   /// A process opened the session, which is made if it is new.
@@ -107,6 +109,11 @@ class Registry : public Machine {
     Number session;
     std::uint32_t failed_loads;
   };
+  struct Reported {
+    static constexpr auto kType = Note::reported;
+    Number session;
+    bool is_reported;
+  };
 
   const std::map<Number, Session>& sessions() const { return current().sessions_; }
   const Session& at(Number number) const { return *current().by_number_.at(number); }
@@ -140,6 +147,7 @@ class Registry : public Machine {
   void apply(Session& session, const Took& note) { session.outcomes.take(note.through, note.answered); }
   void apply(Session& session, const Charged& note) { session.cost = note.cost; }
   void apply(Session& session, const Loading& note) { session.failed_loads = note.failed_loads; }
+  void apply(Session& session, const Reported& note) { session.is_reported = note.is_reported; }
   void apply(Session& session, const Ended& note);
   void apply(Session& session, const Erased&);
 

@@ -5,6 +5,7 @@
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <deque>
 
+#include "base/step_marker.h"
 #include "base/time.h"
 #include "cluster/context.h"
 #include "filter/filter.h"
@@ -58,9 +59,11 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   std::uint64_t last_event = 0;
   Group* group = nullptr;
   Registry::Number number = 0;  ///< Zero unless it is attached to its group.
+  bool has_overflowed = false;  ///< An event for it was dropped, and it is about to fall behind.
   Cut logged;                   ///< The last cursor noted in the group's log. Null until a change, if it has no filter.
 
   Account* account = nullptr;  ///< Null in a cluster without security.
+  std::string name;            ///< As in its record, which a signal handler cannot read.
   /// Its subscriptions as they will be when all admitted changes have taken effect.
   boost::unordered_flat_map<wire::SubscriptionId, Version> versions;
   std::vector<Change> changes;
@@ -75,7 +78,6 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     Cut cut;
   } landmark;
   bool wants_to_close = false, is_queued_to_admit = false;
-  bool has_overflowed = false;   ///< An event for it was dropped, and it is about to fall behind.
   bool is_within_batch = false;  ///< Its replay has sent it a part of a batch, which `replayed` does not show.
 
   Cost loaded;   ///< Of all its versions that are not retired.
@@ -107,6 +109,9 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     return account ? account->entitlement.confine(selector) : Filter::parse(selector);
   }
 };
+
+/// Marks the compiling, summarising or indexing of one of a session's filters, in case it is fatal.
+using LoadMarker = StepMarker<const Session*>;
 
 using SessionRef = boost::intrusive_ptr<Session>;
 

@@ -15,6 +15,8 @@ enum class PeerType : std::uint8_t {
   poll_reply,
   // broker/tally.h
   usage = 72,
+  // cluster/crash_report.h
+  crash_report = 76,
   // log/messages.h
   invite = 80,
   accept,

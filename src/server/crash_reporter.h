@@ -1,0 +1,86 @@
+#pragma once
+
+#include <semaphore.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+#include <ctime>
+#include <functional>
+#include <new>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "base/time.h"
+#include "cluster/crash_report.h"
+#include "os/socket.h"
+#include "tls/context.h"
+
+namespace weir::server {
+
+/// If the broker crashes or hangs in the middle of one filter, this tells the broker that would take that filter's
+/// session over, so that it does not do the same. A crash anywhere else, or a signal from another process, is not
+/// reported.
+///
+/// Signal handlers on the broker's thread only copy the session's name. A thread of this class's own sends it. A crash
+/// waits for that, for a few seconds at most, with its sockets still open, so the report arrives before the failover
+/// begins.
+///
+/// It must be made and destroyed on the broker's thread, and a process may have only one at a time.
+class CrashReporter {
+ public:
+  struct Options {
+    /// Called in signal handlers on the broker's thread, so it must neither allocate nor lock.
+    std::function<std::optional<Suspect>()> suspect;
+    /// Rises whenever the broker begins or finishes a filter. Called in those handlers too, and on another thread.
+    std::function<std::uint64_t()> progress;
+    /// One filter that takes so much processor time has hung. A process that is paused or starved uses none.
+    Duration hang{};
+    /// One that takes so long by the clock is reported as stalled, since the failover may come before the verdict.
+    Duration stall{};
+    std::optional<os::Endpoint> source;
+    tls::Context tls;
+  };
+
+  explicit CrashReporter(Options options);
+  ~CrashReporter();
+
+ private:
+  static constexpr std::array kFatalSignals{SIGABRT, SIGSEGV, SIGBUS, SIGFPE, SIGILL};
+
+  /// A copy of a Suspect that needs no heap.
+  struct Evidence {
+    CrashReport report;  ///< Its name is a view of `text`, as the address is.
+    Bytes address;
+    std::array<char, 2048> text;
+    std::uint64_t progress = 0;
+    /// Set by a handler once the rest is filled in, and cleared by the sending thread when it is done with it.
+    std::atomic<bool> is_pending = false;
+  };
+
+  static void on_fatal_signal(int number, siginfo_t* info, void*);
+  static void on_tick(int);
+  static void on_out_of_memory();
+  void post(Evidence& evidence);
+  void send_reports();
+  void watch_hang();
+  void send(const Evidence& evidence, CrashReport::Kind kind) const;
+
+  const Options options_;
+  const pid_t broker_thread_ = gettid();
+  Evidence crash_, hang_;
+  std::uint64_t progress_at_tick_ = 0;
+  std::atomic<std::int64_t> ticks_without_progress_ = 0;
+  std::atomic<bool> is_out_of_memory_ = false, is_stopping_ = false;
+
+  std::array<struct sigaction, kFatalSignals.size()> actions_before_{};
+  std::new_handler new_handler_before_ = nullptr;
+  std::vector<char> signal_stack_;  ///< So that a stack overflow can be reported.
+  stack_t signal_stack_before_{};
+  std::optional<timer_t> timer_;
+  sem_t wake_;
+  std::thread sender_;
+};
+
+}  // namespace weir::server
