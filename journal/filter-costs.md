@@ -90,7 +90,7 @@ An unloaded firm is told `unavailable` and not `quota_exceeded`, which clients t
 A log cannot say why a broker died. Counting crashes against every session that was open would end innocent ones in a run of ordinary
 crashes. So only a heavy session is recorded, only while it is being loaded, and it takes two in a row. The price is that a session which
 grows until it kills its broker kills two more before it is stopped. An innocent heavy session whose brokers are killed twice within its few
-seconds of loading is kept out for a minute, and loses nothing.
+seconds of loading is kept out for a minute, and loses nothing. This is now only the last resort: see [sessions that bring brokers down](fatal-sessions.md).
 
 ## Attacking the result
 
