@@ -23,8 +23,8 @@ class AHeavyFirm : public testing::Test {
   }
 
   /// Each filter looks selective, yet must be run for every event. It searches `s`, and accepts none of the events.
-  void subscribe_to_patterns(int count) {
-    RawChannel desk = open("acme", Role::subscriber, "desk");
+  void subscribe_to_patterns(int count, const std::string& firm = "acme") {
+    RawChannel desk = open(firm, Role::subscriber, "desk");
     for (int n = 0; n < count; ++n) desk.subscribe(fmt::format("n > -{} AND s NOT LIKE '%a%'", n));
     secure.until([&] { return desk.is_answered(); }, "the answers");
   }
@@ -87,6 +87,15 @@ TEST_F(AHeavyFirm, FallsBehindAloneIfAnotherSendsLongStringsForItsFiltersToSearc
   EXPECT_EQ(notices["matching_cut_short"], 0);
   EXPECT_EQ(notices["output_overflowed"], 1);
   secure.until([&] { return notices["caught_up"] == 1; }, "the firm to catch up");
+}
+
+TEST_F(AHeavyFirm, CatchesUpOnLongStringsEvenIfOthersLikeItFellBehindAtTheSameMoment) {
+  for (const char* firm : {"third", "fourth", "sender"}) secure.add_firm(firm);
+  for (const char* firm : {"acme", "rival", "third", "fourth"}) subscribe_to_patterns(4000, firm);
+  publish("sender", "s", 60'000, 4);
+  EXPECT_EQ(notices["output_overflowed"], 4);
+  EXPECT_EQ(notices["firm_unloaded"], 0);
+  secure.until([&] { return notices["caught_up"] == 4; }, "every firm to catch up");
 }
 
 TEST_F(AHeavyFirm, CannotSaveUpLargeChangesAndHaveThemIndexedAheadOfAnothers) {

@@ -93,7 +93,7 @@ void CatchUp::start(const Cut& now, bool far) {
   std::vector<ReplayTurns::Request> requests;
   for (const SessionRef& session : waiting_)
     if (is_ready(*session, *now, far))
-      requests.push_back({session->account, far ? entries_behind(*session->sent, *now) : 0});
+      requests.push_back({session->account, far ? entries_behind(*session->sent, *now) : 0, session->needs_own_replay});
   const ReplayTurns::Firms chosen = turns_[far].choose(requests, running, board_.context.now);
   if (chosen.empty()) return;
   const auto stays = [&](const SessionRef& session) {

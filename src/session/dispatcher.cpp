@@ -203,9 +203,11 @@ Dispatcher::Verdict Dispatcher::before_long_check(std::uint32_t version, Work ex
       return *accepts ? Verdict::accept : Verdict::reject;
   }
   Effort& effort = is_replaying_ ? replay_ : live_;
-  const Work share = context_.settings.matching_per_turn / (is_replaying_ ? 8 : 4) / 1ns;
-  if (effort.long_searches.is_used_up(session.account, share)) {
+  const Work live_share = context_.settings.matching_per_turn / 1ns / LongSearchShares::kShares;
+  if (effort.long_searches.is_used_up(session.account, is_replaying_ ? replaying_.share : live_share)) {
+    // A replay for one firm can wait for the next turn. Live events, and a replay that others are in, go on without it.
     if (is_replaying_ && !replaying_.is_shared) return Verdict::stop;
+    session.needs_own_replay = true;
     overflow(session);
     return Verdict::reject;
   }
@@ -302,9 +304,9 @@ bool Dispatcher::deliver_live() {
 }
 
 void Dispatcher::begin_replay(std::size_t cohorts, bool is_shared) {
-  replaying_.is_shared = is_shared;
-  replay_.long_searches.clear();
   const Work per_turn = context_.settings.matching_per_turn / 1ns;
+  replaying_ = {.is_shared = is_shared, .share = std::max<Work>(per_turn / 8 / cohorts, 1)};
+  replay_.long_searches.clear();
   // More than the live events took, so that a replay gains on them.
   replay_work_limit_ = replay_.work.total() + std::min(per_turn / cohorts, per_turn / 8 + 2 * live_.work.total());
   replay_bytes_limit_ = replay_.bytes + bytes_per_turn() / 4 / cohorts;
@@ -313,7 +315,9 @@ void Dispatcher::begin_replay(std::size_t cohorts, bool is_shared) {
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
                                          const Positions& cursor, LongSearchResults& results) {
   WEIR_CHECK(gathered_.empty());
-  replaying_ = {replaying_.is_shared, &cursor, &results, event_ - first};
+  replaying_.cursor = &cursor;
+  replaying_.results = &results;
+  replaying_.first_event = event_ - first;
   is_replaying_ = owes_an_event_ = true;
   work_limit_ = replay_work_limit_;
   room_ = bytes_per_turn();

@@ -160,6 +160,7 @@ class Dispatcher final : private CheckObserver {
   /// Of the replay under way.
   struct Replaying {
     bool is_shared = false;
+    Work share = 0;  ///< Of long searches in this turn, for each of its firms.
     const Positions* cursor = nullptr;
     LongSearchResults* results = nullptr;
     std::uint64_t first_event = 0;  ///< What `event_` would be at the start of the batch.

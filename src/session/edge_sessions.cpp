@@ -206,7 +206,7 @@ void Edge::on_caught_up(Session& session) {
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
   WEIR_CHECK(!session.replayed && !session.is_holding && session.window == 0);
   session.state = State::live;
-  session.is_ahead_of_sent = false;
+  session.is_ahead_of_sent = session.needs_own_replay = false;
   session.joined = nullptr;
   session.landmark = {};
   wake(session);

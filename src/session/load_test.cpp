@@ -110,6 +110,12 @@ TEST_F(Load, FirmsShareAReplayOnlyIfTheyAreAboutAsFarBehind) {
   EXPECT_EQ(ReplayTurns().choose(requests, {}, now), (ReplayTurns::Firms{&light, &unlimited}));
 }
 
+TEST_F(Load, AFirmThatNeedsItsOwnReplayNeitherJoinsOneNorIsJoined) {
+  const ReplayTurns::Request searcher{&heavy, 0, /*needs_own_replay=*/true}, other{&light, 0};
+  EXPECT_EQ(ReplayTurns().choose(std::vector{searcher, other}, {}, now), ReplayTurns::Firms{&heavy});
+  EXPECT_EQ(ReplayTurns().choose(std::vector{other, searcher}, {}, now), ReplayTurns::Firms{&light});
+}
+
 TEST_F(Load, EachFirmHasItsOwnShareOfLongSearchesAndResultsHoldForOneEvent) {
   LongSearchShares shares;
   shares.add(&heavy, 10);

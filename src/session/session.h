@@ -79,6 +79,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   } landmark;
   bool wants_to_close = false, is_queued_to_admit = false;
   bool is_within_batch = false;  ///< Its replay has sent it a part of a batch, which `replayed` does not show.
+  /// It has fallen behind through searching long strings, so until it is live again its firm replays alone.
+  bool needs_own_replay = false;
 
   Cost loaded;   ///< Of all its versions that are not retired.
   Cost charged;  ///< Of its filters as they are in the log, with any window that has been noted there.
