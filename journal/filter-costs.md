@@ -112,7 +112,36 @@ separate clusters. The figures are the longest waits of another firm at that bro
 
 The share of each second was not enough by itself: on a machine four times slower than the estimates, a firm never runs out of it.
 
-Large sets of new keys remain the worst. They took a broker to 1.1 GB for 512 MiB of quota, and one filter is indexed and summarised in one turn.
+Large sets of new keys were the worst. They took a broker to 1.1 GB for 512 MiB of quota, and one filter is indexed and summarised in one turn.
+
+## Three more ways to hold up another firm
+
+**Large sets.** A change takes several turns, and a firm that kept changing large sets could put one into each of them: to be compiled, to be
+indexed or to be cleared away. One filter cannot be divided between turns without making the index and the summary resumable. So its firm
+rests for up to 20 ms after each, which is time enough for an ordinary change. Indexing is now paced as well as compiling, since a client
+that holds back its confirmations could have many changes indexed at once.
+
+One firm kept modifying sets of 30,000 new keys in 20 sessions for 18 s, at one of six brokers, beside 900 events a second. This machine was
+otherwise idle, unlike the one above, so the figures cannot be compared with the 1.5 s there. They are the longest waits of another firm at that
+broker in each of four runs, in seconds. The attacker made 100 changes in every run.
+
+| | Change | Delivery |
+|---|---|---|
+| Before | 0.55, 0.21, 0.30, 0.27 | 0.16, 0.15, 0.08, 0.10 |
+| After | 0.25, 0.28, 0.20, 0.17 | 0.12, 0.13, 0.10, 0.10 |
+
+The ranges overlap, so on an idle machine the gain is small at best. A story in `sim/stories/heavy_firms_test.cpp` checks the order of the work.
+
+**Replays.** Two replays of long ranges ran at once, and one firm could keep both busy. A pair for each firm would have multiplied the work of
+an ordinary failover, in which all firms want the same range. So firms still share, but one that is in no replay gets its own after 250 ms.
+
+**Long strings.** A search was charged to the filter's firm by the length of the string, which a rival could choose. Charging the publisher
+would be as unjust, since it does not choose the filters. So the work beyond 256 bytes is charged to nobody, and is rationed: a firm that has
+had its share of a turn falls behind, and its long searches are then skipped for live events. Its replay remembers the answers for the event at
+which it stopped, so that an event which needs several turns gets further in each.
+
+**A mistake.** A shared replay drops such a firm too, so that the others need not wait. But two such firms fell behind together, set out together
+and were both dropped again, without end. A firm that has been dropped for long strings now replays alone until it is live.
 
 ## What it costs
 
