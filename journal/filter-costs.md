@@ -143,6 +143,9 @@ which it stopped, so that an event which needs several turns gets further in eac
 **A mistake.** A shared replay drops such a firm too, so that the others need not wait. But two such firms fell behind together, set out together
 and were both dropped again, without end. A firm that has been dropped for long strings now replays alone until it is live.
 
+A replay at first searched for an estimated 10 ms in each turn. Under ThreadSanitizer such turns took 300 to 900 ms, so the client took the broker
+for dead, reconnected, and began the event again. The slices are now a quarter of that. A broker that is slower still needs a lower `matching_per_turn`.
+
 ## What it costs
 
 A Tidewater load at 0.15 of full size on three brokers, three runs of each in turn. Brokers' cores:
