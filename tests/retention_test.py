@@ -25,9 +25,12 @@ class RetentionTest(raw.RawClient):
         result = weir("status", "--server", self.brokers["a1"]["client"])
         return result.stdout + result.stderr
 
+    def stream_at(self, broker):
+        report = json.loads(http_get(self.brokers[broker]["http"], "/status")[1])
+        return next(log for log in report["logs"] if log["log"] == "stream-0")
+
     def trimmed_and_head(self):
-        report = json.loads(http_get(self.brokers["a1"]["http"], "/status")[1])
-        stream = next(log for log in report["logs"] if log["log"] == "stream-0")
+        stream = self.stream_at("a1")
         return stream["trimmed"], stream["head"]
 
     def leave(self, name):
@@ -71,6 +74,34 @@ class Room(RetentionTest):
             self.publish("a1", BATCH)
             missed += len(BATCH)
             self.await_round()
+        self.assertEqual(self.resume("a1", "oldest").next()["code"], "session_expired")
+        self.assertEqual(len(self.resume("a1", "younger").events(missed)), missed)
+
+    def test_history_that_a_new_backup_has_fetched_is_freed_oldest_first_too(self):
+        self.up("--brokers", 3, "--sites", 1, "--streams", 1, *SMALL_DISKS)
+        self.await_health()
+        self.leave("oldest")
+        for _ in range(16):
+            self.publish("a1", BATCH)
+            self.await_round()
+        self.leave("younger")
+        missed = 16 * len(BATCH)
+        for _ in range(16):
+            self.publish("a1", BATCH)
+            self.await_round()
+        backup = self.stream_at("a1")["partner"]
+        self.kill(backup)
+        self.brokers.pop(backup)
+        wait_until(lambda: self.stream_at("a1")["settled"] and self.stream_at("a1")["partner"] in self.brokers,
+                   "a new backup to fetch the history")
+        missed += self.publish_until_warned("oldest")
+        while not self.expired():
+            self.publish("a1", BATCH)
+            missed += len(BATCH)
+            self.await_round()
+        for _ in range(30):
+            self.await_round()
+        self.assertLess(self.metric("weir_retention_used_ratio"), 1)
         self.assertEqual(self.resume("a1", "oldest").next()["code"], "session_expired")
         self.assertEqual(len(self.resume("a1", "younger").events(missed)), missed)
 

@@ -312,6 +312,99 @@ TEST_F(Retention, WarnsAndThenEndsOnlyTheOldestSessionInTheCluster) {
   EXPECT_THAT(cluster->census().warnings, testing::IsEmpty());
 }
 
+/// Three sessions leave one after another, and then a new backup fetches the history that they hold back.
+class FetchedHistory : public Retention {
+ protected:
+  void SetUp() override {
+    plan.settings.segment_bytes = 32 << 10;
+    plan.settings.chunk_bytes = 1 << 10;
+    begin();
+    shrink_all();
+    feed = &publisher();
+    for (const char* name : {"oldest", "middle", "youngest"}) {
+      absent.push_back(&absentee(name));
+      fill_slowly(20);
+    }
+    // Events go on arriving during the fetch, so that every segment of history has some newer entries too.
+    stand_in().host().distance = 5ms;
+    kill_for_good(backup());
+    for (int event = 0; event < 600; ++event) {
+      feed->publish({"red"});
+      pass(10ms);
+    }
+    until_whole();
+    stand_in().host().distance = {};
+    ASSERT_EQ(holder(kStream, "backup").name(), stand_in().name());
+    ASSERT_EQ(expired(), 0);
+  }
+  /// So that the margin, which is a minute's growth, stays small.
+  void fill_slowly(int percent) {
+    for (; percent > 0; --percent) {
+      fill(*feed, 1);
+      pass(4s);
+    }
+  }
+  /// Returns within a fifth of a second of that.
+  void fill_until_one_more_expires() {
+    const std::uint64_t before = expired();
+    for (int event = 0; event < 2500 && expired() == before; ++event) {
+      acknowledged(feed->publish({.topic = "red", .payload_bytes = 350}));
+      pass(200ms);
+    }
+  }
+  std::uint64_t rewritten() { return cluster->census().totals["bytes_rewritten"]; }
+  /// The sessions that are left must then be served from what the new backup has on its disk.
+  void lose_the_primary() {
+    until_whole();
+    kill_for_good(primary());
+    pass(1s);
+    ASSERT_EQ(holder(kStream, "primary").name(), stand_in().name());
+  }
+
+  Publisher* feed = nullptr;
+  std::vector<Subscriber*> absent;
+};
+
+TEST_F(FetchedHistory, IsFreedOldestFirst) {
+  for (const std::uint64_t ended : {1, 2}) {
+    fill_until_one_more_expires();
+    fill_slowly(10);
+    ASSERT_EQ(expired(), ended);
+  }
+  EXPECT_THAT(rewritten(), AllOf(testing::Gt(0), testing::Lt(kRoom / 5)));
+  lose_the_primary();
+  expect_expired(*absent[0]);
+  expect_expired(*absent[1]);
+  expect_whole(successor(*absent[2]));
+}
+
+class InterruptedCleaning : public FetchedHistory, public testing::WithParamInterface<std::tuple<Crash, int>> {};
+
+TEST_P(InterruptedCleaning, LosesNothingAndIsTakenUpAgain) {
+  const auto [crash, delay_ms] = GetParam();
+  fill_until_one_more_expires();
+  ASSERT_EQ(rewritten(), 0);
+  const std::uint64_t used = stand_in().drive().used_bytes();
+  for (const Duration end = world.now() + 10s; rewritten() == 0 && world.now() < end;) pass(1ms);
+  ASSERT_GT(rewritten(), 0);
+  pass(delay_ms * 1ms);
+  // The primary goes too, or the stream would simply take another backup.
+  for (Machine* machine : cluster->machines()) machine->crash(crash);
+  for (Machine* machine : cluster->machines())
+    if (!machine->gone) machine->start();
+  until_whole();
+  pass(20s);
+  ASSERT_EQ(holder(kStream, "backup").name(), stand_in().name());
+  EXPECT_LT(stand_in().drive().used_bytes(), used - kRoom / 10);
+  lose_the_primary();
+  expect_expired(*absent[0]);
+  expect_whole(successor(*absent[1]));
+  expect_whole(successor(*absent[2]));
+}
+
+INSTANTIATE_TEST_SUITE_P(Retention, InterruptedCleaning,
+                         testing::Combine(testing::Values(Crash::killed, Crash::power_cut), testing::Values(0, 3, 8)));
+
 TEST_F(Retention, HeedsTheBackupsDiskToo) {
   begin();
   shrink(backup());

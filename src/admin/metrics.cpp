@@ -35,6 +35,7 @@ constexpr Plain kPlain[] = {
     {"counters", "deliveries_held", "deliveries_held_total", "Deliveries that waited for a change."},
     {"counters", "changes", "changes_total", "Subscribes, modifies and unsubscribes."},
     {"counters", "fences", "fences_total", "Fences sent by this edge."},
+    {"counters", "bytes_rewritten", "journal_rewritten_bytes_total", "Entries copied so that segments could be freed."},
     {"counters", "events_first_us", "events_first_seconds_total", "Time that changes waited for CPU.", 1e6},
     {"counters", "edge_summary_updates", "edge_entry_updates_total", "Summary entries changed by this edge."},
     {"counters", "relay_summary_updates", "relay_entry_updates_total", "Summary entries changed by relays here."},

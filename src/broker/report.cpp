@@ -77,6 +77,7 @@ json::object counters_of(const Context& context) {
                    {"deliveries_held", counters.deliveries_held},
                    {"changes", counters.changes},
                    {"fences", counters.fences},
+                   {"bytes_rewritten", counters.bytes_rewritten},
                    {"events_first_us", counters.events_first_us},
                    {"edge_summary_updates", counters.edge_summary_updates},
                    {"relay_summary_updates", counters.relay_summary_updates},

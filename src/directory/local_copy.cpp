@@ -77,7 +77,8 @@ void LocalCopy::compact(std::uint64_t segment_bytes) {
   const std::uint64_t bytes_held = journal_.segments_since(records_.front()) * segment_bytes;
   const bool is_in_the_way = records_.front().segment <= journal_.space().remove_now;
   const std::uint64_t gain = is_in_the_way ? kLeastGainWhenFull : kLeastGain;
-  if (records_.size() > kMostUpdates || bytes_held > gain * snapshot_bytes_) write_snapshot();
+  const bool holds_a_sparse_segment = journal_.space().is_up_to_a_sparse_one(records_.front().segment);
+  if (records_.size() > kMostUpdates || holds_a_sparse_segment || bytes_held > gain * snapshot_bytes_) write_snapshot();
 }
 
 void LocalCopy::write_snapshot() {

@@ -30,8 +30,9 @@ std::uint64_t Chain::bytes() const {
   return sum;
 }
 
-Position Chain::last_entry_within(std::uint64_t segment) const {
-  const Position last = run_.last_within(segment);
+Position Chain::trim_to_free(std::uint64_t segment) const {
+  if (segment == 0) return 0;
+  const Position last = run_.end_of_oldest(run_.bytes_within(segment));
   return last > trimmed_ ? last : 0;
 }
 
@@ -109,6 +110,21 @@ void Chain::prepend(Position previous, Bytes body) {
   drop_other_branches();
 }
 
+std::optional<Chain::Entry> Chain::next_to_rewrite(Position position, std::span<const std::uint64_t> segments) const {
+  // A restart finds the head by following entries on from the snapshot in the journal's order, so those must stay where
+  // they are. It finds history by following names back, wherever the entries lie.
+  const std::optional<Entry> entry = run_.first_range_in(segments, std::max(position, trimmed_));
+  return entry && entry->position <= snapshot_position_ ? entry : std::nullopt;
+}
+
+void Chain::rewrite(const Entry& entry) {
+  WEIR_CHECK(entry.position <= snapshot_position_);
+  run_.relocate(entry.position, write(Record::Kind::older_entry, entry.previous, entry.position, body(entry)).location);
+  out_of_order_to_ = std::max(out_of_order_to_, entry.position);
+  journal_.note_gap(entry.location.segment, entry.location.length);
+  release(entry);
+}
+
 void Chain::write_snapshot(Position position, Bytes state) {
   adopt_snapshot(position, {journal_.write({Record::Kind::snapshot, log_, trimmed_, position, saved_, state})});
   drop_other_branches();
@@ -148,8 +164,19 @@ void Chain::adopt_snapshot(Position position, std::vector<Location> records) {
     head_ = position;
   }
   rejoin();
-  for (; !run_.empty() && run_.front().position <= trimmed_; run_.pop_front()) release(run_.front());
+  release_trimmed();
   WEIR_CHECK(run_.empty() || run_.back().position == head_);
+}
+
+void Chain::release_trimmed() {
+  if (run_.empty() || run_.front().position > trimmed_) return;
+  const std::optional<std::uint64_t> first_needed = run_.first_segment_after(trimmed_);
+  for (; !run_.empty() && run_.front().position <= trimmed_; run_.pop_front()) {
+    const Entry entry = run_.front();
+    if (first_needed && entry.location.segment > *first_needed)
+      journal_.note_gap(entry.location.segment, entry.location.length);
+    release(entry);
+  }
 }
 
 void Chain::set_aside(const Entry& entry) {
@@ -176,8 +203,15 @@ void Chain::rejoin() {
 }
 
 void Chain::drop_other_branches() {
-  if (!is_complete()) return;
-  for (Run& run : aside_) release(run);
+  if (!is_complete() || aside_.empty()) return;
+  // After a restart these include the trimmed history that is still on disk, and the spare one of each rewritten pair.
+  const std::optional<std::uint64_t> first_needed = run_.first_segment_after(trimmed_);
+  for (Run& run : aside_) {
+    run.for_each_segment([&](std::uint64_t segment, std::uint64_t, std::uint64_t bytes) {
+      if (first_needed && segment > *first_needed) journal_.note_gap(segment, bytes);
+    });
+    release(run);
+  }
   aside_.clear();
 }
 
@@ -185,10 +219,21 @@ bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
   // The index of entries is in memory, and a restart applies them all again.
   const Iterator kept = after(trimmed_);
   if (static_cast<std::size_t>(kept - run_.begin()) > 4096 + snapshot_bytes_ / 64) return true;
+  // The budget counts on sparse segments being emptied, and only a snapshot lets go of these records.
+  const SpaceBudget::Assessment& space = journal_.space();
+  const auto is_in_the_way = [&](Location location) {
+    return location.segment != 0 && space.is_up_to_a_sparse_one(location.segment);
+  };
+  if (!space.sparse.empty()) {
+    const Iterator since_snapshot = after(snapshot_position_);
+    if (is_in_the_way(trimmed_record_) || (since_snapshot != end() && is_in_the_way(since_snapshot->location)))
+      return true;
+  }
   // A snapshot keeps its own segment alive too, so even an idle log must move on. Large ones do so less often,
   // unless the journal has outgrown its room: publishes are then refused, so nothing else would move it on.
   const auto is_old = [&](Location location) {
-    const std::uint64_t worth = location.segment <= journal_.space().remove_now ? 2 : 64;
+    if (is_in_the_way(location)) return true;
+    const std::uint64_t worth = location.segment <= space.remove_now ? 2 : 64;
     return location.segment && journal_.segments_since(location) * segment_bytes > worth * snapshot_bytes_;
   };
   // The state may have shrunk, and then a snapshot that takes most of the room is itself what there is to free.
@@ -199,6 +244,9 @@ bool Chain::wants_snapshot(std::uint64_t segment_bytes) const {
   if (journal_.space().remove_now != 0) {
     const std::uint64_t trimmed_bytes = snapshot_bytes_ + entry_bytes_ - bytes();
     if (trimmed_bytes > std::max<std::uint64_t>(segment_bytes, snapshot_bytes_ / 4)) return true;
+    // What was trimmed in answer to the shortage may be fetched history, which does not lie in the oldest segments.
+    const std::uint64_t asked_for = run_.bytes_within(space.remove_now);
+    if (asked_for > 0 && trimmed_bytes >= asked_for && run_.front().location.segment > space.remove_now) return true;
   }
   // History is fetched newest first, so any such entry may be the one in the oldest segment. Of the rest, the first is.
   const Iterator in_order = after(out_of_order_to_);

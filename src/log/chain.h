@@ -42,8 +42,9 @@ class Chain {
   std::size_t snapshot_bytes() const { return snapshot_bytes_; }
   /// What a new copy would take on disk.
   std::uint64_t bytes() const;
-  /// How far the log must be trimmed to let go of that segment and all before it. Zero if it has been.
-  Position last_entry_within(std::uint64_t segment) const;
+  /// How far the log must be trimmed to free as many bytes as it has in that segment and all before it. Zero if it has
+  /// been. Those are the very same entries, unless history was fetched.
+  Position trim_to_free(std::uint64_t segment) const;
   /// The snapshot found at start.
   std::string stored_snapshot();
 
@@ -71,6 +72,11 @@ class Chain {
     trimmed_ = std::max(trimmed_, position);
     note_saved(position);
   }
+
+  /// The first entry beyond `position` that lies in one of those sorted segments, and can be written again now.
+  std::optional<Entry> next_to_rewrite(Position position, std::span<const std::uint64_t> segments) const;
+  /// Moves such an entry to the end of the journal. Call fetch() first.
+  void rewrite(const Entry& entry);
 
   /// Whether a new snapshot would free enough of the disk to pay for itself.
   bool wants_snapshot(std::uint64_t segment_bytes) const;
@@ -100,6 +106,7 @@ class Chain {
   void rejoin();
   /// Only once the copy is complete, since until then any of them may be needed.
   void drop_other_branches();
+  void release_trimmed();
   void release(const Entry& entry);
   void release(Run& run);
   void release(std::vector<Location>& records);

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "log/segment_cleaner.h"
+
 namespace weir {
 namespace {
 
@@ -64,22 +66,22 @@ class ChainTest : public testing::Test {
   MemoryDisk disk;
 };
 
-TEST_F(ChainTest, SaysHowFarItMustBeTrimmedToLetGoOfASegment) {
+TEST_F(ChainTest, SaysHowFarItMustBeTrimmedToFreeTheBytesOfASegment) {
   Process process(disk);
   Chain& chain = process.chain;
   const std::string body(90, 'x');  // Each takes a segment of its own.
   chain.write_snapshot(position_at(1, 2), "");
   chain.prepend(position_at(1, 1), body);
-  chain.prepend(0, body);
+  chain.prepend(0, body + std::string(10, 'x'));  // No smaller a record than the other, whose predecessor is longer.
   chain.append(position_at(1, 3), body);
   chain.append(position_at(1, 4), body);
-  EXPECT_EQ(chain.last_entry_within(1), 0);
-  EXPECT_EQ(chain.last_entry_within(2), position_at(1, 2));
-  EXPECT_EQ(chain.last_entry_within(3), position_at(1, 2));
-  EXPECT_EQ(chain.last_entry_within(4), position_at(1, 3));
+  EXPECT_EQ(chain.trim_to_free(1), 0);
+  EXPECT_EQ(chain.trim_to_free(2), position_at(1, 1));
+  EXPECT_EQ(chain.trim_to_free(3), position_at(1, 2));
+  EXPECT_EQ(chain.trim_to_free(4), position_at(1, 3));
 
   chain.trim(position_at(1, 3));
-  EXPECT_EQ(chain.last_entry_within(4), 0);
+  EXPECT_EQ(chain.trim_to_free(4), 0);
   const std::uint64_t last_entry = chain.after(position_at(1, 3))->location.length;
   EXPECT_EQ(chain.bytes(), chain.snapshot_bytes() + last_entry);
   chain.write_snapshot(chain.head(), "");
@@ -137,6 +139,124 @@ TEST_F(ChainTest, LetsGoOfAFewLargeTrimmedEntriesThatFillTheBroker) {
   EXPECT_TRUE(process.chain.wants_snapshot(segment));
   process.chain.write_snapshot(process.chain.head(), std::string(10 * segment, 's'));
   EXPECT_FALSE(process.chain.wants_snapshot(segment));
+}
+
+/// Twenty entries of history are fetched while twenty more arrive, and then the ten oldest are trimmed.
+class HalfTrimmedHistory : public ChainTest {
+ protected:
+  static std::string body_of(std::uint32_t count) { return std::string(count <= 20 ? 200 : 5, 'A' + count); }
+  static void configure(Process& process) {
+    process.context.settings.segment_bytes = 500;
+    process.context.settings.chunk_bytes = 40;
+    process.context.settings.retention_bytes = 5500;
+  }
+  static void turn(Process& process, SegmentCleaner& cleaner) {
+    process.context.now += process.context.settings.floor_tick;
+    process.flush();
+    if (process.chain.wants_snapshot(500)) process.chain.write_snapshot(process.chain.head(), "state");
+    cleaner.work();
+  }
+  static void fetch_and_trim(Process& process) {
+    configure(process);
+    process.chain.write_snapshot(position_at(1, 20), "state");
+    for (std::uint32_t count = 20; count > 0; --count) {
+      process.chain.prepend(count == 1 ? 0 : position_at(1, count - 1), body_of(count));
+      process.chain.append(position_at(1, 41 - count), body_of(41 - count));
+    }
+    process.chain.trim(position_at(1, 10));
+    process.chain.write_snapshot(process.chain.head(), "state");
+    process.flush();
+  }
+  static void expect_cleans_up(Process& process) {
+    SegmentCleaner cleaner(process.context, process.journal, process.chain);
+    for (int turns = 0; turns < 30; ++turns) turn(process, cleaner);
+    std::vector<std::string> kept;
+    for (std::uint32_t count = 11; count <= 40; ++count) kept.push_back(body_of(count));
+    EXPECT_TRUE(process.chain.is_complete());
+    EXPECT_EQ(process.bodies(), kept);
+    std::uint64_t on_disk = 0;
+    for (const auto& [number, bytes] : process.disk.files) on_disk += bytes.size();
+    EXPECT_LT(on_disk, process.chain.bytes() + 500);
+    EXPECT_THAT(process.journal.space().sparse, testing::IsEmpty());
+  }
+};
+
+TEST_F(HalfTrimmedHistory, IsNotAskedForMoreWhileItWaitsToBeCleaned) {
+  Process process(disk);
+  fetch_and_trim(process);
+  for (int tick = 0; tick < 70; ++tick) {
+    process.context.now += process.context.settings.floor_tick;
+    process.flush();
+  }
+  EXPECT_GE(process.journal.space().used_percent, 100);
+  EXPECT_EQ(process.journal.space().remove_now, 0);
+  expect_cleans_up(process);
+}
+
+TEST_F(HalfTrimmedHistory, SurvivesACrashAtEveryStepOfCleaningWhicheverRemovalsItUndoes) {
+  for (int steps = 0; steps < 12; ++steps) {
+    MemoryDisk live;
+    Process process(live);
+    fetch_and_trim(process);
+    const auto before = live.files;
+    SegmentCleaner cleaner(process.context, process.journal, process.chain);
+    for (int step = 0; step < steps; ++step) turn(process, cleaner);
+    for (const std::uint64_t every : {1, 2, 100}) {
+      MemoryDisk crashed{};
+      crashed.files = live.files;  // Without what the last step wrote.
+      for (const auto& file : before)
+        if (file.first % every == 0) crashed.files.insert(file);
+      Process restarted(crashed);
+      configure(restarted);
+      expect_cleans_up(restarted);
+    }
+  }
+}
+
+TEST_F(HalfTrimmedHistory, TakesLittleExtraRoomToCleanThoughAnotherLogsHistoryLiesAmongIt) {
+  Process process(disk);
+  configure(process);
+  Chain other(process.journal, LogId{1});
+  const std::array chains{&process.chain, &other};
+  for (Chain* chain : chains) chain->write_snapshot(position_at(1, 60), "state");
+  for (std::uint32_t count = 60; count > 0; --count) {
+    for (Chain* chain : chains) chain->prepend(count == 1 ? 0 : position_at(1, count - 1), std::string(100, 'x'));
+    process.chain.append(position_at(1, 121 - count), "new");
+  }
+  process.chain.trim(position_at(1, 59));
+  for (Chain* chain : chains) chain->write_snapshot(chain->head(), "state");
+  const auto used = [this] {
+    std::uint64_t sum = 0;
+    for (const auto& [number, bytes] : disk.files) sum += bytes.size();
+    return sum;
+  };
+  process.flush();
+  const std::uint64_t before = used();
+
+  SegmentCleaner ours(process.context, process.journal, process.chain), theirs(process.context, process.journal, other);
+  for (int turns = 0; turns < 400; ++turns) {
+    if (turns > 100) turn(process, ours);  // The other log has a long start.
+    process.context.now += process.context.settings.floor_tick;
+    theirs.work();
+    process.flush();
+    ASSERT_LT(used(), before + 2 * process.context.settings.segment_bytes);
+  }
+  EXPECT_LT(used(), before * 2 / 3);
+}
+
+TEST_F(ChainTest, RewritesNothingThatIsTrimmedInTheOrderOfTheJournal) {
+  Process process(disk);
+  process.context.settings.segment_bytes = 500;
+  process.context.settings.retention_bytes = 6000;
+  for (std::uint32_t count = 1; count <= 40; ++count) process.chain.append(position_at(1, count), std::string(90, 'x'));
+  for (std::uint32_t count = 1; count <= 10; ++count) {
+    process.chain.trim(position_at(1, count));
+    process.chain.write_snapshot(process.chain.head(), "");
+    process.context.now += process.context.settings.floor_tick;
+    process.flush();
+    ASSERT_GE(process.journal.space().used_percent, 50);
+    ASSERT_THAT(process.journal.space().sparse, testing::IsEmpty());
+  }
 }
 
 TEST_F(ChainTest, ComesBackAfterARestart) {

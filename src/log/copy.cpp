@@ -76,11 +76,12 @@ void Copy::work() {
   }
   // A partner that reconnects is sent the unsaved entries at once, and that must not have to wait for the disk.
   chain_->evict(context.roster.is_stream(id_) ? context.settings.cache_bytes : 0, 2 * context.settings.unsaved_bytes);
-  if (context.chores && context.roster.is_stream(id_)) assess_shortage();
+  if (context.roster.is_stream(id_)) assess_shortage();
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
   if (context.priority.events_first() || incoming_) return;
   if (context.chores && !draft_ && wants_snapshot()) draft_ = Draft{};
   if (draft_) compact();
+  cleaner_.work();
 }
 
 bool Copy::wants_snapshot() {
@@ -93,10 +94,11 @@ bool Copy::wants_snapshot() {
          shrink_detector_.has_shrunk(context.now, *machine_, chain_->head(), stored);
 }
 
+/// It is done before this log releases anything more, or bytes that it had freed since would be asked for again.
 void Copy::assess_shortage() {
+  if (std::exchange(assessed_, host_.journal.assessments()) == host_.journal.assessments()) return;
   const SpaceBudget::Assessment& space = host_.journal.space();
-  if (std::exchange(assessed_, space) == space) return;
-  shortage_ = {chain_->last_entry_within(space.remove_soon), chain_->last_entry_within(space.remove_now)};
+  shortage_ = {chain_->trim_to_free(space.remove_soon), chain_->trim_to_free(space.remove_now)};
   if (shortage_.trim_soon) shortage_.used_percent = space.used_percent;
 }
 

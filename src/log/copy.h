@@ -8,6 +8,7 @@
 #include "cluster/placements.h"
 #include "log/chain.h"
 #include "log/machine.h"
+#include "log/segment_cleaner.h"
 #include "log/shrink_detector.h"
 
 namespace weir {
@@ -70,7 +71,8 @@ class Copy {
   std::optional<Journal::Mark> complete_at_;
   std::deque<std::pair<Position, Journal::Mark>> unflushed_;
   Shortage shortage_;
-  SpaceBudget::Assessment assessed_;  ///< What that was worked out from.
+  std::uint64_t assessed_ = 0;  ///< The number of the assessment that it was worked out from.
+  SegmentCleaner cleaner_{host_.context, host_.journal, *chain_};
   ShrinkDetector shrink_detector_{host_.context.settings.floor_tick};
 };
 

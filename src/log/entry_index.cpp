@@ -1,7 +1,6 @@
 #include "log/entry_index.h"
 
 #include <algorithm>
-#include <boost/range/adaptor/reversed.hpp>
 
 #include "base/check.h"
 
@@ -40,21 +39,42 @@ bool EntryIndex::contains(Position position) const {
   return range != ranges_.end() && range->first <= position;
 }
 
-Position EntryIndex::last_within(std::uint64_t segment) const {
+std::uint64_t EntryIndex::bytes_within(std::uint64_t segment) const {
   // History that was fetched from another holder lies in the journal newest first, so segments are in no order here.
-  for (const Range& range : boost::adaptors::reverse(ranges_))
-    if (range.segment <= segment) return range.last;
-  return 0;
+  std::uint64_t bytes = 0;
+  for (const Range& range : ranges_)
+    if (range.segment <= segment) bytes += range.bytes;
+  return bytes;
+}
+
+Position EntryIndex::end_of_oldest(std::uint64_t bytes) const {
+  if (bytes == 0) return 0;
+  auto range = ranges_.begin();
+  for (; range != ranges_.end() && range->bytes < bytes; ++range) bytes -= range->bytes;
+  WEIR_CHECK(range != ranges_.end());
+  if (range->bytes == bytes) return range->last;
+  Position position = range->first;
+  for (auto place = places_.begin() + (range->number - first_number_); place->length < bytes; ++place, ++position)
+    bytes -= place->length;
+  return position;
+}
+
+std::optional<std::uint64_t> EntryIndex::first_segment_after(Position position) const {
+  const auto first = std::ranges::min_element(range_after(position), ranges_.end(), {}, &Range::segment);
+  if (first == ranges_.end()) return std::nullopt;
+  return first->segment;
+}
+
+std::optional<EntryIndex::Entry> EntryIndex::first_range_in(std::span<const std::uint64_t> segments,
+                                                            Position position) const {
+  for (auto range = range_after(position); range != ranges_.end(); ++range)
+    if (range->first > position && std::ranges::binary_search(segments, range->segment))
+      return entry_in(*range, range->number);
+  return std::nullopt;
 }
 
 void EntryIndex::for_each_segment(const std::function<void(std::uint64_t, std::uint64_t, std::uint64_t)>& visit) const {
-  auto place = places_.begin();
-  for (const Range& range : ranges_) {
-    const std::uint64_t count = range.last - range.first + 1;
-    std::uint64_t bytes = 0;
-    for (std::uint64_t i = 0; i < count; ++i, ++place) bytes += place->length;
-    visit(range.segment, count, bytes);
-  }
+  for (const Range& range : ranges_) visit(range.segment, range.last - range.first + 1, range.bytes);
 }
 
 void EntryIndex::push_back(const Entry& entry) {
@@ -63,8 +83,9 @@ void EntryIndex::push_back(const Entry& entry) {
   if (!empty() && entry.position == entry.previous + 1 && segment == ranges_.back().segment) {
     ranges_.back().last = entry.position;
   } else {
-    ranges_.push_back({entry.previous, entry.position, entry.position, segment, end_number()});
+    ranges_.push_back({entry.previous, entry.position, entry.position, segment, end_number(), 0});
   }
+  ranges_.back().bytes += entry.location.length;
   places_.push_back({entry.location.offset, entry.location.length});
 }
 
@@ -73,28 +94,53 @@ void EntryIndex::push_front(const Entry& entry) {
   const std::uint64_t segment = entry.location.segment;
   --first_number_;
   if (!empty() && entry.position + 1 == ranges_.front().first && segment == ranges_.front().segment) {
-    ranges_.front() = {entry.previous, entry.position, ranges_.front().last, segment, first_number_};
+    ranges_.front() = {entry.previous, entry.position, ranges_.front().last,
+                       segment,        first_number_,  ranges_.front().bytes};
   } else {
-    ranges_.push_front({entry.previous, entry.position, entry.position, segment, first_number_});
+    ranges_.push_front({entry.previous, entry.position, entry.position, segment, first_number_, 0});
   }
+  ranges_.front().bytes += entry.location.length;
   places_.push_front({entry.location.offset, entry.location.length});
 }
 
 void EntryIndex::pop_back() {
   WEIR_CHECK(!empty());
-  places_.pop_back();
   Range& range = ranges_.back();
+  range.bytes -= places_.back().length;
+  places_.pop_back();
   if (range.first == range.last) return ranges_.pop_back();
   --range.last;
 }
 
 void EntryIndex::pop_front() {
   WEIR_CHECK(!empty());
+  shorten_at_front(ranges_.begin());
   places_.pop_front();
   ++first_number_;
-  Range& range = ranges_.front();
-  if (range.first == range.last) return ranges_.pop_front();
-  range = {range.first, range.first + 1, range.last, range.segment, first_number_};
+}
+
+void EntryIndex::shorten_at_front(std::deque<Range>::iterator range) {
+  if (range->first == range->last) {
+    ranges_.erase(range);
+    return;
+  }
+  range->bytes -= places_[range->number - first_number_].length;
+  range->previous = range->first++;
+  ++range->number;
+}
+
+void EntryIndex::relocate(Position position, Location location) {
+  const std::size_t at = range_after(position - 1) - ranges_.cbegin();
+  WEIR_CHECK(at < ranges_.size() && ranges_[at].first == position);
+  const Range moved{ranges_[at].previous, position, position, location.segment, ranges_[at].number, location.length};
+  shorten_at_front(ranges_.begin() + at);
+  places_[moved.number - first_number_] = {location.offset, location.length};
+  if (at > 0 && position == moved.previous + 1 && ranges_[at - 1].segment == location.segment) {
+    ranges_[at - 1].last = position;
+    ranges_[at - 1].bytes += location.length;
+  } else {
+    ranges_.insert(ranges_.begin() + at, moved);
+  }
 }
 
 void EntryIndex::join(EntryIndex older) {

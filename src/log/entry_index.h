@@ -6,6 +6,8 @@
 #include <boost/stl_interfaces/iterator_interface.hpp>
 #include <deque>
 #include <functional>
+#include <optional>
+#include <span>
 
 #include "log/journal.h"
 
@@ -52,8 +54,14 @@ class EntryIndex {
   /// The first entry beyond that position.
   Iterator after(Position position) const;
   bool contains(Position position) const;
-  /// The position of the newest entry that lies in that segment or an earlier one, or zero.
-  Position last_within(std::uint64_t segment) const;
+  /// The bytes of all entries that lie in that segment or an earlier one.
+  std::uint64_t bytes_within(std::uint64_t segment) const;
+  /// The entry with which the oldest entries add up to so many bytes. Zero if no bytes are asked for.
+  Position end_of_oldest(std::uint64_t bytes) const;
+  /// The earliest segment that has an entry beyond that position.
+  std::optional<std::uint64_t> first_segment_after(Position position) const;
+  /// The first entry of the first range that begins beyond that position and lies in one of those sorted segments.
+  std::optional<Entry> first_range_in(std::span<const std::uint64_t> segments, Position position) const;
   /// Says how many entries lie in a segment, and their bytes. One segment may be named several times.
   void for_each_segment(
       const std::function<void(std::uint64_t segment, std::uint64_t count, std::uint64_t bytes)>&) const;
@@ -62,6 +70,8 @@ class EntryIndex {
   void push_front(const Entry& entry);
   void pop_back();
   void pop_front();
+  /// Gives a new location to an entry that is the first of its range.
+  void relocate(Position position, Location location);
   /// Puts all of `older` before our entries. It takes time in proportion to the smaller of the two.
   void join(EntryIndex older);
 
@@ -73,6 +83,7 @@ class EntryIndex {
     Position previous, first, last;
     std::uint64_t segment;
     std::int64_t number;  ///< That of its first entry. Numbers count up by one through the whole index.
+    std::uint64_t bytes;
   };
 
   std::int64_t end_number() const { return first_number_ + std::ssize(places_); }
@@ -80,6 +91,8 @@ class EntryIndex {
   Entry entry_in(const Range& range, std::int64_t number) const;
   /// The first range that ends beyond that position.
   std::deque<Range>::const_iterator range_after(Position position) const;
+  /// Takes its first entry out of a range, and leaves that entry's place as it is.
+  void shorten_at_front(std::deque<Range>::iterator range);
 
   std::deque<Place> places_;
   std::deque<Range> ranges_;

@@ -49,11 +49,18 @@ void expect_holds(const EntryIndex& index, std::span<const Entry> entries) {
     reported[segment].second += bytes;
   });
   ASSERT_EQ(reported, expected);
+  std::uint64_t oldest_bytes = 0;
+  for (const Entry& entry : entries) {
+    ASSERT_EQ(index.end_of_oldest(oldest_bytes + 1), entry.position);
+    oldest_bytes += entry.location.length;
+    ASSERT_EQ(index.end_of_oldest(oldest_bytes), entry.position);
+  }
+  ASSERT_EQ(index.first_segment_after(0), expected.empty() ? std::nullopt : std::optional(expected.begin()->first));
   for (std::uint64_t segment = 0; segment <= 20; ++segment) {
-    Position last = 0;
+    std::uint64_t bytes = 0;
     for (const Entry& entry : entries)
-      if (entry.location.segment <= segment) last = entry.position;
-    ASSERT_EQ(index.last_within(segment), last);
+      if (entry.location.segment <= segment) bytes += entry.location.length;
+    ASSERT_EQ(index.bytes_within(segment), bytes);
   }
 }
 
@@ -78,6 +85,25 @@ TEST(EntryIndex, AgreesWithAPlainListAsItGrowsAndShrinksAtBothEnds) {
       }
       ASSERT_NO_FATAL_FAILURE(expect_holds(index, std::span(history).subspan(from, to - from)));
     }
+  }
+}
+
+TEST(EntryIndex, RelocatesEveryEntryOfSomeSegments) {
+  std::mt19937 random(3);
+  const std::vector<std::uint64_t> emptied{2, 3, 5, 7, 11, 13};
+  for (int run = 0; run < 20; ++run) {
+    std::vector<Entry> history = draw_history(random);
+    EntryIndex index;
+    for (const Entry& entry : history) index.push_back(entry);
+    Position passed = 0;
+    for (Entry& entry : history) {
+      if (!std::ranges::binary_search(emptied, entry.location.segment)) continue;
+      ASSERT_EQ(fields_of(index.first_range_in(emptied, passed).value()), fields_of(entry));
+      entry.location = {19 + random() % 2, entry.location.offset + 1, entry.location.length + 1};
+      index.relocate(passed = entry.position, entry.location);
+      ASSERT_NO_FATAL_FAILURE(expect_holds(index, history));
+    }
+    EXPECT_FALSE(index.first_range_in(emptied, 0));
   }
 }
 

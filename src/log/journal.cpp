@@ -92,7 +92,9 @@ Location Journal::write(const Record& record) {
   written_ = end_of(at);
   bytes_written_ += at.length;
   ++live_records_[segment_];
-  budget_.add_record(segment_, at.length, /*is_growth=*/record.kind != Record::Kind::older_entry);
+  const bool is_growth = record.kind != Record::Kind::older_entry;
+  budget_.add_record(segment_, at.length, is_growth);
+  if (is_growth) budget_.charge_growth(record.log, at.length);
   return at;
 }
 

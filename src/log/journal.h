@@ -57,6 +57,8 @@ class Journal {
   void release(Location location);
   /// The same, for so many records of one segment.
   void release(std::uint64_t segment, std::uint64_t count);
+  /// So many bytes of that segment are being released, while their log still needs an earlier segment.
+  void note_gap(std::uint64_t segment, std::uint64_t bytes) { budget_.add_gap(segment, bytes); }
 
   Mark written() const { return written_; }
   Mark flushed() const { return flushed_; }
@@ -66,12 +68,16 @@ class Journal {
   bool could_overtake(Mark mark) const;
   std::uint64_t unflushed_bytes() const { return bytes_written_ - bytes_flushed_; }
   std::uint64_t segments_since(Location location) const { return segment_ - location.segment; }
+  bool is_in_use(std::uint64_t segment) const { return live_records_.contains(segment); }
   std::size_t segment_count() const { return live_records_.size(); }
   /// How much more may be written before publishes are refused.
   std::uint64_t spare_bytes() const { return budget_.spare_bytes(disk_.free_bytes()); }
   /// Which segments would have to go, to keep well clear of that.
   const SpaceBudget::Assessment& space() const { return budget_.assessment(); }
+  /// It rises each time that space() has been worked out afresh.
+  std::uint64_t assessments() const { return budget_.assessments(); }
   std::uint64_t recent_growth() const { return budget_.recent_growth(); }
+  std::uint64_t recent_growth_of(LogId log) const { return budget_.recent_growth_of(log); }
   std::uint64_t index_bytes() const { return budget_.index_bytes(); }
   std::uint64_t index_percent() const { return budget_.index_percent(); }
   bool is_nearly_full() const { return spare_bytes() == 0; }

@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kTicksOfMargin = 60;
 /// Within this many ticks the disk reports the space of a removed segment, and logs begin to move off a full disk.
 constexpr std::size_t kTicksOfDoubt = 3;
+/// A segment is sparse once one part in so many is gaps. So at most three bytes are copied for each that is freed.
+constexpr std::uint64_t kPartsForOneGap = 4;
 /// Some file systems report no limit at all, and the sums here must not overflow.
 constexpr std::uint64_t kLargestDisk = std::uint64_t{1} << 56;
 
@@ -18,17 +20,29 @@ std::uint64_t less_or_zero(std::uint64_t amount, std::uint64_t taken) { return a
 }  // namespace
 
 void SpaceBudget::add_record(std::uint64_t segment, std::uint64_t bytes, bool is_growth) {
-  segment_bytes_.try_emplace(segment_bytes_.end(), segment)->second += bytes;
+  segments_.try_emplace(segments_.end(), segment)->second.bytes += bytes;
   bytes_ += bytes;
   ++records_;
   if (is_growth) grown_ += bytes;
 }
 
+void SpaceBudget::charge_growth(LogId log, std::uint64_t bytes) {
+  if (!readings_.empty()) readings_.front().growth_until_next[log] += bytes;
+}
+
+std::uint64_t SpaceBudget::recent_growth_of(LogId log) const {
+  std::uint64_t bytes = 0;
+  for (const Reading& reading : readings_)
+    if (const auto found = reading.growth_until_next.find(log); found != reading.growth_until_next.end())
+      bytes += found->second;
+  return bytes;
+}
+
 void SpaceBudget::remove_segment(std::uint64_t segment) {
-  const auto removed = segment_bytes_.extract(segment);
+  const auto removed = segments_.extract(segment);
   if (!removed) return;
-  bytes_ -= removed.mapped();
-  removed_ += removed.mapped();
+  bytes_ -= removed.mapped().bytes;
+  removed_ += removed.mapped().bytes;
 }
 
 std::uint64_t SpaceBudget::most_index_bytes() const {
@@ -60,6 +74,7 @@ std::uint64_t SpaceBudget::room_to_plan_for() const {
 }
 
 void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records) {
+  ++assessments_;
   readings_.push_front({room(free_bytes), grown_, removed_});
   if (readings_.size() > kTicksOfMargin + 1) readings_.pop_back();
   const std::uint64_t room = room_to_plan_for();
@@ -76,19 +91,19 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
   if (assessment_.used_percent < 50) return;
 
   std::uint64_t bytes = 0, records = 0;
-  for (const auto& [segment, size] : boost::adaptors::reverse(segment_bytes_)) {
-    const auto live = live_records.find(segment);
+  for (const auto& [number, segment] : boost::adaptors::reverse(segments_)) {
+    const auto live = live_records.find(number);
     if (live == live_records.end()) continue;  // It is about to be removed.
-    const bool is_being_written = segment == segment_bytes_.rbegin()->first;
-    bytes += size;
+    const bool is_being_written = number == segments_.rbegin()->first;
+    const bool is_sparse = !is_being_written && segment.gap_bytes * kPartsForOneGap >= segment.bytes;
+    if (is_sparse) assessment_.sparse.push_back(number);
+    bytes += segment.bytes - (is_sparse ? segment.gap_bytes : 0);
     records += live->second;
     const std::uint64_t percent = is_being_written ? 0 : percent_of_budget(bytes, records);
-    if (percent >= 50 && !assessment_.remove_soon) assessment_.remove_soon = segment;
-    if (percent >= 100) {
-      assessment_.remove_now = segment;
-      return;
-    }
+    if (percent >= 50 && !assessment_.remove_soon) assessment_.remove_soon = number;
+    if (percent >= 100 && !assessment_.remove_now) assessment_.remove_now = number;
   }
+  std::ranges::reverse(assessment_.sparse);
 }
 
 }  // namespace weir
