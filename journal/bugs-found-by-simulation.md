@@ -89,8 +89,8 @@ Five have been mended. Each story fails without its fix.
   only once its own copy is complete on disk (`PowerCut.CannotStrike...`, which checks that the primary's copy is left alone).
 - **2058099, 2066757, 2142876.** A primary handed a log over to make way for a broker on its own host, and the backup handed it straight
   back, every ten `settle` times without end. Each new epoch left entries to trim. In the first two a broken link kept the backup from
-  that broker; in the third the reason was not found. The wait now doubles each time, up to 32-fold, so such handovers become rare but
-  do not stop (`SharedHosts.ALogThatKeepsComingBack...`).
+  that broker; in the third the reason was not found. The wait now doubles each time, up to 32-fold, which made such handovers rare.
+  They [stopped](retention.md#making-way) once the primary asked its backup first (`SharedHosts.ALogIsNotHandedTo...`).
 
 ### Still open
 
@@ -138,10 +138,8 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | 4088465 | A fenced publisher was told `protocol_error` | A late copy of its first Open had taken the name back, with its count at zero | More answers than were given means `fenced` |
 | 22492, 1034683, 1039918 | An idle broker stayed full, or two copies stayed on one host | A 60 kB snapshot outlived its state, and its size decided both when it was replaced and how much room a move asked for | Where room is short the state is measured, and a snapshot of twice its size is replaced |
 | 6883, with little room in every seed | An idle broker stayed full | What a new snapshot would free was reckoned in segments, and entries can be larger than those | The bytes of trimmed entries count too |
+| 10427, with little room in every seed | Two copies stayed on one host | The group's snapshot was 43 kB, each broker had 78 kB, and a move asked for twice the log's size | A copy that has to move [takes any place where it fits](retention.md#the-room-that-a-move-needs) |
 | A story | `weir recover` said that all was well, and did nothing | A broker that had never held the log forgot the order when it learned the placement | Read the placement first |
-
-**Still open.** With little room in every seed, 1 of 5,000 (seed 10427) kept two copies on one host. Its group's snapshot is 43 kB, each broker
-has 78 kB, and a move asks for twice the log's size, so no broker can take it.
 
 ## Where the simulator was wrong
 

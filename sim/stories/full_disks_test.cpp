@@ -76,6 +76,57 @@ TEST_F(FullDisk, DoesNotSendALogWhereItWouldNotFit) {
   successor(absent);
 }
 
+TEST_F(FullDisk, IsLeftForABrokerWhereTheLogOnlyJustFitsAndStatusSaysIfThereIsNone) {
+  plan.settings.when_full = "refuse-publishes";
+  begin();
+  cluster->history().disk_was_full = true;
+  Publisher& feed = publisher();
+  Subscriber& absent = subscriber();
+  acknowledged(absent.subscribe(1, topic_is("red")));
+  absent.app().kill();
+  publish_bulk(feed, "red", 200);
+  pass(70s);  // So that it no longer counts as traffic.
+  const auto leave_others = [this](std::uint64_t bytes) {
+    for (Machine* machine : cluster->machines())
+      if (machine != &primary() && machine != &backup())
+        machine->drive().set_capacity(plan.settings.disk_reserve_bytes + machine->drive().used_bytes() + bytes);
+    pass(1s);
+  };
+  const auto no_room = testing::Contains(testing::HasSubstr("stream-0 ought to move, but no broker has room"));
+
+  leave_others(150'000);
+  backup().drive().set_full(true);
+  pass(10s);
+  EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+  EXPECT_THAT(cluster->census().warnings, no_room);
+
+  leave_others(300'000);
+  pass(10s);
+  EXPECT_NE(holder(kStream, "backup").name(), backup().name());
+  EXPECT_THAT(cluster->census().warnings, testing::Not(no_room));
+  acknowledged(feed.publish({"red"}));
+
+  // Nor does it go back to a broker that has no more room than that.
+  const std::uint64_t before = epoch();
+  backup().drive().set_free(plan.settings.disk_reserve_bytes + 300'000);
+  pass(30s);
+  EXPECT_EQ(epoch(), before);
+  successor(absent);
+}
+
+TEST_F(FullDisk, IsLeftByAQuietLogThoughABusyOneBesideItFitsNowhere) {
+  begin();
+  cluster->history().disk_was_full = true;
+  publish_bulk(publisher(), "red", 200);
+  for (Machine* machine : cluster->machines()) machine->drive().set_free(plan.settings.disk_reserve_bytes + 100'000);
+  pass(1s);
+  primary().drive().set_full(true);
+  pass(10s);
+  EXPECT_EQ(holder(kStream, "primary").name(), primary().name());
+  EXPECT_NE(holder("sessions-a1-0", "primary").name(), primary().name());
+  primary().drive().set_full(false);
+}
+
 TEST_F(FullDisk, DoesNotPassLogsRoundAmongBrokersThatEachFillInSeconds) {
   plan.settings.segment_bytes = 4 << 10;
   plan.settings.retention_bytes = 64 << 10;

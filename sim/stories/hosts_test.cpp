@@ -143,7 +143,7 @@ TEST_F(SharedHosts, TheOnlyOtherHostMayBeDrainedWithAWarning) {
 }
 
 /// Found by the simulator. A log was handed over and straight back at the same pace for as long as a link was broken.
-TEST_F(SharedHosts, ALogThatKeepsComingBackIsHandedOverLessAndLessOften) {
+TEST_F(SharedHosts, ALogIsNotHandedToABackupThatWouldHandItBack) {
   plan.settings.settle = 250ms;
   plan.brokers_in_site = {2, 2};
   plan.brokers_on_host = {{2}, {1}};
@@ -156,12 +156,16 @@ TEST_F(SharedHosts, ALogThatKeepsComingBackIsHandedOverLessAndLessOften) {
   pass(5s);
   // The best primary returns, but can reach only a2, which is on its own host.
   cluster->cut({&broker("a1").host()}, {&broker("b1").host(), &broker("b2").host()});
-  broker("a1").start();
-  pass(45s);
   const std::uint64_t epoch = cluster->census().find(kStream, "primary")->epoch;
-  pass(30s);
-  EXPECT_LE(cluster->census().find(kStream, "primary")->epoch, epoch + 2);
+  broker("a1").start();
+  pass(75s);
+  EXPECT_EQ(cluster->census().find(kStream, "primary")->epoch, epoch);
   release_all();
+  until([this] {
+    const Census census = cluster->census();
+    const Census::Copy* primary = census.find(kStream, "primary");
+    return primary && primary->broker == "a1";
+  });
   until_whole();
 }
 

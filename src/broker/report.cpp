@@ -250,9 +250,19 @@ void note_shared_machines(Roles& roles, Findings& findings) {
     findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
 }
 
+/// The harm of staying is reported for itself. This tells the operator why it does not pass.
+void note_logs_without_room(Roles& roles, Findings& findings) {
+  for (const auto& [log, replica] : roles.logs.replicas())
+    if (const auto bytes = replica->room_that_nobody_has())
+      findings.warnings.push_back(
+          fmt::format("a copy of {} ought to move, but no broker has room for it: it needs {} KiB",
+                      roles.host.context.roster.name_of(log), *bytes / 1024 + 1));
+}
+
 Findings findings_of(Roles& roles) {
   Findings findings;
   note_shared_machines(roles, findings);
+  note_logs_without_room(roles, findings);
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
   // A disk counts as slow for some seconds after it has become quick again, and nothing waits for it then.
   const DiskHealth disk = roles.host.journal.disk_health();

@@ -79,7 +79,7 @@ void Following::work() {
                           has_tail_on_disk && copy_.is_complete_on_disk(),
                           host.journal.is_nearly_full(),
                           copy_.shortage(),
-                          could_part_copies_};
+                          intent_};
   if (progress == told_) return;
   // The source commits and acknowledges on our word, so we never claim more than we hold, or take anything back.
   WEIR_CHECK(progress.flushed <= progress.head);

@@ -31,7 +31,7 @@ class Following {
   void on(const replication::Part&) { parted_ = true; }
 
   /// The next report of progress passes it on.
-  void set_could_part_copies(bool could) { could_part_copies_ = could; }
+  void set_intent(replication::Intent intent) { intent_ = intent; }
   void work();
 
  private:
@@ -45,7 +45,8 @@ class Following {
   std::optional<replication::Begin> goal_;
   std::optional<Journal::Mark> in_step_at_;
   std::uint64_t round_ = 0;
-  bool parted_ = false, could_part_copies_ = false;
+  bool parted_ = false;
+  replication::Intent intent_ = replication::Intent::none;
   replication::Progress told_{};
 };
 

@@ -77,6 +77,13 @@ struct Probe {
   Position trimmed, saved;
 };
 
+/// What a backup would do next if the log were handed over to it, as far as that matters to the primary.
+enum class Intent : std::uint8_t {
+  none,
+  part_copies,      ///< Both copies are on one machine, and it knows a fit broker on another.
+  replace_primary,  ///< It would take on another broker of the primary's machine, in the primary's place.
+};
+
 /// Sent only by a follower that is in step.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
@@ -86,7 +93,7 @@ struct Progress {
   std::uint64_t round;
   bool complete, disk_nearly_full;
   Shortage shortage;
-  bool could_part_copies;  ///< Both copies are on one machine, and the sender knows a fit broker on another.
+  Intent intent;
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };

@@ -71,6 +71,8 @@ class Replica {
   Standing standing() const;
   /// The broker that we are preparing to become a holder, if any.
   BrokerId recruit() const { return recruit_ ? recruit_->link().peer : kNoBroker; }
+  /// As the primary: the bytes that a copy needs, if one ought to move and no broker that we can reach has so many.
+  std::optional<std::uint64_t> room_that_nobody_has();
 
   // ---- For the health check (replica_goals.cpp) ----
 
@@ -97,6 +99,12 @@ class Replica {
     BrokerId from, to;
     Position test_entry;  ///< Appended when the attempt began. `to` shows that its disk works by flushing it.
     Instant began;
+  };
+
+  /// What a broker must have to spare, for a copy to move there.
+  struct RoomNeeded {
+    std::uint64_t least;  ///< If the copy has to move, and no broker has more.
+    std::uint64_t ample;  ///< If the move only suits the layout.
   };
 
   void check_invariants() const;
@@ -133,9 +141,10 @@ class Replica {
   // Planned moves (replica_moves.cpp).
   void rebalance();
   BrokerId first_on_another_machine(const std::vector<BrokerId>& brokers) const;
-  bool could_part_copies();
+  replication::Intent intent_if_leading();
   void begin_handing_over();
   void make_way_for(const std::vector<BrokerId>& best);
+  RoomNeeded room_needed() const;
   std::vector<BrokerId> best_holders();
   bool is_draining_a_holder() const;
   bool is_fit_to_lead(BrokerId backup) const;

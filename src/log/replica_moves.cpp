@@ -12,8 +12,8 @@ void Replica::rebalance() {
   if (best.empty()) return;
   const bool is_together = shares_our_machine(placement_.backup);
   // A broken link may keep us, but not our backup, from the only broker on another machine.
-  const bool only_backup_can_part =
-      is_together && backup_->progress().could_part_copies && !can_reach_a_machine_besides(context_.self);
+  const bool only_backup_can_part = is_together && backup_->progress().intent == replication::Intent::part_copies &&
+                                    !can_reach_a_machine_besides(context_.self);
   if (const BrokerId elsewhere = first_on_another_machine(best); is_together && elsewhere != kNoBroker) {
     enlist(elsewhere);  // Parting the copies comes before any other step.
   } else if (best[0] == placement_.backup || only_backup_can_part) {
@@ -32,10 +32,16 @@ BrokerId Replica::first_on_another_machine(const std::vector<BrokerId>& brokers)
   return found == brokers.end() ? kNoBroker : *found;
 }
 
-/// As the backup: whether both copies are on our machine, and we would part them if we were the primary.
-bool Replica::could_part_copies() {
-  return placement_.backup == context_.self && shares_our_machine(placement_.primary) &&
-         first_on_another_machine(best_holders()) != kNoBroker;
+/// As the backup. The primary hands the log over for the sake of a further step only if we would take that step.
+replication::Intent Replica::intent_if_leading() {
+  using replication::Intent;
+  if (placement_.backup != context_.self) return Intent::none;
+  if (shares_our_machine(placement_.primary))
+    return first_on_another_machine(best_holders()) != kNoBroker ? Intent::part_copies : Intent::none;
+  const std::vector<BrokerId> best = best_holders();
+  const bool is_beside_primary =
+      !best.empty() && best[0] != placement_.primary && context_.layout.share_a_machine(best[0], placement_.primary);
+  return is_beside_primary ? Intent::replace_primary : Intent::none;
 }
 
 void Replica::begin_handing_over() {
@@ -50,14 +56,42 @@ void Replica::begin_handing_over() {
 void Replica::make_way_for(const std::vector<BrokerId>& best) {
   if (best.size() < 2 || best[1] == context_.self || shares_our_machine(best[1])) return;
   if (best[1] != placement_.backup) return enlist(best[1]);
-  // If the backup cannot reach that broker, it hands the log back, and we must not pass it to and fro without rest.
-  if (context_.now < next_making_way_ && !is_draining_a_holder()) return;
+  // A backup that cannot reach that broker, or finds too little room there, would only hand the log back. It may still
+  // do so if things change meanwhile, and we must not then pass the log to and fro without rest.
+  const bool is_agreed = backup_->progress().intent == replication::Intent::replace_primary;
+  if ((!is_agreed || context_.now < next_making_way_) && !is_draining_a_holder()) return;
   begin_handing_over();
   if (!handing_over_) return;
   // Every handover interrupts the log's clients and adds entries to be trimmed, so each wait is twice the last.
   constexpr int kMostDoublings = 5;
   next_making_way_ = context_.now + 10 * context_.settings.settle * (1 << times_made_way_);
   times_made_way_ = std::min(times_made_way_ + 1, kMostDoublings);
+}
+
+Replica::RoomNeeded Replica::room_needed() const {
+  const std::uint64_t bytes = chain().bytes();
+  // A new holder without room for the traffic that comes with the log would soon be full, and pass the log on. Only
+  // parting the copies is worth that.
+  if (shares_our_machine(placement_.partner_of(context_.self))) return {.least = bytes, .ample = 2 * bytes};
+  // A broker that the log has left has room again for that very reason, so it takes more than that to get it back. Our
+  // other logs may be going there too, and absent sessions would not last long on a broker that is all but full.
+  const Journal& journal = copy_.host().journal;
+  return {.least = bytes + journal.recent_growth_of(id()), .ample = 2 * bytes + journal.recent_growth()};
+}
+
+std::optional<std::uint64_t> Replica::room_that_nobody_has() {
+  if (!leading_ || !backup_ || recruit_) return std::nullopt;
+  const auto is_unfit = [this](BrokerId holder) { return peers_.is_full(holder) || peers_.disk_of(holder).is_slow(); };
+  const bool is_together = shares_our_machine(placement_.backup);
+  if (!is_together && !is_unfit(context_.self) && !is_unfit(placement_.backup)) return std::nullopt;
+  const std::uint64_t needed = room_needed().least;
+  bool has_a_candidate = false;
+  for (const BrokerId holder : holders()) {
+    if (placement_.names(holder) || !peers_.is_steady(holder) || (is_together && shares_our_machine(holder))) continue;
+    if (peers_.spare_bytes(holder) > needed) return std::nullopt;
+    has_a_candidate = true;
+  }
+  return has_a_candidate ? std::optional(needed) : std::nullopt;
 }
 
 std::vector<BrokerId> Replica::best_holders() {
@@ -73,22 +107,25 @@ std::vector<BrokerId> Replica::best_holders() {
     return best;
   };
   const auto is_healthy = [this](BrokerId holder) { return peers_.disk_of(holder).is_healthy(); };
-  // A broker that the log has left has room again for that very reason, so it takes more than that to get it back.
-  // It must also have room for the traffic that comes with the log, or it would soon be full and pass the log on. Only
-  // parting the copies is worth that.
-  const std::uint64_t for_traffic = shares_our_machine(partner) ? 0 : copy_.host().journal.recent_growth();
-  std::optional<std::uint64_t> needed;
-  const auto has_room = [&](BrokerId holder) {
+  std::optional<RoomNeeded> needed;  // Working it out takes time, and a log that is at home never has to.
+  const auto has_room_for = [&](BrokerId holder, bool is_ample) {
     if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
     if (is_last_resort(holder)) return false;
-    if (!needed) needed = 2 * chain().bytes() + for_traffic;
-    return peers_.spare_bytes(holder) > *needed;
+    if (!needed) needed = room_needed();
+    return peers_.spare_bytes(holder) > (is_ample ? needed->ample : needed->least);
   };
+  const auto has_ample_room = [&](BrokerId holder) { return has_room_for(holder, /*is_ample=*/true); };
+  const auto has_room = [&](BrokerId holder) { return has_room_for(holder, /*is_ample=*/false); };
   const auto choose = [&] {
+    if (auto best = first_two(has_ample_room); best.size() == 2) return best;
+    // The present holders will not do, so the log takes any place where it fits.
     if (auto best = first_two(has_room); best.size() == 2) return best;
-    // One full disk refuses as many publishes as two, so a move would be for nothing.
-    if (!is_draining_a_holder())
-      return first_two([&](BrokerId holder) { return placement_.names(holder) || has_room(holder); });
+    // One full disk refuses as many publishes as two, so a move would be for nothing, unless it parts the copies.
+    if (!is_draining_a_holder()) {
+      return first_two([&](BrokerId holder) {
+        return placement_.names(holder) || (shares_our_machine(partner) ? has_room(holder) : has_ample_room(holder));
+      });
+    }
     // A drain must go somewhere: to healthy disks if there are any, or else to any that are not far worse than ours.
     auto best = first_two([&](BrokerId holder) { return placement_.names(holder) || is_healthy(holder); });
     if (best.size() == 2) return best;

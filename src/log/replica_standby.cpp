@@ -27,7 +27,7 @@ void Replica::stand_by() {
 
   if (following_) {
     if (context_.chores) peers_.reach(following_->link().peer);
-    if (context_.chores) following_->set_could_part_copies(could_part_copies());
+    if (context_.chores) following_->set_intent(intent_if_leading());
     following_->work();
     if (!following_->is_in_step()) return;
     titles_[following_->link().peer] = following_->title();
