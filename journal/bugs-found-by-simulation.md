@@ -90,7 +90,7 @@ Five have been mended. Each story fails without its fix.
 - **2058099, 2066757, 2142876.** A primary handed a log over to make way for a broker on its own host, and the backup handed it straight
   back, every ten `settle` times without end. Each new epoch left entries to trim. In the first two a broken link kept the backup from
   that broker; in the third the reason was not found. The wait now doubles each time, up to 32-fold, which made such handovers rare.
-  They [stopped](retention.md#making-way) once the primary asked its backup first (`SharedHosts.ALogIsNotHandedTo...`).
+  They [stopped](retention.md#making-way) once the primary asked its backup first (`MakingWay.HandsNoLog...`).
 
 ### Still open
 

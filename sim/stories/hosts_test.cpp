@@ -142,30 +142,53 @@ TEST_F(SharedHosts, TheOnlyOtherHostMayBeDrainedWithAWarning) {
               HasSubstr(R"("problems":[],"risks":[],"warnings":["every broker in service is on the host host-a1)"));
 }
 
-/// Found by the simulator. A log was handed over and straight back at the same pace for as long as a link was broken.
-TEST_F(SharedHosts, ALogIsNotHandedToABackupThatWouldHandItBack) {
-  plan.settings.settle = 250ms;
-  plan.brokers_in_site = {2, 2};
-  plan.brokers_on_host = {{2}, {1}};
-  plan.shape = {.sites = 2, .streams = 1, .lanes = 1, .groups_per_broker = 1};
-  cluster.emplace(world, plan);
-  until_whole();
-  kill_for_good(holder(kStream, "backup"));
-  until_whole();
-  broker("a1").crash();
-  pass(5s);
-  // The best primary returns, but can reach only a2, which is on its own host.
-  cluster->cut({&broker("a1").host()}, {&broker("b1").host(), &broker("b2").host()});
-  const std::uint64_t epoch = cluster->census().find(kStream, "primary")->epoch;
-  broker("a1").start();
+/// The stream is led by a2. Its best primary, a1, returns, but can reach only a2, which is on its own host.
+class MakingWay : public Story {
+ protected:
+  void SetUp() override {
+    plan.settings.settle = 250ms;
+    plan.brokers_in_site = {2, 3};
+    plan.brokers_on_host = {{2}, {1}};
+    plan.shape = {.sites = 2, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+    cluster.emplace(world, plan);
+    until_whole();
+    kill_for_good(holder(kStream, "backup"));
+    until_whole();
+    broker("a1").crash();
+    pass(5s);
+    ASSERT_EQ(holder(kStream, "primary").name(), "a2");
+    cluster->cut({&broker("a1").host()}, {&broker("b1").host(), &broker("b2").host(), &broker("b3").host()});
+    broker("a1").start();
+  }
+  std::uint64_t stream_epoch() { return cluster->census().find(kStream, "primary")->epoch; }
+};
+
+/// Found by the simulator. A log was handed over and straight back for as long as a link was broken.
+TEST_F(MakingWay, HandsNoLogToABackupThatWouldHandItBack) {
+  const std::uint64_t before = stream_epoch();
   pass(75s);
-  EXPECT_EQ(cluster->census().find(kStream, "primary")->epoch, epoch);
+  EXPECT_EQ(stream_epoch(), before);
   release_all();
   until([this] {
     const Census census = cluster->census();
     const Census::Copy* primary = census.find(kStream, "primary");
     return primary && primary->broker == "a1";
   });
+  until_whole();
+}
+
+TEST_F(MakingWay, TakesALogOffAFullDiskOnceThoughTheBackupCannotReachTheBestPrimary) {
+  cluster->history().disk_was_full = true;
+  pass(5s);
+  broker("a2").drive().set_full(true);
+  pass(10s);
+  EXPECT_NE(holder(kStream, "primary").name(), "a2");
+  EXPECT_NE(holder(kStream, "backup").name(), "a2");
+  const std::uint64_t after_leaving = stream_epoch();
+  pass(75s);
+  EXPECT_EQ(stream_epoch(), after_leaving);
+  broker("a2").drive().set_full(false);
+  release_all();
   until_whole();
 }
 

@@ -80,8 +80,8 @@ struct Probe {
 /// What a backup would do next if the log were handed over to it, as far as that matters to the primary.
 enum class Intent : std::uint8_t {
   none,
-  part_copies,      ///< Both copies are on one machine, and it knows a fit broker on another.
-  replace_primary,  ///< It would take on another broker of the primary's machine, in the primary's place.
+  part_copies,  ///< Both copies are on one machine, and it knows a fit broker on another.
+  keep_log,     ///< The copies are apart, and it would not hand the log back.
 };
 
 /// Sent only by a follower that is in step.

@@ -36,12 +36,10 @@ BrokerId Replica::first_on_another_machine(const std::vector<BrokerId>& brokers)
 replication::Intent Replica::intent_if_leading() {
   using replication::Intent;
   if (placement_.backup != context_.self) return Intent::none;
-  if (shares_our_machine(placement_.primary))
-    return first_on_another_machine(best_holders()) != kNoBroker ? Intent::part_copies : Intent::none;
   const std::vector<BrokerId> best = best_holders();
-  const bool is_beside_primary =
-      !best.empty() && best[0] != placement_.primary && context_.layout.share_a_machine(best[0], placement_.primary);
-  return is_beside_primary ? Intent::replace_primary : Intent::none;
+  if (shares_our_machine(placement_.primary))
+    return first_on_another_machine(best) != kNoBroker ? Intent::part_copies : Intent::none;
+  return !best.empty() && best[0] != placement_.primary ? Intent::keep_log : Intent::none;
 }
 
 void Replica::begin_handing_over() {
@@ -56,9 +54,9 @@ void Replica::begin_handing_over() {
 void Replica::make_way_for(const std::vector<BrokerId>& best) {
   if (best.size() < 2 || best[1] == context_.self || shares_our_machine(best[1])) return;
   if (best[1] != placement_.backup) return enlist(best[1]);
-  // A backup that cannot reach that broker, or finds too little room there, would only hand the log back. It may still
-  // do so if things change meanwhile, and we must not then pass the log to and fro without rest.
-  const bool is_agreed = backup_->progress().intent == replication::Intent::replace_primary;
+  // A backup that cannot reach that broker, or finds too little room there, would hand the log back unless we are full.
+  // It may still do so if things change meanwhile, and we must not then pass the log to and fro without rest.
+  const bool is_agreed = backup_->progress().intent == replication::Intent::keep_log;
   if ((!is_agreed || context_.now < next_making_way_) && !is_draining_a_holder()) return;
   begin_handing_over();
   if (!handing_over_) return;
@@ -81,9 +79,8 @@ Replica::RoomNeeded Replica::room_needed() const {
 
 std::optional<std::uint64_t> Replica::room_that_nobody_has() {
   if (!leading_ || !backup_ || recruit_) return std::nullopt;
-  const auto is_unfit = [this](BrokerId holder) { return peers_.is_full(holder) || peers_.disk_of(holder).is_slow(); };
   const bool is_together = shares_our_machine(placement_.backup);
-  if (!is_together && !is_unfit(context_.self) && !is_unfit(placement_.backup)) return std::nullopt;
+  if (!is_together && !peers_.is_full(context_.self) && !peers_.is_full(placement_.backup)) return std::nullopt;
   const std::uint64_t needed = room_needed().least;
   bool has_a_candidate = false;
   for (const BrokerId holder : holders()) {
