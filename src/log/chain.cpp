@@ -1,6 +1,7 @@
 #include "log/chain.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "base/check.h"
 
@@ -180,7 +181,8 @@ void Chain::release_trimmed() {
 }
 
 void Chain::set_aside(const Entry& entry) {
-  for (Run& run : aside_) {
+  // Rewriting leaves many short runs, and an entry nearly always belongs to one of the latest.
+  for (Run& run : boost::adaptors::reverse(aside_)) {
     if (run.back().position == entry.previous) return run.push_back(entry);
     if (run.front().previous == entry.position) return run.push_front(entry);
   }

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "log/segment_cleaner.h"
 
 namespace weir {
@@ -242,6 +244,121 @@ TEST_F(HalfTrimmedHistory, TakesLittleExtraRoomToCleanThoughAnotherLogsHistoryLi
     ASSERT_LT(used(), before + 2 * process.context.settings.segment_bytes);
   }
   EXPECT_LT(used(), before * 2 / 3);
+}
+
+/// A log whose fetched history is trimmed and cleaned while entries arrive, with flushes that take a random time.
+class CleaningLog {
+ public:
+  static constexpr std::uint32_t kHistory = 60;
+  static std::string body_of(std::uint32_t count) { return std::string(count <= kHistory ? 150 : 9, 'a' + count % 26); }
+
+  explicit CleaningLog(unsigned seed) : random_(seed) {
+    start();
+    Chain& chain = process_->chain;
+    chain.write_snapshot(position_at(1, kHistory), "state");
+    for (std::uint32_t count = kHistory; count > 0; --count) {
+      chain.prepend(count == 1 ? 0 : position_at(1, count - 1), body_of(count));
+      append();
+    }
+    process_->flush();
+    acknowledged_ = chain.head();
+    flushed_ = disk_.files;
+  }
+
+  void take_a_step() {
+    Chain& chain = process_->chain;
+    Journal& journal = process_->journal;
+    process_->context.now += process_->context.settings.floor_tick;
+    if (one_in(4)) append();
+    if (one_in(3) && chain.trimmed() < acknowledged_) chain.trim(std::max(chain.trimmed() + 1, position_at(1, 1)));
+    // As in Copy, a snapshot must not reach the disk ahead of an entry below it.
+    const bool is_idle = journal.flushed() == journal.written();
+    if (is_idle && chain.wants_snapshot(kSegmentBytes)) chain.write_snapshot(chain.head(), "state");
+    cleaner_->work();
+
+    removed_.insert(disk_.files.begin(), disk_.files.end());
+    const Journal::Mark asked_before = disk_.asked;
+    journal.work();
+    std::erase_if(removed_, [this](const auto& file) { return disk_.files.contains(file.first); });
+    if (disk_.asked != asked_before) {
+      being_flushed_ = disk_.files;
+      head_being_flushed_ = chain.head();
+    } else if (disk_.asked > journal.flushed() && one_in(2)) {
+      journal.on_flushed(disk_.asked);
+      flushed_ = being_flushed_;
+      acknowledged_ = head_being_flushed_;
+      chain.evict(0);
+    }
+  }
+
+  /// Each segment keeps any amount of what was not flushed, and any removal may be undone.
+  MemoryDisk disk_after_a_power_cut() {
+    MemoryDisk left;
+    for (const auto& [number, bytes] : disk_.files) {
+      const std::size_t safe = flushed_.contains(number) ? flushed_.at(number).size() : 0;
+      left.files[number] = bytes.substr(0, one_in(3) ? bytes.size() : safe + random_() % (bytes.size() - safe + 1));
+    }
+    for (const auto& file : removed_)
+      if (one_in(4)) left.files.insert(file);
+    return left;
+  }
+
+  void restart_from(const MemoryDisk& left) {
+    rewritten_ += process_->context.counters.bytes_rewritten;
+    disk_ = left;
+    flushed_ = left.files;
+    removed_.clear();
+    start();
+  }
+
+  bool one_in(unsigned count) { return random_() % count == 0; }
+  Position acknowledged() const { return acknowledged_; }
+  Position trimmed() const { return process_->chain.trimmed(); }
+  std::uint64_t rewritten() const { return rewritten_ + process_->context.counters.bytes_rewritten; }
+
+ private:
+  using Files = std::map<std::uint64_t, std::string>;
+  static constexpr std::uint64_t kSegmentBytes = 600;
+
+  void start() {
+    process_.emplace(disk_);
+    process_->context.settings.segment_bytes = kSegmentBytes;
+    process_->context.settings.chunk_bytes = 100;
+    process_->context.settings.retention_bytes = 6000;
+    cleaner_.emplace(process_->context, process_->journal, process_->chain);
+  }
+  void append() {
+    const std::uint32_t count = count_of(process_->chain.head()) + 1;
+    process_->chain.append(position_at(1, count), body_of(count));
+  }
+
+  std::mt19937 random_;
+  MemoryDisk disk_;
+  std::optional<Process> process_;
+  std::optional<SegmentCleaner> cleaner_;
+  Files flushed_, being_flushed_, removed_;
+  Position acknowledged_ = 0, head_being_flushed_ = 0;
+  std::uint64_t rewritten_ = 0;
+};
+
+TEST(SegmentCleaner, LosesNothingThatWasFlushedToAPowerCutAtAnyStep) {
+  for (unsigned seed = 1; seed <= 40; ++seed) {
+    CleaningLog log(seed);
+    for (int step = 0; step < 300; ++step) {
+      SCOPED_TRACE(testing::Message() << "seed " << seed << ", step " << step);
+      log.take_a_step();
+      MemoryDisk left = log.disk_after_a_power_cut();
+      Process restarted(left);
+      Chain& chain = restarted.chain;
+      ASSERT_TRUE(chain.is_complete());
+      ASSERT_GE(chain.head(), log.acknowledged());
+      ASSERT_LE(chain.trimmed(), log.trimmed());
+      for (auto entry = chain.after(chain.trimmed()); entry != chain.end(); ++entry)
+        ASSERT_EQ(chain.body(*entry), CleaningLog::body_of(count_of(entry->position)));
+      if (log.one_in(40)) log.restart_from(left);
+    }
+    EXPECT_GT(log.rewritten(), 0);
+  }
 }
 
 TEST_F(ChainTest, RewritesNothingThatIsTrimmedInTheOrderOfTheJournal) {

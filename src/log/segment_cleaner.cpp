@@ -3,8 +3,6 @@
 namespace weir {
 
 constexpr Duration kPauseBetweenChunks = 2ms;
-/// Copies take room until their segment is empty, so all logs work on the same few, and finish those first.
-constexpr std::size_t kSegmentsAtOnce = 2;
 
 void SegmentCleaner::work() {
   if (journal_.space().sparse.empty() || context_.now < next_chunk_) return;
@@ -15,7 +13,8 @@ void SegmentCleaner::work() {
 
   std::vector<std::uint64_t> segments;
   for (const std::uint64_t segment : journal_.space().sparse)
-    if (segments.size() < kSegmentsAtOnce && journal_.is_in_use(segment)) segments.push_back(segment);
+    if (segments.size() < SpaceBudget::kSegmentsCleanedAtOnce && journal_.is_in_use(segment))
+      segments.push_back(segment);
 
   Position passed = 0;
   for (std::uint64_t bytes = 0; bytes < chunk_bytes;) {

@@ -95,7 +95,10 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
     const auto live = live_records.find(number);
     if (live == live_records.end()) continue;  // It is about to be removed.
     const bool is_being_written = number == segments_.rbegin()->first;
-    const bool is_sparse = !is_being_written && segment.gap_bytes * kPartsForOneGap >= segment.bytes;
+    // The copies may take half of what is free. On a disk that they filled, nothing could be flushed, and so none
+    // removed.
+    const bool can_be_copied = segment.bytes - segment.gap_bytes <= free_bytes / (2 * kSegmentsCleanedAtOnce);
+    const bool is_sparse = !is_being_written && can_be_copied && segment.gap_bytes * kPartsForOneGap >= segment.bytes;
     if (is_sparse) assessment_.sparse.push_back(number);
     bytes += segment.bytes - (is_sparse ? segment.gap_bytes : 0);
     records += live->second;

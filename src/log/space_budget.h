@@ -19,6 +19,10 @@ class SpaceBudget {
   /// The memory that a live record takes in the index of its log: eight bytes, and their share of the containers'.
   static constexpr std::uint64_t kIndexBytesPerRecord = 9;
 
+  /// Copies take room until their segment is empty, so all logs work on this many sparse segments, and finish those
+  /// first.
+  static constexpr std::size_t kSegmentsCleanedAtOnce = 2;
+
   /// Segments are named rather than amounts, so that asking again before a trim has taken effect asks for no more.
   struct Assessment {
     std::uint64_t remove_soon = 0;  ///< The newest segment that lies beyond half of the budget, or zero.

@@ -45,6 +45,19 @@ TEST_F(ASpaceBudget, WarnsAtHalfAndAsksForRoomWhileATenthIsLeft) {
   EXPECT_EQ(budget.spare_bytes(free_bytes), 8000);
 }
 
+TEST_F(ASpaceBudget, CountsOnEmptyingASparseSegmentOnlyIfTheCopiesFitOnTheDisk) {
+  write(92);
+  budget.add_gap(10, 240);
+  for (const std::uint64_t segment : {11, 12}) budget.add_gap(segment, 500);
+  EXPECT_EQ(assess(), (SpaceBudget::Assessment{48, 2, 102, {11, 12}}));
+
+  settings.disk_reserve_bytes = 0;
+  free_bytes = 1500;
+  const SpaceBudget::Assessment tight = assess(5);
+  EXPECT_TRUE(tight.sparse.empty());
+  EXPECT_GT(tight.remove_now, 2);
+}
+
 TEST_F(ASpaceBudget, LeavesAWiderMarginWhileTheJournalGrowsFast) {
   assess();
   write(60, /*is_growth=*/true);
