@@ -132,6 +132,56 @@ Its default is a sixth of `memory_limit`, and it is left out of the reading by w
 would last longer, but then a firm could end the sessions of others by taking memory. To leave room for it and for STOMP, the default
 `memory_limit` went from three quarters of the machine to two thirds.
 
-**Fetched history is still freed only as a whole.** It arrives newest first, and shares its segments with the entries that are written meanwhile,
-which are newer than all of it. So trimming its older half frees no segment, in whatever order it is fetched. It would need segments of its own,
-and the journal's marks, its flushes and its recovery all rest on there being one sequence of segments.
+## Freeing fetched history oldest first
+
+A new holder fetches history newest first, and writes it among the entries that arrive meanwhile, which are newer than all of it. So trimming
+its older half freed no segment. The last entry in the oldest segment was the newest of the history, and a broker that ran short of room therefore
+ended every session from before the fetch. Only the last of these options was built. The others were ruled out on paper.
+
+| Option | Why not |
+|---|---|
+| Fetch oldest first | Every segment would still have some newer entries. And an entry is known to be true history only once its successor has named it |
+| Give history segments of its own | The journal's marks, its flushes and its recovery all rest on there being one sequence of segments |
+| **Ask each stream for as many of its oldest bytes as it has in the segments that must go, and copy what is left out of the segments that this leaves sparse** | Chosen. It is the cleaning of a log-structured store, and needs no new kind of record |
+
+Where no history was fetched, the oldest bytes are the very entries that were asked for before, and nothing is copied. The budget reckons a sparse
+segment at what is left in it, or it would ask for more while the copying is under way. A segment is sparse once a quarter of it is gaps, so at most
+three bytes are copied for each that is freed. Segments with smaller gaps are not cleaned, and there more sessions can still be ended than need be.
+
+Two rules make a power cut harmless. An entry is released only after its copy has been written, so its segment is removed only after that flush.
+And only entries up to the snapshot are copied, since a restart finds the later ones by their order in the journal.
+
+A second reading found two faults.
+
+- **The first crash tests could not see either rule being broken**, since their flushes were instant and their snapshots always at the head. A new test cuts
+  the power at each of 12,000 steps, with flushes under way, torn segments and removals undone. It fails if either rule is taken out, and no other
+  unit test of the log does.
+- **The copies could fill the disk**, if segments were large beside the reserve. Nothing could then be flushed, so no segment would ever have been removed.
+  A segment now counts as sparse only if the copies take at most half of what is free.
+
+## The room that a move needs
+
+A move asked for twice the log's size, and for what the whole journal had grown by in a minute. With little room in every seed, seed 10427 kept two copies
+on one host: the group's snapshot was 43 kB, and each broker had 78 kB. A quiet log could also be kept on a full disk by the traffic of a busy one beside it.
+
+Asking for less in every case would let a log return to the broker that it had just filled, which has room again only because the log left. So there are now two amounts.
+A move that only suits the layout asks for as much as before. A copy that has to leave a full disk takes any place with room for the log and for
+the log's own growth, and one that has to leave its partner's host any place with room for the log. If there is none, `weir status` says how much is needed.
+
+## Making way
+
+When the best primary is on the present primary's host, the log is handed to the backup first, so that the copies stay apart. A backup that could not reach
+that broker, or saw too little room there, handed it straight back. Doubling the wait made that rare, but did not stop it. Now the backup says in its reports of progress
+whether it would keep the log, and the primary waits until it would. The doubling stays, for a backup that changes its mind.
+
+The first version asked whether the backup would take on the best primary. That was too strict: a primary with a full disk kept the log and refused publishes
+for as long as a link was broken, although its backup had room (`MakingWay.TakesALogOffAFullDisk...`, which failed until the question was changed).
+
+## Measured after these three changes
+
+- Seeds 1 to 1,000 and 20,001 to 23,000 pass. With little room in every seed, so do 10,001 to 13,500, and 10427 among them failed before.
+  In the last 1,500 of those, 329 broker processes copied entries.
+- `pinned-floor`: both sessions expired, the disks stayed at 360 MiB, and nothing was refused.
+- Appending 200 bytes to one of eight logs, on a disk that does nothing, took 1,320 instructions before and 1,324 after. The second figure includes
+  an unrelated saving in `Chain::append`.
+- Cleaning was not run at full load or on a large disk.
