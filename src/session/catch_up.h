@@ -69,7 +69,7 @@ class CatchUp {
     struct Batch {
       flow::Stream stream = 0;
       Position to = 0;
-      flow::EventList events;
+      flow::EventList events = flow::EventList::for_clients();
       std::size_t next = 0;
       LongSearchResults long_searches;
     } batch;
