@@ -143,8 +143,10 @@ which it stopped, so that an event which needs several turns gets further in eac
 **A mistake.** A shared replay drops such a firm too, so that the others need not wait. But two such firms fell behind together, set out together
 and were both dropped again, without end. A firm that has been dropped for long strings now replays alone until it is live.
 
-A replay at first searched for an estimated 10 ms in each turn. Under ThreadSanitizer such turns took 300 to 900 ms, so the client took the broker
-for dead, reconnected, and began the event again. The slices are now a quarter of that. A broker that is slower still needs a lower `matching_per_turn`.
+**A wrong guess.** A replay searches for an estimated 10 ms in each turn. Under ThreadSanitizer such turns took 300 to 900 ms, so the client took the
+broker for dead, reconnected, and began the event again, without end. Slices of a quarter the size hardly helped. A profile showed why: the index
+reads the whole string again for each slice, and that work is not estimated at all. So the slices were left as they were, and a broker that
+is that slow needs a longer `silence`.
 
 ## What it costs
 

@@ -66,7 +66,8 @@ class Shedding(LoadTest):
         self.assertEqual(modest.events(len(events)), events)
 
     def test_long_strings_from_another_firm_only_slow_the_firm_that_searches_them(self):
-        self.up_secure(2)
+        # Under ThreadSanitizer a turn can take a second, and a client that reconnects begins its event again.
+        self.up_secure(2, 1, "--set", "silence=10s")
         searcher = self.session(self.firm("add", "searcher"), "s")
         selectors = [f"n > -{n} AND s LIKE '%a_{n % 100}z%'" for n in range(1, 2001)]
         self.assert_all_acknowledged(subscribe_all(searcher, selectors))

@@ -315,8 +315,7 @@ bool Dispatcher::deliver_live() {
 
 void Dispatcher::begin_replay(std::size_t cohorts, bool is_shared) {
   const Work per_turn = context_.settings.matching_per_turn / 1ns;
-  // Such a replay can go on for many turns, and everybody's live events wait behind each, so its slices are small.
-  replaying_ = {.is_shared = is_shared, .share = std::max<Work>(per_turn / 32 / cohorts, 1)};
+  replaying_ = {.is_shared = is_shared, .share = std::max<Work>(per_turn / 8 / cohorts, 1)};
   replay_.long_searches.clear();
   // More than the live events took, so that a replay gains on them.
   replay_work_limit_ = replay_.work.total() + std::min(per_turn / cohorts, per_turn / 8 + 2 * live_.work.total());
