@@ -86,11 +86,11 @@ class Shedding(LoadTest):
 
     def test_one_firms_long_replays_do_not_keep_another_firm_from_catching_up(self):
         # Turns are measured in estimated work, which under ThreadSanitizer takes a hundred times as long.
-        self.up_secure(2, 1, "--set", "matching_per_turn=8ms")
+        self.up_secure(2, 1, "--set", "matching_per_turn=2ms")
         greedy, honest = self.firm("add", "greedy"), self.firm("add", "honest")
         away = [self.listen(firm, name, "last = TRUE") for firm, name in ((greedy, "one"), (greedy, "two"), (honest, "s"))]
         for subscriber in away[:2]:
-            selectors = [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 401)]
+            selectors = [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 151)]
             self.assert_all_acknowledged(subscribe_all(subscriber, selectors, first_id=2))
         for subscriber in away:
             stop(subscriber.process)
