@@ -98,9 +98,22 @@ void Nemesis::break_one_link() {
       });
       if (one != other) pairs.insert(pairs.end(), is_in_use ? 10 : 1, {&one->host(), &other->host()});
     }
+  for (const Workload::Seat& seat : workload_.seats())
+    for (Machine* machine : cluster_.machines()) {
+      const bool is_in_use = std::ranges::any_of(sockets, [&](const Socket* socket) {
+        return socket->host == seat.host && socket->peer->host == &machine->host();
+      });
+      if (is_in_use) pairs.insert(pairs.end(), 20, {seat.host, &machine->host()});
+    }
   const auto [one, other] = random_.pick(pairs);
   if (random_.percent(70)) {
     undos_.push_back(cut({one}, {other}));
+    // Real TCP soon stops sending to a client whose acknowledgements are lost, and the fabric does not. That silence is
+    // how a client notices. Brokers need no such help, because each of them listens for the other.
+    if (std::ranges::count(workload_.seats(), one, &Workload::Seat::host)) {
+      fabric.cut(*other, *one);
+      undos_.push_back([&fabric, broker = other, client = one] { fabric.mend(*broker, *client); });
+    }
     return;
   }
   const bool both_ways = random_.percent(60);

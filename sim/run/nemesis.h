@@ -15,7 +15,7 @@ class Nemesis {
   /// Keeps a stream's primary, and some who trust it, apart from its backup and the directory, for a good while.
   void split_brain();
   void reset_links_between_brokers();
-  /// Breaks the link between two brokers, most often one that is in use, until `heal`.
+  /// Breaks one link until `heal`: between two brokers, most often one that is in use, or from a client to its broker.
   void break_one_link();
   /// Moves a site, a broker, the clients or etcd up to a second's round trip away from the rest, until `heal`.
   void lengthen_paths();
