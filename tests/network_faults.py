@@ -34,11 +34,15 @@ class BrokenLink:
 
     DROP, REFUSE = "drop", "meta l4proto tcp reject with tcp reset"
 
-    def __init__(self, one, other, action=DROP, both_ways=True):
+    def __init__(self, one, other, action=DROP, both_ways=True, also=()):
+        """`also` lists pairs of a host and a HOST:PORT that it cannot call."""
         directions = [(one, other), (other, one)] if both_ways else [(one, other)]
         # The resets that a refusal causes must get through.
         self.rules = ["tcp flags & rst == rst accept"] if action == self.REFUSE else []
         self.rules += [f"ip saddr {source} ip daddr {target} {action}" for source, target in directions]
+        for source, address in also:
+            host, port = address.split(":")
+            self.rules.append(f"ip saddr {source} ip daddr {host} tcp dport {port} {action}")
 
     def __enter__(self):
         chain = "\n".join(["type filter hook input priority 0", *self.rules])

@@ -109,6 +109,17 @@ struct ClientOptions {
   /// that buffers or hands events on sets this, and calls `confirm()` once it has finished with all that came before.
   /// Be prompt: changes wait for it.
   std::function<void(Checkpoint)> on_checkpoint;
+
+  /// More brokers that may be asked to forward a connection to one that cannot be reached. Those given and those
+  /// learned of are asked anyway.
+  std::vector<std::string> forwarders;
+  /// Called again and again while a broker that is needed has been out of reach for six seconds, both directly and
+  /// through others. This is only news: the library keeps trying.
+  std::function<void(std::string_view address, std::string_view reason)> on_unreachable;
+  /// The client runs inside the first of its servers, as a broker's gateway does. That broker is then asked first and
+  /// for longer where a channel belongs, and is not asked to forward, since it has the same links as the client.
+  bool is_inside_first_server = false;
+  std::string source_host;  ///< The numeric address that connections are made from. Empty: the system chooses.
 };
 
 }  // namespace weir

@@ -159,6 +159,53 @@ TEST_F(Links, OneThatComesAndGoesDoesNotDrawEventsBackEachTime) {
   }
 }
 
+class ClientLink : public Links, public testing::WithParamInterface<Break> {
+ protected:
+  void break_link(Host& client, Machine& machine) {
+    if (GetParam() == Break::refused) return cluster->fabric().refuse(client, machine.host());
+    hold(machine.host(), client);
+    if (GetParam() == Break::dropped) hold(client, machine.host());
+  }
+};
+
+TEST_P(ClientLink, CostsAFewSecondsOutlivesItsForwarderAndIsLeftWhenItIsBack) {
+  begin();
+  feeds = {&publisher()};
+  desks = {&subscriber()};
+  acknowledged(desks[0]->subscribe(1, topic_is("red")));
+  break_link(feeds[0]->app().host(), primary());
+  break_link(desks[0]->app().host(), edge());
+  EXPECT_LT(time_to_serve_everyone(), 3s);
+  pass(20s);
+  EXPECT_LT(time_to_serve_everyone(), 400ms);  // The subscriber's forwarder is in the other site.
+  EXPECT_EQ(count("forwarded_clients"), 2);
+
+  ASSERT_THAT(cluster->ask(stand_in(), R"({"op":"report"})"), testing::HasSubstr("clients that cannot reach a1"));
+  stand_in().crash(Crash::power_cut);
+  stand_in().gone = true;
+  EXPECT_LT(time_to_serve_everyone(), 4s);
+
+  keep_busy(*feeds[0], *desks[0]);
+  release_all();
+  cluster->fabric().stop_refusing();
+  EXPECT_TRUE(world.run_until([&] { return count("forwarded_clients") == 0; }, 20s, 100ms));
+}
+
+TEST_P(ClientLink, IsPassedRoundForAClientThatIsASecondAway) {
+  plan.network.handshakes = 1;
+  begin();
+  feeds = {&publisher()};
+  desks = {&subscriber()};
+  acknowledged(desks[0]->subscribe(1, topic_is("red")));
+  desks[0]->app().host().distance = 500ms;
+  break_link(desks[0]->app().host(), edge());
+  time_to_serve_everyone();
+  pass(10s);
+  EXPECT_LT(time_to_serve_everyone(), 4s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, ClientLink, testing::Values(Break::dropped, Break::dropped_one_way, Break::refused));
+
 /// Found by the simulator. Each holder's invitation used to arrive before the other had finished with the same broker.
 TEST_F(Links, TwoHoldersDoNotKeepTakingAFarStandInFromEachOther) {
   plan.brokers_in_site = {2, 1};

@@ -56,6 +56,7 @@ constexpr Plain kPlain[] = {
     {"gauges", "etcd_generation", "etcd_generation", "How many times the brokers have rebuilt etcd's contents."},
     {"gauges", "etcd_rebuilding", "etcd_rebuilding", "1 while this broker waits for etcd's contents to be rebuilt."},
     {"gauges", "peer_links", "peer_links", "Connections to other brokers."},
+    {"gauges", "forwarded_clients", "forwarded_clients", "Connections passed on to a broker that their client cannot reach."},
     {"gauges", "detours", "detours", "Links to other brokers that a third forwards, because the direct one is broken."},
     {"gauges", "journal_segments", "journal_segments", "Files of the journal on disk."},
     {"gauges", "disk_nearly_full", "disk_nearly_full", "1 while publishes are refused for lack of disk."},

@@ -104,9 +104,24 @@ Health Observer::gather_reports(Timeout check, bool same_check) {
   return health;
 }
 
+/// Those that follow it in the roster, which are mostly in its site.
+std::vector<std::string> Observer::forwarders_to(const BrokerHealth& broker) const {
+  constexpr std::size_t kMostForwarders = 4;
+  const std::vector<BrokerHealth>& all = roster_.brokers;
+  const std::size_t place = std::ranges::find(all, broker.client, &BrokerHealth::client) - all.begin();
+  std::vector<std::string> addresses;
+  for (std::size_t step = 1; step < all.size() && addresses.size() < kMostForwarders; ++step) {
+    const BrokerHealth& other = all[(place + step) % all.size()];
+    if (!other.retired) addresses.push_back(other.client);
+  }
+  return addresses;
+}
+
 Client& Observer::client_for(const BrokerHealth& broker) {
+  if (const auto found = clients_.find(broker.client); found != clients_.end()) return found->second;
   ClientOptions options = cluster_;
   options.servers = {broker.client};
+  if (paths_ == Paths::any) options.forwarders = forwarders_to(broker);
   return clients_.try_emplace(broker.client, loop_, std::move(options)).first->second;
 }
 

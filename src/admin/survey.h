@@ -26,7 +26,11 @@ Health survey(const ClientOptions& cluster, Timeout timeout = kSurveyTimeout, st
 /// while etcd or the servers that it was given are down. Calls wait for their answers.
 class Observer {
  public:
-  Observer(ClientOptions cluster, Timeout timeout) : cluster_(std::move(cluster)), timeout_(timeout) {}
+  /// Whether a broker that keeps failing to answer is also tried through a few others.
+  enum class Paths { direct, any };
+
+  Observer(ClientOptions cluster, Timeout timeout, Paths paths = Paths::direct)
+      : cluster_(std::move(cluster)), timeout_(timeout), paths_(paths) {}
 
   /// Asks for the roster again. If there is no answer the last one stays, and this says why.
   Error refresh_roster();
@@ -46,12 +50,14 @@ class Observer {
 
  private:
   Client& client_for(const BrokerHealth& broker);
+  std::vector<std::string> forwarders_to(const BrokerHealth& broker) const;
   Health gather_reports(Timeout check, bool same_check);
   void ask_for_roster();
   Error take_roster();
 
   const ClientOptions cluster_;
   const Timeout timeout_;
+  const Paths paths_;
   Health roster_;
   bool wants_fresh_roster_ = false;  ///< From etcd. Otherwise the server's own copy will do.
   bool has_looked_ = false, awaits_roster_ = false;

@@ -17,6 +17,7 @@ bool is_valid_name(std::string_view name) {
 Door::Door(Host& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask)
     : context_(host.context),
       journal_(host.journal),
+      peers_(host.peers),
       placements_(host.placements),
       network_(network),
       limiter_(directory, context_.accounts, context_.now),
@@ -43,6 +44,7 @@ void Door::untie(const std::string& name, std::uint64_t revision) {
 }
 
 void Door::on_frame(ConnectionId connection, Bytes frame) {
+  if (proxy_.owns(connection)) return proxy_.on_frame(connection, frame);
   const auto found = visitors_.find(connection);
   if (found == visitors_.end()) return;
   Visitor& visitor = found->second;
@@ -50,13 +52,14 @@ void Door::on_frame(ConnectionId connection, Bytes frame) {
   using namespace wire;
   const bool understood = visitor.has_greeted
                               ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::Ask>(frame, handle)
-                              : dispatch<Hello>(frame, handle);
+                              : dispatch<Hello, Forward>(frame, handle);
   if (!understood) expel(connection, "that was not a frame of Weir's client protocol");
 }
 
 void Door::on_closed(ConnectionId connection) {
+  if (proxy_.owns(connection)) return proxy_.close(connection);
   const auto found = visitors_.find(connection);
-  if (found != visitors_.end() && found->second.account) {
+  if (found != visitors_.end() && found->second.account && !found->second.is_forwarded()) {
     WEIR_CHECK(found->second.account->here.connections > 0);
     --found->second.account->here.connections;
     context_.accounts.have_news = true;
@@ -80,7 +83,27 @@ void Door::hang_up(ConnectionId connection, const Error& why) {
 void Door::on(ConnectionId connection, Visitor& visitor, const wire::Hello& hello) {
   if (hello.magic != wire::kClientMagic || hello.version != wire::kVersion)
     return expel(connection, "this broker speaks version 1 of Weir's client protocol");
-  firms_ ? identify(connection, visitor, hello.credential) : welcome(connection, visitor);
+  if (firms_) return identify(connection, visitor, hello.credential);
+  if (visitor.is_forwarded()) return pass_on(connection, visitor, hello.credential);
+  welcome(connection, visitor);
+}
+
+void Door::on(ConnectionId connection, Visitor& visitor, const wire::Forward& forward) {
+  // A stranger must not learn which addresses are brokers, so an unknown one is refused only by pass_on().
+  const BrokerId target = proxy_.broker_at(forward.address);
+  visitor.forward_to = target == kNoBroker ? context_.self : target;
+  on(connection, visitor, forward.hello);
+}
+
+void Door::pass_on(ConnectionId connection, Visitor& visitor, Bytes credential) {
+  WEIR_CHECK(firms_.has_value() == (visitor.account != nullptr));
+  if (visitor.forward_to == context_.self)
+    return hang_up(connection, {Code::unavailable, "it knows of no other broker at that address"});
+  if (peers_.is_down(visitor.forward_to))
+    return hang_up(connection, {Code::unavailable, "it cannot reach that broker either"});
+  const Error error = proxy_.open(connection, visitor.forward_to, credential, visitor.account);
+  if (error.code != Code::ok) return turn_away(connection, error);
+  visitor.has_greeted = true;
 }
 
 void Door::welcome(ConnectionId connection, Visitor& visitor) {
@@ -99,7 +122,7 @@ void Door::name_new_neighbours() {
   std::vector<BrokerId> neighbours = context_.layout.neighbours(context_.self);
   if (std::exchange(neighbours_, neighbours) == neighbours) return;
   for (auto& [connection, visitor] : visitors_)
-    if (visitor.has_greeted) welcome(connection, visitor);
+    if (visitor.has_greeted && !visitor.is_forwarded()) welcome(connection, visitor);
 }
 
 void Door::on(ConnectionId connection, Visitor&, const wire::Publish& publish) {
@@ -326,6 +349,7 @@ void Door::redirect(Seat seat, LogId log) {
 
 void Door::work() {
   context_.wake_at(limiter_.work());
+  proxy_.work();
   if (context_.chores) check_memory();
   shed_firms();
   if (!context_.chores) return;
@@ -335,12 +359,16 @@ void Door::work() {
     if (!stream.inlet.is_stalled()) continue;
     for (const Seat seat : stream.inlet.held_back()) edge_.note_unread(seat.connection);
   }
-  if (firms_) recount_if_changed(), cut_hoarders();
+  if (firms_) {
+    recount_if_changed();
+    cut_hoarders();
+    cut_vanished_clients();
+  }
   if (std::exchange(neighbours_revision_, context_.roster_revision) != context_.roster_revision) name_new_neighbours();
   // Either way a client hears something at least once in two rounds of chores.
   for (auto& [connection, visitor] : visitors_) {
     if (std::exchange(visitor.skips_heartbeat, false)) continue;
-    if (!visitor.has_greeted || edge_.was_recently_written(connection)) continue;
+    if (!visitor.has_greeted || visitor.is_forwarded() || edge_.was_recently_written(connection)) continue;
     visitor.skips_heartbeat = context_.settings.has_heartbeats_to_spare();
     if (Buffer& out = network_.output(connection); out.empty()) wire::write(out, wire::Heartbeat{});
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "broker/client_proxy.h"
 #include "broker/logs.h"
 #include "broker/ties.h"
 #include "firm/directory_limiter.h"
@@ -21,6 +22,7 @@ class Door {
   void work();
   std::size_t connections() const { return visitors_.size(); }
   std::size_t lookups_waiting() const { return limiter_.waiting(); }
+  const ClientProxy& proxy() const { return proxy_; }
   /// Null in a cluster without security.
   Register* firms() { return firms_ ? &*firms_ : nullptr; }
 
@@ -37,6 +39,11 @@ class Door {
     std::uint32_t questions = 0;
     Account* account = nullptr;  ///< Null in a cluster without security.
     std::string credential_hash;
+    /// Set if it began with Forward. Then it has no channels here, and this broker says nothing of its own to it.
+    /// It is this broker itself, which is refused, if the address was that of no other.
+    BrokerId forward_to = kNoBroker;
+
+    bool is_forwarded() const { return forward_to != kNoBroker; }
   };
   /// An Open that has outlived its frame.
   struct Request {
@@ -54,6 +61,7 @@ class Door {
   };
 
   void on(ConnectionId connection, Visitor& visitor, const wire::Hello& hello);
+  void on(ConnectionId connection, Visitor& visitor, const wire::Forward& forward);
   void on(ConnectionId connection, Visitor& visitor, const wire::Open& open);
   void on(ConnectionId connection, Visitor& visitor, const wire::Publish& publish);
   void on(ConnectionId connection, Visitor& visitor, const wire::Change& change);
@@ -62,6 +70,7 @@ class Door {
   void on(ConnectionId connection, Visitor& visitor, const wire::Ask& ask);
 
   void welcome(ConnectionId connection, Visitor& visitor);
+  void pass_on(ConnectionId connection, Visitor& visitor, Bytes credential);
   void name_new_neighbours();
   /// `open` has the name that the cluster uses.
   void place(Seat seat, Visitor& visitor, const wire::Open& open);
@@ -98,6 +107,7 @@ class Door {
   void count_publishers(Account& account);
   void recount_if_changed();
   void cut_hoarders();
+  void cut_vanished_clients();
 
   // door_shedding.cpp
   void check_memory();
@@ -108,6 +118,7 @@ class Door {
 
   Context& context_;
   const Journal& journal_;
+  const Peers& peers_;
   Placements& placements_;
   Network& network_;
   DirectoryLimiter limiter_;  ///< All that clients cause reaches the directory through this.
@@ -116,8 +127,10 @@ class Door {
   const Ask ask_;
   std::optional<Register> firms_;
   boost::unordered_flat_map<ConnectionId, Visitor> visitors_;
+  ClientProxy proxy_{context_, network_, [this](ConnectionId caller) { visitors_.erase(caller); }};
   std::vector<BrokerId> neighbours_ = context_.layout.neighbours(context_.self);
   std::uint64_t neighbours_revision_ = 0;
+  Instant next_search_for_vanished_;
   std::map<const Account*, RoundRobin> round_robins_;
   std::uint64_t logs_when_counted_ = 0;  ///< A hash of how far they had got.
 };

@@ -20,7 +20,8 @@ void Door::identify(ConnectionId connection, Visitor& visitor, std::string_view 
 
 void Door::let_in(ConnectionId connection, Visitor& visitor, Account& account, std::string_view credential) {
   WEIR_CHECK(!visitor.has_greeted && !visitor.account);
-  if (!context_.accounts.has_room(account, kConnections, 1, context_.now)) {
+  // A forwarded connection is counted by the broker at its far end.
+  if (!visitor.is_forwarded() && !context_.accounts.has_room(account, kConnections, 1, context_.now)) {
     Error why = account.refusal(kConnections);
     // The count from elsewhere may include this very client, at the broker that it is leaving. So let it try again.
     if (account.here.connections < account.firm.quotas.most.connections) why.code = Code::unavailable;
@@ -31,10 +32,11 @@ void Door::let_in(ConnectionId connection, Visitor& visitor, Account& account, s
   if (shed && shed->stage == LoadShedder::Stage::unloaded && shed->cause == LoadShedder::Cause::memory &&
       !account.firm.rights.administer)
     return hang_up(connection, {Code::unavailable, shed->reason()});
-  ++account.here.connections;
-  context_.accounts.have_news = true;
   visitor.account = &account;
   visitor.credential_hash = hash_of(credential);
+  if (visitor.is_forwarded()) return pass_on(connection, visitor, credential);
+  ++account.here.connections;
+  context_.accounts.have_news = true;
   welcome(connection, visitor);
 }
 

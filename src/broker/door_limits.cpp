@@ -64,7 +64,7 @@ void Door::cut_hoarders() {
   const std::uint64_t most = 2 * context_.settings.edge_backlog_bytes;
   std::vector<std::pair<std::size_t, ConnectionId>> hoards;
   for (const auto& [connection, visitor] : visitors_) {
-    const std::size_t bytes = visitor.account ? network_.backlog(connection) + network_.partial_bytes(connection) : 0;
+    const std::size_t bytes = visitor.account ? buffered_bytes(connection) : 0;
     if (bytes) hoards.emplace_back(bytes, connection);
   }
   std::ranges::sort(hoards);
@@ -72,6 +72,24 @@ void Door::cut_hoarders() {
   for (const auto& [bytes, connection] : hoards)
     if ((totals[visitors_.at(connection).account] += bytes) > most)
       turn_away(connection, {Code::unavailable, "the firm's connections hold too much that is unread or unfinished"});
+}
+
+/// TCP takes a quarter of an hour to give up on a broken path. Meanwhile the connection would count against its firm's
+/// quota, and could keep out the very connection that is to replace it.
+void Door::cut_vanished_clients() {
+  constexpr Duration kBetweenSearches = 1s, kVanishedAfter = 4 * kLongestRoundTrip;
+  if (context_.now < next_search_for_vanished_) return;
+  next_search_for_vanished_ = context_.now + kBetweenSearches;
+  std::vector<ConnectionId> vanished;
+  for (const auto& [connection, visitor] : visitors_) {
+    const Account* account = visitor.account;
+    if (!account || account->firm.quotas.most.connections == 0) continue;
+    const std::uint64_t in_use = account->here.connections + account->elsewhere.connections;
+    const bool is_quota_tight = 2 * in_use > account->firm.quotas.most.connections;
+    if (is_quota_tight && network_.unacknowledged_for(connection) >= kVanishedAfter) vanished.push_back(connection);
+  }
+  for (const ConnectionId connection : vanished)
+    turn_away(connection, {Code::unavailable, "the client has stopped acknowledging packets"});
 }
 
 }  // namespace weir

@@ -23,7 +23,7 @@ void Door::check_memory() {
 }
 
 std::size_t Door::buffered_bytes(ConnectionId connection) const {
-  return network_.backlog(connection) + network_.partial_bytes(connection);
+  return network_.backlog(connection) + network_.partial_bytes(connection) + proxy_.onward_bytes(connection);
 }
 
 /// A client takes `unavailable` as a reason to try again, so a firm that is unloaded comes back by itself. Connections

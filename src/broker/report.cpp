@@ -105,6 +105,7 @@ json::object gauges_of(Roles& roles) {
           {"edge_summary_entries", roles.edge.intake().summary().entries()},
           {"relays", roles.relays.size()},
           {"client_connections", roles.door.connections()},
+          {"forwarded_clients", roles.door.proxy().connections()},
           {"lookups_waiting", roles.door.lookups_waiting()},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"recording_bytes", roles.edge.recorded_bytes()},
@@ -265,6 +266,9 @@ Findings findings_of(Roles& roles) {
   if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)
     findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
                                 "% of its room in memory; more disk will not help, but raising log_index_bytes will");
+  for (const auto& [target, count] : roles.door.proxy().by_target())
+    findings.warnings.push_back(fmt::format("it forwards connections for clients that cannot reach {}: {} in all",
+                                            roles.host.context.name_of(target), count));
   roles.edge.retention().add_to(findings);
   add_shedding(findings, roles);
   return findings;

@@ -7,7 +7,8 @@ namespace weir::client {
 constexpr std::size_t kMaxLearned = 16;
 constexpr int kMaxCountedFailures = 10;
 
-AddressBook::AddressBook(const std::vector<std::string>& given) {
+AddressBook::AddressBook(const std::vector<std::string>& given, bool is_inside_first)
+    : is_inside_first_(is_inside_first) {
   for (const std::string& address : given) {
     if (!address.empty() && index_of(address) == entries_.size()) entries_.push_back({address});
   }

@@ -11,10 +11,12 @@ namespace weir::client {
 /// The brokers that a client knows of, those it was given first, and which of them have lately failed it.
 class AddressBook {
  public:
-  explicit AddressBook(const std::vector<std::string>& given);
+  explicit AddressBook(const std::vector<std::string>& given, bool is_inside_first = false);
 
   std::size_t given_count() const { return given_; }
   const std::string& given(std::size_t index) const { return entries_[index].address; }
+  /// The broker that this client runs inside. Empty if there is none.
+  std::string_view host_broker() const { return is_inside_first_ && given_ > 0 ? given(0) : std::string_view(); }
 
   void learn(std::string_view address);
   void note_success(std::string_view address);
@@ -44,6 +46,7 @@ class AddressBook {
 
   std::vector<Entry> entries_;
   std::size_t given_;
+  bool is_inside_first_;
 };
 
 }  // namespace weir::client

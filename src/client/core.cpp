@@ -15,10 +15,12 @@ constexpr std::size_t kMaxUnconfirmed = 1024;
 
 struct Core::Parts {
   Parts(ClientOptions options, Network& network)
-      : book(options.servers),
-        links(network, book, std::move(options.credential)),
+      : book(options.servers, options.is_inside_first_server),
+        links(network, book, std::move(options.credential), std::move(options.on_unreachable)),
         random(options.seed),
-        on_checkpoint(std::move(options.on_checkpoint)) {}
+        on_checkpoint(std::move(options.on_checkpoint)) {
+    for (const std::string& address : options.forwarders) book.learn(address);
+  }
 
   Channel::Identity new_identity() { return {++last_serial, random.next() | 1}; }
   std::string made_up_name(Bytes prefix) { return fmt::format("{}-{:012x}", prefix, random.next() >> 16); }
@@ -52,8 +54,10 @@ struct Core::Parts {
     return found->second;
   }
 
+  enum class Loss { failed, timed_out, refused };
   /// Channels that used the link look for another, unless the `verdict` is something other than `unavailable`.
-  void lose(Link& link, const Error& verdict, bool timed_out = false);
+  void lose(Link& link, const Error& verdict, Loss how = Loss::failed);
+  void change_paths();
   void end(Channel& channel, Error error);
 
   // ---- The end of a turn ----
@@ -145,7 +149,7 @@ bool Core::Parts::handle(Link& link, const wire::Ended& ended) {
   if (ended.code == Code::ok) return false;
   const Error error{ended.code, std::string(ended.message)};
   if (ended.channel == 0) {
-    lose(link, error);
+    lose(link, error, Loss::refused);
   } else if (Channel* channel = channel_at(link, ended.channel)) {
     finder.forget(*channel, link);
     // An ending of the channel that was is not the answer to a deletion still to be asked for.
@@ -156,10 +160,10 @@ bool Core::Parts::handle(Link& link, const wire::Ended& ended) {
   return true;
 }
 
-void Core::Parts::lose(Link& link, const Error& verdict, bool timed_out) {
+void Core::Parts::lose(Link& link, const Error& verdict, Loss how) {
   const std::unique_ptr<Link> lost = links.remove(link);
-  book.note_failure(link.address, now);
-  questions.on_link_lost(link, verdict, timed_out);
+  links.note_failure(link, verdict.message, how == Loss::refused, now);
+  questions.on_link_lost(link, verdict, how == Loss::timed_out);
   const std::map<wire::Channel, Channel*> orphans(link.channels.begin(), link.channels.end());
   for (const auto& [number, channel] : orphans) {
     if (verdict.code == Code::unavailable) {
@@ -168,6 +172,14 @@ void Core::Parts::lose(Link& link, const Error& verdict, bool timed_out) {
       finder.forget(*channel, link);
       end(*channel, verdict);
     }
+  }
+}
+
+void Core::Parts::change_paths() {
+  for (const std::unique_ptr<Link>& replaced : links.review_trials(now)) {
+    questions.on_link_lost(*replaced, {Code::unavailable, "no answer"}, /*timed_out=*/true);
+    const std::map<wire::Channel, Channel*> orphans(replaced->channels.begin(), replaced->channels.end());
+    for (const auto& [number, channel] : orphans) finder.on_link_replaced(*channel, *replaced);
   }
 }
 
@@ -265,7 +277,8 @@ Instant Core::end_turn() {
   // A broker must not be judged silent in a turn in which it was not listened to.
   if (parts.pause_wanted) parts.links.pause(true, now);
   while (Link* link = parts.links.find_silent(now)) {
-    parts.lose(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"}, /*timed_out=*/true);
+    parts.lose(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"},
+               Parts::Loss::timed_out);
   }
   while (Link* link = parts.links.find_overdue(now)) parts.finder.on_overdue(*link);
   if (std::exchange(parts.announced, parts.received) != parts.received) {
@@ -275,7 +288,10 @@ Instant Core::end_turn() {
   parts.work_through_agenda();
   parts.send_confirmations();
   parts.links.pause(parts.pause_wanted, now);
-  if (!parts.links.paused()) parts.finder.run();
+  if (!parts.links.paused()) {
+    parts.change_paths();
+    parts.finder.run();
+  }
 
   const Instant due = std::min(parts.links.tidy(now), parts.questions.due(now));
   if (!parts.agenda.empty()) return now;
@@ -290,6 +306,10 @@ void Core::on_frame(ConnectionId connection, Bytes frame) {
 void Core::on_closed(ConnectionId connection) {
   Link* link = parts_->links.find(connection);
   if (link) parts_->lose(*link, {Code::unavailable, link->welcomed ? "the connection closed" : "cannot connect"});
+}
+
+void Core::on_failed(ConnectionId connection, const Error& verdict) {
+  if (Link* link = parts_->links.find(connection)) parts_->lose(*link, verdict);
 }
 
 PublisherChannel& Core::open_publisher(PublisherOptions options) {

@@ -31,6 +31,8 @@ class Core {
   /// One frame without its length (wire/frame.h). The bytes need only last for the call.
   void on_frame(ConnectionId connection, Bytes frame);
   void on_closed(ConnectionId connection);
+  /// In place of on_closed(), if the reason is known. Any but `unavailable` ends the connection's channels.
+  void on_failed(ConnectionId connection, const Error& verdict);
 
   /// A channel lasts, also after it has ended, until release() or the end of the core.
   PublisherChannel& open_publisher(PublisherOptions options);

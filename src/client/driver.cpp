@@ -26,7 +26,10 @@ std::shared_ptr<Driver> Driver::make(std::shared_ptr<Reactor> reactor, ClientOpt
 }
 
 Driver::Driver(Reactor& reactor, ClientOptions options)
-    : reactor_(reactor), tls_(settle_trust(options)), core_(std::move(options), *this) {}
+    : reactor_(reactor),
+      source_host_(options.source_host),
+      tls_(settle_trust(options)),
+      core_(std::move(options), *this) {}
 
 Driver::~Driver() {
   for (const auto& connection : connections_) watch(*connection, 0);
@@ -106,11 +109,7 @@ std::optional<Error> Driver::verdict_on(const Connection& connection) const {
 
 void Driver::fail(Connection& connection) {
   connection.closed = true;
-  if (const auto verdict = verdict_on(connection)) {  // The core hears it as the broker's last words.
-    Buffer frame;
-    wire::write(frame, wire::Ended{0, verdict->code, verdict->message});
-    core_.on_frame(connection.id, frame.view().substr(wire::kLengthBytes));
-  }
+  if (const auto verdict = verdict_on(connection)) return core_.on_failed(connection.id, *verdict);
   core_.on_closed(connection.id);
 }
 
@@ -161,8 +160,8 @@ Driver::Connection* Driver::find(ConnectionId id) const {
 
 ConnectionId Driver::dial(std::string_view address) {
   // If TLS was wanted and cannot be had, the connection is to nowhere, and its failure says why.
-  auto made =
-      std::make_unique<Connection>(ConnectionId{++last_id_}, tls_ ? address : "", tls_ ? *tls_ : tls::Context());
+  auto made = std::make_unique<Connection>(ConnectionId{++last_id_}, tls_ ? address : "", tls_ ? *tls_ : tls::Context(),
+                                           source_host_);
   return connections_.emplace_back(std::move(made))->id;
 }
 

@@ -32,7 +32,8 @@ class Driver final : public Reactor::Actor, private Network {
 
  private:
   struct Connection {
-    Connection(ConnectionId id, std::string_view address, const tls::Context& tls) : id(id), socket(address, tls) {}
+    Connection(ConnectionId id, std::string_view address, const tls::Context& tls, const std::string& source_host)
+        : id(id), socket(address, tls, source_host) {}
 
     ConnectionId id;
     Socket socket;
@@ -72,6 +73,7 @@ class Driver final : public Reactor::Actor, private Network {
   std::size_t kept_bytes_ = 128 << 10;
   std::function<bool()> may_read_;
   bool has_trusted_ = false;  ///< Some broker has proved itself.
+  const std::string source_host_;
   const Result<tls::Context> tls_;
   Core core_;
 };

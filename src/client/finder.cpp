@@ -10,6 +10,10 @@ constexpr Duration kEagerFor = 1s;       ///< Most failovers are over by then.
 constexpr Duration kWelcomePatience = 100ms, kLeastPatience = 2s, kMostPatience = 8s;
 constexpr int kMaxHops = 3;
 constexpr std::size_t kMaxPending = 4;
+/// A gateway's thousands of clients lose a broker together, and share one thread. If each called other brokers whenever
+/// an answer was late, their TLS handshakes would make every answer late. So they keep to their host broker for a
+/// number of its answers. That is a few seconds, and longer only if the thread is too busy to ask as often.
+constexpr int kHostAnswers = 64;
 
 /// The broker that first hears a new name takes it on, so until then the order of the servers is honoured.
 bool placed(const Search& search) { return search.ever_opened || search.log != kNoLog; }
@@ -32,6 +36,7 @@ Duration welcome_patience(const Search& search) {
 
 void Finder::start(Channel& channel) {
   channel.search.since = now_;
+  channel.search.host_answers_left = kHostAnswers;
   ask_around(channel);
 }
 
@@ -73,6 +78,7 @@ void Finder::on_opened(Channel& channel, Link& link, const wire::Opened& opened)
   search.log = opened.log;
   search.ever_opened = true;
   search.loss_reported = false;
+  search.host_answers_left = kHostAnswers;
   channel.report({.connected = true, .broker = link.broker, .address = link.address});
 }
 
@@ -83,6 +89,9 @@ void Finder::on_redirect(Channel& channel, Link& link, const wire::Redirect& red
   if (redirect.log != kNoLog) search.log = redirect.log;
   if (was_open) search.since = now_, search.hops = 0;
 
+  if (link.address == book_.host_broker())
+    search.host_answers_left = redirect.address.empty() ? 0 : std::max(search.host_answers_left - 1, 0);
+  if (!redirect.address.empty()) links_.insist_on(redirect.address, now_);
   const Attempt* already = attempt_at(search, redirect.address);
   if (already && already->link->welcomed) {
     schedule(channel, now_ + patience(search));
@@ -110,6 +119,7 @@ void Finder::on_link_lost(Channel& channel, Link& link, std::string_view reason)
   const bool directed = attempt_at(search, link.address)->directed;
   forget(channel, link);
   if (search.open()) return;
+  if (link.address == book_.host_broker()) search.host_answers_left = 0;
   if (was_open) {
     search.since = now_;
     lost_addresses_[channel.serial()] = link.address;
@@ -118,6 +128,14 @@ void Finder::on_link_lost(Channel& channel, Link& link, std::string_view reason)
   const bool at_once = was_open || (!directed && !book_.all_failed_last_time() && !whom_to_ask(search).doubtful);
   schedule(channel, at_once ? now_ : now_ + pause(search));
   report_loss(channel, link, reason);
+}
+
+void Finder::on_link_replaced(Channel& channel, Link& link) {
+  const bool was_open = channel.search.current.link == &link;
+  forget(channel, link);
+  if (was_open) channel.search.since = now_;
+  attempt(channel, link.address, /*directed=*/true);
+  if (was_open) report_loss(channel, link, "moving to a direct connection");
 }
 
 void Finder::report_loss(Channel& channel, const Link& link, std::string_view reason) {
@@ -166,6 +184,13 @@ AddressBook::Choice Finder::whom_to_ask(const Search& search) const {
   // Keep to one broker for a while, which spares connections, but not for ever: it may be the one that is wrong.
   // Channels that were lost together choose alike, and so stay together.
   const Duration elapsed = now_ - search.since;
+  if (const Bytes host = book_.host_broker();
+      !host.empty() && search.host_answers_left > 0 && placed(search) && !search.open()) {
+    const Attempt* asked = attempt_at(search, host);
+    if (!asked) return {std::string(host)};
+    // An Open that it has had time to answer is one that it leads itself, and may be stuck on.
+    if (!asked->link->welcomed) return {};
+  }
   const std::size_t skip = placed(search) ? (elapsed + 800ms) / 1s : elapsed / kLeastPatience;
   return book_.choose(skip, now_, [&](std::string_view address) { return attempt_at(search, address) != nullptr; });
 }

@@ -31,6 +31,8 @@ class Finder {
   /// The channel's number on this link is no more: the link is gone, or the broker has ended the channel.
   void forget(Channel& channel, Link& link);
   void on_link_lost(Channel& channel, Link& link, std::string_view reason);
+  /// Another link to the same broker has taken the place of this one.
+  void on_link_replaced(Channel& channel, Link& link);
 
   /// Acts on the searches that are due.
   void run();

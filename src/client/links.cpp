@@ -6,21 +6,109 @@ namespace weir::client {
 constexpr Duration kLinger = 1s;
 /// A broker that has not said Welcome is overdue after the first of these, and is given up after the second.
 constexpr Duration kPromptWelcome = 500ms, kLatestWelcome = 8 * kLongestRoundTrip;
+/// A detour takes seconds to find again, so it is kept for longer.
+constexpr Duration kDetourLinger = 5s;
+/// How often the direct path is tried while a detour is in use, and how long it must then last.
+constexpr Duration kBetweenDirectTrials = 3s, kSteadyAfter = 3s;
+constexpr std::size_t kMostTrials = 3;  ///< For one address at a time.
 constexpr Duration kLeastSilence = 10ms;
 constexpr std::size_t kMostWaitingBytes = 16 << 10;
 
-Link& Links::to(const std::string& address, Instant now) {
+Link* Links::in_use(std::string_view address) const {
   for (const auto& link : links_) {
-    if (link->address == address) return *link;
+    if (link->address == address && !link->is_trial) return link.get();
   }
+  return nullptr;
+}
+
+Link& Links::to(const std::string& address, Instant now) {
+  if (Link* link = in_use(address)) return *link;
+  Link& link = dial(address, /*via=*/{}, now);
+  link.overdue_at = now + kPromptWelcome;
+  return link;
+}
+
+Link& Links::dial(std::string_view address, std::string_view via, Instant now) {
   Link& link = *links_.emplace_back(std::make_unique<Link>());
   link.address = address;
-  link.connection = network_.dial(address);
+  link.via = via;
+  link.connection = network_.dial(via.empty() ? address : via);
+  link.dialled_at = now;
   link.vigil.restart(now, kLatestWelcome);
-  link.overdue_at = now + kPromptWelcome;
   if (paused_) network_.pause_input(link.connection, true);
-  send(link, wire::Hello{.credential = credential_});
+  const wire::Hello hello{.credential = credential_};
+  if (via.empty()) {
+    send(link, hello);
+  } else {
+    send(link, wire::Forward{hello, address});
+  }
   return link;
+}
+
+void Links::insist_on(std::string_view address, Instant now) {
+  const Link* link = in_use(address);
+  if (link && link->welcomed) return;
+  const auto earlier_calls = detours_.need(address, /*is_connected=*/link && round_trip(*link) > 0s, now);
+  if (!earlier_calls || count_trials(address) >= kMostTrials) return;
+  // Each call is to the next broker, since one that is asked may be dead, full, or unable to reach it either.
+  const AddressBook::Choice forwarder = book_.choose(*earlier_calls, now, [&](std::string_view candidate) {
+    const auto goes_that_way = [&](const auto& other) { return other->address == address && other->via == candidate; };
+    return candidate == address || candidate == book_.host_broker() || std::ranges::any_of(links_, goes_that_way);
+  });
+  if (forwarder.doubtful) return;
+  dial(address, forwarder.address, now).is_trial = true;
+  may_have_trials_ = true;
+}
+
+std::size_t Links::count_trials(std::string_view address) const {
+  return std::ranges::count_if(links_, [&](const auto& link) { return link->is_trial && link->address == address; });
+}
+
+void Links::end_trials(std::string_view address) {
+  for (std::size_t index = links_.size(); index-- > 0;) {
+    if (links_[index]->is_trial && links_[index]->address == address) remove(*links_[index]);
+  }
+}
+
+Link* Links::find_successful_trial(Instant now) const {
+  for (const auto& trial : links_) {
+    if (!trial->is_trial || !trial->welcomed) continue;
+    const Link* rival = in_use(trial->address);
+    if (!rival || !rival->welcomed) return trial.get();
+    // A question might be a command, which must not be sent a second time.
+    if (now - trial->welcomed_at >= kSteadyAfter && rival->questions == 0) return trial.get();
+  }
+  return nullptr;
+}
+
+Links::List Links::review_trials(Instant now) {
+  List replaced;
+  if (!may_have_trials_) return replaced;
+  while (Link* trial = find_successful_trial(now)) {
+    if (Link* rival = in_use(trial->address)) replaced.push_back(remove(*rival));
+    trial->is_trial = false;
+    trial->next_direct_trial = now + kBetweenDirectTrials;
+    end_trials(trial->address);
+  }
+  may_have_trials_ = false;
+  for (std::size_t index = 0; index < links_.size(); ++index) {  // It may dial meanwhile.
+    Link& link = *links_[index];
+    may_have_trials_ |= link.is_trial || !link.via.empty();
+    // The detour's heartbeats bring turns often enough for this.
+    if (link.is_trial || link.via.empty() || now < link.next_direct_trial) continue;
+    link.next_direct_trial = now + kBetweenDirectTrials;
+    if (count_trials(link.address) == 0) dial(link.address, /*via=*/{}, now).is_trial = true;
+  }
+  return replaced;
+}
+
+void Links::note_failure(const Link& link, std::string_view reason, bool was_refused, Instant now) {
+  if (!link.is_trial) book_.note_failure(link.address, now);
+  if (!link.via.empty()) {
+    detours_.note_failure(link.address, link.via, reason);
+  } else if (was_refused) {
+    detours_.note_answer(link.address);
+  }
 }
 
 Buffer& Links::output(Link& link) {
@@ -40,12 +128,19 @@ Buffer& Links::paced_output(Link& link, Pace& pace, Instant now) {
 }
 
 void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
-  link.welcomed = true;
+  if (!std::exchange(link.welcomed, true)) {
+    link.welcomed_at = now;
+    detours_.note_answer(link.address);
+    if (!link.is_trial) end_trials(link.address);
+  }
   link.is_overdue = false;
   link.overdue_at = kNever;
   link.broker = welcome.broker;
   const Duration silence = std::max<Duration>(welcome.silence_ms * 1ms, kLeastSilence);
-  link.vigil.restart(now, allowed_silence(silence, round_trip(link)));
+  // The kernel knows only the first leg of a detour. The call took at least two round trips of the whole path.
+  const Duration longest =
+      link.via.empty() ? 0s : std::min((link.welcomed_at - link.dialled_at) / 2, 2 * kLongestRoundTrip);
+  link.vigil.restart(now, allowed_silence(silence, std::max(round_trip(link), longest)));
   book_.note_success(link.address);
   for (const Bytes neighbour : welcome.neighbours) book_.learn(neighbour);
 }
@@ -86,9 +181,9 @@ Instant Links::tidy(Instant now) {
   for (std::size_t index = links_.size(); index-- > 0;) {
     Link& link = *links_[index];
     if (now >= link.waiting_until || link.waiting.size() > kMostWaitingBytes) output(link);
-    const bool used = !link.channels.empty() || link.questions > 0;
+    const bool used = !link.channels.empty() || link.questions > 0 || link.is_trial;
     link.unused_since = used ? kNever : std::min(link.unused_since, now);
-    const Instant close_at = used ? kNever : link.unused_since + kLinger;
+    const Instant close_at = used ? kNever : link.unused_since + (link.via.empty() ? kLinger : kDetourLinger);
     if (now >= close_at) {
       remove(link);
     } else {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/address_book.h"
+#include "client/detours.h"
 #include "client/pace.h"
 #include "client/routes.h"
 #include "ports/network.h"
@@ -51,6 +52,8 @@ struct Link {
   /// It has not been welcomed as soon as a near broker would have done it. The broker may be dead, swamped or far away,
   /// so the call stays open while others are tried too.
   bool is_overdue = false;
+  /// It tries out another path to the broker, and carries nothing until it has taken the place of the link in use.
+  bool is_trial = false;
   Instant overdue_at = kNever;                                  ///< kNever once it is welcomed or overdue.
   Routes sessions;                                              ///< Those of `channels` that get deliveries.
   boost::unordered_flat_map<wire::Channel, Channel*> channels;  ///< Open, or being opened.
@@ -67,13 +70,20 @@ struct Link {
   Pace events{200us, 200us}, changes{8ms, 6ms};
 
   std::string address, broker;
+  std::string via;  ///< The address of the broker that forwards it. Empty if it is direct.
+  Instant dialled_at, welcomed_at;
+  Instant next_direct_trial;  ///< If it is forwarded.
 };
 
-/// A client's connections: at most one to each address, dialled on demand and closed when unused.
+/// A client's connections: at most one in use for each address, dialled on demand and closed when unused.
+///
+/// Beside those there may be trials. While a broker that is needed does not answer, they go through other brokers, and
+/// the first to be welcomed comes into use. While such a detour is in use, the trials are direct, and one comes into
+/// use when it has lasted a few seconds.
 class Links {
  public:
-  Links(Network& network, AddressBook& book, std::string credential)
-      : network_(network), book_(book), credential_(std::move(credential)) {}
+  Links(Network& network, AddressBook& book, std::string credential, Detours::OnUnreachable on_unreachable)
+      : network_(network), book_(book), credential_(std::move(credential)), detours_(std::move(on_unreachable)) {}
 
   using List = boost::container::small_vector<std::unique_ptr<Link>, 2>;
 
@@ -87,6 +97,8 @@ class Links {
 
   /// Dials if there is no link yet.
   Link& to(const std::string& address, Instant now);
+  /// Says that no other broker will do. If this one does not answer, and that is said for long, detours are tried.
+  void insist_on(std::string_view address, Instant now);
   Buffer& output(Link& link);
   template <class Message>
   void send(Link& link, const Message& message) {
@@ -96,6 +108,11 @@ class Links {
   Buffer& paced_output(Link& link, Pace& pace, Instant now);
 
   void on_welcome(Link& link, const wire::Welcome& welcome, Instant now);
+  /// To be called when a link has failed. `was_refused`: a broker said so, with an Ended.
+  void note_failure(const Link& link, std::string_view reason, bool was_refused, Instant now);
+  /// Starts the direct trials that are due, and puts into use those trials that have succeeded. Returns the links
+  /// that they have replaced, which are closed.
+  List review_trials(Instant now);
   /// Closes the link, and hands it over so that whatever used it can be told.
   std::unique_ptr<Link> remove(Link& link);
 
@@ -112,11 +129,19 @@ class Links {
   void pause(bool paused, Instant now);
 
  private:
+  Link* in_use(std::string_view address) const;
+  Link& dial(std::string_view address, std::string_view via, Instant now);
+  std::size_t count_trials(std::string_view address) const;
+  void end_trials(std::string_view address);
+  Link* find_successful_trial(Instant now) const;
+
   Network& network_;
   AddressBook& book_;
-  std::string credential_;
   List links_;
   bool paused_ = false;
+  bool may_have_trials_ = false;  ///< If not, every link is direct and in use, and a turn need not look.
+  std::string credential_;
+  Detours detours_;
 };
 
 }  // namespace weir::client

@@ -40,6 +40,7 @@ void Questions::dial(Question& question, Instant now) {
          std::ranges::all_of(question.links, &Link::is_overdue)) {
     Link& link = links_.to(book_.given(question.tries++ % book_.given_count()), now);
     if (std::ranges::count(question.links, &link)) continue;
+    links_.insist_on(link.address, now);
     question.links.push_back(&link);
     ++link.questions;
   }

@@ -25,6 +25,7 @@ struct Search {
   bool erasing = false;  ///< Every pending Open asks for the session to be deleted.
   bool loss_reported = false;
   int hops = 0;                     ///< Redirects followed since the last pause.
+  int host_answers_left = 0;        ///< For so many more of its answers, only the client's host broker is asked.
   Instant since;                    ///< When the search began, or an open channel last made progress.
   Instant due = kNever;             ///< When to ask around next.
   std::uint64_t answered_then = 0;  ///< How far an open channel had got when `due` was set.

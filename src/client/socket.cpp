@@ -39,17 +39,36 @@ const addrinfo* prefer_ipv4(const addrinfo* first) {
   return first;
 }
 
+bool is_loopback(const addrinfo& host) {
+  if (host.ai_family == AF_INET6)
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(host.ai_addr)->sin6_addr);
+  return ntohl(reinterpret_cast<const sockaddr_in*>(host.ai_addr)->sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+}
+
+/// Where this cannot be done, the system chooses the source as usual.
+void bind_source(int fd, const std::string& source_host, const addrinfo& target) {
+  addrinfo* found = nullptr;
+  const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_family = target.ai_family, .ai_socktype = SOCK_STREAM};
+  if (getaddrinfo(source_host.c_str(), nullptr, &hints, &found) != 0) return;
+  const Candidates source(found, freeaddrinfo);
+  if (is_loopback(*source) && !is_loopback(target)) return;
+  const int yes = 1;  // Lets connections to different targets share a port.
+  ::setsockopt(fd, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &yes, sizeof yes);
+  ::bind(fd, source->ai_addr, source->ai_addrlen);
+}
+
 bool try_later() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
 
-Socket::Socket(std::string_view address, const tls::Context& context) {
+Socket::Socket(std::string_view address, const tls::Context& context, const std::string& source_host) {
   const Candidates candidates = resolve(address);
   const addrinfo* target = prefer_ipv4(candidates.get());
   if (!target) return;
   fd_ = ::socket(target->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (fd_ < 0) return;
   tune_for_latency(fd_);
+  if (!source_host.empty()) bind_source(fd_, source_host, *target);
   if (::connect(fd_, target->ai_addr, target->ai_addrlen) != 0 && errno != EINPROGRESS) ::close(std::exchange(fd_, -1));
   if (context && fd_ >= 0) tls_ = std::make_unique<tls::Stream>(context, host_of(address));
 }

@@ -11,8 +11,9 @@ namespace weir::client {
 /// A TCP connection that never blocks, with TLS if the context is for that.
 class Socket {
  public:
-  /// Starts connecting to HOST:PORT or [IPV6]:PORT. Only looking up a host's name may block.
-  Socket(std::string_view address, const tls::Context& context);
+  /// Starts connecting to HOST:PORT or [IPV6]:PORT. Only looking up a host's name may block. The connection comes
+  /// from `source_host`, if that is given and the address can be reached from there.
+  Socket(std::string_view address, const tls::Context& context, const std::string& source_host = {});
   ~Socket();
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;

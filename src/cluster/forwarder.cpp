@@ -6,22 +6,25 @@
 namespace weir {
 namespace {
 
-/// The brokers at the ends hang up long before this. It matters only when both have vanished without a word.
-constexpr Duration kMostIdleTime = 12 * kLongestRoundTrip;
+/// The two ends hang up long before this. It matters only when both have vanished without a word, or when a client has
+/// stopped reading. That client connects again once it reads, and loses nothing.
+constexpr Duration kMostIdleTime = 12 * kLongestRoundTrip, kBetweenIdleChecks = 1s;
+constexpr std::uint64_t kMostClientBacklogBytes = 256 << 10;
 constexpr std::size_t kMostForwarders = 24;
 
 }  // namespace
 
 void Forwarder::open(ConnectionId caller, std::string_view address, Bytes first_frame) {
-  const ConnectionId onward = network_.dial(address);
+  const ConnectionId onward = callers_ == Callers::peers ? network_.dial(address) : network_.dial_for_client(address);
   WEIR_CHECK(!owns(caller) && !owns(onward));
-  sides_[caller] = {onward, context_.now};
+  sides_[caller] = {onward, context_.now, /*is_caller=*/true};
   sides_[onward] = {caller, context_.now};
   on_frame(caller, first_frame);
 }
 
 bool Forwarder::is_backed_up(ConnectionId connection) const {
-  return network_.backlog(connection) > context_.settings.link_backlog_bytes / 4;
+  const std::uint64_t most = context_.settings.link_backlog_bytes / 4;
+  return network_.backlog(connection) > (callers_ == Callers::peers ? most : std::min(most, kMostClientBacklogBytes));
 }
 
 void Forwarder::on_frame(ConnectionId connection, Bytes frame) {
@@ -31,29 +34,39 @@ void Forwarder::on_frame(ConnectionId connection, Bytes frame) {
   output.append_fixed(static_cast<std::uint32_t>(frame.size()));
   output.append(frame);
   if (!is_backed_up(side.other)) return;
-  side.is_paused = true;
+  paused_.insert(connection);
   network_.pause_input(connection, true);
 }
 
 void Forwarder::on_closed(ConnectionId connection) {
-  for (const ConnectionId each : {connection, sides_.at(connection).other}) {
+  const Side side = sides_.at(connection);
+  for (const ConnectionId each : {connection, side.other}) {
     network_.close(each);
+    paused_.erase(each);
     const bool was_one_of_a_pair = sides_.erase(each) == 1;
     WEIR_CHECK(was_one_of_a_pair);
   }
+  if (on_closed_) on_closed_(side.is_caller ? connection : side.other);
 }
 
 void Forwarder::work() {
+  if (sides_.empty()) return;
+  std::erase_if(paused_, [this](ConnectionId connection) {
+    if (is_backed_up(other_side(connection))) return false;
+    network_.pause_input(connection, false);
+    return true;
+  });
+  // No event tells us when a backlog has drained, so poll.
+  if (!paused_.empty()) context_.wake_at(context_.now + context_.settings.heartbeat / 32);
+  if (context_.now >= next_idle_check_) close_idle_pairs();
+}
+
+void Forwarder::close_idle_pairs() {
+  next_idle_check_ = context_.now + kBetweenIdleChecks;
   std::vector<ConnectionId> idle;
-  for (auto& [connection, side] : sides_) {
-    if (side.is_paused && !is_backed_up(side.other)) {
-      side.is_paused = false;
-      network_.pause_input(connection, false);
-    }
-    // No event tells us when a backlog has drained, so poll.
-    if (side.is_paused) context_.wake_at(context_.now + context_.settings.heartbeat / 32);
+  for (const auto& [connection, side] : sides_) {
     const Instant heard_at = std::max(side.heard_at, sides_.at(side.other).heard_at);
-    if (connection < side.other && context_.now - heard_at > kMostIdleTime + context_.settings.silence)
+    if (side.is_caller && context_.now - heard_at > kMostIdleTime + context_.settings.silence)
       idle.push_back(connection);
   }
   for (const ConnectionId connection : idle) on_closed(connection);

@@ -22,7 +22,8 @@ admin::Reply explain(admin::Observer& cluster, const boost::json::value& questio
 
 }  // namespace
 
-Lookout::View::View(ClientOptions cluster) : observer(std::move(cluster), kBrokerPatience) {}
+Lookout::View::View(ClientOptions cluster)
+    : observer(std::move(cluster), kBrokerPatience, admin::Observer::Paths::any) {}
 
 admin::Reply Lookout::answer(const Call& call) {
   if (views_.size() == kMostViews && !views_.contains(call.cluster.credential))

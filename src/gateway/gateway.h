@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "accept/acceptor.h"
+#include "gateway/stalls.h"
 #include "weir/client_options.h"
 
 namespace weir::gateway {
@@ -12,6 +13,7 @@ namespace weir::gateway {
 struct Figures {
   std::atomic<std::uint64_t> connections, accepted, turned_away, events_taken, messages_sent, errors_sent;
   std::atomic<std::uint64_t> descriptors, held_bytes, cut_for_memory;
+  Stalls stalls;
 };
 
 struct Options {

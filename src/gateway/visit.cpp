@@ -217,6 +217,9 @@ Result<std::unique_ptr<stomp::Native>> Visit::dial(ClientOptions wanted) {
   ClientOptions options = commons_.options.cluster;
   if (commons_.options.tls) options.credential = std::move(wanted.credential);
   options.on_checkpoint = std::move(wanted.on_checkpoint);
+  options.on_unreachable = [&stalls = commons_.figures.stalls](std::string_view address, std::string_view reason) {
+    stalls.note(address, reason, Instant::clock::now());
+  };
   std::shared_ptr<client::Driver> driver = client::Driver::make(commons_.reactor, std::move(options));
   driver->keep_at_most(stomp::kSpareBytes);
   driver->answer_to(*this);

@@ -25,6 +25,9 @@ class Network {
   /// Starts connecting to HOST:PORT. It may be written to at once; failure is reported later as a close.
   virtual ConnectionId dial(std::string_view address) = 0;
 
+  /// As dial(), for a connection that carries a client's traffic. It gets a client's priority and limits.
+  virtual ConnectionId dial_for_client(std::string_view address) { return dial(address); }
+
   /// The connection's unsent bytes, to append frames to. They leave when the turn ends. The reference is good until
   /// the turn ends or the connection closes. For a closed connection it is a buffer that is thrown away.
   virtual Buffer& output(ConnectionId connection) = 0;
@@ -37,6 +40,10 @@ class Network {
 
   /// As TCP has measured it, which does not depend on how busy the other process is. Zero if it is not known.
   virtual Duration round_trip(ConnectionId) const { return {}; }
+
+  /// For how long TCP has been resending without an acknowledgement. It is zero for a process that merely does not
+  /// read, and where it is not known. It takes a system call.
+  virtual Duration unacknowledged_for(ConnectionId) const { return {}; }
 
   /// Stops or resumes reporting the connection's frames, from the next one on. This is how overload pushes back.
   virtual void pause_input(ConnectionId connection, bool paused) = 0;

@@ -93,6 +93,10 @@ void add_shell_figures(const EventLoop& loop, const accept::Figures& acceptor, c
                    {"turned_away", stomp.turned_away.load()},     {"events_taken", stomp.events_taken.load()},
                    {"messages_sent", stomp.messages_sent.load()}, {"errors_sent", stomp.errors_sent.load()},
                    {"held_bytes", stomp.held_bytes.load()},       {"cut_for_memory", stomp.cut_for_memory.load()}};
+  if (json::value* problems = report.if_contains("problems")) {
+    for (const std::string& problem : stomp.stalls.problems(Instant::clock::now()))
+      problems->as_array().emplace_back(problem);
+  }
 }
 
 }  // namespace weir::server

@@ -122,14 +122,19 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
           .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
 }
 
-ClientOptions as_own_client(const Config& config) {
-  return {.servers = {config.place.address.text()}, .ca = config.security ? config.security->files.authority : ""};
+/// It calls from the address that the broker does, so that a firewall treats the two alike.
+ClientOptions as_own_client(const Config& config, const TcpNetwork::Options& network) {
+  return {.servers = {config.place.address.text()},
+          .ca = config.security ? config.security->files.authority : "",
+          .is_inside_first_server = true,
+          .source_host = network.source ? network.source->address().host : ""};
 }
 
-gateway::Options gateway_options(const Config& config, const Tls& tls, gateway::Options::Authenticate authenticate) {
+gateway::Options gateway_options(const Config& config, const TcpNetwork::Options& network,
+                                 gateway::Options::Authenticate authenticate) {
   return {.broker = config.place.name,
-          .cluster = as_own_client(config),
-          .tls = tls.for_clients,
+          .cluster = as_own_client(config, network),
+          .tls = network.tls.for_clients,
           .authenticate = std::move(authenticate),
           .most_descriptors = files_for_stomp(),
           .most_bytes = memory_for_stomp(config.tuning)};
@@ -147,9 +152,9 @@ class Shell final : public Protocol {
                                store_),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
-                   as_own_client(config)),
+                   as_own_client(config, network)),
         http_(std::bind_front(&Shell::answer_http, this)),
-        gateway_(gateway_options(config, network.tls, std::bind_front(&Shell::authenticate, this)), stomp_figures_),
+        gateway_(gateway_options(config, network, std::bind_front(&Shell::authenticate, this)), stomp_figures_),
         acceptor_(listeners(claims, network.tls), acceptor_options(loop_.network(), stomp_figures_),
                   acceptor_figures_) {}
 

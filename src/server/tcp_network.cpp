@@ -56,8 +56,14 @@ void TcpNetwork::attach(Connection& connection, os::Descriptor socket) {
   queue_to_read(connection);
 }
 
-ConnectionId TcpNetwork::dial(std::string_view text) {
-  Connection& connection = add(Port::peer);
+ConnectionId TcpNetwork::dial_for_client(std::string_view address) {
+  const bool has_room = connections() < options_.most_connections;
+  counters_.turned_away += !has_room;
+  return dial(has_room ? address : "", Port::client);  // A call to no address fails at once.
+}
+
+ConnectionId TcpNetwork::dial(std::string_view text, Port port) {
+  Connection& connection = add(port);
   const auto address = os::Address::parse(text);
   if (address && options_.tls.as_caller)
     connection.tls = std::make_unique<tls::Stream>(options_.tls.as_caller, address->host);

@@ -73,10 +73,12 @@ class TcpNetwork final : public Network {
   /// From any thread.
   std::size_t connections() const { return connections_; }
 
-  ConnectionId dial(std::string_view address) override;
+  ConnectionId dial(std::string_view address) override { return dial(address, Port::peer); }
+  ConnectionId dial_for_client(std::string_view address) override;
   Buffer& output(ConnectionId connection) override;
   std::size_t backlog(ConnectionId connection) const override;
   std::size_t partial_bytes(ConnectionId connection) const override;
+  Duration unacknowledged_for(ConnectionId connection) const override;
   void pause_input(ConnectionId connection, bool paused) override;
   void expedite(ConnectionId connection) override;
   void send_to_peers() override { write_queued(Port::peer); }
@@ -90,6 +92,7 @@ class TcpNetwork final : public Network {
   /// Null once it is closed.
   Connection* find(ConnectionId id) const;
   Connection& add(Port port);
+  ConnectionId dial(std::string_view address, Port port);
   void attach(Connection& connection, os::Descriptor socket);
   void connect(Connection& connection, const std::optional<os::Endpoint>& target);
   void take_arrivals(Port port, Receiver& receiver);

@@ -1,5 +1,8 @@
 // The network: writing, on this thread or by way of the courier.
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include "server/tcp_network.h"
 
 namespace weir::server {
@@ -35,6 +38,16 @@ std::size_t TcpNetwork::partial_bytes(ConnectionId id) const {
 std::size_t TcpNetwork::backlog(ConnectionId id) const {
   const Connection* connection = find(id);
   return connection ? connection->backlog() : 0;
+}
+
+Duration TcpNetwork::unacknowledged_for(ConnectionId id) const {
+  const Connection* connection = find(id);
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (!connection || !connection->socket || ::getsockopt(*connection->socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
+    return {};
+  // While the other side's window is shut, acknowledgements are rare but nothing is resent.
+  return info.tcpi_retransmits > 0 ? 1ms * info.tcpi_last_ack_recv : 0ms;
 }
 
 void TcpNetwork::queue_to_write(Connection& connection) {

@@ -20,6 +20,7 @@ enum class ClientType : std::uint8_t {
   confirm,
   close,
   ask,
+  forward,
   welcome = 32,
   opened,
   redirect,
@@ -56,6 +57,14 @@ struct Hello {
   Bytes magic = kClientMagic;
   std::uint32_t version = kVersion;
   Bytes credential;
+};
+
+/// The first frame, in place of Hello, from a client that cannot reach the broker at `address`. The broker that gets it
+/// says `hello` there on the client's behalf, and from then on only copies frames both ways.
+struct Forward {
+  static constexpr auto kType = ClientType::forward;
+  Hello hello;
+  Bytes address;  ///< A broker's client address, exactly as a Redirect or the roster gave it.
 };
 
 enum class Role : std::uint8_t { publisher, subscriber };

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace weir::gateway {
+
+/// The brokers that STOMP clients are waiting for, because the gateway can reach them by no path. The gateway's thread
+/// writes it, and the broker's reads it for its report. Clients repeat their complaints, so an old one is dropped.
+class Stalls {
+ public:
+  static constexpr Duration kLifetime = 5s;
+
+  void note(std::string_view address, std::string_view reason, Instant now) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(latest_, [now](const auto& entry) { return now - entry.second.at > kLifetime; });
+    latest_[std::string(address)] = {std::string(reason), now};
+  }
+
+  /// A sentence for each broker, for `weir status`.
+  std::vector<std::string> problems(Instant now) const {
+    const std::lock_guard lock(mutex_);
+    std::vector<std::string> sentences;
+    for (const auto& [address, complaint] : latest_) {
+      if (now - complaint.at > kLifetime) continue;
+      sentences.push_back("its STOMP clients are waiting for the broker at " + address +
+                          ", which it cannot reach directly or through another (" + complaint.reason + ")");
+    }
+    return sentences;
+  }
+
+ private:
+  struct Complaint {
+    std::string reason;
+    Instant at;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Complaint> latest_;
+};
+
+}  // namespace weir::gateway
