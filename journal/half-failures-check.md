@@ -23,7 +23,7 @@ Every check of the earlier audit applies to every scenario here. Scenarios are i
 | `weir rebuild-etcd` loses nothing, also `--without` a broker | `rebuild_command` | All | Held |
 | A hung or crawling disk loses its logs within seconds (10 here) | `failing_disk` | `failing disk` | Held |
 | No session is ended for a fault that is not its own | `long_etcd_outage`, `disk_hangs_and_its_partner_dies` | `no needless end` | Held |
-| One broken link, one way or both, costs a few seconds | `broken_link` | `progress` | Held for native clients. **Broken for STOMP (2), and open** |
+| One broken link, one way or both, costs a few seconds | `broken_link` | `progress` | Held for native clients. **Broken for STOMP (2)**, and [since mended](client-detours.md) |
 | A host may be lost with all its brokers, its etcd member and their disks | `host_is_lost` | `copies apart`, `no loss` | Held |
 | Only the oldest absent session is ended for room, after a warning. With `refuse-publishes` none is | `disks_fill`, `crash_on_full_disks` | `room`, `warning`, `no needless end`, `answers` | Held |
 | A STOMP header is a string, and a number too if it reads as one. JMS fields see their headers | `numeric_headers` | `headers` | Held |
@@ -56,9 +56,8 @@ A forked member now takes about 30 s to rejoin, during which `weir status` exits
 **2. A STOMP client waits for a broken link.** The gateway is a native client of the other brokers, and only brokers' own traffic is
 forwarded around a broken link. If the gateway's host cannot reach the broker that has the session, nothing is delivered (watched for a
 minute), and `weir status` exits 0 with a warning about the link. Cuts by address on loopback miss this, because the gateway's connections
-come from 127.0.0.1 and not from the broker's `host`. `experiments/stomp-over-a-broken-link.py` shows it. The documents now state the
-limit. To mend it, the gateway could end such a connection with `unavailable` after a few seconds, so that the client tries another
-broker, or its traffic could be forwarded too. It should also call from the broker's address, so that `broken_link` would see this.
+come from 127.0.0.1 and not from the broker's `host`. This has [since been mended](client-detours.md), and
+`tests/client_link_test.py` tests it.
 
 ## Where the audit was wrong
 
