@@ -41,6 +41,17 @@ class AHeavyFirm : public testing::Test {
     secure.world().run_for(2s);
   }
 
+  /// Takes a1 over its limit until it has unloaded one firm.
+  void run_out_of_memory() {
+    secure.world().run_for(1s);
+    secure.cluster().machine("a1").memory_in_use = 2 * kMemoryLimit;
+    secure.until([&] { return notices["firm_unloaded"] > 0; }, "a firm to be unloaded");
+    secure.cluster().machine("a1").memory_in_use = 0;
+    secure.world().run_for(1s);
+  }
+
+  static bool was_cut(const RawConnection* connection) { return !connection->received<wire::Ended>().empty(); }
+
   std::map<std::string, int> notices;
   SecureCluster secure;
 };
@@ -82,6 +93,25 @@ TEST_F(AHeavyFirm, CanStillConnectAndPublishWhileItIsRefusedNewFilters) {
   feed.publish({Event().set("n", std::int64_t{1})});
   secure.until([&] { return feed.is_answered(); }, "the event to be acknowledged");
   EXPECT_TRUE(open("acme", Role::subscriber, "desk").connection);
+}
+
+/// If they stayed, unloading the firm would free nothing, and the next firm would be unloaded in its place.
+TEST_F(AHeavyFirm, LosesConnectionsThatEachHoldLittleButTogetherHoldMuch) {
+  const RawConnection* idle = &secure.connect("acme");
+  std::vector<RawConnection*> hoarders;
+  for (int n = 0; n < 10; ++n) hoarders.emplace_back(&secure.connect("acme"))->send_unfinished_frame(600'000);
+  run_out_of_memory();
+  EXPECT_EQ(std::ranges::count_if(hoarders, was_cut), 9);
+  EXPECT_FALSE(was_cut(idle));
+}
+
+TEST_F(AHeavyFirm, LosesTheConnectionsThatABrokerShortOfMemoryForwardsForIt) {
+  RawConnection &heavy = secure.connect("acme", "a1", "a2"), &rival = secure.connect("rival", "a1", "a2");
+  heavy.send_unfinished_frame(100'000);
+  run_out_of_memory();
+  EXPECT_TRUE(was_cut(&heavy));
+  ASSERT_EQ(rival.received<wire::Welcome>().size(), 1u);
+  EXPECT_FALSE(was_cut(&rival));
 }
 
 }  // namespace

@@ -9,9 +9,21 @@ std::string credential_of(std::string_view firm) { return fmt::format("{}.{}", f
 
 }  // namespace
 
-RawConnection::RawConnection(Fabric& fabric, Host& host, std::string_view address, std::string_view credential)
+RawConnection::RawConnection(Fabric& fabric, Host& host, std::string_view address, std::string_view credential,
+                             std::string_view forward_to)
     : Process(fabric, host), connection_(dial(address)) {
-  send(wire::Hello{.credential = credential});
+  const wire::Hello hello{.credential = credential};
+  if (forward_to.empty()) {
+    send(hello);
+  } else {
+    send(wire::Forward{hello, forward_to});
+  }
+}
+
+void RawConnection::send_unfinished_frame(std::uint32_t size) {
+  output(connection_).append_fixed(size);
+  output(connection_).append(std::string(size - 1, 'x'));
+  wake();
 }
 
 std::uint64_t RawConnection::answered(wire::Channel channel) const {
@@ -63,11 +75,12 @@ void SecureCluster::set_terms(const std::string& firm, const std::string& terms)
   command(fmt::format(R"({{"op":"firm","action":"set","name":"{}"{}}})", firm, terms));
 }
 
-RawConnection& SecureCluster::connect(const std::string& firm, std::string_view broker) {
+RawConnection& SecureCluster::connect(const std::string& firm, std::string_view broker, std::string_view forward_to) {
   Fabric& fabric = cluster_->fabric();
   Host& host = fabric.add_host(fmt::format("host{}", connections_.size()), 0);
   const std::string& address = cluster_->machine(broker).member().client_address;
-  RawConnection& connection = connections_.emplace_back(fabric, host, address, credential_of(firm));
+  const std::string far_address = forward_to.empty() ? "" : cluster_->machine(forward_to).member().client_address;
+  RawConnection& connection = connections_.emplace_back(fabric, host, address, credential_of(firm), far_address);
   connections_by_firm_.emplace(firm, &connection);
   return connection;
 }

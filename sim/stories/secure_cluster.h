@@ -10,13 +10,17 @@ namespace weir::sim {
 /// It confirms every checkpoint at once.
 class RawConnection final : public Process {
  public:
-  RawConnection(Fabric& fabric, Host& host, std::string_view address, std::string_view credential);
+  /// If `forward_to` is given, the broker at `address` is asked to forward the connection there.
+  RawConnection(Fabric& fabric, Host& host, std::string_view address, std::string_view credential,
+                std::string_view forward_to = {});
 
   template <class Message>
   void send(const Message& message) {
     wire::write(output(connection_), message);
     wake();
   }
+  /// Sends all but the last byte of a frame of that size.
+  void send_unfinished_frame(std::uint32_t size);
   wire::Channel new_channel() { return ++last_channel_; }
 
   /// Every frame but heartbeats, byte for byte.
@@ -68,7 +72,7 @@ class SecureCluster {
   /// `terms` are fields of the JSON request, each with a comma in front. The firm may publish and subscribe.
   void add_firm(const std::string& firm, const std::string& terms = {});
   void set_terms(const std::string& firm, const std::string& terms);
-  RawConnection& connect(const std::string& firm, std::string_view broker = "a1");
+  RawConnection& connect(const std::string& firm, std::string_view broker = "a1", std::string_view forward_to = {});
   /// Waits until the channel is open. If it is redirected, that is on a new connection.
   RawChannel open(const std::string& firm, RawConnection& connection, wire::Role role, std::string_view name,
                   std::string_view advertisement = {});

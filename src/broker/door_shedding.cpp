@@ -27,7 +27,8 @@ std::size_t Door::buffered_bytes(ConnectionId connection) const {
 }
 
 /// A client takes `unavailable` as a reason to try again, so a firm that is unloaded comes back by itself. Connections
-/// that only publish or ask questions are left alone, unless they or the firm's waiting requests hold much.
+/// that only publish or ask questions are left alone, unless together they hold much, or the firm's waiting requests
+/// do. A forwarded connection may have sessions at its far end, whose deliveries would fill its buffers again.
 void Door::shed_firms() {
   constexpr std::size_t kOrdinaryBufferBytes = 1 << 20;
   for (const std::string& firm : context_.shedder.take_news()) {
@@ -40,11 +41,20 @@ void Door::shed_firms() {
     const bool requests_hold_much =
         context_.accounts.request_bytes_of(context_.accounts.named(firm)) > kOrdinaryBufferBytes;
     std::set<ConnectionId> to_cut;
+    std::vector<std::pair<std::size_t, ConnectionId>> others;
     for (const auto& [connection, visitor] : visitors_) {
       if (!visitor.has_greeted || firm_of(visitor.account) != firm) continue;
-      if (requests_hold_much || edge_.has_sessions(connection) || buffered_bytes(connection) > kOrdinaryBufferBytes)
+      const bool may_refill = visitor.is_forwarded() && shed->cause == LoadShedder::Cause::memory;
+      if (requests_hold_much || may_refill || edge_.has_sessions(connection)) {
         to_cut.insert(connection);
+      } else {
+        others.emplace_back(buffered_bytes(connection), connection);
+      }
     }
+    std::ranges::sort(others);
+    std::size_t total_bytes = 0;
+    for (const auto& [bytes, connection] : others)
+      if ((total_bytes += bytes) > kOrdinaryBufferBytes) to_cut.insert(connection);
     for (const ConnectionId connection : to_cut) hang_up(connection, {Code::unavailable, shed->reason()});
     context_.wake_at(context_.now);
   }
