@@ -98,6 +98,13 @@ class ClientLink(SecureTest):
         result = weir("status", "--json", "--server", self.brokers["a1"]["client"])
         return result.returncode, json.loads(result.stdout)
 
+    def await_problem(self, cause):
+        def is_named():
+            code, status = self.status()
+            return code == 1 and any(problem.startswith(cause) for problem in status["problems"])
+
+        wait_until(is_named, "status to name the cause")
+
     def only_broker_with(self, gauge):
         [name] = [name for name in self.brokers if self.report(name)["gauges"][gauge]]
         return name
@@ -228,14 +235,18 @@ class ClientLink(SecureTest):
         # The brokers' own links are all sound, and so is the operator's, but no broker can call b1 as a client.
         with BrokenLink("127.9.9.8", "127.9.9.9", also=[(broker["host"], b1["client"]) for broker in self.brokers.values()]):
             publisher.send("SEND", {"destination": "/topic/n", "n": 2})
-            cause = f"a2: its STOMP clients are waiting for the broker at {b1['client']}"
-
-            def is_named():
-                code, status = self.status()
-                return code == 1 and any(problem.startswith(cause) for problem in status["problems"])
-
-            wait_until(is_named, "status to name the cause")
+            self.await_problem(f"a2: its STOMP clients are waiting for the broker at {b1['client']}")
         self.assertEqual(subscriber.expect("MESSAGE")["n"], "2")
+        self.await_health()
+
+    def test_status_names_the_cause_when_a_gateway_cannot_call_even_its_own_broker(self):
+        self.start()
+        publisher, subscriber = self.far_publisher_and_subscriber()
+        a2 = self.brokers["a2"]
+        with BrokenLink("127.9.9.8", "127.9.9.9", also=[(a2["host"], broker["client"]) for broker in self.brokers.values()]):
+            publisher.send("SEND", {"destination": "/topic/n", "n": 1})
+            self.await_problem(f"a2: its STOMP clients are waiting for the broker at {a2['client']}")
+        self.assertEqual(subscriber.expect("MESSAGE")["n"], "1")
         self.await_health()
 
     def test_only_a_firm_is_forwarded_and_only_to_a_broker(self):

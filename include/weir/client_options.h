@@ -114,7 +114,8 @@ struct ClientOptions {
   /// learned of are asked anyway.
   std::vector<std::string> forwarders;
   /// Called again and again while a broker that is needed has been out of reach for six seconds, both directly and
-  /// through others. This is only news: the library keeps trying.
+  /// through others. If no broker at all answers, it names the first server. This is only news: the library keeps
+  /// trying.
   std::function<void(std::string_view address, std::string_view reason)> on_unreachable;
   /// The client runs inside the first of its servers, as a broker's gateway does. That broker is then asked first and
   /// for longer where a channel belongs, and is not asked to forward, since it has the same links as the client.

@@ -17,12 +17,21 @@ std::optional<std::size_t> Detours::need(std::string_view address, bool is_conne
   return need.calls++;
 }
 
+Instant Detours::note_blackout(std::string_view first_server, Instant now) {
+  if (!on_unreachable_) return kNever;
+  if (blackout_since_ == kNever || now - blackout_noted_at_ > kForgottenAfter) blackout_since_ = now;
+  blackout_noted_at_ = now;
+  if (now - blackout_since_ >= kUnreachableAfter) on_unreachable_(first_server, "no broker answers");
+  return now + kForgottenAfter / 4;
+}
+
 void Detours::note_failure(std::string_view address, std::string_view via, std::string_view reason) {
   if (const auto found = needs_.find(address); found != needs_.end())
     found->second.failure = "through " + std::string(via) + ": " + std::string(reason);
 }
 
 void Detours::note_answer(std::string_view address) {
+  blackout_since_ = kNever;
   if (const auto found = needs_.find(address); found != needs_.end()) needs_.erase(found);
 }
 

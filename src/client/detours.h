@@ -31,6 +31,9 @@ class Detours {
   /// Notes that the broker is needed and has not said Welcome. If it is time for another call through a third broker,
   /// returns how many were due before this one.
   std::optional<std::size_t> need(std::string_view address, bool is_connected, Instant now);
+  /// Notes that calls are being made and no broker at all has said Welcome. None can then name the one that is needed,
+  /// or forward to it, so `first_server` is reported in its place. Returns when to say so again if it is still true.
+  Instant note_blackout(std::string_view first_server, Instant now);
   /// Keeps the reason why a call through `via` failed, for the report.
   void note_failure(std::string_view address, std::string_view via, std::string_view reason);
   /// The broker has answered, if only to turn us away.
@@ -46,6 +49,7 @@ class Detours {
 
   const OnUnreachable on_unreachable_;
   std::map<std::string, Need, std::less<>> needs_;
+  Instant blackout_since_ = kNever, blackout_noted_at_;
 };
 
 }  // namespace weir::client

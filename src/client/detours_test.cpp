@@ -143,6 +143,16 @@ TEST_F(Detouring, TellsTheApplicationIfNoPathWorks) {
   EXPECT_EQ(complaint, "far: through a: no room");
 }
 
+TEST_F(Detouring, TellsTheApplicationAgainAndAgainIfNoBrokerAnswersAtAll) {
+  session();
+  pass(5900ms, {});
+  EXPECT_EQ(complaint, "");
+  for (int round = 0; round < 30; ++round) {
+    pass(2s, {});
+    ASSERT_EQ(std::exchange(complaint, ""), "a: no broker answers");
+  }
+}
+
 TEST_F(Detouring, IsNotTriedForABrokerThatAnswersWithARefusal) {
   session();
   for (int round = 0; round < 40; ++round) {

@@ -191,6 +191,8 @@ Instant Links::tidy(Instant now) {
           std::min({due, close_at, link.waiting_until, paused_ ? kNever : std::min(link.vigil.due(), link.overdue_at)});
     }
   }
+  if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed))
+    due = std::min(due, detours_.note_blackout(book_.given(0), now));
   return due;
 }
 
