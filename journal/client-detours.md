@@ -60,11 +60,21 @@ to close its connection. It then got every message once and in order.
 - **13 of 1,000 seeds still failed.** In the 11 that were traced, only the client's packets were dropped. The simulator's network goes on delivering the
   broker's heartbeats then, for ever, so the client saw nothing wrong. Real TCP stops sending once its acknowledgements are lost, and
   the test on real sockets passes with that very fault. So the new fault now stops both directions in that case.
+- **A gateway that could call no broker at all still left status at 0**, for all of the 40 s that we watched. The record began only
+  when a Redirect named a silent broker, and with a firewall between the gateway and its own broker there is no Redirect. A client now
+  also complains when no broker has answered it for six seconds. With only its own broker in reach, status had been right: it
+  exited 1 after 6 s (calls refused) or 8 s (packets dropped), and at every check for the rest of 100 s.
+- **Unloading a firm freed nothing of what was forwarded for it.** It closed connections that had sessions or held over 1 MiB. A
+  forwarded one has no sessions at the broker in the middle, and a slow reader's holds less than that, so the next firm would have been
+  unloaded in its place. A firm could do the same with many direct connections that each held a little under 1 MiB. Forwarded connections
+  are now all closed, and the 1 MiB is for the rest of the firm's connections together.
 
 ## What is left
 
 - A path that passes small packets and loses large ones looks sound to a client, which connects again and again. Status does not see
   that for a gateway. Nor would a client notice a proxy on its path that acknowledges its packets and passes none on.
 - Status names a gateway's stall only after six seconds, and goes on naming it for up to five after it has ended.
+- A firm can have its deliveries forwarded although no link is broken. The time that this takes at the broker in the middle is not
+  charged to its share of that broker's time, nor are the TLS handshakes, which are limited only to 200 a second.
 - A client picks a forwarder in the order of its servers and of the brokers that it has learned of, and not by distance.
 - Moving back to the direct path reopens a session, which then waits if a whole site is down at that moment.
