@@ -115,7 +115,6 @@ class Dispatcher final : private CheckObserver {
   void begin_frame(Line& line);
   void end_frames();
   void hold(Session& session, const flow::Event& event);
-  void write_recipient(Buffer& out, const Session& session, Chosen ids);
   Buffer& output(Line& line);
 
   Context& context_;
@@ -146,7 +145,7 @@ class Dispatcher final : private CheckObserver {
   Work work_since_clearing_ = 0;
 
   Buffer gathered_;  ///< For each batch, where it starts and its events.
-  flow::EventList events_;
+  flow::EventList events_ = flow::EventList::for_clients();
   std::vector<Match> matches_;
   std::vector<Session*> sessions_;
   Ids ids_, ids_before_;
