@@ -68,6 +68,9 @@ to close its connection. It then got every message once and in order.
   forwarded one has no sessions at the broker in the middle, and a slow reader's holds less than that, so the next firm would have been
   unloaded in its place. A firm could do the same with many direct connections that each held a little under 1 MiB. Forwarded connections
   are now all closed, and the 1 MiB is for the rest of the firm's connections together.
+- **Seed 701809 failed `own_fault`, and the checker was wrong.** A client's calls to its broker were refused, it took 1.1 s to find a
+  detour, and the session's time limit was 0.5 s. A broker cannot tell that from a client that has left, and the checker already allowed for
+  dropped packets. It now allows for refused calls too, but only while the client has no broker.
 
 ## What is left
 
@@ -78,3 +81,5 @@ to close its connection. It then got every message once and in order.
   charged to its share of that broker's time, nor are the TLS handshakes, which are limited only to 200 a second.
 - A client picks a forwarder in the order of its servers and of the brokers that it has learned of, and not by distance.
 - Moving back to the direct path reopens a session, which then waits if a whole site is down at that moment.
+- Of seeds 700001 to 704000, one more failed beside 701809. In 701397 a session on a long path, with a direct connection, fell behind
+  again and again, and its change was not answered in time. That looks like [seed 2015770](bugs-found-by-simulation.md), and was not traced further.

@@ -87,7 +87,8 @@ bool Workload::has_trouble(const Desk& desk) {
   const Host& host = desk.subscriber->app().host();
   const Fabric& fabric = cluster_.fabric();
   const auto is_cut_from = [&](Machine* machine) {
-    return fabric.is_cut(host, machine->host()) || fabric.is_cut(machine->host(), host);
+    return fabric.is_cut(host, machine->host()) || fabric.is_cut(machine->host(), host) ||
+           (fabric.is_refused(host, machine->host()) && desk.subscriber->broker().empty());
   };
   // A long path counts only if it leads to its own broker, or it is looking for one, and only against a time limit of
   // a few round trips, which no client could keep.

@@ -75,6 +75,7 @@ class Fabric {
   void mend_all();
   void set_power(Host& host, bool on);
   bool is_cut(const Host& from, const Host& to) const { return cuts_.contains({&from, &to}); }
+  bool is_refused(const Host& from, const Host& to) const { return refusals_.contains({&from, &to}); }
   bool passes(const Host& from, const Host& to) const { return to.powered && !cuts_.contains({&from, &to}); }
   /// Both ends hear of a close, and some of what was on its way is lost.
   void reset(Socket& socket);
