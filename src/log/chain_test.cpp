@@ -3,6 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "log/segment_cleaner.h"
+
 namespace weir {
 namespace {
 
@@ -64,22 +68,22 @@ class ChainTest : public testing::Test {
   MemoryDisk disk;
 };
 
-TEST_F(ChainTest, SaysHowFarItMustBeTrimmedToLetGoOfASegment) {
+TEST_F(ChainTest, SaysHowFarItMustBeTrimmedToFreeTheBytesOfASegment) {
   Process process(disk);
   Chain& chain = process.chain;
   const std::string body(90, 'x');  // Each takes a segment of its own.
   chain.write_snapshot(position_at(1, 2), "");
   chain.prepend(position_at(1, 1), body);
-  chain.prepend(0, body);
+  chain.prepend(0, body + std::string(10, 'x'));  // No smaller a record than the other, whose predecessor is longer.
   chain.append(position_at(1, 3), body);
   chain.append(position_at(1, 4), body);
-  EXPECT_EQ(chain.last_entry_within(1), 0);
-  EXPECT_EQ(chain.last_entry_within(2), position_at(1, 2));
-  EXPECT_EQ(chain.last_entry_within(3), position_at(1, 2));
-  EXPECT_EQ(chain.last_entry_within(4), position_at(1, 3));
+  EXPECT_EQ(chain.trim_to_free(1), 0);
+  EXPECT_EQ(chain.trim_to_free(2), position_at(1, 1));
+  EXPECT_EQ(chain.trim_to_free(3), position_at(1, 2));
+  EXPECT_EQ(chain.trim_to_free(4), position_at(1, 3));
 
   chain.trim(position_at(1, 3));
-  EXPECT_EQ(chain.last_entry_within(4), 0);
+  EXPECT_EQ(chain.trim_to_free(4), 0);
   const std::uint64_t last_entry = chain.after(position_at(1, 3))->location.length;
   EXPECT_EQ(chain.bytes(), chain.snapshot_bytes() + last_entry);
   chain.write_snapshot(chain.head(), "");
@@ -137,6 +141,239 @@ TEST_F(ChainTest, LetsGoOfAFewLargeTrimmedEntriesThatFillTheBroker) {
   EXPECT_TRUE(process.chain.wants_snapshot(segment));
   process.chain.write_snapshot(process.chain.head(), std::string(10 * segment, 's'));
   EXPECT_FALSE(process.chain.wants_snapshot(segment));
+}
+
+/// Twenty entries of history are fetched while twenty more arrive, and then the ten oldest are trimmed.
+class HalfTrimmedHistory : public ChainTest {
+ protected:
+  static std::string body_of(std::uint32_t count) { return std::string(count <= 20 ? 200 : 5, 'A' + count); }
+  static void configure(Process& process) {
+    process.context.settings.segment_bytes = 500;
+    process.context.settings.chunk_bytes = 40;
+    process.context.settings.retention_bytes = 5500;
+  }
+  static void turn(Process& process, SegmentCleaner& cleaner) {
+    process.context.now += process.context.settings.floor_tick;
+    process.flush();
+    if (process.chain.wants_snapshot(500)) process.chain.write_snapshot(process.chain.head(), "state");
+    cleaner.work();
+  }
+  static void fetch_and_trim(Process& process) {
+    configure(process);
+    process.chain.write_snapshot(position_at(1, 20), "state");
+    for (std::uint32_t count = 20; count > 0; --count) {
+      process.chain.prepend(count == 1 ? 0 : position_at(1, count - 1), body_of(count));
+      process.chain.append(position_at(1, 41 - count), body_of(41 - count));
+    }
+    process.chain.trim(position_at(1, 10));
+    process.chain.write_snapshot(process.chain.head(), "state");
+    process.flush();
+  }
+  static void expect_cleans_up(Process& process) {
+    SegmentCleaner cleaner(process.context, process.journal, process.chain);
+    for (int turns = 0; turns < 30; ++turns) turn(process, cleaner);
+    std::vector<std::string> kept;
+    for (std::uint32_t count = 11; count <= 40; ++count) kept.push_back(body_of(count));
+    EXPECT_TRUE(process.chain.is_complete());
+    EXPECT_EQ(process.bodies(), kept);
+    std::uint64_t on_disk = 0;
+    for (const auto& [number, bytes] : process.disk.files) on_disk += bytes.size();
+    EXPECT_LT(on_disk, process.chain.bytes() + 500);
+    EXPECT_THAT(process.journal.space().sparse, testing::IsEmpty());
+  }
+};
+
+TEST_F(HalfTrimmedHistory, IsNotAskedForMoreWhileItWaitsToBeCleaned) {
+  Process process(disk);
+  fetch_and_trim(process);
+  for (int tick = 0; tick < 70; ++tick) {
+    process.context.now += process.context.settings.floor_tick;
+    process.flush();
+  }
+  EXPECT_GE(process.journal.space().used_percent, 100);
+  EXPECT_EQ(process.journal.space().remove_now, 0);
+  expect_cleans_up(process);
+}
+
+TEST_F(HalfTrimmedHistory, SurvivesACrashAtEveryStepOfCleaningWhicheverRemovalsItUndoes) {
+  for (int steps = 0; steps < 12; ++steps) {
+    MemoryDisk live;
+    Process process(live);
+    fetch_and_trim(process);
+    const auto before = live.files;
+    SegmentCleaner cleaner(process.context, process.journal, process.chain);
+    for (int step = 0; step < steps; ++step) turn(process, cleaner);
+    for (const std::uint64_t every : {1, 2, 100}) {
+      MemoryDisk crashed{};
+      crashed.files = live.files;  // Without what the last step wrote.
+      for (const auto& file : before)
+        if (file.first % every == 0) crashed.files.insert(file);
+      Process restarted(crashed);
+      configure(restarted);
+      expect_cleans_up(restarted);
+    }
+  }
+}
+
+TEST_F(HalfTrimmedHistory, TakesLittleExtraRoomToCleanThoughAnotherLogsHistoryLiesAmongIt) {
+  Process process(disk);
+  configure(process);
+  Chain other(process.journal, LogId{1});
+  const std::array chains{&process.chain, &other};
+  for (Chain* chain : chains) chain->write_snapshot(position_at(1, 60), "state");
+  for (std::uint32_t count = 60; count > 0; --count) {
+    for (Chain* chain : chains) chain->prepend(count == 1 ? 0 : position_at(1, count - 1), std::string(100, 'x'));
+    process.chain.append(position_at(1, 121 - count), "new");
+  }
+  process.chain.trim(position_at(1, 59));
+  for (Chain* chain : chains) chain->write_snapshot(chain->head(), "state");
+  const auto used = [this] {
+    std::uint64_t sum = 0;
+    for (const auto& [number, bytes] : disk.files) sum += bytes.size();
+    return sum;
+  };
+  process.flush();
+  const std::uint64_t before = used();
+
+  SegmentCleaner ours(process.context, process.journal, process.chain), theirs(process.context, process.journal, other);
+  for (int turns = 0; turns < 400; ++turns) {
+    if (turns > 100) turn(process, ours);  // The other log has a long start.
+    process.context.now += process.context.settings.floor_tick;
+    theirs.work();
+    process.flush();
+    ASSERT_LT(used(), before + 2 * process.context.settings.segment_bytes);
+  }
+  EXPECT_LT(used(), before * 2 / 3);
+}
+
+/// A log whose fetched history is trimmed and cleaned while entries arrive, with flushes that take a random time.
+class CleaningLog {
+ public:
+  static constexpr std::uint32_t kHistory = 60;
+  static std::string body_of(std::uint32_t count) { return std::string(count <= kHistory ? 150 : 9, 'a' + count % 26); }
+
+  explicit CleaningLog(unsigned seed) : random_(seed) {
+    start();
+    Chain& chain = process_->chain;
+    chain.write_snapshot(position_at(1, kHistory), "state");
+    for (std::uint32_t count = kHistory; count > 0; --count) {
+      chain.prepend(count == 1 ? 0 : position_at(1, count - 1), body_of(count));
+      append();
+    }
+    process_->flush();
+    acknowledged_ = chain.head();
+    flushed_ = disk_.files;
+  }
+
+  void take_a_step() {
+    Chain& chain = process_->chain;
+    Journal& journal = process_->journal;
+    process_->context.now += process_->context.settings.floor_tick;
+    if (one_in(4)) append();
+    if (one_in(3) && chain.trimmed() < acknowledged_) chain.trim(std::max(chain.trimmed() + 1, position_at(1, 1)));
+    // As in Copy, a snapshot must not reach the disk ahead of an entry below it.
+    const bool is_idle = journal.flushed() == journal.written();
+    if (is_idle && chain.wants_snapshot(kSegmentBytes)) chain.write_snapshot(chain.head(), "state");
+    cleaner_->work();
+
+    removed_.insert(disk_.files.begin(), disk_.files.end());
+    const Journal::Mark asked_before = disk_.asked;
+    journal.work();
+    std::erase_if(removed_, [this](const auto& file) { return disk_.files.contains(file.first); });
+    if (disk_.asked != asked_before) {
+      being_flushed_ = disk_.files;
+      head_being_flushed_ = chain.head();
+    } else if (disk_.asked > journal.flushed() && one_in(2)) {
+      journal.on_flushed(disk_.asked);
+      flushed_ = being_flushed_;
+      acknowledged_ = head_being_flushed_;
+      chain.evict(0);
+    }
+  }
+
+  /// Each segment keeps any amount of what was not flushed, and any removal may be undone.
+  MemoryDisk disk_after_a_power_cut() {
+    MemoryDisk left;
+    for (const auto& [number, bytes] : disk_.files) {
+      const std::size_t safe = flushed_.contains(number) ? flushed_.at(number).size() : 0;
+      left.files[number] = bytes.substr(0, one_in(3) ? bytes.size() : safe + random_() % (bytes.size() - safe + 1));
+    }
+    for (const auto& file : removed_)
+      if (one_in(4)) left.files.insert(file);
+    return left;
+  }
+
+  void restart_from(const MemoryDisk& left) {
+    rewritten_ += process_->context.counters.bytes_rewritten;
+    disk_ = left;
+    flushed_ = left.files;
+    removed_.clear();
+    start();
+  }
+
+  bool one_in(unsigned count) { return random_() % count == 0; }
+  Position acknowledged() const { return acknowledged_; }
+  Position trimmed() const { return process_->chain.trimmed(); }
+  std::uint64_t rewritten() const { return rewritten_ + process_->context.counters.bytes_rewritten; }
+
+ private:
+  using Files = std::map<std::uint64_t, std::string>;
+  static constexpr std::uint64_t kSegmentBytes = 600;
+
+  void start() {
+    process_.emplace(disk_);
+    process_->context.settings.segment_bytes = kSegmentBytes;
+    process_->context.settings.chunk_bytes = 100;
+    process_->context.settings.retention_bytes = 6000;
+    cleaner_.emplace(process_->context, process_->journal, process_->chain);
+  }
+  void append() {
+    const std::uint32_t count = count_of(process_->chain.head()) + 1;
+    process_->chain.append(position_at(1, count), body_of(count));
+  }
+
+  std::mt19937 random_;
+  MemoryDisk disk_;
+  std::optional<Process> process_;
+  std::optional<SegmentCleaner> cleaner_;
+  Files flushed_, being_flushed_, removed_;
+  Position acknowledged_ = 0, head_being_flushed_ = 0;
+  std::uint64_t rewritten_ = 0;
+};
+
+TEST(SegmentCleaner, LosesNothingThatWasFlushedToAPowerCutAtAnyStep) {
+  for (unsigned seed = 1; seed <= 40; ++seed) {
+    CleaningLog log(seed);
+    for (int step = 0; step < 300; ++step) {
+      SCOPED_TRACE(testing::Message() << "seed " << seed << ", step " << step);
+      log.take_a_step();
+      MemoryDisk left = log.disk_after_a_power_cut();
+      Process restarted(left);
+      Chain& chain = restarted.chain;
+      ASSERT_TRUE(chain.is_complete());
+      ASSERT_GE(chain.head(), log.acknowledged());
+      ASSERT_LE(chain.trimmed(), log.trimmed());
+      for (auto entry = chain.after(chain.trimmed()); entry != chain.end(); ++entry)
+        ASSERT_EQ(chain.body(*entry), CleaningLog::body_of(count_of(entry->position)));
+      if (log.one_in(40)) log.restart_from(left);
+    }
+    EXPECT_GT(log.rewritten(), 0);
+  }
+}
+
+TEST_F(ChainTest, RewritesNothingThatIsTrimmedInTheOrderOfTheJournal) {
+  Process process(disk);
+  process.context.settings.segment_bytes = 500;
+  process.context.settings.retention_bytes = 6000;
+  for (std::uint32_t count = 1; count <= 40; ++count) process.chain.append(position_at(1, count), std::string(90, 'x'));
+  for (std::uint32_t count = 1; count <= 10; ++count) {
+    process.chain.trim(position_at(1, count));
+    process.chain.write_snapshot(process.chain.head(), "");
+    process.context.now += process.context.settings.floor_tick;
+    process.flush();
+    ASSERT_GE(process.journal.space().used_percent, 50);
+    ASSERT_THAT(process.journal.space().sparse, testing::IsEmpty());
+  }
 }
 
 TEST_F(ChainTest, ComesBackAfterARestart) {
