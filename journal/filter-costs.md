@@ -134,6 +134,8 @@ The ranges overlap, so on an idle machine the gain is small at best. A story in 
 
 **Replays.** Two replays of long ranges ran at once, and one firm could keep both busy. A pair for each firm would have multiplied the work of
 an ordinary failover, in which all firms want the same range. So firms still share, but one that is in no replay gets its own after 250 ms.
+That was not enough. A replay begins with some batches that are not filtered, and it ran every firm's filters on those, so the honest firm's
+replay was as slow for each event as the other's. A replay now runs only the filters of its own sessions.
 
 **Long strings.** A search was charged to the filter's firm by the length of the string, which a rival could choose. Charging the publisher
 would be as unjust, since it does not choose the filters. So the work beyond 256 bytes is charged to nobody, and is rationed: a firm that has

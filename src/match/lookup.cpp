@@ -195,6 +195,8 @@ bool Lookup::may_check(std::uint32_t tag, Work work, std::size_t event) {
 }
 
 inline Verdict Lookup::check(const Record& record, std::size_t event) {
+  if (observer_->wants_only_some && !observer_->wants(record.tag))
+    return may_check(record.tag, kWorkOfAMatch, event) ? Verdict::reject : Verdict::stop;
   const Footprint footprint = record.check.footprint();
   const std::size_t bytes = footprint.scans_strings() ? bytes_to_search(record.check, events_[event]) : 0;
   const bool is_long = bytes > kAssumedStringBytes;

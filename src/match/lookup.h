@@ -32,7 +32,7 @@ class Lookup {
   void collect(Matches& matches);
   void prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step);
   bool may_check(std::uint32_t tag, Work work, std::size_t event);
-  /// Runs a filter under the observer's eye. Returns accept, reject or stop.
+  /// Runs a filter, if the observer allows it. Returns accept, reject or stop.
   CheckObserver::Verdict check(const Record& record, std::size_t event);
   void settle_doubts(Matches& matches);
 

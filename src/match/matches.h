@@ -28,6 +28,11 @@ class CheckObserver {
   virtual Verdict before_long_check(std::uint32_t tag, Work extra, std::size_t event) = 0;
   virtual void after_long_check(std::uint32_t tag, std::size_t event, bool accepts) = 0;
 
+  /// While `wants_only_some` is set, this is asked before every check. A filter that is not wanted is not run, and does
+  /// not match. Asking counts as much work as a match.
+  virtual bool wants(std::uint32_t tag) const = 0;
+  bool wants_only_some = false;
+
   /// Has the tag of the filter that is being run.
   using Marker = StepMarker<std::uint32_t>;
   Marker check_marker;

@@ -198,13 +198,19 @@ bool Dispatcher::on_check(std::uint32_t version, Work work, std::size_t event) {
   return work_of_removable <= most_work_of_a_replay();
 }
 
-/// A search is left out if its session would not be sent the event anyway, so a firm that has fallen behind through
-/// long strings costs the live events, and other firms' replays, no more than short strings would.
-Dispatcher::Verdict Dispatcher::before_long_check(std::uint32_t version, Work extra, std::size_t event) {
-  if (versions_[version].phase == Phase::retired) return Verdict::reject;
-  Session& session = *versions_[version].session;
+/// All sessions share the index, so a replay would otherwise go at the pace of the dearest firm's filters.
+bool Dispatcher::wants(std::uint32_t version) const {
+  if (versions_[version].phase == Phase::retired) return false;
+  const Session& session = *versions_[version].session;
   const bool is_served = is_replaying_ ? session.replayed == replaying_.cursor : session.state == State::live;
-  if (!is_served || session.has_overflowed) return Verdict::reject;
+  return is_served && !session.has_overflowed;
+}
+
+/// A search is left out if its session would not be sent the event anyway, so a firm that has fallen behind through
+/// long strings costs the live events no more than short strings would.
+Dispatcher::Verdict Dispatcher::before_long_check(std::uint32_t version, Work extra, std::size_t event) {
+  if (!wants(version)) return Verdict::reject;
+  Session& session = *versions_[version].session;
   if (is_replaying_ && event == 0) {
     if (const auto accepts = replaying_.results->find(event_ - replaying_.first_event, version))
       return *accepts ? Verdict::accept : Verdict::reject;
@@ -237,6 +243,7 @@ const Session* Dispatcher::session_at_work() const {
 template <class Deliver>
 std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver) {
   MatchingWork& work = is_replaying_ ? replay_.work : live_.work;
+  wants_only_some = is_replaying_;  // Nearly every session wants live events, so there it is not worth asking.
   while (first < events.size() && !must_stop()) {
     const std::size_t count = std::min(group_size_, events.size() - first);
     for (std::size_t at = 0; at < count; ++at) {

@@ -110,6 +110,7 @@ class Dispatcher final : private CheckObserver {
   bool rests_from_clearing();
   Work most_work_of_a_replay() const;
   bool on_check(std::uint32_t version, Work work, std::size_t event) override;
+  bool wants(std::uint32_t version) const override;
   Verdict before_long_check(std::uint32_t version, Work extra, std::size_t event) override;
   void after_long_check(std::uint32_t version, std::size_t event, bool accepts) override;
   Account* account_of(Version version) const;
