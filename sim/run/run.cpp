@@ -63,6 +63,7 @@ class Run {
       begin("etcd_goes_back");
       return etcd_goes_back();
     }
+    if (random_.percent(6) && cluster_.machines().size() >= 4) return lose_takeovers();
     const bool spare_broker = cluster_.machines().size() >= 3;
     if (random_.percent(8) && spare_broker) return broken_link();
     if (random_.percent(6)) return long_path();
@@ -322,7 +323,49 @@ class Run {
     cluster_.mend(absent, present);
     nemesis_.storm(true);
     nemesis_.heal();
-    // The cluster looks whole until a broker next asks etcd something, so this does, as weir status would.
+    await_use_of_etcd();
+  }
+
+  /// The brokers are split in two, and clients reach both sides. One side has etcd, and takes logs over. Then etcd goes
+  /// back to before that, and only the other side can reach it.
+  void lose_takeovers() {
+    begin("takeovers_lost");
+    std::vector<Host*> first, second;
+    for (Machine* machine : cluster_.machines()) second.push_back(&machine->host());
+    for (auto moved = random_.between(2, std::ssize(second) - 2); moved > 0; --moved) {
+      first.push_back(random_.pick(second));
+      std::erase(second, first.back());
+      world_.note(first.back()->name, "IS ON THE FIRST SIDE");
+    }
+    Etcd& etcd = cluster_.etcd();
+    const auto take_a_turn = [this] {
+      if (random_.percent(30)) workload_.add_names();
+      world_.run_for(random_.between(silence_, 6 * silence_) + cluster_.plan().settings.settle);
+    };
+    cluster_.cut(first, second);
+    cluster_.cut(second, {&etcd.host()});
+    etcd.back_up();
+    etcd.set_flaky(random_.one_of({0, 0, 10}));
+    take_a_turn();
+
+    world_.note("nemesis", "etcd IS RESTORED");
+    etcd.set_flaky(0);
+    cluster_.cut(first, {&etcd.host()});
+    etcd.restore();
+    cluster_.mend(second, {&etcd.host()});
+    take_a_turn();
+
+    cluster_.mend(first, second);
+    cluster_.mend(first, {&etcd.host()});
+    if (random_.percent(30)) {
+      nemesis_.storm(true);
+      nemesis_.heal();
+    }
+    await_use_of_etcd();
+  }
+
+  /// The cluster looks whole until a broker next asks etcd something, so this does, as weir status would.
+  void await_use_of_etcd() {
     await("recovery", [this] {
       give_up_dead_brokers(cluster_.census());
       for (Machine* machine : cluster_.machines())
