@@ -71,11 +71,11 @@ Each cause was confirmed by replaying its seed with that one fix switched on, an
 - **2071334: the check was wrong.** Stored filters took 58 kB of a broker's 60 kB. Events that were sent again after a restart waited for
   room, [as promised](../docs/promises.md#the-limits), but the run removed the filters only once every event had its answer. In that one
   case (a full broker, and no more publishers waiting than were told to) it now removes them first, and then insists on every answer.
-- **2129189 is not mended.** Two of four brokers were cut off, and the other two moved logs to themselves. etcd was then restored to
+- **2129189 was mended later,** by [witnesses](etcd-going-back.md#witnesses). Two of four brokers were cut off, and the other two moved logs to themselves. etcd was then restored to
   before those moves, and the sides changed places. The first two knew of no lost write, made do with exactly half of the replies
   after `settle`, and took the same logs over again. Both pairs acknowledged work, and one pair's was lost: `protocol_error` was a client
-  finding that its answered changes were gone. This is the [known limit](etcd-going-back.md) of placements, which do not wait for a
-  poll. Here it was the former backup that took over. Closing it would add a poll to every failover.
+  finding that its answered changes were gone. This was the known limit of placements, which did not wait for a
+  poll. Here it was the former backup that took over.
 
 ## Twelve seeds at `34d1b75`
 

@@ -31,6 +31,8 @@ void Census::add(const std::string& broker, std::string_view report) {
     largest_directory_copy = std::max(largest_directory_copy, bytes->to_number<std::uint64_t>());
   if (const json::value* flag = gauges.if_contains("etcd_rebuilding"); flag && *flag == 1)
     rebuilding[broker] = gauges.at("etcd_generation").to_number<std::uint64_t>();
+  if (report.find("weir rebuild-etcd --without") != report.npos)
+    short_of_witnesses[broker] = gauges.at("etcd_generation").to_number<std::uint64_t>();
 }
 
 const Census::Copy* Census::find(const std::string& log, std::string_view role) const {

@@ -29,6 +29,8 @@ struct Census {
   std::uint64_t largest_directory_copy = 0;  ///< In bytes. The journal compacts it as it does a log.
   /// The brokers that are waiting for etcd to be rebuilt, each with the generation that it has left.
   std::map<std::string, std::uint64_t> rebuilding;
+  /// The same, for those that ask an operator to order a rebuild because too few witnesses answer.
+  std::map<std::string, std::uint64_t> short_of_witnesses;
 
   void add(const std::string& broker, std::string_view report);
 

@@ -1,6 +1,7 @@
 #include "sim/cast/cluster.h"
 
 #include "base/check.h"
+#include "directory/keys.h"
 #include "filter/event.h"
 #include "wire/client_messages.h"
 
@@ -106,6 +107,28 @@ App& Cluster::start_app(Host& host, Machine& first) {
   for (const Member& member : founders_.members)
     if (member.name != first.name()) servers.push_back(member.client_address);
   return apps_.emplace_back(fabric_, host, history_, std::move(servers));
+}
+
+std::string Cluster::why_witnesses_are_unsettled() {
+  const auto stored = [this](const std::string& key) {
+    return etcd_.keys().contains(key) ? etcd_.keys().at(key) : Store::Value{};
+  };
+  const auto root = decoded<directory::Root>(stored(directory::Root::kKey).bytes);
+  if (!root || !root->is_complete) return "etcd names no witnesses";
+  if (!root->witnesses.former.empty()) return "witnesses are being replaced";
+  const Store::Value stored_roster = stored(directory::prefix_of(root->generation) + Roster::kKey);
+  const Roster roster = decoded<Roster>(directory::value_from(root->generation, stored_roster).bytes).value();
+
+  std::vector<BrokerId> present = directory::possible_witnesses(roster);
+  std::erase_if(present, [&](BrokerId broker) { return machine(roster[broker].name).gone; });
+  const auto is_present = [&](BrokerId broker) { return std::ranges::count(present, broker) > 0; };
+  const directory::WitnessSet& current = root->witnesses.current;
+  const directory::Tolerance possible = directory::tolerance_of(roster, directory::choose_witnesses(roster, present));
+  if (!std::ranges::all_of(current.members(), is_present)) {
+    const bool are_last_two_of_three = !possible.checks_without_any_broker && current.can_check(is_present);
+    return are_last_two_of_three ? "" : "a broker that is gone is still a witness";
+  }
+  return directory::tolerance_of(roster, current) < possible ? "the witnesses could be spread better" : "";
 }
 
 std::string Cluster::ask(Machine& machine, std::string json) {

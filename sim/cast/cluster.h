@@ -44,6 +44,9 @@ class Cluster {
   App& start_app(Host& host, Machine& first);
   SessionLife& new_session(std::string name) { return history_.sessions.emplace_back(SessionLife{std::move(name)}); }
 
+  /// Empty if the witnesses that etcd names are none of them gone, and can bear as much as any of these brokers could.
+  std::string why_witnesses_are_unsettled();
+
   // ---- These let time pass ----
 
   /// Empty if the broker does not answer.

@@ -14,6 +14,7 @@ const std::map<std::string, bool PlantedBugs::*> kPlantable = {
     {"answer_fence_without_backup", &PlantedBugs::answer_fence_without_backup},
     {"acknowledge_with_one_copy", &PlantedBugs::acknowledge_with_one_copy},
     {"use_etcd_without_polling", &PlantedBugs::use_etcd_without_polling},
+    {"confirm_writes_alone", &PlantedBugs::confirm_writes_alone},
 };
 
 void print_failure(std::uint64_t seed, const Violation& violation) {

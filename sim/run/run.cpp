@@ -128,6 +128,10 @@ class Run {
       const bool is_slow = std::ranges::any_of(cluster_.machines(), is_crawling);
       return is_slow || cluster_.census().totals["disk_slow"] ? "a mended disk is still slow" : "";
     });
+    // So is one about witnesses, until a broker that was left out for its disk is one again and the others have heard.
+    if (!cluster_.why_witnesses_are_unsettled().empty() &&
+        await("status", [this] { return cluster_.why_witnesses_are_unsettled(); }))
+      world_.run_for(silence_);
     // So is one about a broker that has only just been trimmed, until it has freed the room and the others have heard.
     const auto still_full = [this] {
       return cluster_.census().totals["disk_nearly_full"] ? "a broker stays full" : "";
@@ -192,6 +196,9 @@ class Run {
     begin("host_lost");
     const std::vector<Machine*> lost = cluster_.on_host_of(any_machine());
     const bool is_for_good = cluster_.machines().size() >= lost.size() + 2 && random_.percent(40);
+    std::set<std::string> hosts;
+    for (const Machine* machine : cluster_.machines()) hosts.insert(machine->member().machine);
+    has_lost_one_of_two_hosts_ |= is_for_good && hosts.size() == 2;
     for (Machine* machine : lost) {
       machine->crash(Crash::power_cut);
       machine->drive().damage(Damage::emptied);
@@ -375,11 +382,15 @@ class Run {
     });
   }
 
-  /// A rebuild of etcd waits for every broker, until an operator names those that are dead for good.
+  /// A rebuild of etcd waits for every broker, until an operator names those that are dead for good. Status also asks
+  /// for that if half of the witnesses have gone and contact with etcd was interrupted before they were replaced. That
+  /// is allowed only if one of two hosts was lost.
   void give_up_dead_brokers(const Census& census) {
     const std::vector<std::string> dead = cluster_.dead_for_good();
-    if (census.rebuilding.empty() || dead.empty()) return;
-    const auto& [broker, generation] = *census.rebuilding.begin();
+    const auto& waiting =
+        census.rebuilding.empty() && has_lost_one_of_two_hosts_ ? census.short_of_witnesses : census.rebuilding;
+    if (waiting.empty() || dead.empty()) return;
+    const auto& [broker, generation] = *waiting.begin();
     cluster_.ask(cluster_.machine(broker), fmt::format(R"({{"op":"rebuild","replace":{},"without":["{}"]}})",
                                                        generation, fmt::join(dead, R"(",")")));
   }
@@ -452,8 +463,8 @@ class Run {
       Census census = cluster_.census();
       give_up_dead_brokers(census);
       // Clients stay shed for a pause after memory has come back, and until then an alarm about them is true.
-      const std::string why =
-          census.totals["firms_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
+      std::string why = census.totals["firms_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
+      if (why.empty()) why = cluster_.why_witnesses_are_unsettled();
       return why.empty() && !workload_.all_present() ? "a client has not found its broker" : why;
     });
   }
@@ -537,6 +548,7 @@ class Run {
   Workload workload_;
   Nemesis nemesis_;
   std::optional<Violation> stuck_;
+  bool has_lost_one_of_two_hosts_ = false;
 };
 
 }  // namespace

@@ -51,5 +51,9 @@ TEST(PlantedBug, AcknowledgingWithOneCopyLosesAnEvent) {
   EXPECT_TRUE(loses_an_event({.acknowledge_with_one_copy = true}));
 }
 
+TEST(PlantedBug, ConfirmingAWriteToEtcdWithoutTheWitnessesLosesAnEvent) {
+  EXPECT_TRUE(loses_an_event({.confirm_writes_alone = true}));
+}
+
 }  // namespace
 }  // namespace weir::sim

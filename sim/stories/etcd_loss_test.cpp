@@ -335,6 +335,7 @@ TEST_F(EtcdLoss, ABrokerWhoseOnlyPeerIsDeadLearnsOfOneThatJoins) {
   cluster.emplace(world, plan);
   until_whole();
   kill_for_good(broker("a1"));
+  until([&] { return cluster->why_witnesses_are_unsettled().empty(); }, "the survivor to become the only witness");
   // After an interruption, a broker polls its peers before it uses etcd again.
   etcd().set_down(true);
   pass(5s);
@@ -343,6 +344,88 @@ TEST_F(EtcdLoss, ABrokerWhoseOnlyPeerIsDeadLearnsOfOneThatJoins) {
   cluster->join(0);
   until_whole();
   acknowledged(publisher("feed", "a2").publish({"red"}));
+}
+
+/// For all that the survivor can tell, the other went on with a broker that joined, and etcd has forgotten that.
+TEST_F(EtcdLoss, ABrokerThatLosesItsOnlyPeerAndEtcdAtOnceAsksForAnOperatorsWord) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_whole();
+  kill_for_good(broker("a1"));
+  etcd().set_down(true);
+  pass(5s);
+  etcd().set_down(false);
+  pass(5s);
+  cluster->join(0);
+  pass(10s);
+  EXPECT_THAT(cluster->ask(broker("a2"), R"({"op":"report"})"), HasSubstr("weir rebuild-etcd --without a1"));
+
+  command(broker("a2"), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  until_whole();
+  acknowledged(publisher("feed", "a2").publish({"red"}));
+}
+
+TEST_F(EtcdLoss, AWriteIsNotConfirmedWhileAPowerCutCouldMakeTheWitnessesForgetIt) {
+  begin();
+  const std::string drain = R"({"op":"drain","broker":"a4","state":"draining"})";
+  for (Machine* machine : cluster->machines()) machine->drive().hang_writes(true);
+  EXPECT_NE(cluster->ask(edge(), drain), "{}");
+  for (Machine* machine : cluster->machines()) machine->drive().hang_writes(false);
+  command(edge(), drain);
+}
+
+TEST_F(EtcdLoss, AnyOneBrokerOfAFewMayDieJustAsEtcdIsInterrupted) {
+  plan.brokers_in_site = {5};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  for (const char* name : {"a1", "a2", "a3"}) {
+    etcd().set_down(true);
+    kill_for_good(broker(name));
+    pass(2s);
+    etcd().set_down(false);
+    until_whole();
+  }
+}
+
+TEST_F(EtcdLoss, TheSiteWithMostOfTheBrokersMayBeLostJustAsEtcdIsInterrupted) {
+  plan.brokers_in_site = {12, 3, 3};
+  plan.shape = {.sites = 3, .streams = 3, .lanes = 3, .groups_per_broker = 1};
+  begin();
+  etcd().set_down(true);
+  for (Host* host : hosts_in_site(0)) kill_for_good(broker(host->name));
+  pass(2s);
+  etcd().set_down(false);
+  pass(5s);
+  kill_for_good(holder("stream-1", "primary"));
+  acknowledged(publisher("feed", "b3").publish({"red"}));
+}
+
+TEST_F(EtcdLoss, ToBeforeTheWitnessesWereReplacedIsNoticedByThoseWhoKnowOnlyTheOldOnes) {
+  plan.brokers_in_site = {12};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  pass(2s);
+  etcd().back_up();
+  // Most of the witnesses are replaced, one after another, and so miss the write of the name.
+  for (const char* name : {"a4", "a5", "a3"}) {
+    isolate(broker(name));
+    pass(3s);
+  }
+  Publisher& feed = publisher("feed", "a1");
+  acknowledged(feed.publish({"red"}));
+  feed.close();
+  until([&] { return feed.left(); });
+
+  release_all();
+  const std::vector<Host*> old{&broker("a3").host(), &broker("a4").host(), &broker("a5").host()};
+  for (Machine* machine : cluster->machines())
+    if (std::ranges::count(old, &machine->host()) == 0)
+      cluster->cut({&machine->host()}, {old[0], old[1], old[2], &etcd().host()});
+  etcd().restore();
+  until([&] { return cluster->census().rebuilding.contains("a4"); }, "the old witnesses to notice");
+  release_all();
+  until_rebuilt();
 }
 
 }  // namespace

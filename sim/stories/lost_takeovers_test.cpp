@@ -77,7 +77,7 @@ class LostTakeover : public Story {
 };
 
 TEST_F(LostTakeover, ThatOnlyItsTwoHoldersKnewOfWasNeverActedOn) {
-  begin();
+  begin_in_one_site(9);
   split({"a2", "a3"});
   restore_between_their_turns();
   EXPECT_EQ(first_event->answered, kNotYet);
@@ -85,7 +85,7 @@ TEST_F(LostTakeover, ThatOnlyItsTwoHoldersKnewOfWasNeverActedOn) {
 }
 
 TEST_F(LostTakeover, WasNotActedOnEitherIfItsHoldersLearnedOfItByReading) {
-  begin();
+  begin_in_one_site(9);
   split({"a2", "a3"});
   // Every swap of a2's times out, so it can learn of the one that lands only from a read, a watch or a3.
   etcd().waylay_swaps(backup().host());

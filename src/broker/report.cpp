@@ -262,6 +262,7 @@ Findings findings_of(Roles& roles) {
     findings.warnings.push_back("its disk was very slow a short while ago, so it is given no logs for now");
   if (std::string trouble = roles.directory.trouble(); !trouble.empty())
     findings.problems.push_back(std::move(trouble));
+  if (std::string risk = roles.directory.risk(); !risk.empty()) findings.risks.push_back(std::move(risk));
   if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)
     findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
                                 "% of its room in memory; more disk will not help, but raising log_index_bytes will");

@@ -22,6 +22,7 @@ struct Heartbeat {
 struct NewKnownWrite {
   static constexpr auto kType = wire::PeerType::known_write;
   KnownWrite write;
+  Store::Revision confirmed = 0;
 };
 
 }  // namespace
@@ -37,7 +38,7 @@ struct Peers::Greeting {
   std::uint64_t links_made = 0;
   std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
   DiskHealth disk;
-  KnownWrite known_write;
+  NewKnownWrite known;
 };
 
 Peers::Peers(Context& context, Network& network)
@@ -149,13 +150,14 @@ Buffer& Peers::output(Slot& state) {
   Buffer& out = network_.output(state.established);
   if (state.known_write_told != known_write_changes_) {
     state.known_write_told = known_write_changes_;
-    wire::write(out, NewKnownWrite{known_write_});
+    wire::write(out, NewKnownWrite{known_write_, confirmed_});
   }
   return out;
 }
 
-void Peers::set_known_write(const KnownWrite& write) {
+void Peers::set_known_write(const KnownWrite& write, Store::Revision confirmed) {
   known_write_ = write;
+  confirmed_ = confirmed;
   ++known_write_changes_;
 }
 
@@ -192,10 +194,18 @@ void Peers::dial(Path path) {
 
 void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
   const std::uint64_t links_made = context_.roster.has(path.peer) ? slot(path).links_made : 0;
-  wire::write(
-      network_.output(connection),
-      Greeting{kMagic, wire::kVersion, context_.self, path.peer, via, /*is_forwarded=*/false, links_made, incarnation_,
-               slot(context_.self).spare_bytes, context_.roster.identity, disk_of(context_.self), known_write_});
+  wire::write(network_.output(connection), Greeting{kMagic,
+                                                    wire::kVersion,
+                                                    context_.self,
+                                                    path.peer,
+                                                    via,
+                                                    /*is_forwarded=*/false,
+                                                    links_made,
+                                                    incarnation_,
+                                                    slot(context_.self).spare_bytes,
+                                                    context_.roster.identity,
+                                                    disk_of(context_.self),
+                                                    {known_write_, confirmed_}});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = {}; }
@@ -217,7 +227,8 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   hear(state);
   if (context_.roster[peer].site != context_.roster[context_.self].site)
     context_.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
-  if (wire::dispatch<NewKnownWrite>(frame, [this](const NewKnownWrite& news) { on_known_write(news.write); }))
+  if (wire::dispatch<NewKnownWrite>(frame,
+                                    [this](const NewKnownWrite& news) { on_known_write(news.write, news.confirmed); }))
     return {};
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
     state.round_trip.on_received(heartbeat.stamps, context_.now);
@@ -244,7 +255,7 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
     return forward(connection, greeting);
   // A broker that joined after our roster was written is refused below, but what it knows of etcd counts.
   if (can_talk && is_new_caller && greeting.to == context_.self && !context_.roster.has(peer))
-    on_known_write(greeting.known_write);
+    on_known_write(greeting.known.write, greeting.known.confirmed);
   if (!can_talk || greeting.to != context_.self || !context_.roster.has(peer) || peer == context_.self ||
       (!is_new_caller && (peer != expected.peer || path.is_detour != expected.is_detour)))
     return fail(connection, "it is not who we expected");
@@ -303,7 +314,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .wanted_by_peer_at = context_.now};
   note_spare_bytes(state, greeting.spare_bytes);
   state.disk = greeting.disk;
-  on_known_write(greeting.known_write);
+  on_known_write(greeting.known.write, greeting.known.confirmed);
   beat(state, /*is_answer=*/true);
 }
 

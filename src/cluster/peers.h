@@ -88,8 +88,11 @@ class Peers {
 
   /// Sets the newest write to etcd that this broker knows of. A peer is told of it before it is sent anything else, so
   /// no broker hears of what a write led to without hearing of the write.
-  void set_known_write(const KnownWrite& write);
-  std::function<void(const KnownWrite& theirs)> on_known_write = [](const KnownWrite&) {};
+  /// With it goes the revision up to which writes are known to be confirmed (see directory::Guard).
+  void set_known_write(const KnownWrite& write, Store::Revision confirmed);
+  /// Tells that peer now, if it has not been told, instead of with the next frame.
+  void tell_known_write(Link link) { output(link); }
+  std::function<void(const KnownWrite& theirs, Store::Revision confirmed)> on_known_write = [](auto&&...) {};
 
   Buffer& output(Link link);
   std::size_t backlog(Link link) const;
@@ -185,6 +188,7 @@ class Peers {
   Instant suspect_until_;  ///< After a stall of our own, peers may have given us up.
   Instant next_foreigner_notice_;
   KnownWrite known_write_;
+  Store::Revision confirmed_ = 0;
   std::uint64_t known_write_changes_ = 0;
 };
 

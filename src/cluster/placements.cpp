@@ -14,8 +14,6 @@ std::string Placements::key_of(const Roster& roster, LogId log) {
   return std::string(roster.is_stream(log) ? kStreams : kGroups) + std::to_string(raw(log));
 }
 
-bool Placements::is_key(std::string_view key) { return key.starts_with(kStreams) || key.starts_with(kGroups); }
-
 void Placements::watch_streams() {
   directory_.watch(std::string(kStreams), [this](const std::string& key, const Directory::Value& value) {
     std::uint32_t number = 0;

@@ -33,7 +33,6 @@ class Placements {
 
   /// Where the directory keeps the log's placement.
   static std::string key_of(const Roster& roster, LogId log);
-  static bool is_key(std::string_view key);
 
   void watch_streams();
   const Placement& of(LogId log) { return known_[log].placement; }
@@ -52,6 +51,8 @@ class Placements {
   /// How long that read took.
   Duration read_took(LogId log) { return known_[log].read_took; }
 
+  /// A hint that some placement is about to change, and that this broker will be waiting for it.
+  void expect_change() { directory_.expect_change(); }
   /// Tries to replace the placement of revision `next.revision` with `next`. Call it until of(log) has moved on.
   void propose(LogId log, const Placement& next);
 

@@ -15,6 +15,7 @@ struct PlantedBugs {
   bool answer_fence_without_backup = false;
   bool acknowledge_with_one_copy = false;
   bool use_etcd_without_polling = false;
+  bool confirm_writes_alone = false;
 };
 
 /// For a time limit that is not set.

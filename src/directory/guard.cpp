@@ -3,7 +3,6 @@
 #include "directory/guard.h"
 
 #include "base/check.h"
-#include "cluster/placements.h"
 
 namespace weir::directory {
 
@@ -15,20 +14,24 @@ Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std
       shell_(std::move(shell)),
       names_(std::move(names)),
       local_(journal),
-      poll_(context, peers) {
-  peers_.on_known_write = [this](const KnownWrite& theirs) { hear(theirs); };
+      poll_(context, peers, local_),
+      keeper_(context, peers) {
+  peers_.on_known_write = [this](const KnownWrite& theirs, Store::Revision confirmed) { hear(theirs, confirmed); };
 }
 
 void Guard::work() {
   if (must_restart_) return;
   if (!has_started_) start();
   for (const auto& callback : std::exchange(next_turn_, {})) callback();
-  for (HeldAnswers* held : {&unchecked_, &unannounced_, &announcing_}) held->expire(context_.now);
-  if (context_.chores) local_.compact(context_.settings.segment_bytes);
+  if (context_.chores) {
+    unchecked_.expire(context_.now);
+    unconfirmed_.expire(context_.now);
+    local_.compact(context_.settings.segment_bytes);
+  }
+  poll_.send_replies();
   if (state_ == State::rebuilding) return rebuild_->work();
-  keep_checking();
-  if (!context_.chores || state_ == State::starting) return;
-  for (const std::string& key : std::exchange(unfetched_, {})) fetch_watched(key);
+  keep_polling();
+  if (state_ != State::starting) fetch_watched_keys();
 }
 
 /// If no operation can be sent now, this arranges for it to fail.
@@ -46,7 +49,7 @@ void Guard::get(std::string key, Done done) {
 
 void Guard::swap(std::string key, Revision expected, std::string bytes, Done done) {
   if (refuses(done)) return;
-  if (is_enrolled() && !Placements::is_key(key)) done = confirming(std::move(done));
+  expect_change();
   const std::string stored_key = prefix_of(generation()) + key;
   if (const auto revision = store_revision_of(generation(), expected))
     return store_.swap(stored_key, *revision, stored_as_new(bytes), required(), answering(key, std::move(done)));
@@ -79,7 +82,7 @@ Store::Done Guard::screened(Then then) {
 
 /// Turns the store's answer into the directory's, and gives that to `done` as soon as it may be acted on.
 Store::Done Guard::answering(const std::string& key, Done done) {
-  return screened([=, this, known = local_.revision_of(key)](const Store::Answer& stored) {
+  return screened([=, this, known = local_.revision_of(key), confirmed = confirmed_](const Store::Answer& stored) {
     if (!stored.reached) return done({});
     const Answer answer{true, stored.swapped, value_from(generation(), stored.value)};
     // etcd can lose one value and keep later writes, for example if somebody deletes a key by hand.
@@ -90,25 +93,31 @@ Store::Done Guard::answering(const std::string& key, Done done) {
     // A broker cannot poll its peers until it has the roster, and the roster is all that it asks for until then.
     if (!is_enrolled()) return done(answer);
 
-    const auto deliver = [=, this, newest = stored.newest](bool is_valid) {
+    const auto deliver = [=, this](bool is_valid) {
       // An answer that was released just before this one may have begun a rebuild.
       if (!is_valid || state_ != State::in_use) return done({});
-      note_write(newest);
       if (answer.value.revision != 0 && is_watched(key)) local_.remember(key, answer.value);
       done(answer);
     };
-    if (state_ == State::in_use) return deliver(true);
-    unchecked_.add(context_.now, deliver);
+    const auto on_checked = [=, this, newest = stored.newest](bool is_valid) {
+      if (!is_valid || state_ != State::in_use) return done({});
+      note_write(newest);
+      // A value that a rebuild put back was confirmed in an earlier generation, and a deletion leaves no value.
+      const Store::Revision written = store_revision_of(generation(), answer.value.revision).value_or(0);
+      deliver_when_confirmed(answer.swapped ? newest.revision : std::min(written, newest.revision), confirmed, deliver);
+    };
+    if (state_ == State::in_use) return on_checked(true);
+    unchecked_.add(context_.now, 0, on_checked);
   });
 }
 
-/// Holds the answer to a swap that succeeded until the peers know of the write.
-Directory::Done Guard::confirming(Done done) {
-  return [this, done = std::move(done)](const Answer& answer) {
-    if (!answer.swapped) return done(answer);
-    WEIR_CHECK(state_ == State::in_use);
-    unannounced_.add(context_.now, [done, answer](bool is_valid) { done(is_valid ? answer : Answer{}); });
-  };
+/// `confirmed` must be from before the request was sent. News that came later may be of an etcd that has since lost
+/// this write and used its revision again, and only a further answer without an interruption rules that out.
+void Guard::deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver) {
+  WEIR_CHECK(state_ == State::in_use && revision <= required().revision);
+  if (revision <= std::max(confirmed, confirmed_at_root_)) return deliver(true);
+  unconfirmed_.add(context_.now, revision, std::move(deliver));
+  want_confirmed(revision);
 }
 
 void Guard::remember(const std::string& key, const Value& value) {
@@ -130,14 +139,30 @@ void Guard::start_watch(const Watch& watch) {
                                                                                      const Store::Value& stored) {
     if (watched != generation()) return;
     const std::string key = stored_key.substr(prefix.size());
-    if (value_from(watched, stored).revision != told_[key]) fetch_watched(key);
+    const Revision revision = value_from(watched, stored).revision;
+    if (revision == told_[key]) return;
+    // Every broker hears of this change, and they must not all poll the witnesses. So the others wait to hear that the
+    // writer or a witness has confirmed it. Whoever cannot wait reads the key itself.
+    const bool can_wait = state_ == State::in_use && !witnesses_.includes(context_.self);
+    const Instant deadline = context_.now + (can_wait ? context_.settings.silence : Duration{});
+    unfetched_.try_emplace(key, Unfetched{store_revision_of(watched, revision).value_or(0), deadline});
+    context_.wake_at(context_.now);
+  });
+}
+
+void Guard::fetch_watched_keys() {
+  std::erase_if(unfetched_, [this](const auto& entry) {
+    const auto& [key, unfetched] = entry;
+    if (unfetched.revision > confirmed_ && context_.now < unfetched.deadline) return false;
+    fetch_watched(key);
+    return true;
   });
 }
 
 void Guard::fetch_watched(const std::string& key) {
   get(key, [this, key](const Answer& answer) {
     if (!answer.reached)
-      unfetched_.insert(key);
+      unfetched_[key] = {.revision = ~Store::Revision{0}, .deadline = context_.now + context_.settings.heartbeat};
     else if (answer.value.revision != 0)
       tell_watchers(key, answer.value);
   });

@@ -3,15 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/codec.h"
-#include "cluster/placements.h"
 #include "directory/guard.h"
-#include "directory/routine_interval.h"
 
 namespace weir::directory {
 namespace {
-
-/// Even an idle broker reads the root this often, so that it soon notices a loss, or a rebuild that others have begun.
-constexpr Duration kBetweenRootChecks = 1s;
 
 constexpr std::string_view kMistakenRoster = "it got its roster from an etcd that had lost writes";
 
@@ -28,24 +23,24 @@ std::string listed(const std::vector<std::string>& names) {
 void Guard::start() {
   has_started_ = true;
   if (shell_.cluster && !local_.header().has_cluster) local_.set_cluster(*shell_.cluster);
-  peers_.set_known_write(local_.header().newest);
+  tell_peers();
 }
 
 void Guard::note_write(const Store::WriteId& write) {
   if (write.revision <= required().revision) return;
   local_.set_newest({generation(), write});
-  peers_.set_known_write(local_.header().newest);
+  tell_peers();
 }
 
 /// A broker passes on only writes that it has checked, so a peer that knows of any belongs to a real cluster.
-void Guard::hear(const KnownWrite& theirs) {
-  if (state_ == State::checking) poll_.note_contact();
+void Guard::hear(const KnownWrite& theirs, Store::Revision confirmed) {
   if (must_restart_ || theirs == KnownWrite{} || theirs.generation < generation()) return;
   if (local_.header().has_cluster && local_.header().identity != context_.roster.identity)
     return restart_broker(kMistakenRoster);
   local_.set_cluster(context_.roster.identity);
   if (theirs.generation > generation()) on_generation(theirs.generation);
   note_write(theirs.write);
+  note_confirmed(confirmed);
 }
 
 void Guard::enter(State state) {
@@ -53,49 +48,15 @@ void Guard::enter(State state) {
   state_ = state;
   next_root_check_ = {};
   context_.wake_at(context_.now);
-  announcing_.release(false);
-  unannounced_.release(false);
-  unchecked_.release(state == State::in_use);
+  wanted_ = 0;
+  announced_.reset();
+  unconfirmed_.release_all(false);
+  unchecked_.release_all(state == State::in_use);
 }
 
 void Guard::begin_checking() {
-  poll_.restart();
+  poll_.begin(PeerPoll::Purpose::check);
   enter(State::checking);
-}
-
-void Guard::keep_checking() {
-  if (announcing_.empty() && !unannounced_.empty()) {
-    std::swap(announcing_, unannounced_);
-    poll_.repeat();
-  }
-  if (is_polling()) poll_.work();
-  if (is_reading_root_) return;
-  const std::uint64_t finished_poll = is_polling() && poll_.has_enough_replies() ? poll_.number() : 0;
-  const bool has_just_finished = finished_poll > last_finished_poll_;
-  if (!has_just_finished && context_.now < next_root_check_) return;
-  last_finished_poll_ = std::max(last_finished_poll_, finished_poll);
-
-  const Duration heartbeat = context_.settings.heartbeat;
-  // If nothing waits but for this read, it is soon tried again.
-  if (state_ == State::starting || finished_poll != 0)
-    next_root_check_ = context_.now + heartbeat;
-  else
-    next_root_check_ = context_.now + routine_interval(context_.roster, is_polling() ? heartbeat : kBetweenRootChecks);
-  // The read requires the newest write that this broker knows of. After a poll, that includes what its peers knew.
-  store_.get(Root::kKey, required(), expect_root({local_.header().has_cluster, finished_poll}));
-  if (is_polling() && !finished_poll && poll_.is_overdue()) read_stream_holders();
-}
-
-/// These placements may be old ones. They serve only to choose whom to poll.
-void Guard::read_stream_holders() {
-  for (std::uint32_t number = 0; number < context_.roster.shape.streams; ++number) {
-    const LogId stream{number};
-    store_.get(prefix_of(generation()) + Placements::key_of(context_.roster, stream), required(),
-               screened([this, stream](const Store::Answer& answer) {
-                 if (const auto placement = decoded<Placement>(value_from(generation(), answer.value).bytes))
-                   poll_.set_holders(stream, placement->primary, placement->backup);
-               }));
-  }
 }
 
 Store::Done Guard::expect_root(const RootCheck& check) {
@@ -108,13 +69,12 @@ Store::Done Guard::expect_root(const RootCheck& check) {
 
 void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
   // An interruption begins a new poll, so there has been none since the poll that this ends began.
-  const bool ends_poll = check.finished_poll == poll_.number();
-  const bool ends_check = ends_poll && state_ == State::checking;
+  bool ends_poll = check.finished_poll == poll_.number();
   if (answer.value.revision == 0) {
     if (check.knew_cluster) return begin_rebuilding();
     // The cluster is being founded. It gets a root once enough of its founders have found each other.
-    if (ends_check) {
-      const Root root{context_.roster.identity, 0, true};
+    if (ends_poll && state_ == State::checking) {
+      const Root root{context_.roster.identity, 0, true, ideal_witnesses(context_.roster)};
       return store_.swap(Root::kKey, 0, encoded(root), required(), expect_root(check));
     }
   } else {
@@ -124,19 +84,36 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
       if (is_enrolled() && root->cluster != context_.roster.identity) return restart_broker(kMistakenRoster);
       local_.set_cluster(root->cluster);
     }
-    if (root != Root{local_.header().identity, generation(), true}) return begin_rebuilding();
+    // If this broker took part in a rebuild that the root does not show, others may have finished it and gone on.
+    const LocalCopy::Header& header = local_.header();
+    const bool is_expected = root && root->cluster == header.identity && root->generation == generation() &&
+                             root->is_complete && header.contributed_to <= generation();
+    if (!is_expected) return begin_rebuilding();
+    root_revision_ = answer.value.revision;
+    // A poll counts only if it was of the witnesses that the root still names afterwards. If not, it goes on.
+    if (std::exchange(witnesses_, root->witnesses) != root->witnesses) {
+      ends_poll = false;
+      last_root_check_ = {};
+      is_review_due_ = false;  // That review was of other witnesses.
+    }
   }
 
   if (state_ == State::starting) {
     if (std::exchange(watched_generation_, generation()) != generation())
       for (const Watch& watch : watches_) start_watch(watch);
     begin_checking();
-  } else if (ends_check) {
+  } else if (ends_poll && state_ == State::checking) {
     begin_using();
-  } else if (ends_poll) {
-    announcing_.release(true);
+  } else if (ends_poll && announced_) {
+    note_confirmed(*announced_);
+    // The witnesses pass this on to any broker that is polling for the same writes.
+    for (const BrokerId witness : witnesses_.all()) peers_.tell_known_write(peers_.reach(witness));
+    confirmed_at_root_ = std::max(confirmed_at_root_, *announced_);
   }
-  if (state_ == State::in_use) note_write(answer.newest);
+  if (state_ != State::in_use) return;
+  note_write(answer.newest);
+  confirmed_at_root_ = std::max(confirmed_at_root_, check.confirmed);
+  unconfirmed_.release_through(confirmed_at_root_);
 }
 
 void Guard::begin_using() {
@@ -182,7 +159,8 @@ void Guard::on_generation(std::uint64_t generation) {
   const bool was_left_out = local_.header().contributed_to != generation;
   if (was_left_out) local_.forget_values();
   local_.set_newest({generation});
-  peers_.set_known_write(local_.header().newest);
+  confirmed_ = confirmed_at_root_ = 0;
+  tell_peers();
   if (rebuild_ && rebuild_->has_joined()) context_.notice("etcd_rebuilt", fmt::format("generation {}", generation));
   rebuild_.reset();
   enter(State::starting);
@@ -202,10 +180,7 @@ std::string Guard::trouble() const {
     if (rebuild_->waiting_for().empty()) return text;
     return fmt::format("{}; they are waiting for {} (see weir rebuild-etcd)", text, listed(rebuild_->waiting_for()));
   }
-  if (!is_polling() || !poll_.is_overdue() || poll_.has_enough_replies()) return {};
-  std::vector<std::string> missing;
-  for (const BrokerId broker : poll_.missing()) missing.push_back(context_.name_of(broker));
-  return "too few brokers answer to confirm that etcd is up to date; there is no reply from " + listed(missing);
+  return trouble_with_poll();
 }
 
 }  // namespace weir::directory

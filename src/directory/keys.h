@@ -4,20 +4,21 @@
 
 #include <optional>
 
+#include "directory/witnesses.h"
 #include "ports/directory.h"
 #include "ports/store.h"
 
 namespace weir::directory {
 
-/// The one key that belongs to no generation. It says whose directory this is, and which generation is the newest.
+/// The one key that belongs to no generation. It says whose directory this is, which generation is the newest, and
+/// which brokers are its witnesses.
 struct Root {
   static constexpr const char* kKey = "root";
 
   std::uint64_t cluster = 0;  ///< Roster::identity
   std::uint64_t generation = 0;
   bool is_complete = false;  ///< False while the brokers are still writing that generation.
-
-  friend bool operator==(const Root&, const Root&) = default;
+  Witnesses witnesses;       ///< None until it is complete.
 };
 
 /// Each rebuild writes its keys under a new prefix. So nothing has to be deleted first, and a late write that was meant

@@ -51,6 +51,7 @@ void LocalCopy::set_newest(const KnownWrite& newest) {
   WEIR_CHECK(std::pair(newest.generation, newest.write.revision) > std::pair(before.generation, before.write.revision));
   header_.newest = newest;
   write({.header = header_});
+  newest_write_mark_ = journal_.written();
 }
 
 void LocalCopy::set_contributed_to(std::uint64_t generation) {

@@ -38,9 +38,12 @@ class LocalCopy {
 
   void set_cluster(std::uint64_t identity);
   void set_newest(const KnownWrite& newest);
+  /// Once the journal is on disk up to this mark, a restart would find the present newest write, or a newer.
+  Journal::Mark newest_write_mark() const { return newest_write_mark_; }
+  bool is_on_disk(Journal::Mark mark) const { return mark <= journal_.flushed(); }
   void set_contributed_to(std::uint64_t generation);
   /// Whether a restart would find the present value of `contributed_to`.
-  bool is_contribution_on_disk() const { return contribution_mark_ <= journal_.flushed(); }
+  bool is_contribution_on_disk() const { return is_on_disk(contribution_mark_); }
   /// Keeps the value unless one at least as new is here already. Returns whether it did.
   bool remember(const std::string& key, const Directory::Value& value);
   void forget_values();
@@ -60,7 +63,7 @@ class LocalCopy {
   Values values_;
   std::vector<Location> records_;  ///< The last snapshot, if any, and the updates since.
   std::size_t snapshot_bytes_ = 0;
-  Journal::Mark contribution_mark_ = 0;
+  Journal::Mark contribution_mark_ = 0, newest_write_mark_ = 0;
 };
 
 }  // namespace weir::directory

@@ -1,73 +1,76 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "cluster/peers.h"
+#include "directory/local_copy.h"
+#include "directory/witnesses.h"
 #include "wire/peer_type.h"
 
 namespace weir::directory {
 
-/// Up to ten brokers, `self` first, spread evenly over the sites. Retired brokers are left out.
-std::vector<BrokerId> sample_of_brokers(const Roster& roster, BrokerId self);
-
-/// Finds out what the rest of the cluster knows of etcd, by getting a fresh reply from enough other brokers.
-/// A reply needs no contents, because Peers sends a broker's newest known write ahead of anything else on a link.
+/// Exchanges what this broker knows of etcd with the witnesses, by getting a fresh reply from enough of them. It also
+/// replies to other brokers' polls. The Guard owns it.
 ///
-/// A broker that was paused, cut off or stopped may know nothing of the writes that etcd has lost, and so may a few
-/// others with it. Enough is therefore more than half of a sample of all brokers. So that brokers which are dead for
-/// good cannot stop the rest, less will do after a while: exactly half, or a holder of every stream.
+/// Queries and replies need not name any write, because Peers sends a broker's newest known write ahead of anything
+/// else on a link.
 class PeerPoll {
  public:
+  enum class Purpose : std::uint8_t {
+    check,    ///< To hear of any write that etcd must have.
+    confirm,  ///< To tell of a write. A witness replies once that is on its disk.
+  };
   struct Query {
     static constexpr auto kType = wire::PeerType::poll_query;
     std::uint64_t number;
+    Purpose purpose;
   };
   struct Reply {
     static constexpr auto kType = wire::PeerType::poll_reply;
     std::uint64_t number;
   };
 
-  PeerPoll(Context& context, Peers& peers) : context_(context), peers_(peers) {}
+  PeerPoll(Context& context, Peers& peers, const LocalCopy& local) : context_(context), peers_(peers), local_(local) {}
 
   /// Begins a new poll, and forgets all replies so far.
-  void restart();
-  /// As restart(), but if the last poll had to make do without a majority, this one does not wait for one either.
-  void repeat();
+  void begin(Purpose purpose);
   /// Rises with every poll, and is never zero.
   std::uint64_t number() const { return number_; }
   /// Asks whoever has not been asked on its present link. Call it in every turn until has_enough_replies().
-  void work();
-  bool has_enough_replies() const;
-  /// Some broker of this cluster has been in touch. That is no reply, but this broker is then not alone.
-  void note_contact() { has_had_contact_ = true; }
-  /// Whether it has waited so long for a majority that less will do.
+  void ask(const Witnesses& witnesses);
+  bool has_enough_replies(const Witnesses& witnesses) const;
+  /// Whether it has taken so long that an operator should be told.
   bool is_overdue() const { return context_.now - began_ >= context_.settings.settle; }
-  void set_holders(LogId stream, BrokerId primary, BrokerId backup) { holders_[stream] = {primary, backup}; }
-  /// Those of the sample that have not replied.
-  std::vector<BrokerId> missing() const;
+  bool has_replied(BrokerId broker) const;
 
   /// Returns false if the frame is not part of a poll.
   bool on_frame(Link from, Bytes frame);
+  /// Sends the replies that were waiting for this broker's disk. Call it in every turn.
+  void send_replies();
+  /// Whether some broker has polled this one since the last call.
+  bool take_was_asked() { return std::exchange(was_asked_, false); }
 
  private:
   struct Asked {
     Link link;
     bool has_replied = false;
   };
-
-  void ask(BrokerId broker);
-  bool has_replied(BrokerId broker) const;
-  std::size_t replies() const { return sample_.size() - missing().size(); }
-  bool has_heard_from_every_stream() const;
+  struct OwedReply {
+    Link link;
+    std::uint64_t number;
+    Journal::Mark after;
+  };
 
   Context& context_;
   Peers& peers_;
+  const LocalCopy& local_;
   std::uint64_t number_ = 1;
+  Purpose purpose_ = Purpose::check;
   Instant began_;
-  bool has_had_contact_ = false;  ///< During this poll.
-  std::vector<BrokerId> sample_;
+  bool was_asked_ = false;
   std::map<BrokerId, Asked> asked_;
-  std::map<LogId, std::pair<BrokerId, BrokerId>> holders_;
+  std::map<BrokerId, OwedReply> owed_;  ///< Only a peer's latest poll matters.
 };
 
 }  // namespace weir::directory

@@ -138,7 +138,8 @@ void Rebuild::wait_for_others(Roster roster, const Store::Value& stored, Store::
     if (!member.retired && !attempt.done.contains(member.name)) attempt.waiting_for.push_back(member.name);
 
   if (attempt.waiting_for.empty()) {
-    const Root complete{local_.header().identity, attempt.generation, true};
+    // The old witnesses have no say in this, because every broker knows of the rebuild.
+    const Root complete{local_.header().identity, attempt.generation, true, ideal_witnesses(roster)};
     return swap(Root::kKey, root_revision, encoded(complete),
                 [this](const Store::Answer& answer) { on_root(answer.value); });
   }

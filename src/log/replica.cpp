@@ -140,6 +140,7 @@ void Replica::enlist(BrokerId candidate) {
   WEIR_CHECK(!recruit_ && !proposal_ && !following_);
   const Link link = peers_.reach(candidate);
   if (!link) return;
+  placements_.expect_change();
   recruit_ = std::make_unique<Follower>(copy_, link, placement_, forced_era_.has_value());
   // Only the first try, or two brokers that keep taking one recruit from each other would never have read in time.
   if (enlisted_at_ < since_) enlisted_at_ = context_.now;

@@ -43,6 +43,10 @@ class Directory {
   /// Keeps a value on this broker's disk, to be put back if etcd loses it. Watched keys are kept without this call.
   /// The key must be one that is never deleted.
   virtual void remember(const std::string& /*key*/, const Value&) {}
+
+  /// A hint that this broker is about to write a key, or to read one that is just being written. That is quicker if the
+  /// links that it needs are made meanwhile.
+  virtual void expect_change() {}
 };
 
 }  // namespace weir

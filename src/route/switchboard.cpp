@@ -23,6 +23,7 @@ Link ChildEnd::find_primary(flow::Stream stream) {
   const Link link = board_.peers.reach_by_any_path(board_.placements.of(log).primary);
   // The watch may be stuck behind the very fault that we are waiting out.
   if (!link || std::exchange(was_dismissed_, false)) board_.placements.refresh(log);
+  if (!link && board_.peers.is_down(board_.placements.of(log).primary)) board_.placements.expect_change();
   return link && may_retry() ? link : Link{};
 }
 
