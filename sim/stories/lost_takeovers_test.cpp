@@ -182,5 +182,31 @@ TEST_P(FailoverTime, IsWellUnderAQuarterOfASecond) {
 INSTANTIATE_TEST_SUITE_P(OfAStreamOrAnEdge, FailoverTime,
                          testing::Combine(testing::Values('a', 'b', 'c'), testing::Bool()));
 
+/// Every broker of so small a cluster is a witness, so the crash always takes one of them.
+class FailoverTimeInAFewBrokers : public Story, public testing::WithParamInterface<std::uint32_t> {};
+
+TEST_P(FailoverTimeInAFewBrokers, IsWellUnderAQuarterOfASecond) {
+  plan.brokers_in_site = {GetParam()};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_whole();
+  Publisher& feed = publisher("feed", "a2");
+  pass(10s);
+
+  Machine& victim = holder(kStream, "primary");
+  victim.crash();
+  if (GetParam() == 2)
+    victim.start();  // A log needs two copies, and there is no third broker.
+  else
+    victim.gone = true;
+  const Duration killed_at = world.now();
+  acknowledged(feed.publish({"red"}));
+  const Duration took = world.now() - killed_at;
+  RecordProperty("simulated_ms", took / 1ms);
+  EXPECT_LT(took, 200ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(TwoToFour, FailoverTimeInAFewBrokers, testing::Values(2, 3, 4));
+
 }  // namespace
 }  // namespace weir::sim

@@ -59,8 +59,8 @@ bool is_better(const Roster& roster, const WitnessSet& one, const WitnessSet& ot
 /// Every broker that is not retired.
 std::vector<BrokerId> possible_witnesses(const Roster& roster);
 
-/// Orders the candidates so that the sites take turns, and no host has a second turn before all
-/// have had one. Otherwise their order is kept.
+/// Orders the candidates so that the sites take turns, and no host has a second turn before all have had one. Otherwise
+/// their order is kept.
 std::vector<BrokerId> spread_out(const Roster& roster, const std::vector<BrokerId>& candidates);
 
 /// The best of these sets: the first one to five of spread_out(), or the first three in each site if there are two.
