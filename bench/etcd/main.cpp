@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <latch>
+#include <random>
 #include <thread>
 
 #include "deploy/children.h"
@@ -21,8 +22,13 @@ constexpr std::uint16_t kPort = 7700;
 std::unique_ptr<Store> connect(const deploy::Inventory& inventory, std::size_t site) {
   std::vector<os::Address> members;
   for (std::size_t n = 0; n < 3; ++n) members.push_back(inventory.etcd[(site + n) % 3].client);
-  return std::make_unique<etcd::EtcdStore>(
-      etcd::EtcdStore::Options{members, "/bench/", std::nullopt, [](auto task) { task(); }, [](auto, auto) {}});
+  return std::make_unique<etcd::EtcdStore>(etcd::EtcdStore::Options{members,
+                                                                    "/bench/",
+                                                                    std::nullopt,
+                                                                    [](auto task) { task(); },
+                                                                    [](auto, auto) {},
+                                                                    {},
+                                                                    std::uint64_t{std::random_device{}()} << 32});
 }
 
 void claim(Store& store, const std::string& name, std::latch& left) {

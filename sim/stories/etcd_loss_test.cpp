@@ -170,6 +170,45 @@ TEST_F(EtcdLoss, IsNoticedAlthoughTheLastWriterHasForgottenItsWritesAndMadeMore)
   expect_names_to_be_known();
 }
 
+/// The parameter says whether the writer got etcd's answer, which it then could not check, or no answer at all.
+class EtcdLossAfterAnUncertainWrite : public EtcdLoss, public testing::WithParamInterface<bool> {};
+
+TEST_P(EtcdLossAfterAnUncertainWrite, IsNoticedAlthoughItsWriterMakesMore) {
+  begin();
+  Machine& unaware = broker("b4");
+  isolate(unaware);
+  pass(5s);
+  etcd().back_up();
+  use_names();
+
+  // This broker writes last, so its write becomes the newest that the others know of.
+  App& app = app_near("b4");
+  std::vector<Host*> others = cluster->hosts_other_than(app.host());
+  std::erase(others, &unaware.host());
+  std::erase(others, &etcd().host());
+  cluster->cut({&app.host()}, others);
+  if (!GetParam()) etcd().waylay_swaps(unaware.host());
+  cluster->mend({&unaware.host()}, {&etcd().host()});
+  app.publisher("last");
+  if (!GetParam()) {
+    until([&] { return etcd().waylaid() > 0; });
+    pass(1s);
+    etcd().let_swaps_through();
+  }
+  until([&] { return etcd().keys().contains("publishers/last"); }, "the unaware broker to write");
+  pass(3s);
+
+  cluster->cut(others, {&etcd().host()});
+  etcd().restore();
+  for (int n = 0; n < 50; ++n) app.publisher(fmt::format("other{}", n));
+  pass(10s);
+
+  release_all();
+  expect_names_to_be_known();
+}
+
+INSTANTIATE_TEST_SUITE_P(AnsweredOrNot, EtcdLossAfterAnUncertainWrite, testing::Bool());
+
 TEST_F(EtcdLoss, ANameIsNotGivenOutOnAnAnswerFromBeforeTheLoss) {
   begin();
   pass(2s);

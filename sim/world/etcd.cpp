@@ -18,8 +18,12 @@ void Etcd::Client::get(std::string key, WriteId required, Done done) {
 
 void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) {
   ++etcd_.requests_;
-  const auto operation = [=, &etcd = etcd_, writer = writer_] {
+  if (idle_writers_.empty()) idle_writers_.push_back({.writer = ++etcd_.writers_made_});
+  const WriteId last = idle_writers_.back();
+  idle_writers_.pop_back();
+  const auto operation = [=, &etcd = etcd_] {
     if (!etcd.has(required)) return kLacksRequired;
+    const std::uint64_t writer = etcd.has(last) ? last.writer : ++etcd.writers_made_;
     // As in the real client, a swap leaves its writer's record even if it fails.
     Contents& contents = etcd.contents_;
     contents.writers[writer] = ++contents.revision;
@@ -28,7 +32,11 @@ void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, W
     if (matches) etcd.write(key, bytes);
     return etcd.answer(key, matches);
   };
-  if (&process_.host() != etcd_.waylaid_host_) return etcd_.request(process_, operation, std::move(done));
+  const auto finish = [this, done](const Answer& answer) {
+    if (answer.newest.revision != 0) idle_writers_.push_back(answer.newest);
+    done(answer);
+  };
+  if (&process_.host() != etcd_.waylaid_host_) return etcd_.request(process_, operation, finish);
   etcd_.waylaid_.push_back(operation);
   process_.world().after(500ms, [this, done] { process_.post([done] { done({}); }); });
 }

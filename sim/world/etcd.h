@@ -52,7 +52,7 @@ class Etcd {
 
   class Client : public Store {
    public:
-    Client(Etcd& etcd, Process& process) : etcd_(etcd), process_(process), writer_(++etcd.writers_made_) {}
+    Client(Etcd& etcd, Process& process) : etcd_(etcd), process_(process) {}
     void get(std::string key, WriteId required, Done done) override;
     void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) override;
     void watch(std::string prefix, Changed changed) override;
@@ -60,7 +60,8 @@ class Etcd {
    private:
     Etcd& etcd_;
     Process& process_;
-    const std::uint64_t writer_;
+    /// The last write of each. As in the real client, a writer's ID is used again only if etcd has its last write.
+    std::vector<WriteId> idle_writers_;
   };
 
   struct Watch {

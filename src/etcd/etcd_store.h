@@ -19,7 +19,8 @@ class EtcdStore final : public Store {
     std::function<void(std::function<void()>)> post;
     Members::Notice notice;  ///< Also called from another thread.
     tls::Context tls;
-    /// Tells these writes from all others, also from those that the same broker made before it last started.
+    /// The first of the consecutive IDs that tell these writes from all others, also from those that the same broker
+    /// made before it last started. So it should be random.
     std::uint64_t writer = 0;
   };
 
@@ -39,6 +40,7 @@ class EtcdStore final : public Store {
   void on_moved();
 
   const Options options_;
+  Writer unused_writer_;
   http::Client http_;
   Members members_;
   /// Clients' names come in crowds, so they have a queue and transactions of their own, and nothing else waits for

@@ -258,6 +258,21 @@ TEST_F(EtcdStoreTest, AnEtcdThatStartsAgainFromNothingCountsAsAnInterruptionAndI
   EXPECT_TRUE(get("log/1").lacks_required);
 }
 
+TEST_F(EtcdStoreTest, AWriterNeverMakesALostWriteOfItsOwnSeemPresent) {
+  start(1);
+  const Store::WriteId first = swap("k", 0, "x").newest;
+  const Store::WriteId lost = swap("other", 0, "x").newest;
+  EXPECT_EQ(lost.writer, first.writer) << "each ID leaves a key in etcd, so they must be used again";
+
+  stop_members();
+  std::filesystem::remove_all(folder.path() / "m0");
+  start_members();
+  for (int n = 0; n < 10; ++n) write("k", std::to_string(n));
+  ASSERT_GT(get("k").newest.revision, lost.revision);
+  required = lost;
+  EXPECT_TRUE(get("k").lacks_required);
+}
+
 TEST(Interruptions, AreElectionsFailuresAndChangesOfMember) {
   Interruptions interruptions;
   const std::uint64_t first = interruptions.note_answer(0, 2);

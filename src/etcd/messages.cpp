@@ -128,13 +128,19 @@ std::string transaction_request(const Writer& writer, const std::vector<Operatio
   std::vector<std::string> requests;
   for (const Operation& operation : operations) requests.push_back(request_for(operation));
   const std::string last_writer = writer.prefix + "last-writer";
+  std::vector<std::string> comparisons = requirements(writer.prefix, operations);
+  std::string if_refused;
   if (std::ranges::any_of(operations, &Operation::is_swap)) {
-    requests.push_back(put_request(key_of_writer(writer.prefix, writer.id), ""));
+    const std::string own_key = key_of_writer(writer.prefix, writer.id);
+    comparisons.push_back(
+        fmt::format(R"({{"key":"{}","target":"MOD","mod_revision":"{}"}})", to_base64(own_key), writer.last_write));
+    if_refused = get_request(own_key);
+    requests.push_back(put_request(own_key, ""));
     requests.push_back(put_request(last_writer, std::to_string(writer.id)));
   }
   requests.push_back(get_request(last_writer));
-  return fmt::format(R"({{"compare":[{}],"success":[{}]}})", fmt::join(requirements(writer.prefix, operations), ","),
-                     fmt::join(requests, ","));
+  return fmt::format(R"({{"compare":[{}],"success":[{}],"failure":[{}]}})", fmt::join(comparisons, ","),
+                     fmt::join(requests, ","), if_refused);
 }
 
 std::string failing_swap_request(const std::string& key) {
@@ -143,17 +149,20 @@ std::string failing_swap_request(const std::string& key) {
   return fmt::format(R"({{"success":[{}]}})", request_for({key, true, kImpossibleRevision, "never written"}));
 }
 
-std::optional<Outcome> read_transaction(std::string_view response, const std::vector<Operation>& operations) {
+std::optional<Outcome> read_transaction(std::string_view response, const Writer& writer,
+                                        const std::vector<Operation>& operations) {
   const json::value whole = parse(response);
   const Store::Revision revision = revision_of(whole);
   if (revision == 0) return std::nullopt;
   Outcome outcome{.raft_term = number(field(field(whole, "header"), "raft_term"))};
+  const json::array& responses = list(field(whole, "responses"));
   if (!is_true(field(whole, "succeeded"))) {
+    const auto own_key = responses.empty() ? std::nullopt : answer_to_get(responses.front());
+    outcome.is_writer_stale = own_key && own_key->value.revision != writer.last_write;
     outcome.answers.assign(operations.size(), {.reached = true, .lacks_required = true});
     return outcome;
   }
 
-  const json::array& responses = list(field(whole, "responses"));
   const auto last_writer = responses.size() > operations.size() ? answer_to_get(responses.back()) : std::nullopt;
   if (!last_writer) return std::nullopt;
   for (const Operation& operation : operations) {

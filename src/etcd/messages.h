@@ -20,20 +20,25 @@ struct Operation {
 
 /// Who sends a transaction. One that has a swap also writes two keys under the prefix: `writers/ID`, whose revision is
 /// then that of this writer's latest write, and `last-writer`, from which any reader learns the newest write of all.
+/// It does nothing unless `writers/ID` is just as the writer left it, so that key never rises past a lost write.
 struct Writer {
   std::string prefix;
   std::uint64_t id = 0;
+  Store::Revision last_write = 0;
 };
 
 struct Outcome {
   std::vector<Store::Answer> answers;
   std::uint64_t raft_term = 0;
+  /// Nothing was done, because etcd has lost the writer's last write or has already had a copy of this transaction.
+  bool is_writer_stale = false;
 };
 
 /// One transaction that does every operation, each succeeding or not by itself, or none if a required write is missing.
 /// No key may appear twice.
 std::string transaction_request(const Writer& writer, const std::vector<Operation>& operations);
-std::optional<Outcome> read_transaction(std::string_view response, const std::vector<Operation>& operations);
+std::optional<Outcome> read_transaction(std::string_view response, const Writer& writer,
+                                        const std::vector<Operation>& operations);
 
 /// Reads the response to /v3/maintenance/status.
 bool has_leader(std::string_view response);

@@ -20,6 +20,7 @@ constexpr Duration kPatience = 5s;
 
 struct Transactions::Batch {
   std::vector<Operation> operations;
+  Writer writer;
   Instant sent = Instant::clock::now();
   bool finished = false;
 };
@@ -69,20 +70,39 @@ std::vector<Operation> Transactions::take_batch() {
   return taken;
 }
 
+Writer Transactions::take_writer() {
+  if (idle_writers_.empty()) return {unused_writer_.prefix, unused_writer_.id++};
+  Writer writer = std::move(idle_writers_.back());
+  idle_writers_.pop_back();
+  return writer;
+}
+
 void Transactions::deliver(std::vector<Operation> operations) {
   ++batches_in_flight_;
-  const auto batch = std::make_shared<Batch>(Batch{std::move(operations)});
-  const auto take = [this, batch](std::size_t member, std::string_view response) {
-    auto outcome = read_transaction(response, batch->operations);
+  const bool writes = std::ranges::any_of(operations, &Operation::is_swap);
+  const auto batch = std::make_shared<Batch>(Batch{std::move(operations), writes ? take_writer() : unused_writer_});
+  const auto take = [this, batch, writes](std::size_t member, std::string_view response) {
+    auto outcome = read_transaction(response, batch->writer, batch->operations);
     if (!outcome) return false;
     winner_ = member;
     const std::uint64_t interruptions = members_.interruptions().note_answer(member, outcome->raft_term);
+    if (outcome->is_writer_stale) {
+      batch->finished = true;
+      --batches_in_flight_;
+      deliver(std::move(batch->operations));
+      return true;
+    }
+    if (writes) {
+      const Store::Answer& answer = outcome->answers.front();
+      if (!answer.lacks_required) batch->writer.last_write = answer.newest.revision;
+      idle_writers_.push_back(batch->writer);
+    }
     for (Store::Answer& answer : outcome->answers) answer.interruptions = interruptions;
     finish(*batch, std::move(outcome->answers));
     return true;
   };
   const auto delivery =
-      std::make_shared<Delivery>(http_, members_, transaction_request(writer_, batch->operations), take);
+      std::make_shared<Delivery>(http_, members_, transaction_request(batch->writer, batch->operations), take);
   delivery->send(winner_.value_or(members_.current()));
   http_.after(kPatience, [this, batch, weak = std::weak_ptr(delivery)] {
     if (const auto late = weak.lock()) late->stop();

@@ -15,8 +15,9 @@ class Transactions {
   /// Is given operations with their answers, side by side.
   using Finished = std::function<void(std::vector<Operation>, std::vector<Store::Answer>)>;
 
-  Transactions(http::Client& http, Members& members, Writer writer, Finished finished)
-      : http_(http), members_(members), writer_(std::move(writer)), finished_(std::move(finished)) {}
+  /// `unused` is a writer that has never written. Whoever takes it raises its ID, so queues may share it.
+  Transactions(http::Client& http, Members& members, Writer& unused, Finished finished)
+      : http_(http), members_(members), unused_writer_(unused), finished_(std::move(finished)) {}
 
   void add(Operation operation);
   /// Makes transactions start again at the member that Members has found to work.
@@ -36,12 +37,15 @@ class Transactions {
   void launch();
   void expire_waiting();
   std::vector<Operation> take_batch();
+  Writer take_writer();
   void deliver(std::vector<Operation> operations);
   void finish(Batch& batch, std::vector<Store::Answer> answers);
 
   http::Client& http_;
   Members& members_;
-  const Writer writer_;
+  Writer& unused_writer_;
+  /// Each has had the answer to its last transaction. One that got none cannot know its last write, and is dropped.
+  std::vector<Writer> idle_writers_;
   Finished finished_;
   std::list<Waiting> waiting_;
   std::unordered_set<std::string> keys_in_flight_;
