@@ -173,7 +173,7 @@ class Guard final : public Directory, private Rebuild::Owner {
 
   HeldAnswers unchecked_;    ///< They came after an interruption.
   HeldAnswers unconfirmed_;  ///< They depend on a write that was not known to be confirmed when they were asked for.
-  std::deque<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
+  std::vector<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
   std::deque<Watch> watches_;
   std::optional<std::uint64_t> watched_generation_;
   std::map<std::string, Revision> told_;  ///< The revision of each watched key that the watchers have.
