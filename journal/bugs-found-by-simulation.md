@@ -82,8 +82,9 @@ Each cause was confirmed by replaying its seed with that one fix switched on, an
 Five have been mended. Each story fails without its fix.
 
 - **2164305.** One of two brokers died for good, and the other had not yet read the roster that named a third. It would not use etcd
-  until a broker in its old roster answered, and it refused the newcomer as a stranger. A call from any broker of the cluster now
-  shows that it is not alone, so that half of the brokers will do, as usual (`EtcdLoss.ABrokerWhoseOnlyPeerIsDead...`).
+  until a broker in its old roster answered, and it refused the newcomer as a stranger. A call from any broker of the cluster was
+  then taken to show that it was not alone. [Witnesses](etcd-going-back.md#witnesses) have since replaced that rule: the survivor becomes the only
+  witness, or else asks for an operator's word (`EtcdLoss.ABrokerWhoseOnlyPeerIsDead...`, `EtcdLoss.ABrokerThatLosesItsOnlyPeer...`).
 - **2175096.** While all disks stalled, a new backup whose copy was only in memory began to take over, and sent the restarted primary a
   snapshot. A power cut kept that snapshot and lost the entries below it, so neither holder had a complete copy. A broker now takes over
   only once its own copy is complete on disk (`PowerCut.CannotStrike...`, which checks that the primary's copy is left alone).

@@ -41,30 +41,93 @@ to know, so every answer here is a kind of quorum. The second and fourth rows we
 | Record the Raft term in etcd, and check once for the whole cluster when it changes | `etcdctl snapshot restore` starts the terms again, and a young cluster is in term 2 both before and after |
 | Poll other brokers, but only after contact with etcd was interrupted | **Kept.** etcd cannot go back without an election and a restarted member, and a client sees a failed request, another member or a new term. While contact is unbroken it costs nothing |
 
-The poll asks a sample of ten, because 800 brokers cannot all dial each other after every election. Requests are still sent
+The rest of this section is how the poll began. [Witnesses](#witnesses) have since replaced its sample and its exceptions.
+
+The poll asked a sample of ten, because 800 brokers cannot all dial each other after every election. Requests are still sent
 during the poll and only their answers wait, so the two overlap.
 
 A strict majority would have broken an existing promise. Brokers may die one after another and never be retired, and once most
-were dead, one restart of etcd would have stopped all failover. So after `settle` a holder of every stream will do. Streams move to
-living brokers, so this follows the living, and a site that is on its own never has it.
+were dead, one restart of etcd would have stopped all failover. So after `settle` exactly half would do, or a holder of every stream. Streams move to
+living brokers, so this followed the living.
 
 *Wrong guess:* that this was enough, because evidence spreads within a heartbeat and etcd takes longer than that to restart. It
 passed 20,000 seeds, and then gave three wrong answers in the next 115,000. In each, etcd lost only one write, the record of a
 new name, and only its writer knew of it. Once the answer was slow to reach the writer, and twice the writer was cut off. The
 others polled each other, found nothing missing, and gave the name a second log.
 
-So the third row was built after all, for everything but placements. The answer to a write now waits until a poll has told the
-others of it, and etcd has answered once more without an interruption. Two majorities always meet, so in a cluster of up to ten
-brokers this is exact. It costs a new name one round trip to the nearest other site and one read of etcd. Writes that arrive during
+So the third row was built after all, for everything but placements. The answer to a write waited until a poll had told the
+others of it, and etcd had answered once more without an interruption. It costs a new name one round trip to the nearest other site and one read of etcd. Writes that arrive during
 a poll share the next. Holding every swap, and not just those that succeed, also slowed the look-up of known names, and a story about
 sessions that return together failed on that.
 
-Placements do not wait. A failover would pay that price twice, and every broker that reads a stream's new placement would have to
-poll as well, which for 800 brokers is 6,400 new connections in the middle of a failover. To go wrong, a placement also needs the
-old primary to be alive and taking over at the same time. That case is in [the limits](../docs/promises.md#the-limits). The
-simulator takes no care to avoid it: it restores etcd at any moment of a storm. It has since
-[reached that case once in 200,000 seeds](bugs-found-by-simulation.md#four-seeds-at-34d1b75), and acknowledged work was lost. So this part of the decision is
-still open. That seed also went through the rule that exactly half will do, which lets two halves pass a poll without meeting.
+Placements did not wait, because a failover would have paid that price twice, and 800 brokers that each polled ten others
+about a stream's new placement would have made 6,400 connections in the middle of it. The case was written down as a limit.
+
+## Witnesses
+
+The simulator then [reached that limit once in 200,000 seeds](bugs-found-by-simulation.md#four-seeds-at-34d1b75), and acknowledged
+work was lost. Scripted stories (`LostTakeover.*`, `LostRevocation.*`) showed that the hole was wider than that seed. All six fail without
+witnesses, five of them with two primaries in one epoch. There were four causes:
+
+- Placements and changes to firms did not wait for a poll, and nor did a broker that only read them.
+- Exactly half of the replies would do, so two halves could each pass.
+- So would a holder of every stream, and those may be a small minority.
+- Each broker had its own sample of ten, so in a large cluster two majorities need not meet.
+
+| Option | Verdict |
+|---|---|
+| Make placements wait for the same poll | Not built. It mends only the first cause |
+| Poll a strict majority of all brokers | Not built. It is exact, but needs 400 replies among 800 brokers, and brokers that are dead but not retired count against it |
+| Make epochs unique, for example with a random part | Not built. Two histories of a log could be told apart, but both would already have acknowledged work |
+| A few witnesses that etcd itself names, and that can be replaced | **Kept.** It replaces the sample and both exceptions |
+
+*Wrong guess:* that a fixed set would slow every failover and tie the cluster to a few brokers for ever. A broker dials the
+witnesses as soon as it expects a change, so that overlaps with the takeover, and a lost witness is replaced unaided.
+
+**Why it is safe.** Suppose that etcd loses a write which some broker has acted on. At least half of the witnesses had evidence of it on disk before the
+loss, because etcd answered once more after their replies, with no interruption. Every broker sees an interruption after the loss, and then
+hears from more than half of the witnesses that the restored root names.
+
+- If those are the same witnesses, the two polls meet in one of them.
+- If they had been replaced by then, etcd has also lost the root that began the replacement. That root named both sets and was confirmed by both
+  before the old set was dropped, so the old witnesses notice that loss.
+- If etcd has no root at all, every broker whose disk has served the cluster begins a rebuild. That needs all brokers, and so names
+  new witnesses without asking the old.
+
+Confirming takes only half, and checking more than half, because confirming is what a failover waits for. With two sites there are three witnesses in each, and the
+rule applies within each site and then to the two. So a failover needs nothing from the other site.
+
+**What it costs.** These are simulated times from a crash until events flow again, with round trips of 2, 16 and 18 ms between three sites.
+
+| Cluster | Before | With witnesses |
+|---|---|---|
+| 30 brokers, a stream's primary or an edge in each site (`FailoverTime`) | 47 to 120 ms | 44 to 114 ms |
+| 81 or 801 brokers, one stream's primary | not run | 95 ms |
+| 2, 3 or 4 brokers in one site, until a publish is acknowledged (with 2, the broker restarts at once) | not run | 20 to 29 ms |
+
+Among 801 brokers, the witnesses that were looked at had at most 20 links just after that failover, since most brokers hear from their neighbours
+that a write is confirmed. After an interruption of etcd, every broker polls, so each witness has 799 links for a few seconds. That has
+not been run on real machines.
+
+**What was given up.** The survivor of just two brokers, hosts or sites used to go on after `settle`. If its contact with etcd also breaks
+before the lost witnesses have been replaced, it now waits for them or for an operator. It cannot tell this from the failure above.
+
+**What is still assumed.** A witness that comes back with an old or empty disk replies like any other. If it is the only one in which the two
+polls meet, the loss goes unnoticed until some broker that knows of the write is heard from.
+
+The round `takeovers_lost` draws such splits at random, and `weir_sim --plant confirm_writes_alone` shows that it finds the bug: 17 of seeds 1 to 1,000
+then fail, six of them by losing an event.
+
+### A writer could hide a loss
+
+Review of the witnesses found an older hole, which no seed had. A broker keeps only the newest write as evidence, and that works if
+its writer does not raise its key once the write is lost. But a writer that had got no answer, or one that it could not check, did not
+require its own write. Others read of that write and kept it in place of all earlier evidence. After a restore the writer tried again until its key had
+passed the lost revision, and nobody noticed anything. Both stories `EtcdLossAfterAnUncertainWrite` lost an acknowledged event that way.
+
+Now a write requires its writer's key to be just as the writer left it. If it is not, or if no answer comes, the client goes on under a new ID. A new ID for every
+write would have been simpler, but each leaves a key in etcd. One case remains, because a late transaction is sent again as it is: etcd could carry out one
+copy before it goes back and another afterwards, within the 5 s for which the client tries.
 
 ## Repairing
 
@@ -93,7 +156,7 @@ moment that it first passes the check.
 
 - **A writer's ID was its broker's name.** A broker that had written last, and came back with an empty disk, knew nothing of its own
   lost writes and raised its key past them. The story `EtcdLoss.IsNoticedAlthoughTheLastWriter...` lost an event that way. Each start
-  now draws a new ID, so a key is raised only by the process that remembers writing it.
+  now draws a new ID, so a key is raised only by the process that wrote it.
 - **Giving up a broker wrote the roster with a revision of the new generation.** If etcd was lost again before that generation was
   complete, the roster was put back with a revision that no swap could match, and a drain retried for ever.
 - **The sample was nine.** With two equal sites, a broker could have four of them in its own site, and so never reach exactly half.
@@ -106,7 +169,7 @@ etcd was wiped again. A broker now flushes that record before it says that it is
 
 ## Left alone
 
-- Old generations stay in etcd. Each is about as large as the names in use. So does one empty key for each start of a broker.
+- Old generations stay in etcd. Each is about as large as the names in use. So does one empty key for each writer's ID.
 - A swap that fails still writes its writer's key, because etcd does not let several nested transactions write one key.
 - Watches carry no evidence, so each change that they report is read again. That adds one read of etcd to the time in which a
   broker hears of a stream's new primary.
