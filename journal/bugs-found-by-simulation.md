@@ -188,6 +188,7 @@ Both are at `9b37bfd`. Both checkers have [since been mended](status.md#the-two-
 | `7e81e8b` | 4,000,001 to 4,100,000 | 4: seeds 4088465, 4090036 and 4096830 above, and one such client |
 | `9b37bfd`, with swamped subscribers | 100,001 to 200,000 | 3: seed 122653 above, and two that are [the checkers' own](#two-seeds-that-the-checkers-get-wrong) |
 | `a221f98`, and `f110c57` | 200,001 to 300,000, and on to 320,000 | None ([output](../bench/results/simulation-swamped.txt)) |
+| With [witnesses](etcd-going-back.md#witnesses) | 3,000,001 to 3,004,000, and 4,000,001 to 4,004,000 | 1, not mended: in seed 4001218 a session with a limit of 1.57 s expired when its client was moved 500 ms away. etcd had no fault then |
 
 Those clients (seeds 2056306, 2084599, 4074215) knew only two founders, and both were down. Brokers that joined were named to a
 client only when it connected. A broker now says Welcome again whenever its neighbours change.
