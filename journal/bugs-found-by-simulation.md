@@ -71,19 +71,20 @@ Each cause was confirmed by replaying its seed with that one fix switched on, an
 - **2071334: the check was wrong.** Stored filters took 58 kB of a broker's 60 kB. Events that were sent again after a restart waited for
   room, [as promised](../docs/promises.md#the-limits), but the run removed the filters only once every event had its answer. In that one
   case (a full broker, and no more publishers waiting than were told to) it now removes them first, and then insists on every answer.
-- **2129189 is not mended.** Two of four brokers were cut off, and the other two moved logs to themselves. etcd was then restored to
+- **2129189 was mended later,** by [witnesses](etcd-going-back.md#witnesses). Two of four brokers were cut off, and the other two moved logs to themselves. etcd was then restored to
   before those moves, and the sides changed places. The first two knew of no lost write, made do with exactly half of the replies
   after `settle`, and took the same logs over again. Both pairs acknowledged work, and one pair's was lost: `protocol_error` was a client
-  finding that its answered changes were gone. This is the [known limit](etcd-going-back.md) of placements, which do not wait for a
-  poll. Here it was the former backup that took over. Closing it would add a poll to every failover.
+  finding that its answered changes were gone. This was the known limit of placements, which did not wait for a
+  poll. Here it was the former backup that took over.
 
 ## Twelve seeds at `34d1b75`
 
 Five have been mended. Each story fails without its fix.
 
 - **2164305.** One of two brokers died for good, and the other had not yet read the roster that named a third. It would not use etcd
-  until a broker in its old roster answered, and it refused the newcomer as a stranger. A call from any broker of the cluster now
-  shows that it is not alone, so that half of the brokers will do, as usual (`EtcdLoss.ABrokerWhoseOnlyPeerIsDead...`).
+  until a broker in its old roster answered, and it refused the newcomer as a stranger. A call from any broker of the cluster was
+  then taken to show that it was not alone. [Witnesses](etcd-going-back.md#witnesses) have since replaced that rule: the survivor becomes the only
+  witness, or else asks for an operator's word (`EtcdLoss.ABrokerWhoseOnlyPeerIsDead...`, `EtcdLoss.ABrokerThatLosesItsOnlyPeer...`).
 - **2175096.** While all disks stalled, a new backup whose copy was only in memory began to take over, and sent the restarted primary a
   snapshot. A power cut kept that snapshot and lost the entries below it, so neither holder had a complete copy. A broker now takes over
   only once its own copy is complete on disk (`PowerCut.CannotStrike...`, which checks that the primary's copy is left alone).
@@ -187,6 +188,7 @@ Both are at `9b37bfd`. Both checkers have [since been mended](status.md#the-two-
 | `7e81e8b` | 4,000,001 to 4,100,000 | 4: seeds 4088465, 4090036 and 4096830 above, and one such client |
 | `9b37bfd`, with swamped subscribers | 100,001 to 200,000 | 3: seed 122653 above, and two that are [the checkers' own](#two-seeds-that-the-checkers-get-wrong) |
 | `a221f98`, and `f110c57` | 200,001 to 300,000, and on to 320,000 | None ([output](../bench/results/simulation-swamped.txt)) |
+| With [witnesses](etcd-going-back.md#witnesses) | 3,000,001 to 3,004,000, and 4,000,001 to 4,004,000 | 1, not mended: in seed 4001218 a session with a limit of 1.57 s expired when its client was moved 500 ms away. etcd had no fault then |
 
 Those clients (seeds 2056306, 2084599, 4074215) knew only two founders, and both were down. Brokers that joined were named to a
 client only when it connected. A broker now says Welcome again whenever its neighbours change.

@@ -63,6 +63,7 @@ class Run {
       begin("etcd_goes_back");
       return etcd_goes_back();
     }
+    if (random_.percent(6) && cluster_.machines().size() >= 4) return lose_takeovers();
     const bool spare_broker = cluster_.machines().size() >= 3;
     if (random_.percent(8) && spare_broker) return broken_link();
     if (random_.percent(6)) return long_path();
@@ -127,6 +128,10 @@ class Run {
       const bool is_slow = std::ranges::any_of(cluster_.machines(), is_crawling);
       return is_slow || cluster_.census().totals["disk_slow"] ? "a mended disk is still slow" : "";
     });
+    // So is one about witnesses, until a broker that was left out for its disk is one again and the others have heard.
+    if (!cluster_.why_witnesses_are_unsettled().empty() &&
+        await("status", [this] { return cluster_.why_witnesses_are_unsettled(); }))
+      world_.run_for(silence_);
     // So is one about a broker that has only just been trimmed, until it has freed the room and the others have heard.
     const auto still_full = [this] {
       return cluster_.census().totals["disk_nearly_full"] ? "a broker stays full" : "";
@@ -191,6 +196,9 @@ class Run {
     begin("host_lost");
     const std::vector<Machine*> lost = cluster_.on_host_of(any_machine());
     const bool is_for_good = cluster_.machines().size() >= lost.size() + 2 && random_.percent(40);
+    std::set<std::string> hosts;
+    for (const Machine* machine : cluster_.machines()) hosts.insert(machine->member().machine);
+    has_lost_one_of_two_hosts_ |= is_for_good && hosts.size() == 2;
     for (Machine* machine : lost) {
       machine->crash(Crash::power_cut);
       machine->drive().damage(Damage::emptied);
@@ -322,7 +330,49 @@ class Run {
     cluster_.mend(absent, present);
     nemesis_.storm(true);
     nemesis_.heal();
-    // The cluster looks whole until a broker next asks etcd something, so this does, as weir status would.
+    await_use_of_etcd();
+  }
+
+  /// The brokers are split in two, and clients reach both sides. One side has etcd, and takes logs over. Then etcd goes
+  /// back to before that, and only the other side can reach it.
+  void lose_takeovers() {
+    begin("takeovers_lost");
+    std::vector<Host*> first, second;
+    for (Machine* machine : cluster_.machines()) second.push_back(&machine->host());
+    for (auto moved = random_.between(2, std::ssize(second) - 2); moved > 0; --moved) {
+      first.push_back(random_.pick(second));
+      std::erase(second, first.back());
+      world_.note(first.back()->name, "IS ON THE FIRST SIDE");
+    }
+    Etcd& etcd = cluster_.etcd();
+    const auto take_a_turn = [this] {
+      if (random_.percent(30)) workload_.add_names();
+      world_.run_for(random_.between(silence_, 6 * silence_) + cluster_.plan().settings.settle);
+    };
+    cluster_.cut(first, second);
+    cluster_.cut(second, {&etcd.host()});
+    etcd.back_up();
+    etcd.set_flaky(random_.one_of({0, 0, 10}));
+    take_a_turn();
+
+    world_.note("nemesis", "etcd IS RESTORED");
+    etcd.set_flaky(0);
+    cluster_.cut(first, {&etcd.host()});
+    etcd.restore();
+    cluster_.mend(second, {&etcd.host()});
+    take_a_turn();
+
+    cluster_.mend(first, second);
+    cluster_.mend(first, {&etcd.host()});
+    if (random_.percent(30)) {
+      nemesis_.storm(true);
+      nemesis_.heal();
+    }
+    await_use_of_etcd();
+  }
+
+  /// The cluster looks whole until a broker next asks etcd something, so this does, as weir status would.
+  void await_use_of_etcd() {
     await("recovery", [this] {
       give_up_dead_brokers(cluster_.census());
       for (Machine* machine : cluster_.machines())
@@ -332,11 +382,15 @@ class Run {
     });
   }
 
-  /// A rebuild of etcd waits for every broker, until an operator names those that are dead for good.
+  /// A rebuild of etcd waits for every broker, until an operator names those that are dead for good. Status also asks
+  /// for that if half of the witnesses have gone and contact with etcd was interrupted before they were replaced. That
+  /// is allowed only if one of two hosts was lost.
   void give_up_dead_brokers(const Census& census) {
     const std::vector<std::string> dead = cluster_.dead_for_good();
-    if (census.rebuilding.empty() || dead.empty()) return;
-    const auto& [broker, generation] = *census.rebuilding.begin();
+    const auto& waiting =
+        census.rebuilding.empty() && has_lost_one_of_two_hosts_ ? census.short_of_witnesses : census.rebuilding;
+    if (waiting.empty() || dead.empty()) return;
+    const auto& [broker, generation] = *waiting.begin();
     cluster_.ask(cluster_.machine(broker), fmt::format(R"({{"op":"rebuild","replace":{},"without":["{}"]}})",
                                                        generation, fmt::join(dead, R"(",")")));
   }
@@ -409,8 +463,8 @@ class Run {
       Census census = cluster_.census();
       give_up_dead_brokers(census);
       // Clients stay shed for a pause after memory has come back, and until then an alarm about them is true.
-      const std::string why =
-          census.totals["firms_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
+      std::string why = census.totals["firms_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
+      if (why.empty()) why = cluster_.why_witnesses_are_unsettled();
       return why.empty() && !workload_.all_present() ? "a client has not found its broker" : why;
     });
   }
@@ -494,6 +548,7 @@ class Run {
   Workload workload_;
   Nemesis nemesis_;
   std::optional<Violation> stuck_;
+  bool has_lost_one_of_two_hosts_ = false;
 };
 
 }  // namespace
