@@ -16,8 +16,9 @@ void Tap::on(flow::Batch batch, flow::FenceNumber covered) {
   if (can_pass(batch, covered)) return pass_on(batch);
   if (waiting_bytes_ > board_.context.settings.link_backlog_bytes) {
     // No room. The oldest are kept, so that every repair lets some markers through, however long it takes. Of the
-    // newest we keep only where they end, which makes another gap.
-    if (flow::Batch& last = waiting_.back().head; last.from == last.to) {
+    // newest we keep only where they end, which makes another gap. The very oldest is never moved on like that,
+    // or no repair would ever reach it.
+    if (flow::Batch& last = waiting_.back().head; last.from == last.to && waiting_.size() > 1) {
       last.from = last.to = std::max(last.to, batch.to);
       last.marker = std::max(last.marker, batch.marker);
       return;

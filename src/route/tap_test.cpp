@@ -83,6 +83,19 @@ TEST_F(TapTest, LetsMarkersThroughAfterARepairThoughItHasRunOutOfRoomMeanwhile) 
   EXPECT_EQ(tap.passed(), 80u);
 }
 
+/// Found by the simulator. The one batch that was waiting was moved on by each later one, ahead of every repair.
+TEST_F(TapTest, LetsAMarkerThroughAfterARepairThoughOneBatchTookAllTheRoom) {
+  context.settings.link_backlog_bytes = 100;
+  const std::string events(200, 'x');
+  arrive({10, 20}, 5, 4);
+  tap.on({.from = 20, .to = 30, .marker = 6, .events = events}, 4);
+  EXPECT_THAT(repairs_asked_for_within(1s), ElementsAre(Range{20, 30}));
+  arrive({30, 40}, 7, 6);
+  arrive({20, 30}, 5, 5);
+  tap.work();
+  EXPECT_EQ(tap.passed(), 6u);
+}
+
 TEST_F(TapTest, GivesTheParentThatIsAheadInFencesAMomentToFillTheGap) {
   arrive({10, 20}, 5, 4);
   arrive({10, 25}, 4, 4);
