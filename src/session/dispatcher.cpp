@@ -127,6 +127,8 @@ std::int64_t Dispatcher::bytes_per_turn() const { return context_.settings.edge_
 /// Once the turn has written all that it should, a connection is still sent events while it has less than an equal
 /// share of as much again. So it is the connections that took the room that fall behind.
 bool Dispatcher::overflows(Session& session, const flow::Event& event) {
+  // An event is written once for all of a connection's sessions, so leaving some of them out would save nothing.
+  if (session.line->last_event == event_) return session.has_overflowed;
   const Buffer* output = session.line->output;
   const std::size_t bytes = (output ? output->size() : 0) + event.publication.event.size();
   if (bytes > bytes_per_turn() / (written_.size() + 1)) overflow(session);
