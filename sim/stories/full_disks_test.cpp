@@ -39,6 +39,26 @@ TEST_F(FullDisk, LosesItsLogsToBrokersWithRoomAndLaterGetsThemBack) {
   }
 }
 
+/// Found by the simulator. Only a later change said that the refusals had been heard, so they stayed in every snapshot.
+TEST_F(FullDisk, GetsBackTheRoomOfRefusedChangesThoughNoOtherChangeFollows) {
+  plan.settings.retention_bytes = 80 << 10;
+  plan.settings.segment_bytes = 4 << 10;
+  begin();
+  cluster->history().disk_was_full = true;
+  Subscriber& desk = subscriber();
+  const Change* last = nullptr;
+  for (SubscriptionId id = 1; id <= 2000; ++id) last = &desk.unsubscribe(id);
+  EXPECT_EQ(answered(*last).code, Code::unknown_subscription);
+  pass(20s);
+  Census census = cluster->census();
+  EXPECT_EQ(census.totals["disk_nearly_full"], 0);
+  EXPECT_LT(census.find("sessions-b5-0", "primary")->snapshot_bytes, 1000);
+
+  // The session's next broker still agrees with the client on how many changes have been answered.
+  holder("sessions-b5-0", "primary").crash();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+}
+
 TEST_F(FullDisk, RefusesPublishesWhileThereIsNowhereToGoAndLaterResumes) {
   begin();
   Publisher& feed = publisher();

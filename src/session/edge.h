@@ -166,6 +166,8 @@ class Edge : private Consumer, private CatchUp::Listener, private Retention::Ses
   void do_chores();
   void checkpoint_lines();
   void checkpoint(Line& line);
+  void ask_if_refusals_were_heard(Session& session);
+  void forget_refusals(Session& session, std::uint64_t heard);
 
   Context& context_;
   Network& network_;

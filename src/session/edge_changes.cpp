@@ -286,6 +286,7 @@ void Edge::close_window(Session& session) {
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.brings != kNoVersion) dispatcher_.set_phase(change.brings, Phase::steady);
   }
+  if (!outcomes.refusals.empty()) session.was_refused = true;
   outcomes.answer(network_.output(session.line->connection), session.channel, after, session.answered);
   session.changes.erase(session.changes.begin(), session.changes.begin() + window.size());
   // The next change of any session is then given this memory, which is still in the cache.
@@ -342,6 +343,7 @@ void Edge::settle(const Claim& claim) {
   if (claim.kind == Claim::Kind::window) return log_window(session, claim.cut);
   WEIR_CHECK(claim.kind == Claim::Kind::routine || session.state == State::ending);
   if (claim.cut && session.logged) session.group->note_reached(session, claim.cut);
+  if (claim.answered) forget_refusals(session, claim.answered);
   if (claim.kind == Claim::Kind::farewell) end(session, {Code::closed, "closed"});
 }
 

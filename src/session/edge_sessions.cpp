@@ -125,6 +125,7 @@ void Edge::finish_opening(Session& session) {
   Buffer& out = network_.output(session.line->connection);
   wire::write(out, wire::Opened{session.channel, session.group->id(), outcomes.taken});
   outcomes.answer(out, session.channel, session.client_has, outcomes.taken);
+  session.was_refused = !outcomes.refusals.empty();
   session.answered = outcomes.taken;
   // One without filters is owed nothing, and the logs may have been trimmed beyond its cursor. It starts as a new one.
   if (!session.record().selectors.empty()) session.sent = session.logged = session.record().cursor;

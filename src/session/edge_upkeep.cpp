@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kLeastBetweenRoutineCheckpoints = 3ms;
 /// A replay starts only while no more than one part in this many of the allowed backlog is unread.
 constexpr std::size_t kShareOfBacklogForReplays = 8;
+/// So few may stay in a session's log until its next change.
+constexpr std::size_t kRefusalsNotWorthACheckpoint = 32;
 }  // namespace
 
 std::size_t Edge::backlog_limit() const {
@@ -83,7 +85,25 @@ void Edge::checkpoint(Line& line) {
     if (session->group->replica().is_congested()) continue;  // While a disk hangs, these would add up in memory.
     if (Cut cut = reached(*session); is_short_of(*session->logged, *cut))
       claim(*session, Claim::Kind::routine, std::move(cut));
+    if (session->was_refused && session->changes.empty()) ask_if_refusals_were_heard(*session);
   }
+}
+
+/// The log keeps a refusal until a later change says that the client has heard it, but there may never be a later
+/// change. Confirming a checkpoint that followed the refusals says the same.
+void Edge::ask_if_refusals_were_heard(Session& session) {
+  session.was_refused = false;
+  if (session.record().outcomes.refusals.size() <= kRefusalsNotWorthACheckpoint) return;
+  session.line->has_unconfirmed = true;
+  claim(session, Claim::Kind::routine, nullptr);
+  session.line->gathering.back().answered = session.answered;
+}
+
+void Edge::forget_refusals(Session& session, std::uint64_t heard) {
+  if (session.changes.empty() && session.answered == heard)
+    session.group->note(Registry::Took{session.number, heard, heard});
+  else
+    session.was_refused = true;  // Later changes are under way, so ask again after those.
 }
 
 }  // namespace weir

@@ -58,6 +58,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   std::uint64_t last_event = 0;
   Group* group = nullptr;
   Registry::Number number = 0;  ///< Zero unless it is attached to its group.
+  bool was_refused = false;     ///< Its log may be keeping refusals that the client has heard.
   Cut logged;                   ///< The last cursor noted in the group's log. Null until a change, if it has no filter.
 
   Account* account = nullptr;  ///< Null in a cluster without security.
@@ -116,6 +117,7 @@ struct Claim {
   Kind kind;
   SessionRef session;
   Cut cut;
+  std::uint64_t answered = 0;  ///< If not zero, the client has heard the answers to this many changes.
 };
 
 /// A client's connection, with the sessions that share it.
