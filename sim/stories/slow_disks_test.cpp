@@ -16,11 +16,12 @@ class SlowDisk : public Story {
   void hang_all(bool hung) {
     for (Machine* machine : cluster->machines()) machine->drive().hang_writes(hung);
   }
-  /// Spare copies do not count.
-  std::size_t logs_held_by(const Machine& machine) {
+  /// Of those whose names start with `prefix`. Spare copies do not count.
+  std::size_t logs_held_by(const Machine& machine, std::string_view prefix = "") {
     std::size_t count = 0;
     for (const auto& [log, copies] : cluster->census().logs)
-      for (const Census::Copy& copy : copies) count += copy.broker == machine.name() && copy.role != "spare";
+      for (const Census::Copy& copy : copies)
+        count += log.starts_with(prefix) && copy.broker == machine.name() && copy.role != "spare";
     return count;
   }
   /// It rises by one with every change of any log's holders.
@@ -187,24 +188,42 @@ TEST_F(SlowDisk, IsBetterThanNoneWhenABrokerDies) {
   until_whole();
 }
 
-TEST_F(SlowDisk, IsLeftForAFullOneIfItHangsButNotIfItCrawls) {
+TEST_F(SlowDisk, IsLeftByAStreamForAFullOneIfItHangsButNotIfItCrawls) {
   begin();
   cluster->history().disk_was_full = true;
   const auto fill_all = [this](bool full) {
     for (Machine* machine : cluster->machines()) machine->drive().set_full(full);
   };
-  const std::size_t held = logs_held_by(backup());
+  const std::size_t streams = logs_held_by(backup(), "stream-");
   fill_all(true);
   pass(2s);
   backup().drive().set_crawling(1s);
   pass(20s);
   EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
-  EXPECT_EQ(logs_held_by(backup()), held);
+  EXPECT_EQ(logs_held_by(backup(), "stream-"), streams);
 
   hang(backup());
   pass(10s);
   EXPECT_EQ(logs_held_by(backup()), 0);
   fill_all(false);
+}
+
+/// Found by the simulator. A session group on the crawling disk held back trimming, which kept the other disks full,
+/// which kept the group where it was.
+TEST_F(SlowDisk, ThatCrawlsIsLeftBySessionGroupsForAFullOne) {
+  begin();
+  cluster->history().disk_was_full = true;
+  Subscriber& desk = subscriber();
+  for (Machine* machine : cluster->machines()) machine->drive().set_full(true);
+  pass(2s);
+  edge().drive().set_crawling(1s);
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  pass(20s);
+  EXPECT_EQ(logs_held_by(edge(), "sessions-"), 0);
+
+  const Duration began = world.now();
+  acknowledged(desk.subscribe(2, topic_is("blue")));
+  EXPECT_LT(world.now() - began, 500ms);
 }
 
 TEST_F(SlowDisk, ThatIsSlowOnlyUnderLoadIsTriedLessAndLessOften) {

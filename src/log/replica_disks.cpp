@@ -43,10 +43,12 @@ BrokerId Replica::find_faster_than(BrokerId slow) {
 /// The first candidate with a much faster disk. A healthy one goes before one that has lately been slow, and that
 /// before a full one.
 BrokerId Replica::first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates) {
-  // A full disk refuses publishes, so it is better only than one that has all but stopped. It must not be ruled out,
-  // since it may be full for the very reason that a session group on the slow disk lets nothing be trimmed.
-  const bool would_a_full_one_do = weir::is_worth_leaving(
+  // A stream on a full disk refuses publishes, which is better only than a disk that has all but stopped. A session
+  // group refuses nothing there. It must not wait for room, since the other disks may be full for the very reason that
+  // it saves its floor so slowly, and so holds back the trimming of every stream.
+  const bool has_all_but_stopped = weir::is_worth_leaving(
       peers_.disk_of(slow), {.state = DiskHealth::State::recovering}, context_.settings.slow_disk);
+  const bool would_a_full_one_do = has_all_but_stopped || !context_.roster.is_stream(id());
   BrokerId lately_slow = kNoBroker, full = kNoBroker;
   std::size_t tried = 0;
   for (const BrokerId candidate : candidates) {
