@@ -133,7 +133,7 @@ void Peers::note_spare_bytes(Slot& state, std::uint64_t bytes) {
 Duration Peers::round_trip(Link link) const {
   if (!is_alive(link)) return {};
   const Slot& direct = slots_[raw(link.peer)];
-  return (link.connection == direct.established ? direct : detours_[raw(link.peer)]).round_trip.least();
+  return (link.connection == direct.established ? direct : detours_[raw(link.peer)]).round_trip.recent();
 }
 
 std::size_t Peers::count() const { return connections_.size() + forwarder_.connections(); }

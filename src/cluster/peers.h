@@ -54,7 +54,7 @@ class Peers {
     return link && (link.connection == slots_[raw(link.peer)].established ||
                     link.connection == detours_[raw(link.peer)].established);
   }
-  /// The shortest that has been measured on the link.
+  /// The shortest that has lately been measured on the link.
   Duration round_trip(Link link) const;
   std::size_t count() const;
   /// Different for every start of a process.

@@ -36,6 +36,17 @@ TEST_F(Measuring, IsNotRaisedByAQueueOnTheWay) {
   EXPECT_EQ(ours.least(), 2ms);
 }
 
+TEST_F(Measuring, FollowsAPathThatHasBecomeLongerOnlyOnceItHasStayedSo) {
+  exchange(1ms, 0ms);
+  for (int count = 0; count < 16; ++count) exchange(250ms, 0ms);
+  EXPECT_EQ(ours.recent(), 2ms);
+  for (int count = 0; count < 15; ++count) exchange(250ms, 0ms);
+  EXPECT_EQ(ours.recent(), 500ms);
+  EXPECT_EQ(ours.least(), 2ms);
+  exchange(1ms, 0ms);
+  EXPECT_EQ(ours.recent(), 2ms);
+}
+
 TEST_F(Measuring, TakesAnEchoFromTheFutureAsNoTimeAtAll) {
   ours.on_received({.sent_us = 1, .echo_us = ~std::uint64_t{0}}, now);
   EXPECT_EQ(ours.least(), 0s);

@@ -50,6 +50,7 @@ void Replay::start() {
   WEIR_CHECK(received_ < until_ && arrived_.empty());
   const bool is_described = is_worth_describing();
   patience_ = 0;
+  window_ = flow::kReplayWindow;
   if (!is_described && parents_ && parents_->tier() > 0) {
     const ChildEnd* standing = parents_->relay_of(stream_);
     if (standing && may_retry())
@@ -63,12 +64,12 @@ void Replay::start() {
 }
 
 /// A replay moves one window in each round trip. If that is less than the stream's own rate, a gap is never closed.
+/// The path may become longer during a replay, so this is done again with each batch.
 void Replay::widen_window() {
   const Settings& settings = board_.context.settings;
   const std::uint64_t wanted = flow::kReplayWindow * (1 + board_.peers.round_trip(link()) / kRoundTripForEachWindow);
   const std::uint64_t allowed = std::max(kBatchesAlwaysAllowed, settings.link_backlog_bytes / settings.chunk_bytes);
-  const std::uint64_t window = std::min(wanted, allowed);
-  for (std::uint64_t credit = flow::kReplayWindow; credit < window; ++credit) send(flow::More{id()});
+  for (; window_ < std::min(wanted, allowed); ++window_) send(flow::More{id()});
 }
 
 void Replay::on(const flow::Batch& batch) {
@@ -99,7 +100,10 @@ std::optional<flow::KeptBatch> Replay::take() {
   arrived_.pop_front();
   WEIR_CHECK(batch->head.to == (arrived_.empty() ? received_ : arrived_.front().head.from));
   taken_at_ = board_.context.now;
-  if (is_attached()) send(flow::More{id()});
+  if (is_attached()) {
+    send(flow::More{id()});
+    widen_window();
+  }
   return batch;
 }
 
