@@ -35,7 +35,9 @@ class Replica {
   /// False while the log is being handed over.
   bool can_append() const { return leading_ && !handing_over_; }
   /// Whether so much is unsaved that writers should be held back.
-  bool is_congested() const { return unsaved_bytes_ > context_.settings.unsaved_bytes; }
+  bool is_congested() const {
+    return unsaved_bytes_ > context_.settings.unsaved_bytes && unsaved_.size() >= kEntriesAlwaysAllowed;
+  }
   /// Whether we have been without a partner for so long that clients are better off asking elsewhere.
   bool is_stranded() const;
   bool is_disk_nearly_full() const;
@@ -87,6 +89,9 @@ class Replica {
   std::string obstacle_to(const Goal& goal) const;
 
  private:
+  /// So many entries may be unsaved however large they are, or a log would save only one in each round trip.
+  static constexpr std::size_t kEntriesAlwaysAllowed = 8;
+
   struct Unsaved {
     Position position;
     std::size_t bytes;
