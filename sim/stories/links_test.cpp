@@ -1,5 +1,7 @@
 // Links that break while both their brokers are healthy, and paths that are long. journal/links.md has the reasons.
 
+#include <boost/json.hpp>
+
 #include "sim/stories/story.h"
 
 namespace weir::sim {
@@ -187,6 +189,22 @@ class LongPath : public Links, public testing::WithParamInterface<std::tuple<int
   const Duration round_trip = std::get<0>(GetParam()) * 1ms;
 };
 
+/// Found by the simulator, whose slow reader showed no sign of arriving bytes while it paused. It left its broker as
+/// silent, and was sent the same frames again.
+TEST_F(Links, ASlowOneKeepsItsClientThoughEachFrameTakesLongerThanTheSilence) {
+  plan.network.window_bytes = 2 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().set_reading_time(2ms);
+  publish_bulk(feed, "red", 8);
+  const Publication& last = acknowledged(feed.publish({"red"}));
+  until([&] { return desk.broker().empty() || std::ranges::count(desk.received(), last.serial) > 0; });
+  EXPECT_EQ(desk.broker(), edge().name());
+  desk.app().set_reading_time({});
+}
+
 TEST_P(LongPath, LinksOnceAndStaysLinkedThroughBursts) {
   begin_far_apart();
   start_clients();
@@ -242,6 +260,98 @@ TEST_P(LongPath, KeepsAReplayThatFillsItsClientsConnection) {
   const Duration began = world.now();
   until_received(again, last);
   EXPECT_LT(world.now() - began, 25 * round_trip);
+}
+
+/// Found by the simulator. Each event was all that a turn may write, so the second session on the connection was left
+/// out of it. That put the two in different places, and the replay was thrown away and asked for again.
+TEST_P(LongPath, KeepsAReplayOfLargeEventsForSessionsThatShareAConnection) {
+  plan.settings.edge_backlog_bytes = 4 << 10;
+  plan.settings.client_backlog_bytes = 512;
+  plan.settings.relay_fanout = 0;
+  begin_far_apart();
+  Publisher& feed = publisher();
+  App& app = app_near("b5");
+  std::vector<SessionLife*> lives;
+  for (const char* name : {"one", "two", "three"}) {
+    lives.push_back(&cluster->new_session(name));
+    acknowledged(app.subscriber(*lives.back()).subscribe(1, topic_is("red")));
+  }
+  app.kill();
+  publish_bulk(feed, "red", 200);
+  const Publication& last = acknowledged(feed.publish({"red"}));
+
+  App& again = app_near("b5");
+  std::vector<Subscriber*> successors;
+  for (SessionLife* life : lives) successors.push_back(&again.subscriber(*life));
+  const Duration began = world.now();
+  for (Subscriber* desk : successors) until_received(*desk, last);
+  EXPECT_LT(world.now() - began, 25 * round_trip);
+}
+
+/// Found by the simulator. While the edge had two relays, the slower sent a batch that was behind in fences and took
+/// all the room for waiting batches. Later ones were merged into it, ahead of every repair, and no fence passed again.
+TEST_F(Links, FencesPassAfterAMoveToARelayThatIsBehindThoughOneBatchIsMoreThanMayWait) {
+  plan.settings.link_backlog_bytes = 4 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  const auto publish_for = [&](Duration time) {
+    for (const Duration end = world.now() + time; world.now() < end; pass(4ms))
+      feed.publish({.topic = "red", .payload_bytes = 5000});
+  };
+  relay().crash();
+  pass(1s);
+  relay().start();
+  const auto source_changes = [this] {
+    const std::string report = cluster->ask(edge(), R"({"op":"report"})");
+    return boost::json::parse(report).at("counters").at("relay_changed").to_number<int>();
+  };
+  for (const int before = source_changes(); source_changes() == before;) pass(10ms);
+  pass(60ms);  // The edge is back with its first relay, and still listens to the other.
+
+  hold(relay().host(), primary().host());
+  acknowledged(desk.modify(1, topic_is("red")));  // Only the other relay can have answered this fence.
+  publish_for(400ms);
+  release_all();
+  const Change& change = desk.modify(1, topic_is("red"));
+  publish_for(2s);
+  EXPECT_NE(change.answered, kNotYet);
+}
+
+/// Found by the simulator. Each event was more than may be unsaved, so only one was saved in each round trip.
+TEST_F(Links, AStreamWithAFarBackupSavesSeveralLargeEventsInEachRoundTrip) {
+  plan.settings.unsaved_bytes = 1 << 10;
+  begin();
+  Publisher& feed = publisher();
+  backup().host().distance = 125ms;
+  const Duration began = world.now();
+  const Publication* last = nullptr;
+  for (int count = 0; count < 80; ++count, pass(1ms)) last = &feed.publish({.topic = "red", .payload_bytes = 5000});
+  acknowledged(*last);
+  EXPECT_LT(world.now() - began, 20 * 250ms);
+  EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+}
+
+/// Found by the simulator. The window was chosen once, from the shortest round trip that the link had ever had.
+TEST_F(Links, AReplayWidensItsWindowWhenItsPathBecomesLongerWithoutBreaking) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+  publish_bulk(feed, "red", 5000);  // About 1,250 batches, which would take 150 round trips in the usual window.
+  const Publication& last = acknowledged(feed.publish({"red"}));
+  Subscriber& again = successor(desk);
+  until([&] { return !again.received().empty(); });
+
+  const std::uint64_t failures = count("peer_down");
+  for (Host& host : cluster->fabric().hosts())
+    if (host.site == 1) host.distance = 125ms;
+  const Duration began = world.now();
+  until_received(again, last);
+  EXPECT_LT(world.now() - began, 70 * 250ms);
+  EXPECT_EQ(count("peer_down"), failures);
 }
 
 TEST_P(LongPath, ServesAClientThatIsFarFromEveryBroker) {

@@ -75,7 +75,8 @@ void Process::read(Socket& socket) {
     const wire::Split split = wire::split_frame(input, frame, wire::kMaxPeerFrameBytes);
     WEIR_CHECK(split != wire::Split::garbage);
     if (split == wire::Split::incomplete) break;
-    next_read_ = world().now() + reading_time_ * std::ssize(frame);
+    last_read_ = world().now();
+    next_read_ = last_read_ + reading_time_ * std::ssize(frame);
     if (world().tracing(Trace::frames))
       world().note(host_.name, "  <- {} on {}: {:02x}", socket.peer->host->name, raw(socket.id),
                    fmt::join(std::basic_string<std::uint8_t>(frame.begin(),
@@ -131,7 +132,10 @@ std::size_t Process::backlog(ConnectionId connection) const {
 
 std::size_t Process::partial_bytes(ConnectionId connection) const {
   const Socket* socket = find(connection);
-  return socket ? socket->received.size() : 0;
+  if (!socket || socket->received.empty()) return 0;
+  // A slow reader stands for a slow link, on which the next frame keeps arriving. The pause was for the one before it.
+  if (fabric_.world().now() < next_read_) return 1 + (fabric_.world().now() - last_read_) / reading_time_;
+  return socket->received.size();
 }
 
 Duration Process::round_trip(ConnectionId connection) const {

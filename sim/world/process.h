@@ -28,7 +28,7 @@ class Process : public Network {
   void resume() { paused_ = false, wake(); }
   void jump_clock(Duration forward) { clock_base_ += forward, wake(); }
   void set_clock_rate(int percent);
-  /// After each frame it reads nothing for this long a byte.
+  /// After each frame it reads nothing for this long a byte. Meanwhile partial_bytes() grows, as on a slow link.
   void set_reading_time(Duration per_byte) { reading_time_ = per_byte, next_read_ = {}, wake(); }
   bool reads_slowly() const { return reading_time_ > Duration{}; }
 
@@ -75,7 +75,7 @@ class Process : public Network {
   Instant clock_base_;
   int clock_percent_ = 100;
   Duration next_turn_ = Duration::max();
-  Duration reading_time_{}, next_read_{};
+  Duration reading_time_{}, last_read_{}, next_read_{};
   std::uint64_t turns_ = 0;
   std::vector<Socket*> by_id_{nullptr};
   std::vector<Socket*> open_;
