@@ -27,6 +27,7 @@ void Census::add(const std::string& broker, std::string_view report) {
   for (const char* kind : {"counters", "gauges"})
     for (const auto& [name, value] : said.at(kind).as_object()) totals[name] += value.to_number<std::uint64_t>();
   const json::object& gauges = said.at("gauges").as_object();
+  if (const json::value* flag = gauges.if_contains("disk_nearly_full"); flag && *flag == 1) full.insert(broker);
   if (const json::value* bytes = gauges.if_contains("directory_copy_bytes"))
     largest_directory_copy = std::max(largest_directory_copy, bytes->to_number<std::uint64_t>());
   if (const json::value* flag = gauges.if_contains("etcd_rebuilding"); flag && *flag == 1)
@@ -45,6 +46,24 @@ std::size_t Census::roles_of(std::string_view broker) const {
   std::size_t count = 0;
   for (const auto& [log, copies] : logs) count += std::ranges::count(copies, broker, &Copy::broker);
   return count;
+}
+
+bool Census::has_no_room_for(const std::string& log) const {
+  const Copy* primary = find(log, "primary");
+  if (!primary) return false;
+  for (const auto& [broker, host] : host_of)
+    if (broker != primary->broker && broker != primary->partner && !full.contains(broker)) return false;
+  return true;
+}
+
+std::uint64_t Census::most_session_bytes_on_a_full_broker() const {
+  std::map<std::string, std::uint64_t> bytes;
+  std::uint64_t most = 0;
+  for (const auto& [log, copies] : logs)
+    for (const Copy& copy : copies)
+      if (log.starts_with("sessions-") && full.contains(copy.broker))
+        most = std::max(most, bytes[copy.broker] += copy.snapshot_bytes);
+  return most;
 }
 
 std::string Census::why_not_drained(const std::string& broker) const {

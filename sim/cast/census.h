@@ -20,6 +20,7 @@ struct Census {
   std::map<std::string, std::vector<Copy>> logs;  ///< By name.
   std::vector<std::string> unready;               ///< Brokers that should be serving, and do not say that they are.
   std::set<std::string> draining;
+  std::set<std::string> full;      ///< Brokers whose disks are nearly full.
   std::set<std::string> recruits;  ///< Brokers that some other is preparing to hold a log.
   std::set<std::uint64_t> roster_revisions;
   std::vector<std::string> warnings;
@@ -35,6 +36,10 @@ struct Census {
   /// The holder of that role in the newest epoch, or null.
   const Copy* find(const std::string& log, std::string_view role) const;
   std::size_t roles_of(std::string_view broker) const;
+  /// Whether every broker that is not a holder of the log is nearly full.
+  bool has_no_room_for(const std::string& log) const;
+  /// The most that the snapshots of session groups take on any broker that is nearly full.
+  std::uint64_t most_session_bytes_on_a_full_broker() const;
 
   /// Empty once `weir drain` would say that the broker may be stopped.
   std::string why_not_drained(const std::string& broker) const;

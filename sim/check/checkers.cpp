@@ -200,20 +200,24 @@ Violations check_fencing(const History& history) {
   return found;
 }
 
-Violations check_answered(const History& history, Moment sent_by) {
-  Violations found;
-  const auto waits = [&](const Request& request, const Tenure& tenure) {
-    return request.answered == kNotYet && request.sent <= sent_by && tenure.left == kNotYet;
-  };
-  for (const Publication& event : history.events)
-    if (event.answered == kNotYet && waits(event, history.publishers.at(event.publisher)[event.tenure]))
-      return {{"progress", "no answer to " + event.describe()}};
+static bool waits(const Request& request, const Tenure& tenure, Moment sent_by) {
+  return request.answered == kNotYet && request.sent <= sent_by && tenure.left == kNotYet;
+}
+
+Violations check_changes_answered(const History& history, Moment sent_by) {
   for (const SessionLife& session : history.sessions)
     for (const SessionTenure& tenure : session.tenures)
       for (const Change& change : tenure.changes)
-        if (waits(change, tenure))
+        if (waits(change, tenure, sent_by))
           return {{"progress", fmt::format("no answer to {}: {}", session.name, change.describe())}};
-  return found;
+  return {};
+}
+
+Violations check_answered(const History& history, Moment sent_by) {
+  for (const Publication& event : history.events)
+    if (event.answered == kNotYet && waits(event, history.publishers.at(event.publisher)[event.tenure], sent_by))
+      return {{"progress", "no answer to " + event.describe()}};
+  return check_changes_answered(history, sent_by);
 }
 
 Violations check_all(const History& history, bool finished) {

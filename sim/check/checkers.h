@@ -41,6 +41,8 @@ Violations check_fencing(const History& history);
 
 /// "progress": every request sent by then, by a process that is still there, has its answer.
 Violations check_answered(const History& history, Moment sent_by = kNotYet);
+/// The same for changes alone.
+Violations check_changes_answered(const History& history, Moment sent_by);
 
 /// All of them. Progress counts only if `finished`.
 Violations check_all(const History& history, bool finished);

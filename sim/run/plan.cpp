@@ -98,10 +98,13 @@ bool can_expire(const ClusterPlan& plan) {
          (has_little_room(plan) && plan.settings.when_full == "end-sessions");
 }
 
+Duration least_lag_to_make_room(const ClusterPlan& plan) {
+  return has_little_room(plan) ? 10 * plan.settings.floor_tick : kNoTimeLimit;
+}
+
 Duration least_fault_for_expiry(const ClusterPlan& plan) {
   constexpr int kFastestClock = 5;
-  const Duration to_make_room = has_little_room(plan) ? 10 * plan.settings.floor_tick : kNoTimeLimit;
-  return std::min(plan.settings.session_limit, to_make_room) / kFastestClock;
+  return std::min(plan.settings.session_limit, least_lag_to_make_room(plan)) / kFastestClock;
 }
 
 std::string describe(const ClusterPlan& plan) {

@@ -249,13 +249,24 @@ class Run {
     drive.hang_reads(reads_hang);
 
     expect_progress("with one disk failing");
+    // A stream does not leave a crawling disk for a full one. It is excused if there was no room at most of the looks.
+    const Duration excuses_from = world_.now() + kPatience;
+    std::map<std::string, int> looks_without_room;
+    int looks = 0;
     await("failing_disk", [&]() -> std::string {
       const Census census = cluster_.census();
-      for (const auto& [log, copies] : census.logs)
+      ++looks;
+      std::string obstacle;
+      for (const auto& [log, copies] : census.logs) {
+        looks_without_room[log] += census.has_no_room_for(log);
+        const bool may_stay =
+            crawls && log.starts_with("stream-") && world_.now() > excuses_from && 2 * looks_without_room[log] > looks;
         for (const Census::Copy& copy : copies)
-          if (must_lose_logs && copy.broker == machine.name() && copy.role != "spare")
-            return fmt::format("{} is still the {} of {}", copy.broker, copy.role, log);
-      return {};
+          if (must_lose_logs && copy.broker == machine.name() && copy.role != "spare" &&
+              !(may_stay && copy.role == "backup"))
+            obstacle = fmt::format("{} is still the {} of {}", copy.broker, copy.role, log);
+      }
+      return obstacle;
     });
     drive.hang_writes(false);
     drive.set_crawling({});
@@ -397,21 +408,37 @@ class Run {
 
   void expect_progress(std::string_view when) {
     world_.run_for(random_.between(silence_, 3 * silence_));
+    const Duration excuses_from = world_.now() + kPatience;
     await("progress", [&, sent_by = cluster_.history().latest] {
-      const Violations late = check_answered(cluster_.history(), sent_by);
+      // Such events are insisted on at the end of the run, when there is room.
+      const bool are_events_excused = world_.now() > excuses_from && resent_events_must_wait(sent_by);
+      const Violations late = are_events_excused ? check_changes_answered(cluster_.history(), sent_by)
+                                                 : check_answered(cluster_.history(), sent_by);
+      // Resent events are owed an answer only once there is room, which an absent subscriber may be holding.
+      if (!late.empty() && resent_events_may_await_room()) workload_.revive();
       return late.empty() ? "" : fmt::format("{}, {}", when, late[0].detail);
     });
   }
 
+  bool resent_events_may_await_room() {
+    if (!has_little_room(cluster_.plan()) || cluster_.plan().settings.when_full != "refuse-publishes") return false;
+    Census census = cluster_.census();
+    return census.totals["disk_nearly_full"] > 0 && census.totals["publisher_awaits_room"] > 0;
+  }
+
   bool recover() {
-    return await("recovery", [this] {
+    const Duration excuses_from = world_.now() + kPatience;
+    return await("recovery", [&, sent_by = cluster_.history().latest] {
       workload_.revive();
       Census census = cluster_.census();
       give_up_dead_brokers(census);
       // Clients stay shed for a pause after memory has come back, and until then an alarm about them is true.
       const std::string why =
           census.totals["firms_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
-      return why.empty() && !workload_.all_present() ? "a client has not found its broker" : why;
+      // A publisher cannot finish closing until its events have been answered.
+      const bool may_be_closing = world_.now() > excuses_from && resent_events_must_wait(sent_by);
+      const bool are_present = may_be_closing ? workload_.all_present_or_closing() : workload_.all_present();
+      return why.empty() && !are_present ? "a client has not found its broker" : why;
     });
   }
 
@@ -450,9 +477,24 @@ class Run {
     const History& history = cluster_.history();
     for (const Violation& violation : check_all(history, true))
       if (violation.promise != "progress") return false;
+    return waiting_publishers_were_told_to_await_room(history.latest);
+  }
+
+  /// Whether the only publishers that are waiting were told to, and the brokers may not free what has filled them.
+  bool resent_events_must_wait(Moment sent_by) {
+    if (!waiting_publishers_were_told_to_await_room(sent_by)) return false;
+    // A session that is away is not ended while etcd is down.
+    if (cluster_.etcd().is_down() && !workload_.all_present_or_closing()) return true;
+    // A snapshot is on the disk twice while it is being replaced, so filters need only a third of the room to fill it.
+    return cluster_.census().most_session_bytes_on_a_full_broker() > cluster_.plan().settings.retention_bytes / 3;
+  }
+
+  bool waiting_publishers_were_told_to_await_room(Moment sent_by) {
+    const History& history = cluster_.history();
     std::set<std::string> waiting;
     for (const Publication& event : history.events)
-      if (event.answered == kNotYet && history.publishers.at(event.publisher)[event.tenure].left == kNotYet)
+      if (event.answered == kNotYet && event.sent <= sent_by &&
+          history.publishers.at(event.publisher)[event.tenure].left == kNotYet)
         waiting.insert(event.publisher);
     Census census = cluster_.census();
     return has_little_room(cluster_.plan()) && census.totals["disk_nearly_full"] > 0 && !waiting.empty() &&

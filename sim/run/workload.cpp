@@ -90,12 +90,14 @@ bool Workload::has_trouble(const Desk& desk) {
     return fabric.is_cut(host, machine->host()) || fabric.is_cut(machine->host(), host);
   };
   // A long path counts only if it leads to its own broker, or it is looking for one, and only against a time limit of
-  // a few round trips, which no client could keep.
-  constexpr int kFewRoundTrips = 3;
+  // a few round trips, which no client could keep. Making room has such a limit too, and asks more: the client must
+  // not only find its broker again within it, but also be sent what it missed and confirm that.
+  constexpr int kRoundTripsToReturn = 3, kRoundTripsToCatchUp = 5;
   const auto is_far_from = [&, broker = desk.subscriber->broker()](Machine* machine) {
     const Duration round_trip = 2 * Fabric::distance(host, machine->host());
-    return cluster_.plan().settings.session_limit < kFewRoundTrips * round_trip &&
-           (broker.empty() || broker == machine->name());
+    const bool is_too_far = cluster_.plan().settings.session_limit < kRoundTripsToReturn * round_trip ||
+                            least_lag_to_make_room(cluster_.plan()) < kRoundTripsToCatchUp * round_trip;
+    return is_too_far && (broker.empty() || broker == machine->name());
   };
   return host.lag > 0s || std::ranges::any_of(cluster_.machines(), is_cut_from) ||
          std::ranges::any_of(cluster_.machines(), is_far_from);
@@ -113,8 +115,14 @@ void Workload::watch_for_faults() {
 }
 
 bool Workload::all_present() const {
-  const auto serves = [](const Actor* actor) { return actor && actor->active() && !actor->broker().empty(); };
-  return std::ranges::all_of(feeds_, serves, &Feed::publisher) && std::ranges::all_of(desks_, [&](const Desk& desk) {
+  return all_present_or_closing() && std::ranges::all_of(feeds_, &Publisher::active, &Feed::publisher);
+}
+
+bool Workload::all_present_or_closing() const {
+  const auto is_connected = [](const Actor* actor) { return actor && !actor->left() && !actor->broker().empty(); };
+  const auto serves = [&](const Actor* actor) { return is_connected(actor) && actor->active(); };
+  return std::ranges::all_of(feeds_, is_connected, &Feed::publisher) &&
+         std::ranges::all_of(desks_, [&](const Desk& desk) {
            return desk.life->over ? desk.subscriber->ending().has_value() : serves(desk.subscriber);
          });
 }

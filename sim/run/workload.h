@@ -21,6 +21,8 @@ class Workload {
   std::deque<Seat>& seats() { return seats_; }
   /// Whether every name has a process that has opened it, and nothing is still closing.
   bool all_present() const;
+  /// The same, but a publisher that is still closing counts as present.
+  bool all_present_or_closing() const;
 
   /// Starts whatever application, publisher or subscriber is missing.
   void revive();

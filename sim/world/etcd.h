@@ -23,6 +23,7 @@ class Etcd {
 
   /// Its clients count an interruption when it is back.
   void set_down(bool down);
+  bool is_down() const { return down_; }
   /// So many operations in a hundred time out. Such a swap may have happened, may happen later, or may never.
   void set_flaky(unsigned percent) { flaky_percent_ = percent; }
   /// Swaps from that host time out, and wait somewhere on the way until they are let through.
