@@ -354,6 +354,32 @@ TEST_F(Links, AReplayWidensItsWindowWhenItsPathBecomesLongerWithoutBreaking) {
   EXPECT_EQ(count("peer_down"), failures);
 }
 
+/// The queue that a replay makes must not be taken for a longer path, or its window and the queue would grow together.
+TEST_F(Links, AReplayKeepsItsWindowOnANarrowLink) {
+  plan.settings.relay_fanout = 0;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  Subscriber& other = subscriber("other");
+  acknowledged(other.subscribe(1, topic_is("blue")));
+  desk.app().kill();
+  publish_bulk(feed, "red", 3000);
+  const Publication& last = acknowledged(feed.publish({"red"}));
+
+  cluster->fabric().set_window(1 << 10);
+  Subscriber& again = successor(desk);
+  Duration slowest{};
+  for (const Duration end = world.now() + 12s; world.now() < end; pass(100ms)) {
+    const Duration began = world.now();
+    until_received(other, feed.publish({"blue"}));
+    slowest = std::max(slowest, world.now() - began);
+  }
+  EXPECT_EQ(std::ranges::count(again.received(), last.serial), 0) << "The replay must last, or this shows nothing.";
+  EXPECT_LT(slowest, 500ms);
+  cluster->fabric().set_window(plan.network.window_bytes);
+}
+
 TEST_P(LongPath, ServesAClientThatIsFarFromEveryBroker) {
   plan.network.handshakes = std::get<1>(GetParam());
   begin();

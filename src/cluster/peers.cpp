@@ -443,9 +443,12 @@ void Peers::beat(Slot& state, bool is_answer) {
       context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
   if (context_.now - state.beat_at < (is_answer ? period / 2 : period)) return;
   state.beat_at = context_.now;
-  wire::write(output(state),
-              Heartbeat{state.round_trip.stamps_to_send(context_.now), context_.now - state.wanted_at < kLinger / 2,
-                        is_answer, spare_bytes(context_.self), disk_of(context_.self)});
+  // A heartbeat that has to queue measures nothing. Otherwise a replay on a narrow link would take its own queue for a
+  // longer path, widen its window, and so lengthen the queue.
+  const bool must_queue = network_.backlog(state.established) > context_.settings.chunk_bytes;
+  const RoundTrip::Stamps stamps = must_queue ? RoundTrip::Stamps{} : state.round_trip.stamps_to_send(context_.now);
+  wire::write(output(state), Heartbeat{stamps, context_.now - state.wanted_at < kLinger / 2, is_answer,
+                                       spare_bytes(context_.self), disk_of(context_.self)});
 }
 
 }  // namespace weir
