@@ -59,6 +59,21 @@ TEST_F(FullDisk, GetsBackTheRoomOfRefusedChangesThoughNoOtherChangeFollows) {
   acknowledged(desk.subscribe(1, topic_is("red")));
 }
 
+/// A session without filters has no cursor after it has failed over, and must be sent the checkpoint all the same.
+TEST_F(FullDisk, GetsBackTheRoomOfRefusedChangesAfterAFailover) {
+  begin();
+  Subscriber& desk = subscriber();
+  const Change* last = nullptr;
+  for (SubscriptionId id = 1; id <= 200; ++id) last = &desk.unsubscribe(id);
+  EXPECT_EQ(answered(*last).code, Code::unknown_subscription);
+  edge().crash();
+  pass(5s);
+  edge().start();
+  pass(20s);
+  until_whole();
+  EXPECT_LT(cluster->census().find("sessions-b5-0", "primary")->snapshot_bytes, 1000);
+}
+
 TEST_F(FullDisk, RefusesPublishesWhileThereIsNowhereToGoAndLaterResumes) {
   begin();
   Publisher& feed = publisher();

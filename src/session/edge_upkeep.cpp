@@ -81,11 +81,12 @@ void Edge::checkpoint(Line& line) {
   for (const auto& [channel, session] : line.sessions) prefetch(session.get());
   line.gathering.reserve(line.sessions.size());
   for (const auto& [channel, session] : line.sessions) {
-    if (!session->is_active() || session->window || !session->logged) continue;
+    if (!session->is_active() || session->window) continue;
     if (session->group->replica().is_congested()) continue;  // While a disk hangs, these would add up in memory.
+    if (session->was_refused && session->changes.empty()) ask_if_refusals_were_heard(*session);
+    if (!session->logged) continue;
     if (Cut cut = reached(*session); is_short_of(*session->logged, *cut))
       claim(*session, Claim::Kind::routine, std::move(cut));
-    if (session->was_refused && session->changes.empty()) ask_if_refusals_were_heard(*session);
   }
 }
 
