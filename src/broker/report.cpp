@@ -94,12 +94,16 @@ std::vector<std::string> quarantined_at(Roles& roles) {
 
 json::object gauges_of(Roles& roles) {
   const LoadShedder& shedder = roles.host.context.shedder;
-  std::size_t sessions = 0, publishers = 0, entries = roles.edge.intake().summary().entries();
+  std::size_t sessions = 0, publishers = 0, awaiting_room = 0, entries = roles.edge.intake().summary().entries();
   for (const auto& [log, group] : roles.edge.groups()) sessions += group.registry().sessions().size();
-  for (const auto& [log, stream] : roles.logs.streams()) publishers += stream.inlet.publishers();
+  for (const auto& [log, stream] : roles.logs.streams()) {
+    publishers += stream.inlet.publishers();
+    awaiting_room += stream.inlet.publishers_awaiting_room();
+  }
   for (const auto& [place, relay] : roles.relays) entries += relay.intake().summary().entries();
   return {{"sessions", sessions},
           {"publishers", publishers},
+          {"publishers_awaiting_room", awaiting_room},
           {"subscriptions", roles.edge.filters()},
           {"summary_entries", entries},
           {"edge_summary_entries", roles.edge.intake().summary().entries()},

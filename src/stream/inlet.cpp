@@ -332,6 +332,10 @@ void Inlet::resume_input() {
   });
 }
 
+std::size_t Inlet::publishers_awaiting_room() const {
+  return std::ranges::count_if(channels_, [](const auto& seated) { return seated.second.awaits_room; });
+}
+
 /// Publishers whose events were dropped unanswered open again, and so send them again.
 void Inlet::recall_those_awaiting_room() {
   reserve_used_ = 0;

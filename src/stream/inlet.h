@@ -21,6 +21,8 @@ class Inlet {
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stranded(); }
   const Ledger& ledger() const { return ledger_; }
   std::size_t publishers() const { return channels_.size(); }
+  /// Those whose resent events can be neither taken nor refused until there is room.
+  std::size_t publishers_awaiting_room() const;
   /// Whether the log has had too much unsaved for longer than any flood of events could cause on healthy disks.
   bool is_stalled() const { return context_.now - uncongested_at_ > context_.settings.silence; }
   /// The channels whose connections are not being read, because too many of their events are waiting.
