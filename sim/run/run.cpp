@@ -206,17 +206,22 @@ class Run {
     return true;
   }
 
-  /// Waits until the cluster is whole and any one host may be lost. Returns false if there is only one host.
+  /// Waits until the cluster is whole and any one host may be lost. Returns false if there is only one host, or if
+  /// stored filters have left no room to part the copies. There are none at the end of a run, which also waits for
+  /// this.
   bool await_copies_apart() {
-    bool has_several_hosts = false;
+    const Duration excuses_from = world_.now() + kPatience;
+    bool has_several_hosts = false, lacks_room = false;
     const auto obstacle = [&] {
       const Census census = cluster_.census();
       give_up_dead_brokers(census);
       has_several_hosts = census.has_several_hosts();
       const std::string why = census.why_not_whole();
-      return why.empty() && has_several_hosts ? census.why_not_apart() : why;
+      if (!why.empty() || !has_several_hosts) return why;
+      lacks_room = world_.now() > excuses_from && filters_fill_a_broker(census) && census.has_no_room_to_part_copies();
+      return lacks_room ? "" : census.why_not_apart();
     };
-    return await("copies_apart", obstacle) && has_several_hosts;
+    return await("copies_apart", obstacle) && has_several_hosts && !lacks_room;
   }
 
   /// One broker is silent for as long as it takes the rest to carry on without it.
@@ -249,18 +254,20 @@ class Run {
     drive.hang_reads(reads_hang);
 
     expect_progress("with one disk failing");
-    // A stream does not leave a crawling disk for a full one. It is excused if there was no room at most of the looks.
+    // A stream does not leave a crawling disk for a full one. It is excused only if the others had too little time
+    // with room for it to move.
+    constexpr Duration kTimeToMove = 10s;
     const Duration excuses_from = world_.now() + kPatience;
-    std::map<std::string, int> looks_without_room;
-    int looks = 0;
+    std::map<std::string, Duration> time_with_room;
+    Duration last_look = world_.now();
     await("failing_disk", [&]() -> std::string {
       const Census census = cluster_.census();
-      ++looks;
+      const Duration since_last_look = world_.now() - std::exchange(last_look, world_.now());
       std::string obstacle;
       for (const auto& [log, copies] : census.logs) {
-        looks_without_room[log] += census.has_no_room_for(log);
+        if (!census.has_no_room_for(log)) time_with_room[log] += since_last_look;
         const bool may_stay =
-            crawls && log.starts_with("stream-") && world_.now() > excuses_from && 2 * looks_without_room[log] > looks;
+            crawls && log.starts_with("stream-") && world_.now() > excuses_from && time_with_room[log] < kTimeToMove;
         for (const Census::Copy& copy : copies)
           if (must_lose_logs && copy.broker == machine.name() && copy.role != "spare" &&
               !(may_stay && copy.role == "backup"))
@@ -423,7 +430,7 @@ class Run {
   bool resent_events_may_await_room() {
     if (!has_little_room(cluster_.plan()) || cluster_.plan().settings.when_full != "refuse-publishes") return false;
     Census census = cluster_.census();
-    return census.totals["disk_nearly_full"] > 0 && census.totals["publisher_awaits_room"] > 0;
+    return census.totals["disk_nearly_full"] > 0 && census.totals["publishers_awaiting_room"] > 0;
   }
 
   bool recover() {
@@ -484,9 +491,13 @@ class Run {
   bool resent_events_must_wait(Moment sent_by) {
     if (!waiting_publishers_were_told_to_await_room(sent_by)) return false;
     // A session that is away is not ended while etcd is down.
-    if (cluster_.etcd().is_down() && !workload_.all_present_or_closing()) return true;
-    // A snapshot is on the disk twice while it is being replaced, so filters need only a third of the room to fill it.
-    return cluster_.census().most_session_bytes_on_a_full_broker() > cluster_.plan().settings.retention_bytes / 3;
+    if (cluster_.etcd().is_down() && !workload_.all_subscribers_present()) return true;
+    return filters_fill_a_broker(cluster_.census());
+  }
+
+  /// A snapshot is on the disk twice while it is being replaced, so filters need only half of the room to fill it.
+  bool filters_fill_a_broker(const Census& census) const {
+    return census.most_session_bytes_on_a_full_broker() > cluster_.plan().settings.retention_bytes / 2;
   }
 
   bool waiting_publishers_were_told_to_await_room(Moment sent_by) {
@@ -498,7 +509,7 @@ class Run {
         waiting.insert(event.publisher);
     Census census = cluster_.census();
     return has_little_room(cluster_.plan()) && census.totals["disk_nearly_full"] > 0 && !waiting.empty() &&
-           waiting.size() <= census.totals["publisher_awaits_room"];
+           waiting.size() <= census.totals["publishers_awaiting_room"];
   }
 
   std::string untrimmed() {

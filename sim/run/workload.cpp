@@ -118,13 +118,17 @@ bool Workload::all_present() const {
   return all_present_or_closing() && std::ranges::all_of(feeds_, &Publisher::active, &Feed::publisher);
 }
 
+static bool is_connected(const Actor* actor) { return actor && !actor->left() && !actor->broker().empty(); }
+
 bool Workload::all_present_or_closing() const {
-  const auto is_connected = [](const Actor* actor) { return actor && !actor->left() && !actor->broker().empty(); };
-  const auto serves = [&](const Actor* actor) { return is_connected(actor) && actor->active(); };
-  return std::ranges::all_of(feeds_, is_connected, &Feed::publisher) &&
-         std::ranges::all_of(desks_, [&](const Desk& desk) {
-           return desk.life->over ? desk.subscriber->ending().has_value() : serves(desk.subscriber);
-         });
+  return std::ranges::all_of(feeds_, is_connected, &Feed::publisher) && all_subscribers_present();
+}
+
+bool Workload::all_subscribers_present() const {
+  return std::ranges::all_of(desks_, [](const Desk& desk) {
+    if (desk.life->over) return desk.subscriber->ending().has_value();
+    return is_connected(desk.subscriber) && desk.subscriber->active();
+  });
 }
 
 void Workload::reopen_one() {

@@ -23,6 +23,7 @@ class Workload {
   bool all_present() const;
   /// The same, but a publisher that is still closing counts as present.
   bool all_present_or_closing() const;
+  bool all_subscribers_present() const;
 
   /// Starts whatever application, publisher or subscriber is missing.
   void revive();
