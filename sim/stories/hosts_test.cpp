@@ -71,6 +71,28 @@ TEST_F(SharedHosts, AFullHostIsLeftOnlyForAnother) {
   expect_apart_for(10s);
 }
 
+/// Found by the simulator. A move wanted room for twice the log's size, which not even an empty broker had.
+TEST_F(SharedHosts, PartTheCopiesOfALogThatTakesMoreThanHalfOfABrokersRoom) {
+  plan.settings.retention_bytes = 200 << 10;
+  plan.settings.segment_bytes = 4 << 10;
+  begin_with(2);
+  busy = false;
+  cluster->history().disk_was_full = true;
+  const std::vector<Machine*> absent = host_of("a3");
+  for (Machine* machine : absent) machine->crash();
+  Subscriber& desk = subscriber("hoarder", "a1");
+  const Change* last = nullptr;
+  for (SubscriptionId id = 1; id <= 500; ++id)
+    last = &desk.subscribe(id, topic_is(std::string(200, 'x') + std::to_string(id)));
+  acknowledged(*last);
+  pass(10s);
+
+  for (Machine* machine : absent) machine->start();
+  until_whole();
+  until([&] { return cluster->census().why_not_apart().empty(); }, "the copies to be parted");
+  expect_apart_for(10s);
+}
+
 TEST_F(SharedHosts, DisksThatHangAreLeftForAnotherHostWhileThereIsOne) {
   begin_with(3);
   const auto hang_disks_of = [this](std::string_view name, bool hung) {

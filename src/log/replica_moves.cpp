@@ -75,14 +75,16 @@ std::vector<BrokerId> Replica::best_holders() {
   const auto is_healthy = [this](BrokerId holder) { return peers_.disk_of(holder).is_healthy(); };
   // A broker that the log has left has room again for that very reason, so it takes more than that to get it back.
   // It must also have room for the traffic that comes with the log, or it would soon be full and pass the log on. Only
-  // parting the copies is worth that.
-  const std::uint64_t for_traffic = shares_our_machine(partner) ? 0 : copy_.host().journal.recent_growth();
-  std::optional<std::uint64_t> needed;
+  // parting the copies is worth that, and for that it is enough if the log fits.
+  const bool is_together = shares_our_machine(partner);
+  const std::uint64_t for_traffic = is_together ? 0 : copy_.host().journal.recent_growth();
+  std::optional<std::uint64_t> size;
   const auto has_room = [&](BrokerId holder) {
     if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
     if (is_last_resort(holder)) return false;
-    if (!needed) needed = 2 * chain().bytes() + for_traffic;
-    return peers_.spare_bytes(holder) > *needed;
+    if (!size) size = chain().bytes();
+    const bool would_part = is_together && !shares_our_machine(holder);
+    return peers_.spare_bytes(holder) > (would_part ? *size : 2 * *size + for_traffic);
   };
   const auto choose = [&] {
     if (auto best = first_two(has_room); best.size() == 2) return best;
@@ -98,7 +100,7 @@ std::vector<BrokerId> Replica::best_holders() {
   if (apart.size() != 1) return apart;
   // Refusing publishes loses nothing, so a full disk is no reason to bring the copies together. An order to drain is,
   // if no other machine is left.
-  may_share = shares_our_machine(partner) || (is_draining_a_holder() && !can_reach_a_machine_besides(apart[0]));
+  may_share = is_together || (is_draining_a_holder() && !can_reach_a_machine_besides(apart[0]));
   return may_share ? choose() : apart;
 }
 
