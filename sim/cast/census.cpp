@@ -56,18 +56,6 @@ bool Census::has_no_room_for(const std::string& log) const {
   return true;
 }
 
-bool Census::has_no_room_to_part_copies() const {
-  for (const auto& [log, copies] : logs) {
-    const Copy* primary = find(log, "primary");
-    if (!primary || !host_of.contains(primary->partner)) continue;
-    const std::string& shared = host_of.at(primary->broker);
-    if (shared != host_of.at(primary->partner)) continue;
-    for (const auto& [broker, host] : host_of)
-      if (host != shared && !full.contains(broker)) return false;
-  }
-  return true;
-}
-
 std::uint64_t Census::most_session_bytes_on_a_full_broker() const {
   std::map<std::string, std::uint64_t> bytes;
   std::uint64_t most = 0;

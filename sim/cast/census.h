@@ -38,8 +38,6 @@ struct Census {
   std::size_t roles_of(std::string_view broker) const;
   /// Whether every broker that is not a holder of the log is nearly full.
   bool has_no_room_for(const std::string& log) const;
-  /// Whether, for each log with both copies on one host, every broker on the other hosts is nearly full.
-  bool has_no_room_to_part_copies() const;
   /// The most that the snapshots of session groups take on any broker that is nearly full.
   std::uint64_t most_session_bytes_on_a_full_broker() const;
 

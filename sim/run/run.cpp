@@ -218,10 +218,26 @@ class Run {
       has_several_hosts = census.has_several_hosts();
       const std::string why = census.why_not_whole();
       if (!why.empty() || !has_several_hosts) return why;
-      lacks_room = world_.now() > excuses_from && filters_fill_a_broker(census) && census.has_no_room_to_part_copies();
+      lacks_room = world_.now() > excuses_from && filters_keep_copies_together(census);
       return lacks_room ? "" : census.why_not_apart();
     };
     return await("copies_apart", obstacle) && has_several_hosts && !lacks_room;
+  }
+
+  /// Whether each log with both copies on one host fits on no other, because of its own filters or those stored there.
+  bool filters_keep_copies_together(const Census& census) {
+    const std::uint64_t room = cluster_.plan().settings.retention_bytes;
+    for (const auto& [log, copies] : census.logs) {
+      const Census::Copy* primary = census.find(log, "primary");
+      if (!primary || !census.host_of.contains(primary->partner)) continue;
+      const std::string& host = census.host_of.at(primary->broker);
+      if (host != census.host_of.at(primary->partner)) continue;
+      if (primary->snapshot_bytes <= room / 2 && !filters_fill_a_broker(census)) return false;
+      for (Machine* machine : cluster_.machines())
+        if (machine->member().machine != host && machine->drive().used_bytes() + primary->snapshot_bytes < room)
+          return false;
+    }
+    return true;
   }
 
   /// One broker is silent for as long as it takes the rest to carry on without it.
