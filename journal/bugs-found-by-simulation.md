@@ -79,7 +79,7 @@ Each cause was confirmed by replaying its seed with that one fix switched on, an
 
 ## Twelve seeds at `34d1b75`
 
-Five have been mended. Each story fails without its fix.
+Five were mended first. Each story fails without its fix.
 
 - **2164305.** One of two brokers died for good, and the other had not yet read the roster that named a third. It would not use etcd
   until a broker in its old roster answered, and it refused the newcomer as a stranger. A call from any broker of the cluster now
@@ -92,24 +92,7 @@ Five have been mended. Each story fails without its fix.
   that broker; in the third the reason was not found. The wait now doubles each time, up to 32-fold, so such handovers become rare but
   do not stop (`SharedHosts.ALogThatKeepsComingBack...`).
 
-### Still open
-
-Replay these at `34d1b75`. Seeds 2104542, 2015770 and 2039299 pass after the fixes above only because their runs take another course.
-
-- **2104542** (no answer with one link broken). The link is not the cause. A swamped client reads slowly, which the simulator models as a
-  pause after each frame, in proportion to its size. One pause outlasts the silence limit while the client's unread bytes stay at a full
-  window, so it takes its broker for silent, reconnects, and is sent the same frames again, for ever. This looks like the simulator's fault,
-  since on a slow link bytes would keep arriving.
-- **2015770, 2124861, 2150100** (no answer with a long path). Partly diagnosed. After a swamped round, a session falls behind again about once
-  in each round trip or few, and its replay is begun anew, so it barely advances and its change waits. Why `CatchUp::pause_for` does not
-  keep the replay was not established.
-- **2181760** (the same complaint). Partly diagnosed. The relay a1 finds its parent behind in fences and repairs a gap in `stream-1` once in
-  every round trip, 116 times, with `link_backlog_bytes` at 603. Why it never gets level was not established.
-- **2039299** (the same complaint). Partly diagnosed. After a takeover a publisher sends its events again to a stream whose disk is full. They
-  may have been delivered already, so they are neither taken nor refused (`publisher_awaits_room`), and no room comes for 29 s. Why the disk
-  stays full was not established.
-- **2192124** (a broker stays full). Not diagnosed. Both holders of `sessions-c3-0`, which has no subscriptions left, keep a snapshot of 82,299 bytes
-  in a room of 84,203. It was 537 bytes just before the last filters were removed.
+The other seven, and seed 3043314 at `ceb33be`, are in [the last stalls](simulated-stalls.md).
 
 ## The rest
 

@@ -19,6 +19,6 @@ The likely places are the new work for each delivery and each change: [bounding 
 |---|---|---|---|
 | `7a7927e` | 1,000,001 to 1,100,000 | 8 | Stalls, and alarms that the checks took for false |
 | `34d1b75` | 2,000,001 to 2,200,000 | 16 | One loss of acknowledged work, two sessions ended unjustly, and 13 stalls or logs left untrimmed |
-| `ceb33be` | 3,000,001 to 3,100,000 | 1 | Seed 3043314, not yet diagnosed: a broker with a failing disk stayed a backup, while publishes were refused for lack of room |
+| `ceb33be` | 3,000,001 to 3,100,000 | 1 | [Seed 3043314](simulated-stalls.md): a broker with a failing disk stayed a backup, while publishes were refused for lack of room |
 
 [The list of bugs](bugs-found-by-simulation.md) says which have been mended since. No run of that size has passed yet.
