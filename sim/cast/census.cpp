@@ -51,9 +51,15 @@ std::size_t Census::roles_of(std::string_view broker) const {
 bool Census::has_no_room_for(const std::string& log) const {
   const Copy* primary = find(log, "primary");
   if (!primary) return false;
-  for (const auto& [broker, host] : host_of)
-    if (broker != primary->broker && broker != primary->partner && !full.contains(broker)) return false;
-  return true;
+  bool has_another_host = false, has_room_beside_primary = false;
+  for (const auto& [broker, host] : host_of) {
+    if (broker == primary->broker || broker == primary->partner) continue;
+    const bool is_elsewhere = host != host_of.at(primary->broker), has_room = !full.contains(broker);
+    if (is_elsewhere && has_room) return false;
+    has_another_host |= is_elsewhere;
+    has_room_beside_primary |= has_room;
+  }
+  return has_another_host || !has_room_beside_primary;
 }
 
 std::uint64_t Census::most_session_bytes_on_a_full_broker() const {

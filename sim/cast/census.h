@@ -36,7 +36,8 @@ struct Census {
   /// The holder of that role in the newest epoch, or null.
   const Copy* find(const std::string& log, std::string_view role) const;
   std::size_t roles_of(std::string_view broker) const;
-  /// Whether every broker that is not a holder of the log is nearly full.
+  /// Whether every broker that could replace the log's backup is nearly full. One on the primary's host could do so
+  /// only if there is none elsewhere.
   bool has_no_room_for(const std::string& log) const;
   /// The most that the snapshots of session groups take on any broker that is nearly full.
   std::uint64_t most_session_bytes_on_a_full_broker() const;
