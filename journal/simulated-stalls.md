@@ -13,7 +13,7 @@ run says little, so the simulator was also biased towards the conditions of thos
 | 3043314 | Two session groups stayed on a crawling disk because the only other broker within reach was full. They saved their floors seconds late, which held back trimming. This is not the cause of seed 10427 | A session group refuses nothing on a full disk, so it moves at once. A stream still stays | `SlowDisk.ThatCrawlsIsLeftBySessionGroups...` |
 | Biased | A replay chose its window once, from the shortest round trip that its link had ever had. When the path became longer, it was slower than the publishers | The window is widened with each batch, by the shortest of the last 16 to 31 round trips. Judging silence still uses the shortest ever | `Links.AReplayWidensItsWindow...` |
 | Biased | Each event was larger than `unsaved_bytes`, so a stream with a far backup saved one in each round trip | Eight entries may always be unsaved. At the default that matters only for entries of over 2 MiB, of which a log may now hold 32 MiB | `Links.AStreamWithAFarBackup...` |
-| Biased | A move wanted room for twice the log's size. A session group whose filters took over half of a broker's room therefore kept both copies on one host, beside an empty broker on another | To part the copies it is enough that the log fits | `SharedHosts.PartTheCopiesOfALog...` |
+| Biased | A move wanted room for twice the log's size. A session group whose filters took over half of a broker's room therefore kept both copies on one host, beside an empty broker on another | To part the copies it is enough that the log fits, as it now is for leaving a full disk | `SharedHosts.PartTheCopiesOfALog...` |
 
 A review found a fault in two of these fixes:
 
@@ -37,7 +37,8 @@ congestion, which is reached only beyond `unsaved_bytes`. A change tests one mor
   down. After the whole 30 s, and only if no more publishers are waiting than the brokers are then keeping waiting for room, the round goes on without those events, and
   without the close of their publisher. Changes must still be answered, and the events must be at the end of the run.
 - **A stream on a crawling disk** does not leave it for a full one, as `docs/disk.md` says, but the check wanted every log gone. After the
-  whole 30 s it now excuses a stream's backup, if some other broker had room for less than 10 s of that time.
+  whole 30 s it now excuses a stream's backup, if the brokers that could replace it had room for less than 10 s of that time.
+  Room on the primary's own host does not count while a broker on another is merely full.
 - **Copies on one host** cannot be parted while stored filters leave no room for the log on any other. After the whole 30 s the run
   goes on without losing a host. At its end, when the filters are gone, the copies must be apart.
 - **A client a second away** was ended to make room when `floor_tick` was a tenth or a fifth of that. The check allowed for a `session_limit` of a
@@ -49,11 +50,15 @@ congestion, which is reached only beyond `unsaved_bytes`. A change tests one mor
 or a failing disk, `tiny` shrinks the buffers, `swamp` swamps a subscriber before most rounds, `room` gives every seed little room and `tight` the
 least, and `hoard` gives most seeds a session with hundreds of filters.
 
-| Bias | Seeds | Failed at first | Failed in the end |
+| Bias | Seeds | Failed | Why |
 |---|---|---|---|
-RESULTS
+| `room hoard tight` | 3,000 | 8 | Copies on one host, before that was mended |
+| `room disk`, `room long tight`, `long tiny swamp` | 600 each | 0 | |
+| `room hoard tight` | 2,000 more | 1 | The check counted room on the primary's own host |
+| `room disk tight` | 2,000 | 1 | The check wanted a log moved to a broker where it did not fit |
+| `room long tight`, `long tiny swamp` | 1,000 more each | 0 | |
 
-The first count of each row is from the first time that it was run, by when some of the fixes had been made.
+The rows are in order of time, and all come after the first six fixes. The counts of the runs that led to those were not kept.
 
 ## What did not work
 
