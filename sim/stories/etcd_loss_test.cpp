@@ -170,6 +170,45 @@ TEST_F(EtcdLoss, IsNoticedAlthoughTheLastWriterHasForgottenItsWritesAndMadeMore)
   expect_names_to_be_known();
 }
 
+/// The parameter says whether the writer got etcd's answer, which it then could not check, or no answer at all.
+class EtcdLossAfterAnUncertainWrite : public EtcdLoss, public testing::WithParamInterface<bool> {};
+
+TEST_P(EtcdLossAfterAnUncertainWrite, IsNoticedAlthoughItsWriterMakesMore) {
+  begin();
+  Machine& unaware = broker("b4");
+  isolate(unaware);
+  pass(5s);
+  etcd().back_up();
+  use_names();
+
+  // This broker writes last, so its write becomes the newest that the others know of.
+  App& app = app_near("b4");
+  std::vector<Host*> others = cluster->hosts_other_than(app.host());
+  std::erase(others, &unaware.host());
+  std::erase(others, &etcd().host());
+  cluster->cut({&app.host()}, others);
+  if (!GetParam()) etcd().waylay_swaps(unaware.host());
+  cluster->mend({&unaware.host()}, {&etcd().host()});
+  app.publisher("last");
+  if (!GetParam()) {
+    until([&] { return etcd().waylaid() > 0; });
+    pass(1s);
+    etcd().let_swaps_through();
+  }
+  until([&] { return etcd().keys().contains("publishers/last"); }, "the unaware broker to write");
+  pass(3s);
+
+  cluster->cut(others, {&etcd().host()});
+  etcd().restore();
+  for (int n = 0; n < 50; ++n) app.publisher(fmt::format("other{}", n));
+  pass(10s);
+
+  release_all();
+  expect_names_to_be_known();
+}
+
+INSTANTIATE_TEST_SUITE_P(AnsweredOrNot, EtcdLossAfterAnUncertainWrite, testing::Bool());
+
 TEST_F(EtcdLoss, ANameIsNotGivenOutOnAnAnswerFromBeforeTheLoss) {
   begin();
   pass(2s);
@@ -335,6 +374,7 @@ TEST_F(EtcdLoss, ABrokerWhoseOnlyPeerIsDeadLearnsOfOneThatJoins) {
   cluster.emplace(world, plan);
   until_whole();
   kill_for_good(broker("a1"));
+  until([&] { return cluster->why_witnesses_are_unsettled().empty(); }, "the survivor to become the only witness");
   // After an interruption, a broker polls its peers before it uses etcd again.
   etcd().set_down(true);
   pass(5s);
@@ -343,6 +383,88 @@ TEST_F(EtcdLoss, ABrokerWhoseOnlyPeerIsDeadLearnsOfOneThatJoins) {
   cluster->join(0);
   until_whole();
   acknowledged(publisher("feed", "a2").publish({"red"}));
+}
+
+/// For all that the survivor can tell, the other went on with a broker that joined, and etcd has forgotten that.
+TEST_F(EtcdLoss, ABrokerThatLosesItsOnlyPeerAndEtcdAtOnceAsksForAnOperatorsWord) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_whole();
+  kill_for_good(broker("a1"));
+  etcd().set_down(true);
+  pass(5s);
+  etcd().set_down(false);
+  pass(5s);
+  cluster->join(0);
+  pass(10s);
+  EXPECT_THAT(cluster->ask(broker("a2"), R"({"op":"report"})"), HasSubstr("weir rebuild-etcd --without a1"));
+
+  command(broker("a2"), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  until_whole();
+  acknowledged(publisher("feed", "a2").publish({"red"}));
+}
+
+TEST_F(EtcdLoss, AWriteIsNotConfirmedWhileAPowerCutCouldMakeTheWitnessesForgetIt) {
+  begin();
+  const std::string drain = R"({"op":"drain","broker":"a4","state":"draining"})";
+  for (Machine* machine : cluster->machines()) machine->drive().hang_writes(true);
+  EXPECT_NE(cluster->ask(edge(), drain), "{}");
+  for (Machine* machine : cluster->machines()) machine->drive().hang_writes(false);
+  command(edge(), drain);
+}
+
+TEST_F(EtcdLoss, AnyOneBrokerOfAFewMayDieJustAsEtcdIsInterrupted) {
+  plan.brokers_in_site = {5};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  for (const char* name : {"a1", "a2", "a3"}) {
+    etcd().set_down(true);
+    kill_for_good(broker(name));
+    pass(2s);
+    etcd().set_down(false);
+    until_whole();
+  }
+}
+
+TEST_F(EtcdLoss, TheSiteWithMostOfTheBrokersMayBeLostJustAsEtcdIsInterrupted) {
+  plan.brokers_in_site = {12, 3, 3};
+  plan.shape = {.sites = 3, .streams = 3, .lanes = 3, .groups_per_broker = 1};
+  begin();
+  etcd().set_down(true);
+  for (Host* host : hosts_in_site(0)) kill_for_good(broker(host->name));
+  pass(2s);
+  etcd().set_down(false);
+  pass(5s);
+  kill_for_good(holder("stream-1", "primary"));
+  acknowledged(publisher("feed", "b3").publish({"red"}));
+}
+
+TEST_F(EtcdLoss, ToBeforeTheWitnessesWereReplacedIsNoticedByThoseWhoKnowOnlyTheOldOnes) {
+  plan.brokers_in_site = {12};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  pass(2s);
+  etcd().back_up();
+  // Most of the witnesses are replaced, one after another, and so miss the write of the name.
+  for (const char* name : {"a4", "a5", "a3"}) {
+    isolate(broker(name));
+    pass(3s);
+  }
+  Publisher& feed = publisher("feed", "a1");
+  acknowledged(feed.publish({"red"}));
+  feed.close();
+  until([&] { return feed.left(); });
+
+  release_all();
+  const std::vector<Host*> old{&broker("a3").host(), &broker("a4").host(), &broker("a5").host()};
+  for (Machine* machine : cluster->machines())
+    if (std::ranges::count(old, &machine->host()) == 0)
+      cluster->cut({&machine->host()}, {old[0], old[1], old[2], &etcd().host()});
+  etcd().restore();
+  until([&] { return cluster->census().rebuilding.contains("a4"); }, "the old witnesses to notice");
+  release_all();
+  until_rebuilt();
 }
 
 }  // namespace
