@@ -58,7 +58,7 @@ outgrows a limit, as the kernel would. The simulator has no signals, so it does 
 ## What it costs
 
 `bench/load/run nine --seconds 20` on an otherwise idle machine of 32 cores, without TLS, four runs of each in turn. The runs also include
-[the other changes](filter-costs.md#three-more-ways-to-hold-up-another-firm) that were made with this one.
+[the other changes](filter-costs.md#three-more-ways-to-hold-up-another-firm) that were made with this one, except that replays still ran all filters.
 
 | | Brokers' cores | Delivery p99, ms | Change p99, ms |
 |---|---|---|---|
