@@ -44,7 +44,7 @@ Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled) {
   auto code = std::make_shared_for_overwrite<char[]>(kHeadBytes + encoded_terms.size() + remainder.size());
   store(code.get(), Footprint(encoded_terms, remainder, handled));
   std::memcpy(code.get() + sizeof(Footprint), sizes, sizeof sizes);
-  std::ranges::copy(encoded_terms, std::ranges::copy(remainder, code.get() + kHeadBytes).out);
+  store_bytes(store_bytes(code.get() + kHeadBytes, remainder), encoded_terms);
   code_ = std::move(code);
 }
 

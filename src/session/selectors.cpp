@@ -77,7 +77,7 @@ void Selectors::split(Block& block) {
 
   Block upper{.bytes = std::make_unique_for_overwrite<char[]>(moving.size()), .first_id = Record::read(in).id};
   upper.used = upper.capacity = upper.sorted = moving.size();
-  std::ranges::copy(moving, upper.bytes.get());
+  store_bytes(upper.bytes.get(), moving);
   block.used = block.sorted = block.used - moving.size();
   // This counts what each has.
   block.rewrite(0);
@@ -136,7 +136,7 @@ void Selectors::Block::rewrite(std::size_t room) {
     capacity = size + size / kSpareShare + room;
     bytes = std::make_unique_for_overwrite<char[]>(capacity);
   }
-  std::ranges::copy(kept.view(), bytes.get());
+  store_bytes(bytes.get(), kept.view());
 }
 
 }  // namespace weir

@@ -45,7 +45,7 @@ void PackedTerms::keep(Bytes bytes) {
   size_ = bytes.size();
   char* to = inline_.data();
   if (!is_inline()) store(inline_.data(), to = new char[size_]);
-  std::ranges::copy(bytes, to);
+  store_bytes(to, bytes);
 }
 
 void PackedTerms::read_term(Bytes& bytes, Demands& term) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <utility>
 
 #include "filter/filter.h"
 #include "summary/axes.h"
@@ -15,8 +16,13 @@ class PackedTerms {
   /// `scratch` is overwritten.
   PackedTerms(const Filter& filter, Axes& axes, Buffer& scratch);
   PackedTerms(const Term& term, Axes& axes, Buffer& scratch);
-  PackedTerms(PackedTerms&& other) noexcept { swap(other); }
-  PackedTerms& operator=(PackedTerms&& other) noexcept { return swap(other), *this; }
+  PackedTerms(PackedTerms&& other) noexcept : inline_(other.inline_), size_(std::exchange(other.size_, 0)) {}
+  PackedTerms& operator=(PackedTerms&& other) noexcept {
+    // std::swap would exchange the arrays a byte at a time.
+    other.inline_ = std::exchange(inline_, other.inline_);
+    std::swap(size_, other.size_);
+    return *this;
+  }
   ~PackedTerms() {
     if (!is_inline()) delete[] load<char*>(inline_.data());
   }
@@ -32,7 +38,6 @@ class PackedTerms {
  private:
   void keep(Bytes bytes);
   bool is_inline() const { return size_ <= inline_.size(); }
-  void swap(PackedTerms& other) { std::swap(inline_, other.inline_), std::swap(size_, other.size_); }
 
   std::array<char, 52> inline_{};  ///< The bytes, or a pointer to them.
   std::uint32_t size_ = 0;
