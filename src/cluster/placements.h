@@ -36,6 +36,7 @@ class Placements {
   static bool is_key(std::string_view key);
 
   void watch_streams();
+  /// The reference stays good, and shows whatever is learnt later.
   const Placement& of(LogId log) { return known_[log].placement; }
   void learn(LogId log, const Placement& placement);
 

@@ -23,12 +23,13 @@ Replica::Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique
     : context_(host.context),
       peers_(host.peers),
       placements_(host.placements),
+      latest_known_(placements_.of(id)),
       copy_(host, id, std::move(found), std::move(machine)),
       on_leading_(std::move(on_leading)),
       since_(context_.now) {}
 
 void Replica::work() {
-  if (const Placement& known = placements_.of(id()); known.revision > placement_.revision) adopt(known);
+  if (latest_known_.revision > placement_.revision) adopt(latest_known_);
   copy_.work();
   for (Follower* follower : {backup_.get(), recruit_.get()})
     if (follower) follower->work();

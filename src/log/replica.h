@@ -179,6 +179,7 @@ class Replica {
   Context& context_;
   Peers& peers_;
   Placements& placements_;
+  const Placement& latest_known_;  ///< What `placements_` knows of this log. It is adopted in the next turn.
   Copy copy_;
   Backfill backfill_{copy_};
   const std::function<void(bool)> on_leading_;

@@ -204,13 +204,10 @@ std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t firs
   MatchingWork& work = is_replaying_ ? replay_.work : live_.work;
   while (first < events.size() && !must_stop()) {
     const std::size_t count = std::min(group_size_, events.size() - first);
-    for (std::size_t at = 0; at < count; ++at) {
-      group_[at] = events[first + at];
-      bodies_[at] = group_[at].publication.event;
-    }
+    for (std::size_t at = 0; at < count; ++at) bodies_[at] = events[first + at].publication.event;
     index_.match(std::span(bodies_).first(count), found_, this);
     const std::size_t matched = found_.events();
-    group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, group_.size());
+    group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, bodies_.size());
     if (matched == 0) break;
     for (const Version version : found_.all()) weir::prefetch(&versions_[version]);
     for (const Version version : found_.all()) weir::prefetch(versions_[version].session);
@@ -223,7 +220,8 @@ std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t firs
       ++events_matched_;
       work.add_matches(matches.size(), [&](std::size_t index) { return account_of(matches[index]); });
       sort_by_session(matches);
-      for (Session* session : sessions_) deliver(group_[at], *session);
+      const flow::Event event = events[first - 1];
+      for (Session* session : sessions_) deliver(event, *session);
       if (must_stop()) return first;
     }
   }

@@ -126,7 +126,6 @@ class Dispatcher final : private CheckObserver {
   FormCounts forms_;  ///< Of the versions that belong to a firm, until they are cleared away.
 
   std::uint64_t event_ = 0, events_matched_ = 0;
-  std::array<flow::Event, Matches::kMostEvents> group_;
   std::array<Bytes, Matches::kMostEvents> bodies_;
   std::size_t group_size_ = Matches::kMostEvents;  ///< Smaller while events have very many matches.
   Matches found_;

@@ -125,6 +125,8 @@ class Edge : private Consumer, private CatchUp::Listener, private Retention::Ses
   void open_window(Session& session, std::uint64_t passed, const Cut& at, int& budget);
   void log_window(Session& session, const Cut& cut);
   void close_windows(const std::vector<SessionRef>& sessions);
+  void prefetch_current_version(const Session& session, wire::SubscriptionId id);
+  void prefetch_admissions();
   void prefetch_versions(const Change& change);
   void close_window(Session& session);
   void claim(Session& session, Claim::Kind kind, Cut cut);

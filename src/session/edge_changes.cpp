@@ -12,6 +12,7 @@ using Phase = Dispatcher::Phase;
 constexpr std::size_t kMostChangesInAWindow = 256;
 /// No more than this many are fetched into the cache at once.
 constexpr std::size_t kMostArrivals = 256;
+constexpr std::size_t kAdmissionsFetchedTogether = 32;
 /// One longer is counted against its firm at once.
 constexpr std::size_t kLongSelectorBytes = 4096;
 /// A window is logged in one entry, which has to fit in a frame.
@@ -32,15 +33,16 @@ void Edge::change(Seat seat, const wire::Change& change) {
 void Edge::take_arrivals() {
   for (Arrival& arrival : arrivals_)
     if ((arrival.session = find(arrival.seat))) arrival.session->prefetch();
-  for (Arrival& arrival : arrivals_) {
-    if (!arrival.session) continue;
-    const auto& versions = arrival.session->versions;
-    if (const auto found = versions.find(arrival.change.id); found != versions.end())
-      dispatcher_.prefetch(found->second);
-  }
+  for (Arrival& arrival : arrivals_)
+    if (arrival.session) prefetch_current_version(*arrival.session, arrival.change.id);
   for (Arrival& arrival : arrivals_)
     if (arrival.session && arrival.session->is_active()) take(*arrival.session, arrival);
   arrivals_.clear();
+}
+
+void Edge::prefetch_current_version(const Session& session, wire::SubscriptionId id) {
+  if (const auto found = session.versions.find(id); found != session.versions.end())
+    dispatcher_.prefetch(found->second);
 }
 
 void Edge::take(Session& session, Arrival& arrival) {
@@ -68,9 +70,26 @@ SessionRef Edge::mark_queues_of_changes() {
   return marker;
 }
 
+/// A long queue has been waiting, so what take_arrivals() fetched for it has left the cache again.
+void Edge::prefetch_admissions() {
+  if (to_admit_.size() <= kMostArrivals) return;
+  const auto first = to_admit_.begin(), last = first + kAdmissionsFetchedTogether;
+  std::for_each(first, last, [](const SessionRef& session) { session->prefetch(); });
+  std::for_each(first, last, [](const SessionRef& session) {
+    if (session->admitted < session->changes.size()) prefetch(&session->changes[session->admitted], sizeof(Change));
+  });
+  std::for_each(first, last, [this](const SessionRef& session) {
+    if (session->admitted >= session->changes.size()) return;
+    const Change& change = session->changes[session->admitted];
+    prefetch(change.selector.data(), std::min<std::size_t>(change.selector.size(), 256));
+    prefetch_current_version(*session, change.id);
+  });
+}
+
 void Edge::admit_changes(int& budget) {
   if (context_.puts_off()) return;
-  while (!to_admit_.empty() && budget > 0) {
+  for (std::size_t done = 0; !to_admit_.empty() && budget > 0; ++done) {
+    if (done % kAdmissionsFetchedTogether == 0) prefetch_admissions();
     const SessionRef session = std::move(to_admit_.front());
     to_admit_.pop_front();
     session->is_queued_to_admit = false;

@@ -58,6 +58,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   std::uint64_t last_event = 0;
   Group* group = nullptr;
   Registry::Number number = 0;  ///< Zero unless it is attached to its group.
+  bool has_overflowed = false;  ///< An event for it was dropped, and it is about to fall behind.
   Cut logged;                   ///< The last cursor noted in the group's log. Null until a change, if it has no filter.
 
   Account* account = nullptr;  ///< Null in a cluster without security.
@@ -75,7 +76,6 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     Cut cut;
   } landmark;
   bool wants_to_close = false, is_queued_to_admit = false;
-  bool has_overflowed = false;   ///< An event for it was dropped, and it is about to fall behind.
   bool is_within_batch = false;  ///< Its replay has sent it a part of a batch, which `replayed` does not show.
 
   Cost loaded;   ///< Of all its versions that are not retired.
