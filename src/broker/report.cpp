@@ -77,6 +77,7 @@ json::object counters_of(const Context& context) {
                    {"deliveries_held", counters.deliveries_held},
                    {"changes", counters.changes},
                    {"fences", counters.fences},
+                   {"bytes_rewritten", counters.bytes_rewritten},
                    {"events_first_us", counters.events_first_us},
                    {"edge_summary_updates", counters.edge_summary_updates},
                    {"relay_summary_updates", counters.relay_summary_updates},
@@ -105,6 +106,7 @@ json::object gauges_of(Roles& roles) {
           {"edge_summary_entries", roles.edge.intake().summary().entries()},
           {"relays", roles.relays.size()},
           {"client_connections", roles.door.connections()},
+          {"forwarded_clients", roles.door.proxy().connections()},
           {"lookups_waiting", roles.door.lookups_waiting()},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"recording_bytes", roles.edge.recorded_bytes()},
@@ -249,9 +251,19 @@ void note_shared_machines(Roles& roles, Findings& findings) {
     findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
 }
 
+/// The harm of staying is reported for itself. This tells the operator why it does not pass.
+void note_logs_without_room(Roles& roles, Findings& findings) {
+  for (const auto& [log, replica] : roles.logs.replicas())
+    if (const auto bytes = replica->room_that_nobody_has())
+      findings.warnings.push_back(
+          fmt::format("a copy of {} ought to move, but no broker has room for it: it needs {} KiB",
+                      roles.host.context.roster.name_of(log), *bytes / 1024 + 1));
+}
+
 Findings findings_of(Roles& roles) {
   Findings findings;
   note_shared_machines(roles, findings);
+  note_logs_without_room(roles, findings);
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
   // A disk counts as slow for some seconds after it has become quick again, and nothing waits for it then.
   const DiskHealth disk = roles.host.journal.disk_health();
@@ -262,9 +274,13 @@ Findings findings_of(Roles& roles) {
     findings.warnings.push_back("its disk was very slow a short while ago, so it is given no logs for now");
   if (std::string trouble = roles.directory.trouble(); !trouble.empty())
     findings.problems.push_back(std::move(trouble));
+  if (std::string risk = roles.directory.risk(); !risk.empty()) findings.risks.push_back(std::move(risk));
   if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)
     findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
                                 "% of its room in memory; more disk will not help, but raising log_index_bytes will");
+  for (const auto& [target, count] : roles.door.proxy().by_target())
+    findings.warnings.push_back(fmt::format("it forwards connections for clients that cannot reach {}: {} in all",
+                                            roles.host.context.name_of(target), count));
   roles.edge.retention().add_to(findings);
   add_shedding(findings, roles);
   return findings;
