@@ -17,7 +17,7 @@ cases failed on the old code, for four different reasons:
 | Leak | What it told | Now |
 |---|---|---|
 | Checkpoint numbers | Whether anybody else was sent the event that the spy had just seen | Counted for each connection |
-| A shape or a publisher's name sent again within a frame | That the edge had fetched an event between two of the spy's, so that some filter there covered it. The attack would work as well with this | Equal names and shapes get equal numbers (`Kinship`), so a repeat depends only on the client's own events. Comparing the bytes at each delivery did the same, [at a cost](half-failures-cost.md) |
+| A shape or a publisher's name sent again within a frame | That the edge had fetched an event between two of the spy's, so that some filter there covered it. The attack would work as well with this | Equal names and shapes get equal numbers (`Kinship`), so a repeat depends only on the client's own events. Comparing the bytes at each delivery did the same, and [was thought to cost more](half-failures-cost.md) |
 | The order of the spy's own sessions within one delivery | The order in which the index found them, which changed when a rival added filters | Sorted by channel, in a secure cluster |
 | The log in Opened and Redirect | How many publishers or connections others had opened, modulo the number of logs | Each firm has its own rotation |
 
