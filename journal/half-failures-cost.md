@@ -49,6 +49,6 @@ and 0.78). The mean difference of 0.27 cores would so account for about 10 of th
 |---|---|---|---|
 | `7a7927e` | 1,000,001 to 1,100,000 | 8 | Stalls, and alarms that the checks took for false |
 | `34d1b75` | 2,000,001 to 2,200,000 | 16 | One loss of acknowledged work, two sessions ended unjustly, and 13 stalls or logs left untrimmed |
-| `ceb33be` | 3,000,001 to 3,100,000 | 1 | Seed 3043314, not yet diagnosed: a broker with a failing disk stayed a backup, while publishes were refused for lack of room |
+| `ceb33be` | 3,000,001 to 3,100,000 | 1 | [Seed 3043314](simulated-stalls.md): a broker with a failing disk stayed a backup, while publishes were refused for lack of room |
 
 [The list of bugs](bugs-found-by-simulation.md) says which have been mended since. No run of that size has passed yet.
