@@ -57,8 +57,11 @@ least, and `hoard` gives most seeds a session with hundreds of filters.
 | `room hoard tight` | 2,000 more | 1 | The check counted room on the primary's own host |
 | `room disk tight` | 2,000 | 1 | The check wanted a log moved to a broker where it did not fit |
 | `room long tight`, `long tiny swamp` | 1,000 more each | 0 | |
+| `room hoard disk tight`, at `86170f1` | 1,000 | 0 | |
+| `room long tiny swamp`, at `86170f1` | 1,000 | 1 | Seed 8200182, which is [still open](#left-as-it-is) |
 
 The rows are in order of time, and all come after the first six fixes. The counts of the runs that led to those were not kept.
+Without the patch, seeds 5,008,001 to 5,014,000 pass at `86170f1`.
 
 ## What did not work
 
@@ -71,6 +74,9 @@ The rows are in order of time, and all come after the first six fixes. The count
 
 ## Left as it is
 
+- Biased seed 8200182 fails `recovery`. With 50 kB of room and a long path, the holders of the streams are full and then not full every few
+  seconds. Their session groups leave and come back each time, one of them eight times in 30 s, so the cluster is never seen whole.
+  A log that has left a full broker probably needs to wait longer before each return.
 - A refusal is an entry in the stream's log. While nothing can be trimmed, publishers that keep trying go on filling the reserve: in seed 2039299
   the journal reached 97 segments, in a room of 17.
 - Events that are sent again wait for room after any change of primary, although a backup that stayed up can have lost none that were
