@@ -1,5 +1,5 @@
-"""Judges what a record says about `weir status`, hosts, revocations, full disks and STOMP's headers, and forges the
-record to show that each of those checks can fail."""
+"""Judges what a record says about `weir status`, hosts, revocations, full disks, STOMP's headers and a hostile firm, and
+forges the record to show that each of those checks can fail."""
 
 import bisect
 import collections
@@ -14,6 +14,9 @@ from history import Line
 RESUMING = 5  # Seconds for which a client may still be finding its broker, once the cluster is well.
 NOTICING = 6  # Seconds in which a disk that crawls must be noticed. docs/disk.md says about 3.
 MOVING = 10  # "Within seconds", for logs to leave a disk that hangs or crawls.
+# Resident memory, as a multiple of `memory_limit`. docs/security.md puts the gateway's quarter and the index's sixth on
+# top of the limit. The rest is for the program itself, and for what is taken between two looks at the limit.
+MEMORY_SLACK = 2
 LEAST_USE = 0.35  # Of a disk, before anything gives way: half of what the reserve leaves, less a segment or two.
 
 
@@ -85,6 +88,9 @@ class HalfJudge:
             if process.firm in revoked:
                 self.require(not process.lines("ack", "event"), "revoked", process.actor, "was let in")
                 self.seen["revoked credentials tried"] += 1
+        self.check_revocations()
+        self.check_that_faults_were_real()
+        self.check_attacks()
         for at, note in notes["room_ran_out"]:
             self.require(note["fullest"] > LEAST_USE, "room", at, note)
             self.require(any(then < at - 1 and note["session"] in " ".join(status["warnings"])
@@ -94,10 +100,40 @@ class HalfJudge:
             wrong = [note["texts"][turn] for turn in set(due) ^ set(note["taken"])]
             self.require(note["taken"] == due, "headers", note["by"], note["selector"], "is wrong about", wrong)
         for what in ("names_reopened", "killed_on_the_word_of_status", "etcd_went_back", "logs_left_a_disk",
-                     "link_was_broken", "host_was_lost", "room_ran_out", "headers"):
+                     "link_was_broken", "host_was_lost", "room_ran_out", "headers", "segment_damaged"):
             if notes[what]:
                 self.seen[what.replace("_", " ")] = len(notes[what])
         return self
+
+    def check_revocations(self):
+        for at, note in self.history.notes["revocation"]:
+            named = set(note["unconfirmed"])
+            self.require(note["exit"] == (1 if named else 0) and set(note["unreachable"]) <= named <= set(note["failed"]),
+                         "revoke names the broker", at, note)
+            self.require(note.get("was_cut", True), "revoking cuts connections", at, note)
+            self.seen["revocations while a disk was failing"] += note["failed"] != note["unreachable"]
+            self.seen["revocations that a broker did not confirm"] += bool(named)
+            self.seen["revocations that a failing disk held up"] += bool(named - set(note["unreachable"]))
+        for at, note in self.history.notes["revoked_credential_offered"]:
+            self.require("welcomed" not in note["answers"].values(), "revoked", at, note)
+            self.seen["revoked credentials refused by a broker"] += list(note["answers"].values()).count("refused")
+
+    def check_that_faults_were_real(self):
+        for at, note in self.history.notes["power_cut"]:
+            self.require(not note["kept_unflushed"], "the fault was real", at, note)
+            self.seen["disks that lost unflushed writes"] += 1
+        for at, note in self.history.notes["round_trip"]:
+            self.require(note["measured_ms"] >= note["wanted_ms"], "the fault was real", at, note)
+            self.seen["round trips of a second"] += note["wanted_ms"] >= 1000
+
+    def check_attacks(self):
+        for at, note in self.history.notes["attack"]:
+            self.require(set(note["shed"]) <= {note["firm"]}, "only the heaviest firm is shed", at, note)
+            self.require(note["peak_bytes"] <= MEMORY_SLACK * note["memory_limit"], "memory", at, note)
+            self.require(not note["tally"].get("trespasses allowed"), "rights", at, note)
+            self.seen["attacks that took hold"] += 1
+            self.seen["trespasses refused"] += note["tally"].get("trespasses refused", 0)
+            self.seen["times that the hostile firm was shed"] += note["firm"] in note["shed"]
 
     def check_status(self):
         notes = self.history.notes
@@ -201,11 +237,61 @@ def take_another_spelling(history):
     return any(alter([note], taken=sorted(note["taken"] + [note["texts"].index("1.1")])) for note in notes)
 
 
+def first(history, what, is_wanted=bool):
+    return [note for _, note in history.notes[what] if is_wanted(note)][:1]
+
+
+def blame_a_healthy_broker_for_a_revocation(history):
+    return alter(first(history, "revocation"), exit=1, unconfirmed=["a healthy broker"])
+
+
+def fail_a_revocation_and_name_nobody(history):
+    return alter(first(history, "revocation"), exit=1, unconfirmed=[])
+
+
+def confirm_for_a_dead_broker(history):
+    return alter(first(history, "revocation", lambda note: note["unreachable"]), exit=0, unconfirmed=[])
+
+
+def leave_a_revoked_connection_open(history):
+    return alter(first(history, "revocation"), was_cut=False)
+
+
+def welcome_a_revoked_credential(history):
+    return alter(first(history, "revoked_credential_offered"), answers={"a1": "refused", "a2": "welcomed"})
+
+
+def keep_unflushed_writes(history):
+    return alter(first(history, "power_cut"), kept_unflushed=True)
+
+
+def shorten_the_path(history):
+    return alter(first(history, "round_trip"), measured_ms=1)
+
+
+def shed_an_honest_firm(history):
+    return any(alter([note], shed=[note["firm"], "acme"]) for note in first(history, "attack"))
+
+
+def outgrow_the_memory_limit(history):
+    return any(alter([note], peak_bytes=MEMORY_SLACK * note["memory_limit"] + 1) for note in first(history, "attack"))
+
+
+def allow_a_trespass(history):
+    return alter(first(history, "attack"), tally={"trespasses allowed": 1})
+
+
 FORGERIES = {call_a_failure_healthy: "status while unsafe", blame_something_else: "status names the cause",
              fail_without_a_cause: "status has a cause", call_a_stall_healthy: "status during a stall",
              keep_both_copies_on_a_host: "copies apart", cling_to_a_failing_disk: "failing disk",
              let_a_revoked_firm_in: "revoked", give_way_on_an_empty_disk: "room", give_way_without_warning: "warning",
-             let_etcd_members_differ: "one etcd", miss_a_numeric_header: "headers", take_another_spelling: "headers"}
+             let_etcd_members_differ: "one etcd", miss_a_numeric_header: "headers", take_another_spelling: "headers",
+             blame_a_healthy_broker_for_a_revocation: "revoke names the broker",
+             fail_a_revocation_and_name_nobody: "revoke names the broker", confirm_for_a_dead_broker: "revoke names the broker",
+             leave_a_revoked_connection_open: "revoking cuts connections", welcome_a_revoked_credential: "revoked",
+             keep_unflushed_writes: "the fault was real", shorten_the_path: "the fault was real",
+             shed_an_honest_firm: "only the heaviest firm is shed", outgrow_the_memory_limit: "memory",
+             allow_a_trespass: "rights"}
 
 
 def try_forgeries(history, verdict):

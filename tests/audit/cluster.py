@@ -7,6 +7,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import sys
 import time
 import urllib.request
 from pathlib import Path
@@ -18,9 +19,9 @@ SETTINGS = {"client_backlog_bytes": "256KiB", "hold_bytes": "64KiB", "cache_byte
 CRASH_SIGNS = ("Sanitizer", "runtime error", "invariant broken", "terminate called")
 
 
-def prepare_network():
+def prepare_network(has_small_buffers):
     subprocess.run("ip link set lo mtu 9000 up".split(), check=True)
-    for buffer in ("tcp_rmem", "tcp_wmem"):
+    for buffer in ("tcp_rmem", "tcp_wmem") if has_small_buffers else ():
         Path("/proc/sys/net/ipv4", buffer).write_text("4096 65536 131072")
 
 
@@ -35,6 +36,7 @@ class Cluster:
         self.running, self.retired, self.options = {}, set(), []
         self.settings = [f"--set={setting}" for setting in settings]
         self.machines, self.environment, self.mounts = machines or {}, {}, []
+        self.failing_disks, self.revocations, self.helpers, self.long_path = set(), [], [], None
         self.plan_folder = folder / "plan"
         self.ca = self.plan_folder / "tls" / "ca.pem"
         (folder / "logs").mkdir()
@@ -103,6 +105,9 @@ class Cluster:
                 raise Stuck(f"{name} ended by itself, with status {process.returncode}")
 
     def close(self):
+        for process in self.helpers:
+            os.killpg(process.pid, signal.SIGKILL)
+            process.wait()
         for process in self.running.values():
             process.kill()
             process.wait()
@@ -112,18 +117,31 @@ class Cluster:
     def disk(self, name):
         return self.folder / "data" / name
 
+    def await_stop(self, name):
+        def is_stopped():
+            try:
+                return all(") T " in task.read_text() for task in Path(f"/proc/{self.running[name].pid}/task").glob("*/stat"))
+            except OSError:  # A thread has just ended.
+                return False
+
+        wait_until(is_stopped, f"{name} to stop")
+
     def copy_disk(self, name):
         self.send(signal.SIGSTOP, name)
-        stat = Path(f"/proc/{self.running[name].pid}/task")
-        wait_until(lambda: all(") T " in task.read_text() for task in stat.glob("*/stat")), f"{name} to stop")
+        self.await_stop(name)
         shutil.rmtree(self.folder / "old-disks" / name, ignore_errors=True)
         shutil.copytree(self.disk(name), self.folder / "old-disks" / name)
         self.send(signal.SIGCONT, name)
 
     def replace_disk(self, name, old=False):
         self.record.note("disk", node=name, old=old)
-        shutil.rmtree(self.disk(name))
-        shutil.copytree(self.folder / "old-disks" / name, self.disk(name)) if old else self.disk(name).mkdir()
+        for path in self.disk(name).iterdir():  # The folder itself may be a mount point.
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+        if old:
+            shutil.copytree(self.folder / "old-disks" / name, self.disk(name), dirs_exist_ok=True)
 
     def prepare_slow_disks(self):
         library = self.folder / "slow_disk.so"
@@ -134,13 +152,21 @@ class Cluster:
     def slow_disk(self, name, delay_ms):
         """Each write takes that long, as tests/slow_disk.c explains. So does each read."""
         self.record.note("disk_slowed", node=name, delay_ms=delay_ms)
+        self.failing_disks.add(name)
         for kind in ("writes", "reads"):
-            with open(self.folder / f"{self.running[name].pid}.{kind}", "w") as file:
-                file.truncate(delay_ms)
+            self.delay(name, kind, delay_ms)
+
+    def delay(self, name, kind, delay_ms):
+        with open(self.folder / f"{self.running[name].pid}.{kind}", "w") as file:
+            file.truncate(delay_ms)
 
     def mend_disk(self, name):
         """Only one disk fails at a time."""
         self.record.note("disk_mended", node=name)
+        self.failing_disks.discard(name)
+        self.end_delays()
+
+    def end_delays(self):
         for file in [*self.folder.glob("*.writes"), *self.folder.glob("*.reads")]:
             file.unlink()
 
@@ -179,6 +205,20 @@ class Cluster:
         self.disk(name).rename(folder)
         own.rename(self.disk(name))
         return process.returncode
+
+    def start_helper(self, script, *arguments, **environment):
+        """A program of the audit's that would take too much of this process's time. It runs until its input is closed."""
+        self.helpers.append(subprocess.Popen([sys.executable, "-B", Path(__file__).with_name(script), *map(str, arguments)],
+                                             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+                                             env=os.environ | environment, start_new_session=True))
+        return self.helpers[-1]
+
+    def stop_helper(self, process):
+        process.stdin.close()
+        process.stdout.read()
+        os.killpg(process.pid, signal.SIGKILL)  # Its children. It has not been waited for, so its group is still its own.
+        process.wait()
+        self.helpers.remove(process)
 
     # ---- The network ----
 

@@ -4,12 +4,14 @@ the load running, and takes the variant of its fault as arguments."""
 import itertools
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import filters
 import headers
 from clients import Name, Publisher, Subscriber
 from cluster import holders
 from record import wait_until
+from revocation import Revocation
 from scenarios import all_but, any_stream, known_as, linger
 
 visits = itertools.count()
@@ -24,10 +26,8 @@ class Visitors:
         firm, credential, self.revoked = f"visitor{next(visits)}", None, None
         if cluster.secure:
             credential = cluster.order("firm", "add", firm, "--rights", "publish,subscribe")
-            # Every broker must confirm a revocation.
-            if all(name in cluster.running for name in cluster.brokers()) and not any(cluster.folder.glob("*.writes")):
-                self.revoked = Name(f"{firm}-gone", "desk", cluster.order("firm", "add", f"{firm}-gone"))
-                cluster.order("firm", "revoke", self.revoked.firm)
+            self.revocation = Revocation(cluster, f"{firm}-gone")
+            self.revoked = Name(self.revocation.firm, "desk", self.revocation.credential)
         prefix = "" if cluster.secure else f"{firm}-"
         self.home = dice.choice([name for name in cluster.brokers() if name in cluster.running])
         self.clients = [crowd.add(Publisher, Name(firm, f"{prefix}feed", credential), self.home),
@@ -44,7 +44,9 @@ class Visitors:
         if self.revoked:
             self.crowd.record.note("may_end", firm=self.revoked.firm, code="unauthenticated")
             self.crowd.record.note("revoked", firm=self.revoked.firm)
-            self.intruder = self.crowd.add(Subscriber, self.revoked, standing=filters.EVERYTHING)
+            # A broker that did not confirm may go on with what it knew. It is tried when the scenario has ended.
+            via = self.dice.choice(self.revocation.confirmed) if self.revocation.unconfirmed else None
+            self.intruder = self.crowd.add(Subscriber, self.revoked, via, standing=filters.EVERYTHING, only=bool(via))
 
     def leave(self):
         """The last change is to the standing subscription, so that all that it was owed falls due."""
@@ -255,12 +257,18 @@ def failing_disk(cluster, crowd, dice, role, delay_ms):
     victim = primary if role == "primary" else backup
     began = time.monotonic()
     cluster.slow_disk(victim, delay_ms)
-    visitors = Visitors(cluster, crowd, dice)
-    visitors.come_back()
-    cluster.await_status(lambda status: status["logs"] == status["sound_logs"] > 0
-                         and not any(victim in pair for pair in holders(status).values()), f"{victim} to lose its logs",
-                         "--timeout", "1")  # Or a broker that has fallen silent would add 7 s to the measurement.
-    crowd.record.note("logs_left_a_disk", seconds=time.monotonic() - began)
+
+    def time_the_move():
+        cluster.await_status(lambda status: status["logs"] == status["sound_logs"] > 0
+                             and not any(victim in pair for pair in holders(status).values()), f"{victim} to lose its logs",
+                             "--timeout", "1")  # Or a broker that has fallen silent would add 7 s to the measurement.
+        crowd.record.note("logs_left_a_disk", seconds=time.monotonic() - began)
+
+    with ThreadPoolExecutor(1) as pool:  # A revocation may wait for the victim, which is no part of the move.
+        move = pool.submit(time_the_move)
+        visitors = Visitors(cluster, crowd, dice)
+        visitors.come_back()
+        move.result()
     crowd.await_progress()
     visitors.leave()
     time.sleep(max(0, began + 13 - time.monotonic()))

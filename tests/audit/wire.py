@@ -1,0 +1,66 @@
+"""Just enough of docs/wire.md to speak to a secure broker without a client library."""
+
+import functools
+import socket
+import ssl
+import struct
+
+HELLO, OPEN, PUBLISH, CHANGE, CONFIRM, CLOSE, ASK = range(1, 8)
+WELCOME, OPENED, REDIRECT, ENDED, REPLY = 32, 33, 34, 39, 40
+PUBLISHER, SUBSCRIBER, NO_LOG = 0, 1, 2**32 - 1
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def frame(kind, *fields):
+    body = b"".join(varint(field) if isinstance(field, int) else varint(len(field)) + field for field in fields)
+    return struct.pack("<IB", len(body) + 1, kind) + body
+
+
+def opening(channel, role, name, instance, erase=False):
+    return frame(OPEN, channel, role, name.encode(), instance, 0, NO_LOG, 0, b"", int(erase))
+
+
+@functools.cache
+def context_for(ca):
+    return ssl.create_default_context(cafile=ca)
+
+
+def dial(address, ca, timeout):
+    host, port = address.split(":")
+    plain = socket.create_connection((host, int(port)), timeout=timeout)
+    return context_for(ca).wrap_socket(plain, server_hostname=host)
+
+
+class Connection:
+    """It has sent its Hello. Every failure is an OSError, including the end of the connection."""
+
+    def __init__(self, address, ca, credential, timeout):
+        self.socket = dial(address, ca, timeout)
+        self.input = self.socket.makefile("rb")
+        self.send(frame(HELLO, b"weir", 1, credential.encode()))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.input.close()
+        self.socket.close()
+
+    def send(self, *frames):
+        self.socket.sendall(b"".join(frames))
+
+    def receive(self):
+        """The next frame's type and body."""
+        header = self.input.read(5)
+        if len(header) < 5:
+            raise ConnectionResetError("the broker closed the connection")
+        length, kind = struct.unpack("<IB", header)
+        return kind, self.input.read(length - 1)
+
+    def next(self, *kinds):
+        while (received := self.receive())[0] not in kinds:
+            pass
+        return received
