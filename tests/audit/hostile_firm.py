@@ -14,8 +14,6 @@ from record import wait_until
 from revocation import Revocation
 from scenarios import linger
 
-MEMORY_LIMIT = 256 << 20  # Less than a firm's default quota of filters, as on a small machine.
-
 # Each attack in attacker.py, and how its tally shows that it has taken hold.
 ATTACKS = {"hoard_filters": ("quota_exceeded", 1), "dear_filters": ("quota_exceeded", 1), "never_read": ("changes answered", 8000),
            "flood_names": ("names answered", 4000), "flood_handshakes": ("calls", 2000)}
@@ -26,6 +24,7 @@ class Attack:
 
     def __init__(self, cluster, dice, attack, target):
         self.cluster, self.attack, self.firm, self.tally, self.peak_bytes = cluster, attack, f"hostile{next(visits)}", {}, 0
+        self.memory_limit = cluster.await_health()["brokers"][0]["report"]["gauges"]["memory_limit_bytes"]
         credential = cluster.order("firm", "add", self.firm, "--rights", "publish,subscribe")
         others = [name for name in cluster.brokers() if name != target]
         addresses = [cluster.nodes[name]["client"] for name in [target, *dice.sample(others, len(others))]]
@@ -59,7 +58,7 @@ class Attack:
         self.cluster.stop_helper(self.process)
         self.measure_memory()
         self.cluster.record.note("attack", attack=self.attack, firm=self.firm, tally=self.tally, shed=self.firms_shed(),
-                                 peak_bytes=self.peak_bytes, memory_limit=MEMORY_LIMIT)
+                                 peak_bytes=self.peak_bytes, memory_limit=self.memory_limit)
 
 
 def under_attack(cluster, crowd, dice, attack):
@@ -72,6 +71,7 @@ def under_attack(cluster, crowd, dice, attack):
     crowd.await_progress()
     hostile.measure_memory()
     cluster.kill(target)
+    linger(dice, 3, 6)
     crowd.await_progress()
     crowd.await_stomp_deliveries()
     visitors = Visitors(cluster, crowd, dice)
@@ -84,6 +84,7 @@ def under_attack(cluster, crowd, dice, attack):
     cluster.send(signal.SIGSTOP, paused := dice.choice(successors or cluster.brokers()))
     linger(dice, 1, 3)
     cluster.send(signal.SIGCONT, paused)
+    linger(dice, 2, 4)
     visitors.leave()
     crowd.await_progress()
     hostile.end()

@@ -105,6 +105,6 @@ def far_broker_is_lost(cluster, crowd, dice):
 
 
 def series(dice, is_long):
-    return [(primary_dies, "far"), (primary_dies, "near"), (far_primary_pauses,), (far_site_is_cut_off,),
-            *((long_link_breaks, one_way) for one_way in dice.sample([True, False], 2 if is_long else 1)),
-            (path_changes_length,), (far_broker_is_lost,)]
+    some = lambda *steps: list(steps) if is_long else [dice.choice(steps)]
+    return [*some((primary_dies, "far"), (primary_dies, "near")), *some((long_link_breaks, True), (long_link_breaks, False)),
+            *some((far_site_is_cut_off,), (path_changes_length,)), (far_primary_pauses,), (far_broker_is_lost,)]
