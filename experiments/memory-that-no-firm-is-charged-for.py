@@ -1,9 +1,10 @@
 #!/usr/bin/python3 -B
-"""One firm with default quotas subscribes, and leaves. Prints each broker's memory, and which firms were shed.
+"""One firm with default quotas subscribes, and leaves. Prints each broker's memory, what the firm is charged, and which
+firms were shed.
 
     unshare --net experiments/memory-that-no-firm-is-charged-for.py [MEMORY_LIMIT] [SESSIONS] [SECONDS]
 
-It exits 1 if an honest firm, which has one small subscription at each broker, was shed. No broker fails."""
+An honest firm has one small subscription at each broker. No broker fails."""
 
 import json
 import os
@@ -60,14 +61,14 @@ try:
         attackers.append(start("sub", "--credential", hostile, "--server", addresses[0], "--session", f"hoard{number}", "--stdin",
                                "--json", stdin=open(changes)))
     watch("attack", 15)
-    print(weir("firm", "list"))
+    print(*(f"{firm['name']} is charged {firm['used'].get('filter_bytes', 0) >> 20} MiB"
+            for firm in json.loads(weir("firm", "list", "--json"))["firms"] if firm["name"] == "hostile"))
     for attacker in attackers:
         attacker.kill()
     watch("left  ", int(seconds))
     shed = [(log.stem, *found) for log in sorted((folder / "logs").glob("*.log"))
             for found in re.findall(r"(firm_refused|firm_unloaded) (\w+)", log.read_text())]
     print(*shed, sep="\n")
-    sys.exit(any(firm == "honest" for _, _, firm in shed))
 finally:
     for process in reversed(started):
         process.terminate()

@@ -270,7 +270,8 @@ def shorten_the_path(history):
 
 
 def shed_an_honest_firm(history):
-    return any(alter([note], shed=[note["firm"], "acme"]) for note in first(history, "attack"))
+    sound = first(history, "attack", lambda note: set(note["shed"]) <= {note["firm"]})
+    return any(alter([note], shed=[note["firm"], "acme"]) for note in sound)
 
 
 def outgrow_the_memory_limit(history):
