@@ -5,7 +5,7 @@ with a checker of its own, and the code was read afterwards for what the documen
 
     tests/audit/run [--secure] [--seed N] [--set NAME=VALUE]      # about five minutes; needs unshare, ip and nft
 
-This page is about its series `crashes`. The other three are [half failures](half-failures-check.md).
+This page is about its series `crashes`. The other six are [half failures](half-failures-check.md).
 
 It runs nine brokers and three etcd members in a network namespace, under `weir bench` at 0.004 of full scale. Two firms
 have 9 `weir pub`, 10 `weir sub` that keep changing their filters, and 2 durable STOMP subscribers. Every line that they
@@ -50,7 +50,7 @@ These are promised too, and left to other tests:
 
 | Promise | Where |
 |---|---|
-| A power cut loses nothing acknowledged. SIGKILL spares the page cache, so the audit cannot see a missing flush | The simulator |
+| A power cut loses nothing acknowledged. SIGKILL spares the page cache, so this series cannot see a missing flush | The series `power`, and the simulator |
 | An event is on one disk before it is delivered, or on two if so set; a move goes on without etcd | The simulator |
 | A flush that has returned survives a power cut, on real file systems | `src/server/power_cut_test.cpp` |
 | Damaged files; leaving a full disk; trimming; summaries draining; no deposing in a loop; a site lost for good | The simulator |

@@ -3,7 +3,7 @@
 Written from the requirements and `docs/`, by someone who wrote none of the code that it checks. It extends [the audit](audit.md):
 real processes, every line that a client sends or gets recorded, and the record judged afterwards.
 
-    tests/audit/run --secure               # CI: four series side by side, each on its own nine brokers
+    tests/audit/run --secure               # CI: seven series side by side, each on its own nine brokers
     tests/audit/run --long [--secure]      # every variant of each half failure
     tests/audit/run --series etcd --load 0.1      # one series, beside 50,000 events a second
 
@@ -30,7 +30,7 @@ Every check of the earlier audit applies to every scenario here. Scenarios are i
 | When `weir status` exits 0, any broker or member may be lost | `take_status_at_its_word` | `progress`, `status while unsafe` | Held |
 | In a stall it exits 1 and names the cause | All | `status during a stall`, `status has a cause`, `status names the cause` | Held, except in (2) |
 
-Not checked here: long paths, power cuts, and one firm attacking the rest. They have tests of their own.
+Long paths, power cuts, and one firm attacking the rest are in [the second check](#a-second-check).
 
 Each run forges its own record in up to twelve further ways (`tests/audit/check_half.py`), at least one for each new check, and fails
 unless each is caught. Binaries from before `weir status` was mended failed `status while unsafe` without any forgery.
@@ -72,7 +72,7 @@ broker, or its traffic could be forwarded too. It should also call from the brok
 | `stalls`: too few forgeries had anything to work on | A failure did not count as single if another began within the next 6 s | That allowance is made only for failing disks, so more answers are checked |
 
 Each failed run was repeated on its own seed afterwards. A second reader found five of these corrections sound. The fourth is less
-strict than what it replaced, because no revocation is now tried while a disk is failing.
+strict than what it replaced, because no revocation was tried while a disk was failing. [The second check](#a-second-check) restored it.
 
 Two things were noticed and left alone. Under the larger load a broker whose reads hang fell silent after handing over its logs, probably because
 `slow_disk.c` holds up even reads from the kernel's cache. And in that failover `weir status` once also said that writes at the new,
@@ -106,3 +106,86 @@ At `ceb33be`, the series `crashes` failed with seed 902771. A session was delete
 elsewhere. The audit opened the name again 9 ms later, before that process had found the new primary. It was then told `fenced`, which was
 true, where the audit expected `session_deleted`. No broker can tell the two apart once the name has been used again. The audit now lets the old
 process end before it reuses the name, and still accepts only `session_deleted`.
+
+## A second check
+
+Another reader, who had written neither Weir nor the audit, listed the promises afresh from the requirements, the README and `docs/`, and
+compared them with what the audit checked. That added three series, and restored the revocations. The brokers were those of `0ac4f2a`.
+The summaries that the runs printed are in [`bench/results/second-check.txt`](../bench/results/second-check.txt).
+
+    tests/audit/run --secure --seed 4             # all seven series
+    tests/audit/run --series power --seed 2       # one; also far and hostile. Add --long for every variant
+
+### The new series
+
+- **`far`** puts one site's brokers a second's round trip from the other brokers, from etcd and from every client, at default settings.
+  Brokers then die, pause, lose their disks and are cut off, and the path changes its length. Each run measures the round trip.
+- **`power`** gives each broker and etcd member an ext4 file system on a loop device. A cut shuts that down without writing its cache or
+  its journal. Writes are delayed by 20 to 80 ms beforehand, so that some are under way. A file that is left unflushed at each cut must be
+  gone afterwards. A library preloaded into the brokers would have been no use for etcd, which makes its system calls itself. The series needs
+  root, and says that it was skipped without. It cannot show torn sectors, nor a device's own cache being lost.
+- **`hostile`** lets a firm with default quotas attack, five ways in turn, while the broker that it attacks dies and a successor is paused.
+  All the while it also tries the honest firms' names and an operator's orders. Brokers have a `memory_limit` of 256 MiB.
+- **Revocations** are now made in every series but `crashes` and `room`, also while a disk is failing or a broker is dead. `weir firm revoke` must name every broker that is dead or cut
+  off from etcd, may name one whose disk is failing, must name no other, and must exit 1 just if it names any. An open connection must be cut. Each broker that
+  confirmed must refuse the credential at once, and every broker must once `weir status` exits 0.
+
+### What is promised
+
+The first column says where. "Before" means that the earlier series already checked it, as listed above and in [the audit](audit.md).
+
+| Source | Promise | Checked by | Verdict |
+|---|---|---|---|
+| README, promises | One answer to each request; no loss; exactness; order; once; nothing refused or altered is delivered; IDs; fencing; durable sessions; no silent gap | Before, and now under all the new faults | Held |
+| Promises | Acknowledged means flushed: any number of brokers may lose power at once, with etcd, and again while they recover | `power_cut` | Held |
+| Promises, operations | When status says that a log has two copies, the new one alone is enough after a power cut | `power_cut_once_a_copy_is_made` | Held |
+| Promises, disk | A broker with a damaged disk catches up before it leads | `power_cut_damages_a_disk` | Held |
+| Promises | Brokers and machines may die; old and empty disks; etcd may be down or go back; hung disks; broken links; full disks; draining | Before | Held |
+| Promises, operations | Brokers, clients and commands work across a second's round trip, and a path may change its length | `far` | Held |
+| Promises | A deposed primary acknowledges nothing, also while that news is on a long path | `far_primary_pauses` | Held |
+| Monitoring | `weir status` exits 0 only if work flows and one more failure is safe | Before, and now in the new series | Held |
+| Operations | While status exits 0, one etcd member may safely be stopped | `take_status_at_its_word` | Held for clients. **Not for `weir firm add` (4)** |
+| Security | `set` and `revoke` exit 0 only once all have confirmed, and name the rest. Revoking cuts connections | `revoke names the broker`, `revoking cuts connections`, `revoked` | Held |
+| Security | A new entitlement ends all the firm's sessions, those that are away included, and says so | `entitlement_changes_in_a_failover` | Held |
+| Security | A firm cannot name another's sessions or publishers, nor administer | `rights`, `no needless end` | Held |
+| Requirements, security | Dear filters, unread deliveries, and floods of names or handshakes stall no broker and block no failover | `under_attack` | Held |
+| Requirements, security | No firm brings a broker down for lack of memory | `memory`, which allows twice the limit in resident memory | Held |
+| Requirements, security | Quotas charge what a filter really costs, and it is the heaviest firm that is shed | `only the heaviest firm is shed`, `exact`, `bench` | **Broken (3), and open** |
+
+These are promised too, and the audit still does not check them under faults: that the frames which a firm gets depend on no other firm; quarantine;
+quotas other than those on sessions, events, and the bytes and work of filters; a site lost for good; renewing certificates; a broker at a new address; STOMP's
+`ack:auto`, `replace` and WebSocket; the Python client; and every speed.
+
+### Violations
+
+**3. One firm can have honest firms shed, also after it has left.** Its filters are `(a0 = 1 OR b0 = 1) AND ... AND x IN (1,000 numbers)`, with five such pairs.
+`experiments/memory-that-no-firm-is-charged-for.py 8GiB 4 240` shows the cause, with no failure at all:
+
+| | Memory that the broker counts | Entries in its summaries |
+|---|---|---|
+| Before | 3 MiB | 2 |
+| With 400 filters, for which the firm is charged 141 MiB | 654 MiB | 891,701 |
+| 5 s after its processes were killed | 456 MiB | 870,245 |
+| After two minutes, and until the run ended at four | 314 MiB | 2 |
+
+So the filters take 4.6 times what they are charged, where `docs/security.md` allows 2.5. Most of that is not given back when the firm is unloaded, and half is
+not given back at all. `Door::check_memory` weighs a firm by its sessions and buffers, so this memory is nobody's, and the broker goes on to shed whoever is
+connected. In `hostile` it refused and unloaded firms that held a few dozen small filters. With seed 1 a broker that had no subscriptions left stayed above its limit, and kept four
+honest firms out, until the audit gave up after a minute. No event was lost, repeated or misdelivered. At 512 MiB, which is the smallest default share, `weir bench`
+had 1,289 changes refused. At 1 GiB no honest firm was shed. Where in the broker the 314 MiB are held was not established.
+`tests/audit/run --series hostile --seed 2 --only 0` runs that attack alone.
+
+**4. `weir firm add` can fail when one etcd member dies.** It says `unavailable: etcd did not answer` within about a second, and does not try again, although etcd keeps its
+majority and the command would wait 20 s for an answer. That failed the series `etcd` once, at a step that was there before. In six runs of
+`experiments/firm-add-as-an-etcd-member-dies.py`, 5 commands of 108 failed. It is an honest error and no wrong answer. The audit was left as strict as it was.
+
+### That the new checks can fail
+
+Ten more forgeries of the record are tried in each run that has something for them to work on. These faults were also planted:
+
+| Planted | Series | Caught as |
+|---|---|---|
+| `--set acknowledge_before_flush=true` | `power`, seed 1 | `no loss`, `ids`, `exact`, `no needless end`, `progress` |
+| A build that opens its segments without `O_DSYNC` | `power`, seed 1 | `ids`, `order`, `exact`, `no needless end`, `progress` |
+| The build `ec4b7d1`, from before long paths worked | `far`, seed 1 | `progress` |
+| Brokers given 1 GiB while the check expected 256 MiB | `hostile`, seed 1 | `memory` |

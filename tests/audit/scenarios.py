@@ -417,6 +417,7 @@ def sole_contact_dies(cluster, crowd, dice):
 
 def both_copies_gone(cluster, crowd, dice):
     """Two holders lose their disks together. Whoever has a gap must be told, and the operator must have a way on."""
+    cluster.await_calm()  # Or the stream may be on its way to a third broker, which then has a copy.
     absent = dice.choice(crowd.live(Subscriber))
     absent.stop()
     linger(dice, 0.5, 1)
