@@ -166,7 +166,7 @@ quotas other than those on sessions, events, and the bytes and work of filters; 
 | Before | 3 MiB | 2 |
 | With 400 filters, for which the firm is charged 141 MiB | 654 MiB | 891,701 |
 | 5 s after its processes were killed | 456 MiB | 870,245 |
-| After two minutes, and until the run ended at four | 314 MiB | 2 |
+| After about two and a half minutes, and until the run ended at four | 314 MiB | 2 |
 
 So the filters take 4.6 times what they are charged, where `docs/security.md` allows 2.5. Most of that is not given back when the firm is unloaded, and half is
 not given back at all. `Door::check_memory` weighs a firm by its sessions and buffers, so this memory is nobody's, and the broker goes on to shed whoever is
@@ -189,3 +189,23 @@ Ten more forgeries of the record are tried in each run that has something for th
 | A build that opens its segments without `O_DSYNC` | `power`, seed 1 | `ids`, `order`, `exact`, `no needless end`, `progress` |
 | The build `ec4b7d1`, from before long paths worked | `far`, seed 1 | `progress` |
 | Brokers given 1 GiB while the check expected 256 MiB | `hostile`, seed 1 | `memory` |
+
+### Runs of the second check
+
+The machine had up to three times as much work as cores. All are secure unless marked plain.
+
+| Series | Seeds | Result |
+|---|---|---|
+| `far` | 1 (a draft with seven scenarios), 2 plain, 4 | Passed |
+| `power` | 1, 2 plain, 4 | Passed. A run cuts the power of about 120 disks |
+| `hostile` | 1 (a draft with shorter attacks, also at 512 MiB), 2, 2 with `--only 0`, 4 | **All failed** (3) |
+| `hostile --set memory_limit=1GiB` | 3, 5 | Passed |
+| `stalls` | 1, 4 | Passed |
+| `stalls --load 0.1 --long --only failing_disk` | 559278 | Passed. One of four revocations on a failing disk exited 1, and named just that broker |
+| `etcd` | 1, 1 again, 4 | **The first failed** (4). The others passed with nothing mended, since it depends on timing |
+| `room` | 4 | Passed |
+| `crashes` | 4, 4 again | The first failed by the audit's fault, and the second passed |
+
+Seed 4 ran all seven side by side, in 5 min 18 s. There `crashes` saw no session end with `data_lost`, and so failed as vacuous: `both_copies_gone` had destroyed two
+disks just as a third broker was given a copy, and nothing was lost. It now waits until logs have stopped moving, and its checks are unchanged. In `failing_disk`
+the move of the logs is now timed beside the revocation, which may wait 5 s for the failing broker. The limit is still 10 s from the fault.
