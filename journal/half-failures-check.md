@@ -166,7 +166,7 @@ quotas other than those on sessions, events, and the bytes and work of filters; 
 | Before | 3 MiB | 2 |
 | With 400 filters, for which the firm is charged 141 MiB | 654 MiB | 891,701 |
 | 5 s after its processes were killed | 456 MiB | 870,245 |
-| After about two and a half minutes, and until the run ended at four | 314 MiB | 2 |
+| After 110 s, and until the run ended at 240 s | 314 MiB | 2 |
 
 So the filters take 4.6 times what they are charged, where `docs/security.md` allows 2.5. Most of that is not given back when the firm is unloaded, and half is
 not given back at all. `Door::check_memory` weighs a firm by its sessions and buffers, so this memory is nobody's, and the broker goes on to shed whoever is
