@@ -262,13 +262,14 @@ def failing_disk(cluster, crowd, dice, role, delay_ms):
         cluster.await_status(lambda status: status["logs"] == status["sound_logs"] > 0
                              and not any(victim in pair for pair in holders(status).values()), f"{victim} to lose its logs",
                              "--timeout", "1")  # Or a broker that has fallen silent would add 7 s to the measurement.
-        crowd.record.note("logs_left_a_disk", seconds=time.monotonic() - began)
+        return time.monotonic() - began
 
     with ThreadPoolExecutor(1) as pool:  # A revocation may wait for the victim, which is no part of the move.
         move = pool.submit(time_the_move)
         visitors = Visitors(cluster, crowd, dice)
         visitors.come_back()
-        move.result()
+        until_served = time.monotonic() - began - (visitors.revocation.seconds if cluster.secure else 0)
+        crowd.record.note("logs_left_a_disk", seconds=max(move.result(), until_served))
     crowd.await_progress()
     visitors.leave()
     time.sleep(max(0, began + 13 - time.monotonic()))

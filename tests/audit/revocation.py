@@ -14,7 +14,7 @@ class Revocation:
     brokers that are dead or `cut_off` from etcd. It may name one whose disk is failing, and no other."""
 
     def __init__(self, cluster, firm, cut_off=()):
-        self.cluster, self.firm = cluster, firm
+        self.cluster, self.firm, began = cluster, firm, time.monotonic()
         self.credential = cluster.order("firm", "add", firm)
         unreachable = [name for name in cluster.brokers() if name not in cluster.running or name in cut_off]
         failed = unreachable + sorted(cluster.failing_disks)
@@ -29,6 +29,7 @@ class Revocation:
         self.confirmed = [name for name in cluster.brokers() if name not in self.unconfirmed]
         self.try_at(self.confirmed)
         cluster.revocations.append(self)
+        self.seconds = time.monotonic() - began
 
     def _let_in(self, broker):
         """A connection that the broker has welcomed, or None."""
