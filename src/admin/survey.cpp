@@ -2,8 +2,11 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <numeric>
+#include <thread>
 
 #include "admin/fields.h"
+#include "base/time.h"
 
 namespace weir::admin {
 namespace {
@@ -12,6 +15,7 @@ namespace json = boost::json;
 
 /// Well inside the usual limit of 1,024 open files.
 constexpr std::size_t kMaxConnections = 512;
+constexpr Duration kBetweenTries = 100ms;
 
 Error error_in(const json::value& error) {
   Error result{Code::unavailable, json::serialize(error)};
@@ -36,11 +40,29 @@ Result<json::value> interpret(const Result<std::string>& reply) {
   return parsed;
 }
 
+/// A broker that says so itself is waiting for etcd, which takes a moment to get over the loss of a member.
+bool is_worth_repeating(const Result<std::string>& answer, Instant deadline) {
+  if (!answer || Instant::clock::now() + kBetweenTries >= deadline) return false;
+  if (!answer->starts_with(R"({"error")")) return false;  // Reports are large, and need not be parsed twice.
+  const Reply reply = interpret(answer);
+  return !reply && reply.error().code == Code::unavailable;
+}
+
 }  // namespace
 
-Reply ask(const ClientOptions& cluster, const json::value& question, Timeout timeout) {
+Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
+  const Instant deadline = Instant::clock::now() + timeout;
   Loop loop;
-  return interpret(Client(loop, cluster).ask(json::serialize(question), timeout));
+  Result<std::string> answer = Client(loop, cluster).ask(json::serialize(question), timeout);
+  while (is_worth_repeating(answer, deadline)) {
+    const auto left = std::chrono::ceil<Timeout>(deadline - Instant::clock::now() - kBetweenTries);
+    std::this_thread::sleep_for(kBetweenTries);
+    std::ranges::rotate(cluster.servers, cluster.servers.begin() + 1);
+    Result<std::string> next = Client(loop, cluster).ask(json::serialize(question), left);
+    // If no broker answers this time, the last answer still says best what is wrong.
+    if (next || next.error().code != Code::unavailable) answer = std::move(next);
+  }
+  return interpret(answer);
 }
 
 Health survey(const ClientOptions& cluster, Timeout timeout, std::string_view may_be_down) {
@@ -117,19 +139,28 @@ Reply Observer::ask(const BrokerHealth& broker, const json::value& question) {
 void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& heard) {
   const std::string written = json::serialize(question);
   const bool keeps_connections = roster_.brokers.size() <= kMaxConnections;
-  std::size_t unanswered = 0;
-  for (std::size_t place = 0; place < roster_.brokers.size(); ++place) {
-    const BrokerHealth& broker = roster_.brokers[place];
-    if (broker.retired) continue;
-    while (unanswered == kMaxConnections) loop_.poll(timeout_);
-    ++unanswered;
-    client_for(broker).ask(written, timeout_, [&, place](Result<std::string> reply) {
-      heard(place, interpret(reply));
-      --unanswered;
-      if (!keeps_connections) clients_.erase(broker.client);
-    });
+  const Instant deadline = Instant::clock::now() + timeout_;
+  std::vector<std::size_t> to_ask(roster_.brokers.size());
+  std::iota(to_ask.begin(), to_ask.end(), 0);
+  while (!to_ask.empty()) {
+    std::size_t unanswered = 0;
+    for (const std::size_t place : std::exchange(to_ask, {})) {
+      const BrokerHealth& broker = roster_.brokers[place];
+      if (broker.retired) continue;
+      while (unanswered == kMaxConnections) loop_.poll(timeout_);
+      ++unanswered;
+      client_for(broker).ask(written, timeout_, [&, place](Result<std::string> answer) {
+        if (is_worth_repeating(answer, deadline))
+          to_ask.push_back(place);
+        else
+          heard(place, interpret(answer));
+        --unanswered;
+        if (!keeps_connections) clients_.erase(broker.client);
+      });
+    }
+    while (unanswered > 0) loop_.poll(timeout_);
+    if (!to_ask.empty()) std::this_thread::sleep_for(kBetweenTries);
   }
-  while (unanswered > 0) loop_.poll(timeout_);
 }
 
 }  // namespace weir::admin

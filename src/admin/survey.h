@@ -14,7 +14,9 @@ inline constexpr Timeout kSurveyTimeout = std::chrono::seconds(7);
 using Reply = Result<boost::json::value>;
 
 /// Puts one question to the first of the servers that can be reached. A reply that holds an "error" becomes an Error.
-Reply ask(const ClientOptions& cluster, const boost::json::value& question, Timeout timeout);
+/// If that error is `unavailable`, the question is put again, to the servers in turn, until the time is up. So an order
+/// must be safe to carry out twice.
+Reply ask(ClientOptions cluster, const boost::json::value& question, Timeout timeout);
 
 /// Gets the roster from one of the servers, and then asks all its brokers at once to check their progress and report.
 /// Each question has `timeout`. The checks are given a seventh of that. If some need longer, they are given five

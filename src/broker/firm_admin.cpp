@@ -12,6 +12,8 @@ namespace json = boost::json;
 constexpr std::size_t kMostCredentials = 16, kIdLetters = 8;
 constexpr std::int64_t kLargestQuota = 1'000'000'000;
 
+const Error kUnreachable{Code::unavailable, "etcd did not answer"};
+
 constexpr std::pair<std::string_view, bool Rights::*> kRights[] = {{"publish", &Rights::publish},
                                                                    {"subscribe", &Rights::subscribe},
                                                                    {"administer", &Rights::administer},
@@ -100,10 +102,12 @@ Error add(Firm& firm, const json::object& request) {
   return add_credential(firm, text(request, "hash"));
 }
 
-Error revoke(Firm& firm, const std::string& id) {
+/// With "checked", the sender has seen a dry run succeed, so a credential that is missing has been revoked since.
+Error revoke(Firm& firm, const json::object& request) {
+  const std::string id = text(request, "id");
   if (!id.empty() && id.size() != kIdLetters) return invalid("a credential's id has 8 digits");
   const auto revoked = std::erase_if(firm.hashes, [&](const std::string& hash) { return hash.starts_with(id); });
-  return revoked || id.empty() ? Error{} : invalid("the firm has no credential " + id);
+  return revoked || id.empty() || request.contains("checked") ? Error{} : invalid("the firm has no credential " + id);
 }
 
 Error apply(Firm& firm, const json::object& request) {
@@ -112,7 +116,7 @@ Error apply(Firm& firm, const json::object& request) {
   if (firm.pseudonym_key.empty()) return {Code::invalid_name, "there is no firm named " + text(request, "name")};
   if (action == "set") return set_terms(firm, request);
   if (action == "issue") return add_credential(firm, text(request, "hash"));
-  return action == "revoke" ? revoke(firm, text(request, "id")) : invalid("unknown action: " + action);
+  return action == "revoke" ? revoke(firm, request) : invalid("unknown action: " + action);
 }
 
 }  // namespace
@@ -126,19 +130,24 @@ void administer_firms(const json::object& request, Register& firms, const Accoun
     return reply(json::object{{"firms", std::move(all)}});
   }
   if (!is_firm_name(name)) return reply(Error{Code::invalid_name, "a firm's name is 1 to 32 letters, digits, - and _"});
-  if (action == "refresh") {
-    return firms.refresh(name, [reply](bool reached) {
-      reached ? reply(json::object{}) : reply(Error{Code::unavailable, "etcd did not answer"});
-    });
-  }
+  const auto conclude = [reply](const Error& error) {
+    if (error.code != Code::ok) return reply(error);
+    reply(json::object{});
+  };
+  if (action == "refresh")
+    return firms.refresh(name, [conclude](bool reached) { conclude(reached ? Error{} : kUnreachable); });
   const auto amendment = [request, name](Firm& firm) {
     const Error error = apply(firm, request);
     const bool is_lockout = name == kOperator && (firm.hashes.empty() || !firm.rights.administer);
     return error.code == Code::ok && is_lockout ? invalid("the operator must keep a credential, and administer")
                                                 : error;
   };
-  firms.amend(name, amendment,
-              [reply](const Error& error) { error.code == Code::ok ? reply(json::object{}) : reply(error); });
+  if (!request.contains("dry_run")) return firms.amend(name, amendment, conclude);
+  firms.refresh(name, [&accounts, name, amendment, conclude](bool reached) {
+    const auto known = accounts.find(name);
+    Firm copy = known == accounts.end() ? Firm{} : known->second.firm;
+    conclude(reached ? amendment(copy) : kUnreachable);
+  });
 }
 
 }  // namespace weir

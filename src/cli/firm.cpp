@@ -25,7 +25,7 @@ constexpr QuotaFlag kQuotaFlags[] = {
     {"--max-connections", "connections", "Connections (1,000 for a new firm)"},
     {"--max-sessions", "sessions", "Sessions, until they are deleted (1,000 for a new firm)"},
     {"--max-subscriptions", "subscriptions", "Subscriptions"},
-    {"--max-filter-bytes", "filter_bytes", "Bytes of all its filters, compiled and stored (512 MiB for a new firm)"},
+    {"--max-filter-bytes", "filter_bytes", "Bytes of all its filters, compiled and stored (1 GB for a new firm)"},
     {"--max-filter-work", "filter_work",
      "Estimated nanoseconds that its filters take for an event (2,000,000 for a new firm)"},
     {"--max-publishers", "publishers", "Names that it has ever published under (10,000 for a new firm)"},
@@ -95,8 +95,15 @@ std::vector<std::string> spread(const FirmFlags& flags, admin::Observer& cluster
 int change(const FirmFlags& flags, std::string_view action) {
   admin::Observer cluster(flags.options(), kRefreshTimeout);
   if (const Error error = cluster.refresh_roster(); error.code != Code::ok) return fail(error);
-  if (const auto reply = admin::ask(flags.options(), flags.request(action), kTimeout); !reply)
-    return fail(reply.error());
+  json::object request = flags.request(action);
+  // An order that is repeated may find its credential gone already. A dry run tells that from a mistyped id.
+  if (!flags.id.empty()) {
+    json::object dry_run = request;
+    dry_run["dry_run"] = true;
+    if (const auto reply = admin::ask(flags.options(), dry_run, kTimeout); !reply) return fail(reply.error());
+    request["checked"] = true;
+  }
+  if (const auto reply = admin::ask(flags.options(), request, kTimeout); !reply) return fail(reply.error());
   const auto unconfirmed = spread(flags, cluster);
   if (flags.json) {
     const json::object line{{"firm", flags.name}, {"unconfirmed", json::array(unconfirmed.begin(), unconfirmed.end())}};
