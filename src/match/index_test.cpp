@@ -289,6 +289,24 @@ TEST(Index, ForgetsAttributesThatNoFilterUses) {
   EXPECT_EQ(index.memory_bytes(), idle);
 }
 
+TEST(Index, GivesBackTheMemoryOfFiltersThatHaveGone) {
+  Index index;
+  index.add(*Filter::parse("x = -1"), 7);
+  for (int round = 0; round < 3; ++round) {
+    std::vector<Index::Handle> handles;
+    for (int i = 0; i < 100'000; ++i)
+      handles.push_back(index.add(*Filter::parse(fmt::format("x = {} AND y > 1{}", i, i % 2 ? " AND z < 1" : "")), i));
+    const std::size_t most = index.memory_bytes();
+    std::vector<std::uint32_t> tags;
+    index.match(Event().set("x", 500).set("y", 2).view().bytes(), tags);
+    index.match(Event().set("x", -1).view().bytes(), tags);
+    EXPECT_EQ(tags, (std::vector<std::uint32_t>{500, 7}));
+    std::ranges::shuffle(handles, std::mt19937(round));
+    for (const Index::Handle handle : handles) index.remove(handle);
+    EXPECT_LT(index.spare_bytes(), most / 4);
+  }
+}
+
 TEST(Index, MatchesABatchAsItWouldEachEvent) {
   RandomSelectors random(6);
   Index index;

@@ -28,7 +28,7 @@ KeyTable::~KeyTable() {
     Segment* segment = directory_[place];
     if (place >> segment->depth) continue;
     for (Bucket& bucket : std::span(segment->slots(), mask_ + 1)) bucket.destroy();
-    pool_.free(segment->line, segment_lines(mask_ + 1));
+    pool_.free_apart(segment, segment_lines(mask_ + 1));
   }
 }
 
@@ -69,8 +69,7 @@ void KeyTable::renew_sieve(Segment* segment) {
 }
 
 KeyTable::Segment* KeyTable::make_segment(std::uint32_t depth) {
-  const Pool::Line line = pool_.allocate(segment_lines(mask_ + 1));
-  auto* segment = new (pool_[line]) Segment{line, depth};
+  auto* segment = new (pool_.allocate_apart(segment_lines(mask_ + 1))) Segment{depth};
   std::uninitialized_default_construct_n(segment->slots(), mask_ + 1);
   std::uninitialized_fill_n(sieve_of(segment), mask_ / 8 + 1, 0);
   return segment;
@@ -97,7 +96,7 @@ void KeyTable::grow(std::uint64_t hash) {
     find(bucket.key()) = bucket;
     count_in(bucket.key());
   }
-  pool_.free(old->line, segment_lines(old_slots));
+  pool_.free_apart(old, segment_lines(old_slots));
 }
 
 }  // namespace weir::match

@@ -74,7 +74,6 @@ class KeyTable {
   /// Followed in memory by its slots, which are probed linearly, and then by its *sieve*: a Bloom filter of its keys,
   /// at a byte for each slot.
   struct alignas(Pool::kLineBytes) Segment {
-    Pool::Line line;
     std::uint32_t depth = 0, size = 0;
     std::uint32_t stale = 0;  ///< How many keys have gone that the sieve still passes.
     Bucket* slots() { return reinterpret_cast<Bucket*>(this + 1); }

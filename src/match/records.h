@@ -91,7 +91,10 @@ class Records {
   Records(const Records&) = delete;
   ~Records() {
     for (std::uint32_t handle = 0; handle < issued_; ++handle) (*this)[handle].drop_leaves(pool_);
-    for (Record* chunk : chunks_) std::destroy_n(chunk, kChunk);
+    for (Record* chunk : chunks_) {
+      std::destroy_n(chunk, kChunk);
+      pool_.free_apart(chunk, kChunkLines);
+    }
   }
 
   std::size_t size() const { return live_; }
@@ -122,12 +125,12 @@ class Records {
   }
 
  private:
-  static constexpr std::size_t kChunk = 512;
+  static constexpr std::size_t kChunk = 512, kChunkLines = Pool::lines_for(kChunk * sizeof(Record));
 
   std::uint32_t issue() {
     WEIR_CHECK(issued_ < Entry::kDoubtful);
     if (issued_ % kChunk == 0) {
-      chunks_.push_back(reinterpret_cast<Record*>(pool_[pool_.allocate(Pool::lines_for(kChunk * sizeof(Record)))]));
+      chunks_.push_back(static_cast<Record*>(pool_.allocate_apart(kChunkLines)));
       std::uninitialized_default_construct_n(chunks_.back(), kChunk);
     }
     return issued_++;

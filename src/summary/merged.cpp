@@ -258,6 +258,7 @@ void MergedSummary::settle_keyed(CellIndex index) {
 void MergedSummary::finish_sweep() {
   for (const Cell::Entry& entry : cells_[kRetired].entries()) ledger_.close(entry.id);
   cells_[kRetired] = {};
+  if (keyed_.size() < keyed_.bucket_count() / 16) keyed_.rehash(0);
   if (axes_.end_recount()) sweeps_owed_ = tuning_.regroup_period;
   if (members() == 0 && entries() == 0) {
     axes_ = Axes(tuning_.max_keys);  // The next members may be nothing like these.

@@ -7,7 +7,7 @@
 namespace weir::summary {
 
 /// Values under small numbers that are used again. Grows in chunks, so values never move and growth never stalls.
-/// A vacant slot holds T{}.
+/// A vacant slot holds T{}, and must be left so. A chunk is freed with its last value.
 template <class T>
 class Slots {
  public:
@@ -22,17 +22,29 @@ class Slots {
   /// Takes a vacant slot without touching it.
   Index reserve() {
     if (vacant_.empty()) {
-      if (end_ % kChunk == 0) chunks_.push_back(std::make_unique<T[]>(kChunk));
+      if (end_ % kChunk == 0) {
+        chunks_.emplace_back();
+        owned_.emplace_back();
+      }
       vacant_.push_back(end_++);
     }
     const Index index = vacant_.back();
     vacant_.pop_back();
+    if (Owned& chunk = owned_[index / kChunk]; chunk.taken++ == 0) {
+      chunk.values = spare_ ? std::move(spare_) : std::make_unique<T[]>(kChunk);
+      chunks_[index / kChunk] = chunk.values.get();
+    }
     return index;
   }
 
   void erase(Index index) {
     (*this)[index] = T{};
     vacant_.push_back(index);
+    if (Owned& chunk = owned_[index / kChunk]; --chunk.taken == 0) {
+      spare_ = std::move(chunk.values);
+      if (!blank_) blank_ = std::make_unique<T[]>(kChunk);
+      chunks_[index / kChunk] = blank_.get();
+    }
   }
 
   T& operator[](Index index) { return chunks_[index / kChunk][index % kChunk]; }
@@ -45,7 +57,15 @@ class Slots {
  private:
   static constexpr Index kChunk = 256;
 
-  std::vector<std::unique_ptr<T[]>> chunks_;
+  struct Owned {
+    std::unique_ptr<T[]> values;
+    Index taken = 0;
+  };
+
+  std::vector<T*> chunks_;
+  std::vector<Owned> owned_;    ///< For each chunk.
+  std::unique_ptr<T[]> blank_;  ///< Stands in for every chunk that has been freed.
+  std::unique_ptr<T[]> spare_;  ///< So that a value that comes and goes alone costs no allocation.
   std::vector<Index> vacant_;
   Index end_ = 0;
 };
