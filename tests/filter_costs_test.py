@@ -17,7 +17,7 @@ class Quotas(LoadTest):
         return next((each["used"] for each in json.loads(listing or "{}").get("firms", []) if each["name"] == firm), {})
 
     def test_a_short_filter_that_compiles_large_is_charged_for_it_through_a_failover(self):
-        acme = self.firm("add", "acme", "--max-filter-bytes", 4 << 20)
+        acme = self.firm("add", "acme", "--max-filter-bytes", 32 << 20)
         subscriber = self.session(acme, "s")
         home = next_status(subscriber, "connected")["broker"]
         alternatives = " AND ".join(f"(a{n} = 1 OR b{n} = 1)" for n in range(5))

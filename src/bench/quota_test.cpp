@@ -8,6 +8,7 @@
 #include "filter/filter.h"
 #include "firm/firm.h"
 #include "session/form_counts.h"
+#include "session/key_counts.h"
 
 namespace weir::bench {
 namespace {
@@ -36,6 +37,28 @@ TEST(DefaultQuotas, AdmitFarMoreThanAFirmHasOfEveryShape) {
     EXPECT_GT(admitted, shape == "tidewater" ? 450'000u : 100'000u) << shape;
     EXPECT_LT(terms_of_forms, FormCounts::kMostTerms / 2) << shape;
     std::printf("%s: %lu filters, and %zu forms\n", shape.c_str(), admitted, terms_of_forms);
+  }
+}
+
+TEST(DefaultQuotas, AdmitAsManyWithWhatTheyTakeInSummaries) {
+  for (const std::string& shape : shape_names()) {
+    const int count = shape == "tidewater" ? 450'000 : 100'000;
+    const auto workload = make_workload({.shape = shape, .subscribers = 300, .subscriptions = count, .recorders = 0});
+    Account account;
+    KeyCounts keys;
+    std::uint32_t number = 0;
+    for (const SubscriberPlan& plan : workload->subscribers) {
+      for (const auto source = plan.changes(); source->due() == kStanding;) {
+        PlannedChange change;
+        source->take(change);
+        const Filter filter = *Filter::parse(change.selector);
+        account.here.filter_bytes += filter.footprint().cost(change.selector.size()).bytes;
+        keys.add(number++, account, filter);
+      }
+    }
+    EXPECT_LT(account.here.filter_bytes, kDefaultQuotas.most.filter_bytes) << shape;
+    std::printf("%s: %lu MiB, of which %lu for summaries\n", shape.c_str(), account.here.filter_bytes >> 20,
+                account.summary_bytes >> 20);
   }
 }
 

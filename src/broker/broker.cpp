@@ -16,6 +16,7 @@ struct Broker::Parts {
   Parts(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now)
       : context{.settings = options.settings,
                 .operator_hash = std::move(options.operator_hash),
+                .least_share_to_shed = options.least_share_to_shed,
                 .read_memory = std::move(options.read_memory),
                 .started = now,
                 .now = now,

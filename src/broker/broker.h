@@ -7,6 +7,7 @@
 #include "cluster/priority.h"
 #include "directory/guard.h"
 #include "firm/firm.h"
+#include "firm/load_shedder.h"
 #include "ports/directory_health.h"
 #include "ports/disk.h"
 #include "ports/network.h"
@@ -31,6 +32,7 @@ struct BrokerOptions {
   InspectDirectory inspect_directory;  ///< May be null.
   /// How many bytes the process is using. It is called once in each heartbeat, if there is a `memory_limit`.
   std::function<std::uint64_t()> read_memory;
+  double least_share_to_shed = LoadShedder::kLeastShare;  ///< Only the simulator changes it.
 };
 
 enum class Port { peer, client };

@@ -4,17 +4,19 @@
 
 namespace weir {
 
-/// The index of filters keeps the memory of those that have gone, for those that come next. The index of the logs has
-/// a limit of its own, and shedding a firm would only make it grow.
+/// An index of filters or entries keeps some memory of those that have gone, for those that come next. The index of the
+/// logs has a limit of its own, and shedding a firm would only make it grow.
 void Door::check_memory() {
   const std::uint64_t allocated = context_.read_memory && context_.settings.memory_limit ? context_.read_memory() : 0;
-  const std::uint64_t left_out = edge_.dispatcher().spare_bytes() + journal_.index_bytes();
+  const std::uint64_t left_out =
+      edge_.dispatcher().spare_bytes() + context_.audiences_spare_bytes + journal_.index_bytes();
   const LoadShedder::Reading reading{allocated - std::min(allocated, left_out), context_.settings.memory_limit};
   LoadShedder::Weights weights;
   if (reading.is_near_limit()) {
     edge_.weigh_firms(weights);
     weights[""] += context_.accounts.request_bytes_of(nullptr);
-    for (const auto& [name, account] : context_.accounts) weights[name] += context_.accounts.request_bytes_of(&account);
+    for (const auto& [name, account] : context_.accounts)
+      weights[name] += context_.accounts.request_bytes_of(&account) + account.summary_bytes;
     // A connection that has shown no credential yet belongs to no firm.
     for (const auto& [connection, visitor] : visitors_)
       if (visitor.has_greeted) weights[firm_of(visitor.account)] += buffered_bytes(connection);

@@ -25,6 +25,7 @@ struct Account {
   Meter reopening;                       ///< Of names that are held here. Other brokers are not told of it.
   std::uint64_t queued_event_bytes = 0;  ///< That it has published, and that wait here for a stream to take them.
   std::uint64_t pending_bytes = 0;       ///< Of its requests that are being held here.
+  std::uint64_t summary_bytes = 0;       ///< What its filters here count for in summaries. Part of `here.filter_bytes`.
   std::uint64_t publishers_tied = 0;     ///< By this process.
 
   /// The name under which the cluster keeps one of the firm's sessions: FIRM/NAME.

@@ -38,7 +38,7 @@ struct Quotas {
 /// For a new firm: far more than an honest one needs, and far less than a broker has.
 inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
                                                 .sessions = 1000,
-                                                .filter_bytes = 512 << 20,
+                                                .filter_bytes = 1'000'000'000,
                                                 .publishers = 10'000,
                                                 .filter_work = 2'000'000},
                                        .lookups_per_second = 200};

@@ -41,9 +41,13 @@ void LoadShedder::on_reading(Reading reading, const Weights& weights, Instant no
   if (now < settled_at_ && reading.used <= used_at_last_unloading_ + reading.limit / 20) return;
 
   const Weights::value_type* heaviest = nullptr;
-  for (const auto& weight : weights)
-    if (weight.second > (heaviest ? heaviest->second : 0) && !is_unloaded(weight.first)) heaviest = &weight;
-  if (!heaviest) return;
+  std::uint64_t total = 0;
+  for (const auto& weight : weights) {
+    if (is_unloaded(weight.first)) continue;
+    total += weight.second;
+    if (weight.second > (heaviest ? heaviest->second : 0)) heaviest = &weight;
+  }
+  if (!heaviest || total < least_share_ * reading.limit) return;
   if (reading.is_over_limit()) {
     unload(heaviest->first, Cause::memory, now);
     used_at_last_unloading_ = reading.used;

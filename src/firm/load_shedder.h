@@ -17,8 +17,13 @@ namespace weir {
 /// Near the limit, the heaviest firm is refused anything new. Beyond the limit it is unloaded: its sessions are
 /// disconnected, and kept out for a pause that doubles each time. No firm is shed while a heavier one is served in
 /// full, and nothing that is stored is ever touched, so a firm that comes back has lost nothing.
+///
+/// Memory may also be held for firms at other brokers, or for one that has just left. So nobody is shed unless the
+/// firms that are still served hold a good part of the limit between them.
 class LoadShedder {
  public:
+  static constexpr double kLeastShare = 0.125;
+
   enum class Stage : std::uint8_t { refused, unloaded };
   enum class Cause : std::uint8_t { memory, matching };
 
@@ -40,8 +45,9 @@ class LoadShedder {
     bool is_over_limit() const { return limit != 0 && used > limit; }
   };
 
-  /// Freed memory takes about `settle` to show in the readings. That is also the first pause.
-  explicit LoadShedder(Duration settle) : settle_(settle) {}
+  /// Freed memory takes about `settle` to show in the readings. That is also the first pause. `least_share` is that
+  /// part of the limit.
+  LoadShedder(Duration settle, double least_share) : settle_(settle), least_share_(least_share) {}
 
   /// `weights` has roughly how many bytes each firm holds here. It may be empty unless the reading is near the limit.
   void on_reading(Reading reading, const Weights& weights, Instant now);
@@ -65,6 +71,7 @@ class LoadShedder {
   void unload(const std::string& firm, Cause cause, Instant now);
 
   const Duration settle_;
+  const double least_share_;
   Reading reading_;
   std::map<std::string, Shed, std::less<>> shed_;
   std::map<std::string, History> histories_;

@@ -13,7 +13,7 @@ struct Shedding : testing::Test {
     shedder.on_reading({used, 1000}, weights, now += 100ms);
   }
 
-  LoadShedder shedder{3s};
+  LoadShedder shedder{3s, 0.1};
   Instant now = Instant() + 1h;
 };
 
@@ -40,6 +40,20 @@ TEST_F(Shedding, WaitsForMemoryToComeBackBeforeItUnloadsAnother) {
 TEST_F(Shedding, ShedsNobodyWhoHoldsNothing) {
   read(2000, {{"idle", 0}});
   EXPECT_TRUE(shedder.shed().empty());
+}
+
+TEST_F(Shedding, SparesLightFirmsWhileAnotherFirmsMemoryLingers) {
+  read(1100, {{"heavy", 900}, {"light", 10}, {"lighter", 5}});
+  EXPECT_EQ(shedder.take_news(), Names{"heavy"});
+  for (int reading = 0; reading < 1000; ++reading) read(900 + reading, {{"light", 10}, {"lighter", 5}});
+  EXPECT_EQ(shedder.take_news(), Names{});
+}
+
+TEST_F(Shedding, ShedsTheHeaviestOfManyLightFirmsThatFillTheBroker) {
+  LoadShedder::Weights weights{{"heaviest", 6}};
+  for (int firm = 0; firm < 200; ++firm) weights[std::to_string(firm)] = 5;
+  read(1010, weights);
+  EXPECT_EQ(shedder.take_news(), Names{"heaviest"});
 }
 
 TEST_F(Shedding, ThePauseDoublesUntilTheFirmHasBehavedForAWhile) {

@@ -118,6 +118,7 @@ bool Audience::wants(const Child& child, EventView event) {
 }
 
 void Audience::work() {
+  if (context_.chores) spare_ = Loan(context_.audiences_spare_bytes, index_.spare_bytes());
   for (const auto& child : children_)
     if (child && !peers_.is_alive(child->link)) remove(*child);
   for (int budget = 512; !leaving_.empty(); leaving_.pop_front()) {

@@ -108,6 +108,7 @@ class Audience {
   Peers& peers_;
   Summary* const summary_;
   Index index_;
+  Loan spare_;  ///< The spare bytes of the index, in the total that the Context keeps.
   std::vector<std::unique_ptr<Child>> children_;
   std::deque<std::unique_ptr<Child>> leaving_;  ///< Each keeps its slot until its entries are out of the index.
   std::vector<std::uint32_t> free_slots_;

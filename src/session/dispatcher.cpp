@@ -14,10 +14,13 @@ constexpr std::size_t kLongFrameBytes = 32 << 10;
 constexpr std::size_t kSliceBytes = 12 << 10;
 }  // namespace
 
+static_assert(kNoVersion == KeyCounts::kNoFilter);
+
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
     : context_(context), network_(network), summary_(summary) {}
 
-Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
+Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
+                             Version replaces) {
   constexpr std::uint32_t kMostWork = (1 << 24) - 1;
   WEIR_CHECK(cost.bytes <= UINT32_MAX);
   if (free_.empty()) {
@@ -30,7 +33,11 @@ Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Fi
   versions_[version].work = std::min<Work>(cost.work, kMostWork);
   versions_[version].bytes = cost.bytes;
   session.loaded += this->cost(version);
-  if (session.account) forms_.add(version, *session.account, form_of(filter.encoded_terms()));
+  if (session.account) {
+    forms_.add(version, *session.account, form_of(filter.encoded_terms()));
+    keys_.add(version, *session.account, filter, replaces);
+    session.summary_share += keys_.share(version);
+  }
   return version;
 }
 
@@ -51,6 +58,8 @@ void Dispatcher::prefetch_index(std::span<const Version> versions) {
 void Dispatcher::retire(Version version) {
   if (std::exchange(versions_[version].phase, Phase::retired) == Phase::retired) return;
   versions_[version].session->loaded -= cost(version);
+  versions_[version].session->summary_share -= keys_.share(version);
+  if (Account* account = versions_[version].session->account) keys_.remove(version, *account);
   retired_.push_back(version);
 }
 

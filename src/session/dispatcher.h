@@ -4,6 +4,7 @@
 #include "match/index.h"
 #include "route/events.h"
 #include "session/form_counts.h"
+#include "session/key_counts.h"
 #include "session/matching_work.h"
 #include "session/session.h"
 #include "summary/summary.h"
@@ -27,7 +28,8 @@ class Dispatcher final : private CheckObserver {
 
   Dispatcher(Context& context, Network& network, Summary& summary);
 
-  Version announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost);
+  Version announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
+                   Version replaces = kNoVersion);
   /// `like` is a version in the index that this one probably resembles, if there is any.
   void index(Version version, const Filter& filter, Phase phase, Version like = kNoVersion);
   void prefetch(Version version) const { weir::prefetch(&versions_[version], sizeof(Entry)); }
@@ -42,6 +44,9 @@ class Dispatcher final : private CheckObserver {
   void withdraw(Version version);
   std::size_t size() const { return index_.size(); }
   const FormCounts& forms() const { return forms_; }
+  const KeyCounts& keys() const { return keys_; }
+  /// What a version counts for while its session is away.
+  Cost cost_to_log(Version version) const { return cost(version) += {.bytes = keys_.share(version)}; }
   std::size_t spare_bytes() const { return index_.spare_bytes(); }
   /// The session's subscriptions in force that accept the event. For explanations.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
@@ -125,6 +130,7 @@ class Dispatcher final : private CheckObserver {
   std::vector<Entry> versions_;
   std::vector<Version> free_, retired_;
   FormCounts forms_;  ///< Of the versions that belong to a firm, until they are cleared away.
+  KeyCounts keys_;    ///< Of the same, until they are retired.
 
   std::uint64_t event_ = 0, events_matched_ = 0;
   std::array<flow::Event, Matches::kMostEvents> group_;

@@ -127,7 +127,8 @@ Cost Edge::admit(Session& session, Change& change) {
         filter ? charge(session, change, *filter, cost, exists ? current->second : kNoVersion) : filter.error();
     if (change.error.code != Code::ok) return cost;
     change.filter = std::move(*filter);
-    change.brings = dispatcher_.announce(session, change.id, change.filter, cost);
+    change.brings =
+        dispatcher_.announce(session, change.id, change.filter, cost, exists ? current->second : kNoVersion);
     if (exists)
       change.replaces = std::exchange(current->second, change.brings);
     else
@@ -242,8 +243,8 @@ void Edge::log_window(Session& session, const Cut& cut) {
   for (std::size_t index = 0; index < session.window; ++index) {
     const Change& change = session.changes[index];
     ++request;
-    if (change.brings != kNoVersion) cost += dispatcher_.cost(change.brings);
-    if (change.replaces != kNoVersion) cost -= dispatcher_.cost(change.replaces);
+    if (change.brings != kNoVersion) cost += dispatcher_.cost_to_log(change.brings);
+    if (change.replaces != kNoVersion) cost -= dispatcher_.cost_to_log(change.replaces);
     if (change.error.code != Code::ok)
       group.note(Registry::Refused{number, {request, request, change.error.code, change.error.message}});
     else if (change.op == wire::Op::unsubscribe)

@@ -75,8 +75,10 @@ void Edge::count_usage() {
   usage_counted_at_ = context_.now;
   usage_may_have_fallen_ = false;
   context_.accounts.have_news = true;
-  for (auto& [name, account] : context_.accounts)
-    account.here.sessions = account.here.subscriptions = account.here.filter_bytes = account.here.filter_work = 0;
+  for (auto& [name, account] : context_.accounts) {
+    account.here.sessions = account.here.subscriptions = account.here.filter_work = 0;
+    account.here.filter_bytes = account.summary_bytes;
+  }
   for (const auto& [id, group] : groups_)
     for (const auto& [number, record] : group.registry().sessions())
       if (Account* account = context_.accounts.owner_of(record.name))
@@ -94,7 +96,9 @@ Error Edge::check_room(const Account& account, const Resource& resource, std::ui
 Error Edge::charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces) {
   const bool is_new = replaces == kNoVersion;
   const Cost before = is_new ? Cost{} : dispatcher_.cost(replaces);
-  const bool takes_more_bytes = cost.bytes > before.bytes, takes_more_work = cost.work > before.work;
+  const std::int64_t in_summaries = session.account ? dispatcher_.keys().growth(*session.account, filter, replaces) : 0;
+  const bool takes_more_bytes = std::int64_t(cost.bytes) + in_summaries > std::int64_t(before.bytes);
+  const bool takes_more_work = cost.work > before.work;
   if (takes_more_work && cost.work > kMostWorkOfAFilter) return too_dear(cost.work);
   if (const auto* shed = context_.shedder.find(firm_of(session.account)); shed && takes_more_bytes)
     return {Code::quota_exceeded, shed->reason()};
@@ -108,7 +112,7 @@ Error Edge::charge(const Session& session, Change& change, const Filter& filter,
   // A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
   const bool piles_up = !is_new && dispatcher_.phase(replaces) != Dispatcher::Phase::steady;
   const bool may_borrow = !piles_up || account.pending_bytes + cost.bytes <= context_.most_pending_bytes();
-  Error error = check_room(account, kFilterBytes, cost.bytes);
+  Error error = check_room(account, kFilterBytes, cost.bytes + std::max<std::int64_t>(in_summaries, 0));
   const bool borrows = error.code != Code::ok;
   if (borrows && (takes_more_bytes || !may_borrow)) return error;
   if (takes_more_work && (error = check_room(account, kFilterWork, cost.work)).code != Code::ok) return error;

@@ -166,12 +166,15 @@ void Edge::join(int& budget) {
       continue;
     }
     session.join_fence = intake_.request_fence();
-    // The log's figure differs only if another version of the cost model worked it out.
+    // The log's figure may differ, since a session's share depends on which of its firm's filters were here first.
     session.charged = session.record().cost;
-    if (session.loaded != session.charged) {
-      note_cost(session, session.loaded);
-      count_usage();
-    }
+    const bool is_of_another_model =
+        session.charged.bytes < session.loaded.bytes || session.charged.work != session.loaded.work;
+    // Its share in the log stood in for its keys, which now count themselves.
+    if (session.account && !is_of_another_model)
+      session.account->here.filter_bytes -= session.charged.bytes - session.loaded.bytes;
+    note_cost(session, {session.loaded.bytes + session.summary_share, session.loaded.work});
+    if (is_of_another_model) count_usage();
     to_join_.push_back(to_install_.front());
     wake(session);
   }
@@ -259,6 +262,7 @@ void Edge::expire(Group& group, const Registry::Session& record) { end_for_good(
 void Edge::on_events_lost(Session& session) { end_for_good(*session.group, session.record(), Code::data_lost); }
 
 void Edge::stop_delivering(Session& session) {
+  if (session.account) session.account->here.filter_bytes += session.summary_share;  // In place of its keys.
   for (const auto& [id, version] : session.versions) dispatcher_.retire(version);
   for (const Change& change : session.changes)
     if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);

@@ -78,7 +78,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   bool has_overflowed = false;   ///< An event for it was dropped, and it is about to fall behind.
   bool is_within_batch = false;  ///< Its replay has sent it a part of a batch, which `replayed` does not show.
 
-  Cost loaded;   ///< Of all its versions that are not retired.
+  Cost loaded;                      ///< Of all its versions that are not retired.
+  std::uint64_t summary_share = 0;  ///< Of the same. See KeyCounts::share().
   Cost charged;  ///< Of its filters as they are in the log, with any window that has been noted there.
   std::optional<std::uint32_t> failed_loads_before;  ///< Set while the log says that it is being loaded.
 

@@ -1,0 +1,66 @@
+"""A firm's charge bounds the memory that its filters take, that memory comes back, and no light firm pays for it."""
+
+import json
+import random
+import unittest
+
+from harness import stop, wait_until, weir
+from load_harness import LoadTest, subscribe_all
+
+ALTERNATIVES = " AND ".join(f"(a{n} = 1 OR b{n} = 1)" for n in range(5))
+MIB = 1 << 20
+
+
+class FirmMemory(LoadTest):
+    def start(self, *options):
+        self.up_secure(3, 1, *options)
+        self.await_health()
+        honest = self.firm("add", "honest")
+        self.desks = [self.listen(honest, f"desk-{name}", "level < 30", via=name) for name in self.brokers]
+        self.hoarder = self.session(self.firm("add", "hoarder"), "hoard")
+        self.before = self.memory()
+
+    def memory(self):
+        return {name: self.report(name)["gauges"]["memory_used_bytes"] for name in self.brokers}
+
+    def growth(self):
+        return max(used - self.before[name] for name, used in self.memory().items())
+
+    def hoard(self, filters, values):
+        """No two filters name the same value."""
+        unused = iter(random.Random(1).sample(range(10**7), filters * values))
+        sets = (", ".join(str(next(unused)) for _ in range(values)) for _ in range(filters))
+        return subscribe_all(self.hoarder, [f"{ALTERNATIVES} AND x IN ({each})" for each in sets])
+
+    def check_the_charge(self, filters, values):
+        self.start()
+        self.assert_all_acknowledged(self.hoard(filters, values))
+        listing = lambda: json.loads(weir("firm", "list", "--json", "--server", self.server).stdout)["firms"]
+        charge = lambda: next(firm["used"]["filter_bytes"] for firm in listing() if firm["name"] == "hoarder")
+        wait_until(lambda: self.growth() > 30 * MIB, "the filters to show in the readings")
+        taken = self.growth()
+        self.assertLess(taken, charge())
+        stop(self.hoarder.process)
+        wait_until(lambda: self.growth() < taken / 4, "the memory to come back")
+
+    def test_large_sets_of_new_values_take_no_more_than_their_charge(self):
+        self.check_the_charge(40, 1000)
+
+    def test_nor_do_small_ones(self):
+        self.check_the_charge(200, 20)
+
+    def test_a_light_firm_is_not_shed_for_the_memory_of_one_that_has_been(self):
+        self.start("--set", "memory_limit=64MiB")
+        self.hoard(100, 1000)
+        self.assertTrue(self.notices("firm_refused") + self.notices("firm_unloaded"))
+        stop(self.hoarder.process)
+        wait_until(lambda: max(self.memory().values()) < 48 * MIB, "the memory to come back")
+        shed = self.notices("firm_refused") + self.notices("firm_unloaded")
+        self.assertEqual({detail.split(":")[0] for detail in shed}, {"hoarder"})
+        self.publish("a1", [{"level": 1}])
+        for desk in self.desks:
+            self.assertEqual(desk.events(1), [{"level": 1}])
+
+
+if __name__ == "__main__":
+    unittest.main()
