@@ -114,6 +114,45 @@ The share of each second was not enough by itself: on a machine four times slowe
 
 Large sets of new keys remain the worst. They took a broker to 1.1 GB for 512 MiB of quota, and one filter is indexed and summarised in one turn.
 
+## What summaries cost
+
+[A later check](half-failures-check.md#a-second-check) found filters that took 654 MiB and were charged 141. The model above was measured against one index and one summary.
+But a summary has entries for each different value, and the relay and the primary each index those again, and the relay summarises them again.
+
+**The charge.** What is dear is a value that no other filter names, and one filter cannot show that.
+
+| Option | Why not |
+|---|---|
+| Charge each value in full | Tidewater's filters share 10,000 symbols, and would count for about four times as much. Honest firms would look as heavy as an attacker |
+| Charge only large sets in full | Sets of 20 new values took 7.7 times their charge, as large ones did |
+| Lower the bound on a summary's entries | One firm could then more easily make a summary admit everything, for all |
+
+So the edge counts how often each firm names each value (`KeyCounts`), and charges for the entries that a summary would allow. The first price was 1,280 bytes an entry. With
+it, one firm on a cluster of three gave these figures in MiB, at the broker that held the most. Values were random, and there were no events.
+
+| Filters | Charged | Taken | Still held, once the summaries had drained |
+|---|---|---|---|
+| 341 of the attack's, until the quota refused more | 953 | 599 | 48, after 2 minutes |
+| 88,000 with one value each | 166 | 148 | 34 |
+| 2,200 with 40 values each | 125 | 124 | 13 |
+| 2,800 with 30 narrow ranges each | 151 | 84 | 20 |
+| 200 with 20 values and 32 alternatives | 185 | 192 | Not measured |
+
+The last was over its charge, so the price is 1,536. The default quota rose from 512 MiB to 1 GB, since 450,000 of Tidewater's filters at one edge now count for 724 MiB. That
+also lets a firm store nearly twice as much text. The counting costs a hash and a lookup for each value in each change, with security only. Its effect at full load has not been measured.
+
+**Giving back.** Indexes and summaries kept their largest size for ever. Now an index frees a chunk with its last block, and a summary does so with its last slot. An index's records and
+tables are allocated apart, since they would keep every chunk in use. Those, and a few arrays of numbers, are most of what can still be held. What a relay's or a
+primary's index has spare is left out of the reading, as the edge's was.
+
+**Whom to shed.** Summaries drain slowly on purpose, and a relay holds entries for firms that are not connected to it. So some memory is always nobody's. A broker now
+sheds only if the firms that it still serves count for a quarter of its limit between them. A bar for each firm alone would let many light firms fill a broker. The simulator
+makes its readings up, and so runs without this rule.
+
+The share was an eighth at first, and `hostile` failed with seed 1. The firm of `weir bench`, with 8,000 filters in all, had 8 changes refused at a broker of 256 MiB, 19 s after an attacker
+was last unloaded there. So the share was doubled, and a large summary now drops unused values up to eight times as fast. A firm that counts for more than the share can still be shed
+while another's memory drains.
+
 ## What it costs
 
 A Tidewater load at 0.15 of full size on three brokers, three runs of each in turn. Brokers' cores:

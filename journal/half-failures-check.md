@@ -144,13 +144,13 @@ The first column says where. "Before" means that the earlier series already chec
 | Promises, operations | Brokers, clients and commands work across a second's round trip, and a path may change its length | `far` | Held |
 | Promises | A deposed primary acknowledges nothing, also while that news is on a long path | `far_primary_pauses` | Held |
 | Monitoring | `weir status` exits 0 only if work flows and one more failure is safe | Before, and now in the new series | Held |
-| Operations | While status exits 0, one etcd member may safely be stopped | `take_status_at_its_word` | Held for clients. **Not for `weir firm add` (4)** |
+| Operations | While status exits 0, one etcd member may safely be stopped | `take_status_at_its_word` | Held for clients. **Not for `weir firm add` (4), and mended** |
 | Security | `set` and `revoke` exit 0 only once all have confirmed, and name the rest. Revoking cuts connections | `revoke names the broker`, `revoking cuts connections`, `revoked` | Held |
 | Security | A new entitlement ends all the firm's sessions, those that are away included, and says so | `entitlement_changes_in_a_failover` | Held |
 | Security | A firm cannot name another's sessions or publishers, nor administer | `rights`, `no needless end` | Held |
 | Requirements, security | Dear filters, unread deliveries, and floods of names or handshakes stall no broker and block no failover | `under_attack` | Held |
 | Requirements, security | No firm brings a broker down for lack of memory | `memory`, which allows twice the limit in resident memory | Held |
-| Requirements, security | Quotas charge what a filter really costs, and it is the heaviest firm that is shed | `only the heaviest firm is shed`, `exact`, `bench` | **Broken (3), and open** |
+| Requirements, security | Quotas charge what a filter really costs, and it is the heaviest firm that is shed | `only the heaviest firm is shed`, `exact`, `bench` | **Broken (3), and mended** |
 
 These are promised too, and the audit still does not check them under faults: that the frames which a firm gets depend on no other firm; quarantine;
 quotas other than those on sessions, events, and the bytes and work of filters; a site lost for good; renewing certificates; a broker at a new address; STOMP's
@@ -159,7 +159,7 @@ quotas other than those on sessions, events, and the bytes and work of filters; 
 ### Violations
 
 **3. One firm can have honest firms shed, also after it has left.** Its filters are `(a0 = 1 OR b0 = 1) AND ... AND x IN (1,000 numbers)`, with five such pairs.
-`experiments/memory-that-no-firm-is-charged-for.py 8GiB 4 240` shows the cause, with no failure at all:
+Three brokers with a limit of 8 GiB showed the cause, with no failure at all:
 
 | | Memory that the broker counts | Entries in its summaries |
 |---|---|---|
@@ -168,16 +168,20 @@ quotas other than those on sessions, events, and the bytes and work of filters; 
 | 5 s after its processes were killed | 456 MiB | 870,245 |
 | After 110 s, and until the run ended at 240 s | 314 MiB | 2 |
 
-So the filters take 4.6 times what they are charged, where `docs/security.md` allows 2.5. Most of that is not given back when the firm is unloaded, and half is
-not given back at all. `Door::check_memory` weighs a firm by its sessions and buffers, so this memory is nobody's, and the broker goes on to shed whoever is
+So the filters took 4.6 times what they were charged, where `docs/security.md` allowed 2.5. Most of that was not given back when the firm was unloaded, and half was
+not given back at all. `Door::check_memory` weighed a firm by its sessions and buffers, so this memory was nobody's, and the broker went on to shed whoever was
 connected. In `hostile` it refused and unloaded firms that held a few dozen small filters. With seed 1 a broker that had no subscriptions left stayed above its limit, and kept four
 honest firms out, until the audit gave up after a minute. No event was lost, repeated or misdelivered. At 512 MiB, which is the smallest default share, `weir bench`
-had 1,289 changes refused. At 1 GiB no honest firm was shed. Where in the broker the 314 MiB are held was not established.
-`tests/audit/run --series hostile --seed 2 --only 0` runs that attack alone.
+had 1,289 changes refused. At 1 GiB no honest firm was shed.
+`tests/audit/run --series hostile --seed 2 --only 0` runs that attack alone. [The mending](filter-costs.md#what-summaries-cost) has three parts, and `tests/firm_memory_test.py` tests them.
 
-**4. `weir firm add` can fail when one etcd member dies.** It says `unavailable: etcd did not answer` within about a second, and does not try again, although etcd keeps its
-majority and the command would wait 20 s for an answer. That failed the series `etcd` once, at a step that was there before. In six runs of
-`experiments/firm-add-as-an-etcd-member-dies.py`, 5 commands of 108 failed. It is an honest error and no wrong answer. The audit was left as strict as it was.
+**4. `weir firm add` can fail when one etcd member dies.** It said `unavailable: etcd did not answer` within about a second, and did not try again, although etcd kept its
+majority and the command would wait 20 s for an answer. That failed the series `etcd` once, at a step that was there before. Of 108
+commands that were given just as a member was killed, 5 failed. It was an honest error and no wrong answer. The audit was left as strict as it was.
+
+Every command now repeats its order while brokers answer `unavailable`, and so do the confirmations of `set` and `revoke`. If no broker can be
+reached, it still fails at once. Revoking one credential was the only order that was not safe to repeat, since the second attempt would find no such
+credential. Ignoring that would report success for a mistyped id, so a dry run comes first. `tests/orders_test.py` tests both.
 
 ### That the new checks can fail
 
@@ -209,3 +213,4 @@ The machine had up to three times as much work as cores. All are secure unless m
 Seed 4 ran all seven side by side, in 5 min 18 s. There `crashes` saw no session end with `data_lost`, and so failed as vacuous: `both_copies_gone` had destroyed two
 disks just as a third broker was given a copy, and nothing was lost. It now waits until logs have stopped moving, and its checks are unchanged. In `failing_disk`
 the move of the logs is now timed beside the revocation, which may wait 5 s for the failing broker. The limit is still 10 s from the fault.
+That change had also let new clients take longer than 10 s to be served, which a second reader put back. Only the revocation's own time is left out.

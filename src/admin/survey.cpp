@@ -43,7 +43,6 @@ Result<json::value> interpret(const Result<std::string>& reply) {
 /// A broker that says so itself is waiting for etcd, which takes a moment to get over the loss of a member.
 bool is_worth_repeating(const Result<std::string>& answer, Instant deadline) {
   if (!answer || Instant::clock::now() + kBetweenTries >= deadline) return false;
-  if (!answer->starts_with(R"({"error")")) return false;  // Reports are large, and need not be parsed twice.
   const Reply reply = interpret(answer);
   return !reply && reply.error().code == Code::unavailable;
 }
@@ -136,10 +135,11 @@ Reply Observer::ask(const BrokerHealth& broker, const json::value& question) {
   return interpret(client_for(broker).ask(json::serialize(question), timeout_));
 }
 
-void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& heard) {
+void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& heard,
+                       Timeout patience) {
   const std::string written = json::serialize(question);
   const bool keeps_connections = roster_.brokers.size() <= kMaxConnections;
-  const Instant deadline = Instant::clock::now() + timeout_;
+  const Instant deadline = Instant::clock::now() + patience;
   std::vector<std::size_t> to_ask(roster_.brokers.size());
   std::iota(to_ask.begin(), to_ask.end(), 0);
   while (!to_ask.empty()) {

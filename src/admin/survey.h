@@ -44,7 +44,9 @@ class Observer {
 
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
   /// Asks all brokers that are not retired, at once. `heard` is told where each is in the roster.
-  void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& heard);
+  /// Those that answer `unavailable` are asked again, until `patience` is up.
+  void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& heard,
+               Timeout patience = {});
 
  private:
   Client& client_for(const BrokerHealth& broker);

@@ -42,7 +42,8 @@ TEST(DefaultQuotas, AdmitFarMoreThanAFirmHasOfEveryShape) {
 
 TEST(DefaultQuotas, AdmitAsManyWithWhatTheyTakeInSummaries) {
   for (const std::string& shape : shape_names()) {
-    const int count = shape == "tidewater" ? 450'000 : 100'000;
+    // Filters share fewer values in a sample than in the whole, so scaling it up can only overstate the charge.
+    const double wanted = shape == "tidewater" ? 450'000 : 100'000, count = shape == "tidewater" ? 225'000 : 20'000;
     const auto workload = make_workload({.shape = shape, .subscribers = 300, .subscriptions = count, .recorders = 0});
     Account account;
     KeyCounts keys;
@@ -56,9 +57,7 @@ TEST(DefaultQuotas, AdmitAsManyWithWhatTheyTakeInSummaries) {
         keys.add(number++, account, filter);
       }
     }
-    EXPECT_LT(account.here.filter_bytes, kDefaultQuotas.most.filter_bytes) << shape;
-    std::printf("%s: %lu MiB, of which %lu for summaries\n", shape.c_str(), account.here.filter_bytes >> 20,
-                account.summary_bytes >> 20);
+    EXPECT_LT(account.here.filter_bytes * wanted / count, kDefaultQuotas.most.filter_bytes) << shape;
   }
 }
 

@@ -83,12 +83,13 @@ int issue(const FirmFlags& flags, std::string_view action) {
 /// Has every broker read the firm's record afresh, and names those that could not be seen to.
 std::vector<std::string> spread(const FirmFlags& flags, admin::Observer& cluster) {
   std::vector<std::string> unconfirmed;
-  cluster.ask_all(flags.request("refresh"), [&](std::size_t place, const admin::Reply& reply) {
+  const auto heard = [&](std::size_t place, const admin::Reply& reply) {
     // To be refused is proof too: the credential or the right that was just taken away may be our own.
     const bool is_confirmed =
         reply || reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden;
     if (!is_confirmed) unconfirmed.push_back(cluster.roster().brokers[place].name);
-  });
+  };
+  cluster.ask_all(flags.request("refresh"), heard, kRefreshTimeout);
   return unconfirmed;
 }
 

@@ -55,8 +55,8 @@ struct Context {
 
   std::string operator_hash;  ///< Empty in a cluster without security.
   Accounts accounts;
-  double least_share_to_shed = LoadShedder::kLeastShare;
-  LoadShedder shedder{settings.settle, least_share_to_shed};
+  double least_share_to_shed = LoadShedder::kLeastShare;  ///< Without security there is no other firm to blame.
+  LoadShedder shedder{settings.settle, operator_hash.empty() ? 0 : least_share_to_shed};
   std::function<std::uint64_t()> read_memory;  ///< See BrokerOptions.
   std::uint64_t audiences_spare_bytes = 0;     ///< What the indexes of relays and primaries have freed, and keep.
 

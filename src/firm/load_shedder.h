@@ -22,7 +22,7 @@ namespace weir {
 /// firms that are still served hold a good part of the limit between them.
 class LoadShedder {
  public:
-  static constexpr double kLeastShare = 0.125;
+  static constexpr double kLeastShare = 0.25;
 
   enum class Stage : std::uint8_t { refused, unloaded };
   enum class Cause : std::uint8_t { memory, matching };

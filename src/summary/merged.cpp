@@ -12,6 +12,9 @@ namespace {
 constexpr std::uint64_t kSlotEffort = 5, kTermEffort = 150, kCellEffort = 150, kBoxEffort = 6;
 // A change is cheap here, but a parent may hear from dozens of children at once. This holds each to 16 a slice.
 constexpr std::uint64_t kChangeEffort = Tuning{}.slice_effort / 16;
+// A large summary drops key values that no member names any longer at a higher rate, since they hold much memory.
+constexpr std::uint64_t kCheapChangeEffort = kChangeEffort / 8;
+constexpr std::size_t kManyEntries = 1 << 15;
 
 constexpr std::size_t kBatch = 16, kMostNews = 64, kFewWide = 16;
 
@@ -192,7 +195,9 @@ Instant MergedSummary::work(Instant now) {
     next_sweep_ = now + tuning_.sweep_period;
     begin(Step::fitting_broad);
   }
-  const auto spent = [&] { return effort_ + kChangeEffort * ledger_.changes(); };
+  const auto spent = [&] {
+    return effort_ + kChangeEffort * (ledger_.changes() - cheap_changes_) + kCheapChangeEffort * cheap_changes_;
+  };
   for (const std::uint64_t limit = spent() + tuning_.slice_effort; step_ != Step::idle && spent() < limit;) advance();
   next_slice_ = now + rest(members());
   next_sweep_ = std::max(next_sweep_, next_slice_);
@@ -249,8 +254,10 @@ void MergedSummary::settle_keyed(CellIndex index) {
   Cell& cell = cells_[index];
   if (cell.entries().empty()) return;  // A vacant slot.
   effort_ += kCellEffort + 4 * kBoxEffort * cell.entries().size();
+  const std::uint64_t changes_before = ledger_.changes();
   cell.settle(context(index));
   if (!cell.entries().empty()) return;
+  if (ledger_.entries() > kManyEntries) cheap_changes_ += ledger_.changes() - changes_before;
   keyed_.erase(cell.key());
   cells_.erase(index);
 }

@@ -109,7 +109,8 @@ class MergedSummary final : public Summary {
   std::uint32_t cursor_ = 0;  ///< The next member, or in the last step the next cell.
   unsigned sweeps_ = 0, sweeps_owed_ = 0;
   Instant next_sweep_ = {}, next_slice_ = {};
-  std::uint64_t effort_ = 0;  ///< A running estimate of the time spent, in nanoseconds, which sizes the slices.
+  std::uint64_t effort_ = 0;         ///< A running estimate of the time spent, in nanoseconds, which sizes the slices.
+  std::uint64_t cheap_changes_ = 0;  ///< Those of the ledger's changes that count as kCheapChangeEffort.
 
   std::size_t wide_ = 0;
   bool has_lost_wide_ = false;
