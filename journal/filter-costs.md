@@ -151,7 +151,7 @@ makes its readings up, and so runs without this rule.
 
 The share was an eighth at first, and `hostile` failed with seed 1. The firm of `weir bench`, with 8,000 filters in all, had 8 changes refused at a broker of 256 MiB, 19 s after an attacker
 was last unloaded there. So the share was doubled, and a large summary now drops unused values up to eight times as fast. A firm that counts for more than the share can still be shed
-while another's memory drains.
+while another's memory drains. The attack then took 539 MiB for a charge of 952, and 38 MiB were left 20 s after the firm. `hostile` passed with seeds 1 and 2.
 
 ## What it costs
 
