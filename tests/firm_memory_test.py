@@ -26,15 +26,15 @@ class FirmMemory(LoadTest):
     def growth(self):
         return max(used - self.before[name] for name, used in self.memory().items())
 
-    def hoard(self, filters, values):
+    def selectors(self, filters, values):
         """No two filters name the same value."""
         unused = iter(random.Random(1).sample(range(10**7), filters * values))
         sets = (", ".join(str(next(unused)) for _ in range(values)) for _ in range(filters))
-        return subscribe_all(self.hoarder, [f"{ALTERNATIVES} AND x IN ({each})" for each in sets])
+        return [f"{ALTERNATIVES} AND x IN ({each})" for each in sets]
 
     def check_the_charge(self, filters, values):
         self.start()
-        self.assert_all_acknowledged(self.hoard(filters, values))
+        self.assert_all_acknowledged(subscribe_all(self.hoarder, self.selectors(filters, values)))
         listing = lambda: json.loads(weir("firm", "list", "--json", "--server", self.server).stdout)["firms"]
         charge = lambda: next(firm["used"]["filter_bytes"] for firm in listing() if firm["name"] == "hoarder")
         wait_until(lambda: self.growth() > 30 * MIB, "the filters to show in the readings")
@@ -51,8 +51,13 @@ class FirmMemory(LoadTest):
 
     def test_a_light_firm_is_not_shed_for_the_memory_of_one_that_has_been(self):
         self.start("--set", "memory_limit=64MiB")
-        self.hoard(100, 1000)
-        self.assertTrue(self.notices("firm_refused") + self.notices("firm_unloaded"))
+        # No answer is awaited, since a firm that is unloaded again and again gets them only after long pauses.
+        for number, selector in enumerate(self.selectors(100, 1000)):
+            self.hoarder.process.stdin.write(json.dumps({"op": "subscribe", "id": number, "filter": selector}) + "\n")
+            self.hoarder.process.stdin.flush()
+            if self.notices("firm_unloaded"):
+                break
+        wait_until(lambda: self.notices("firm_refused") + self.notices("firm_unloaded"), "the firm to be shed")
         stop(self.hoarder.process)
         wait_until(lambda: max(self.memory().values()) < 48 * MIB, "the memory to come back")
         shed = self.notices("firm_refused") + self.notices("firm_unloaded")
