@@ -214,17 +214,38 @@ class Run {
     return true;
   }
 
-  /// Waits until the cluster is whole and any one host may be lost. Returns false if there is only one host.
+  /// Waits until the cluster is whole and any one host may be lost. Returns false if there is only one host, or if
+  /// stored filters have left no room to part the copies. There are none at the end of a run, which also waits for
+  /// this.
   bool await_copies_apart() {
-    bool has_several_hosts = false;
+    const Duration excuses_from = world_.now() + kPatience;
+    bool has_several_hosts = false, lacks_room = false;
     const auto obstacle = [&] {
       const Census census = cluster_.census();
       give_up_dead_brokers(census);
       has_several_hosts = census.has_several_hosts();
       const std::string why = census.why_not_whole();
-      return why.empty() && has_several_hosts ? census.why_not_apart() : why;
+      if (!why.empty() || !has_several_hosts) return why;
+      lacks_room = world_.now() > excuses_from && filters_keep_copies_together(census);
+      return lacks_room ? "" : census.why_not_apart();
     };
-    return await("copies_apart", obstacle) && has_several_hosts;
+    return await("copies_apart", obstacle) && has_several_hosts && !lacks_room;
+  }
+
+  /// Whether each log with both copies on one host fits on no other, because of its own filters or those stored there.
+  bool filters_keep_copies_together(const Census& census) {
+    const std::uint64_t room = cluster_.plan().settings.retention_bytes;
+    for (const auto& [log, copies] : census.logs) {
+      const Census::Copy* primary = census.find(log, "primary");
+      if (!primary || !census.host_of.contains(primary->partner)) continue;
+      const std::string& host = census.host_of.at(primary->broker);
+      if (host != census.host_of.at(primary->partner)) continue;
+      if (primary->snapshot_bytes <= room / 2 && !filters_fill_a_broker(census)) return false;
+      for (Machine* machine : cluster_.machines())
+        if (machine->member().machine != host && machine->drive().used_bytes() + primary->snapshot_bytes < room)
+          return false;
+    }
+    return true;
   }
 
   /// One broker is silent for as long as it takes the rest to carry on without it.
@@ -257,13 +278,26 @@ class Run {
     drive.hang_reads(reads_hang);
 
     expect_progress("with one disk failing");
+    // A stream does not leave a crawling disk for a full one. It is excused only if the others had too little time
+    // with room for it to move.
+    constexpr Duration kTimeToMove = 10s;
+    const Duration excuses_from = world_.now() + kPatience;
+    std::map<std::string, Duration> time_with_room;
+    Duration last_look = world_.now();
     await("failing_disk", [&]() -> std::string {
       const Census census = cluster_.census();
-      for (const auto& [log, copies] : census.logs)
+      const Duration since_last_look = world_.now() - std::exchange(last_look, world_.now());
+      std::string obstacle;
+      for (const auto& [log, copies] : census.logs) {
+        if (!census.has_no_room_for(log)) time_with_room[log] += since_last_look;
+        const bool may_stay =
+            crawls && log.starts_with("stream-") && world_.now() > excuses_from && time_with_room[log] < kTimeToMove;
         for (const Census::Copy& copy : copies)
-          if (must_lose_logs && copy.broker == machine.name() && copy.role != "spare")
-            return fmt::format("{} is still the {} of {}", copy.broker, copy.role, log);
-      return {};
+          if (must_lose_logs && copy.broker == machine.name() && copy.role != "spare" &&
+              !(may_stay && copy.role == "backup"))
+            obstacle = fmt::format("{} is still the {} of {}", copy.broker, copy.role, log);
+      }
+      return obstacle;
     });
     drive.hang_writes(false);
     drive.set_crawling({});
@@ -451,21 +485,37 @@ class Run {
 
   void expect_progress(std::string_view when) {
     world_.run_for(random_.between(silence_, 3 * silence_));
+    const Duration excuses_from = world_.now() + kPatience;
     await("progress", [&, sent_by = cluster_.history().latest] {
-      const Violations late = check_answered(cluster_.history(), sent_by);
+      // Such events are insisted on at the end of the run, when there is room.
+      const bool are_events_excused = world_.now() > excuses_from && resent_events_must_wait(sent_by);
+      const Violations late = are_events_excused ? check_changes_answered(cluster_.history(), sent_by)
+                                                 : check_answered(cluster_.history(), sent_by);
+      // Resent events are owed an answer only once there is room, which an absent subscriber may be holding.
+      if (!late.empty() && resent_events_may_await_room()) workload_.revive();
       return late.empty() ? "" : fmt::format("{}, {}", when, late[0].detail);
     });
   }
 
+  bool resent_events_may_await_room() {
+    if (!has_little_room(cluster_.plan()) || cluster_.plan().settings.when_full != "refuse-publishes") return false;
+    Census census = cluster_.census();
+    return census.totals["disk_nearly_full"] > 0 && census.totals["publishers_awaiting_room"] > 0;
+  }
+
   bool recover() {
-    return await("recovery", [this] {
+    const Duration excuses_from = world_.now() + kPatience;
+    return await("recovery", [&, sent_by = cluster_.history().latest] {
       workload_.revive();
       Census census = cluster_.census();
       give_up_dead_brokers(census);
       // Clients stay shed for a pause after memory has come back, and until then an alarm about them is true.
       std::string why = census.totals["firms_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
       if (why.empty()) why = cluster_.why_witnesses_are_unsettled();
-      return why.empty() && !workload_.all_present() ? "a client has not found its broker" : why;
+      // A publisher cannot finish closing until its events have been answered.
+      const bool may_be_closing = world_.now() > excuses_from && resent_events_must_wait(sent_by);
+      const bool are_present = may_be_closing ? workload_.all_present_or_closing() : workload_.all_present();
+      return why.empty() && !are_present ? "a client has not found its broker" : why;
     });
   }
 
@@ -504,13 +554,32 @@ class Run {
     const History& history = cluster_.history();
     for (const Violation& violation : check_all(history, true))
       if (violation.promise != "progress") return false;
+    return waiting_publishers_were_told_to_await_room(history.latest);
+  }
+
+  /// Whether the only publishers that are waiting were told to, and the brokers may not free what has filled them.
+  bool resent_events_must_wait(Moment sent_by) {
+    if (!waiting_publishers_were_told_to_await_room(sent_by)) return false;
+    // A session that is away is not ended while etcd is down.
+    if (cluster_.etcd().is_down() && !workload_.all_subscribers_present()) return true;
+    return filters_fill_a_broker(cluster_.census());
+  }
+
+  /// A snapshot is on the disk twice while it is being replaced, so filters need only half of the room to fill it.
+  bool filters_fill_a_broker(const Census& census) const {
+    return census.most_session_bytes_on_a_full_broker() > cluster_.plan().settings.retention_bytes / 2;
+  }
+
+  bool waiting_publishers_were_told_to_await_room(Moment sent_by) {
+    const History& history = cluster_.history();
     std::set<std::string> waiting;
     for (const Publication& event : history.events)
-      if (event.answered == kNotYet && history.publishers.at(event.publisher)[event.tenure].left == kNotYet)
+      if (event.answered == kNotYet && event.sent <= sent_by &&
+          history.publishers.at(event.publisher)[event.tenure].left == kNotYet)
         waiting.insert(event.publisher);
     Census census = cluster_.census();
     return has_little_room(cluster_.plan()) && census.totals["disk_nearly_full"] > 0 && !waiting.empty() &&
-           waiting.size() <= census.totals["publisher_awaits_room"];
+           waiting.size() <= census.totals["publishers_awaiting_room"];
   }
 
   std::string untrimmed() {

@@ -35,6 +35,7 @@ class Placements {
   static std::string key_of(const Roster& roster, LogId log);
 
   void watch_streams();
+  /// The reference stays good, and shows whatever is learnt later.
   const Placement& of(LogId log) { return known_[log].placement; }
   void learn(LogId log, const Placement& placement);
 

@@ -138,6 +138,8 @@ std::int64_t Dispatcher::bytes_per_turn() const { return context_.settings.edge_
 /// Once the turn has written all that it should, a connection is still sent events while it has less than an equal
 /// share of as much again. So it is the connections that took the room that fall behind.
 bool Dispatcher::overflows(Session& session, const flow::Event& event) {
+  // An event is written once for all of a connection's sessions, so leaving some of them out would save nothing.
+  if (session.line->last_event == event_) return session.has_overflowed;
   const Buffer* output = session.line->output;
   const std::size_t bytes = (output ? output->size() : 0) + event.publication.event.size();
   if (bytes > bytes_per_turn() / (written_.size() + 1)) overflow(session);
@@ -213,13 +215,10 @@ std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t firs
   MatchingWork& work = is_replaying_ ? replay_.work : live_.work;
   while (first < events.size() && !must_stop()) {
     const std::size_t count = std::min(group_size_, events.size() - first);
-    for (std::size_t at = 0; at < count; ++at) {
-      group_[at] = events[first + at];
-      bodies_[at] = group_[at].publication.event;
-    }
+    for (std::size_t at = 0; at < count; ++at) bodies_[at] = events[first + at].publication.event;
     index_.match(std::span(bodies_).first(count), found_, this);
     const std::size_t matched = found_.events();
-    group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, group_.size());
+    group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, bodies_.size());
     if (matched == 0) break;
     for (const Version version : found_.all()) weir::prefetch(&versions_[version]);
     for (const Version version : found_.all()) weir::prefetch(versions_[version].session);
@@ -232,7 +231,8 @@ std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t firs
       ++events_matched_;
       work.add_matches(matches.size(), [&](std::size_t index) { return account_of(matches[index]); });
       sort_by_session(matches);
-      for (Session* session : sessions_) deliver(group_[at], *session);
+      const flow::Event event = events[first - 1];
+      for (Session* session : sessions_) deliver(event, *session);
       if (must_stop()) return first;
     }
   }

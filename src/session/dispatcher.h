@@ -132,7 +132,6 @@ class Dispatcher final : private CheckObserver {
   KeyCounts keys_;    ///< Of the same, until they are retired.
 
   std::uint64_t event_ = 0, events_matched_ = 0;
-  std::array<flow::Event, Matches::kMostEvents> group_;
   std::array<Bytes, Matches::kMostEvents> bodies_;
   std::size_t group_size_ = Matches::kMostEvents;  ///< Smaller while events have very many matches.
   Matches found_;
