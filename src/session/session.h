@@ -83,7 +83,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   /// It has fallen behind through searching long strings, so until it is live again its firm replays alone.
   bool needs_own_replay = false;
 
-  Cost loaded;   ///< Of all its versions that are not retired.
+  Cost loaded;                      ///< Of all its versions that are not retired.
+  std::uint64_t summary_share = 0;  ///< Of the same. See KeyCounts::share().
   Cost charged;  ///< Of its filters as they are in the log, with any window that has been noted there.
   std::optional<std::uint32_t> failed_loads_before;  ///< Set while the log says that it is being loaded.
 
