@@ -22,6 +22,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [failover.md](failover.md) | How a lost broker's work is shared out | Stands |
 | [hosts.md](hosts.md) | Keeping a log's copies on different machines | Stands |
 | [links.md](links.md) | Broken links and long round trips | Stands |
+| [client-detours.md](client-detours.md) | Clients behind a broken link | Stands |
 | [slow-disks.md](slow-disks.md) | Slow disks and large snapshots | Stands |
 | [disk.md](disk.md) | How log segments are written | Stands |
 
@@ -76,6 +77,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [security.md](security.md) | TLS, credentials, entitlements and quotas | Partly replaced |
 | [tenants.md](tenants.md) | Isolating tenants from each other | Stands |
 | [filter-costs.md](filter-costs.md) | Limiting what a tenant's filters cost | Stands |
+| [fatal-sessions.md](fatal-sessions.md) | Sessions that crash a broker | Stands |
 | [floods.md](floods.md) | Floods of unauthenticated connections | Stands |
 | [monitoring.md](monitoring.md) | Metrics, explanations and the console | Stands |
 | [status.md](status.md) | What `weir status` proves | Stands |
@@ -99,6 +101,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | Entry | Subject | Status |
 |---|---|---|
 | [bugs-found-by-simulation.md](bugs-found-by-simulation.md) | Bugs that the simulator found | Record |
+| [simulated-stalls.md](simulated-stalls.md) | Stalls on long paths and nearly full disks | Record |
 | [audit.md](audit.md) | The black-box test of the promises | Stands |
 | [final-check.md](final-check.md) | Five rounds of checks under crashes | Record |
 | [half-failures-check.md](half-failures-check.md) | Checks under partial failures | Record |

@@ -74,45 +74,29 @@ Each cause was confirmed by replaying its seed with that one fix switched on, an
 - **2071334: the check was wrong.** Stored filters took 58 kB of a broker's 60 kB. Events that were sent again after a restart waited for
   room, [as promised](../docs/promises.md#the-limits), but the run removed the filters only once every event had its answer. In that one
   case (a full broker, and no more publishers waiting than were told to) it now removes them first, and then insists on every answer.
-- **2129189 is not mended.** Two of four brokers were cut off, and the other two moved logs to themselves. etcd was then restored to
+- **2129189 was mended later,** by [witnesses](etcd-going-back.md#witnesses). Two of four brokers were cut off, and the other two moved logs to themselves. etcd was then restored to
   before those moves, and the sides changed places. The first two knew of no lost write, made do with exactly half of the replies
   after `settle`, and took the same logs over again. Both pairs acknowledged work, and one pair's was lost: `protocol_error` was a client
-  finding that its answered changes were gone. This is the [known limit](etcd-going-back.md) of placements, which do not wait for a
-  poll. Here it was the former backup that took over. Closing it would add a poll to every failover.
+  finding that its answered changes were gone. This was the known limit of placements, which did not wait for a
+  poll. Here it was the former backup that took over.
 
 ## Twelve seeds at `34d1b75`
 
-Five have been mended. Each story fails without its fix.
+Five were mended first. Each story fails without its fix.
 
 - **2164305.** One of two brokers died for good, and the other had not yet read the roster that named a third. It would not use etcd
-  until a broker in its old roster answered, and it refused the newcomer as a stranger. A call from any broker of the cluster now
-  shows that it is not alone, so that half of the brokers will do, as usual (`EtcdLoss.ABrokerWhoseOnlyPeerIsDead...`).
+  until a broker in its old roster answered, and it refused the newcomer as a stranger. A call from any broker of the cluster was
+  then taken to show that it was not alone. [Witnesses](etcd-going-back.md#witnesses) have since replaced that rule: the survivor becomes the only
+  witness, or else asks for an operator's word (`EtcdLoss.ABrokerWhoseOnlyPeerIsDead...`, `EtcdLoss.ABrokerThatLosesItsOnlyPeer...`).
 - **2175096.** While all disks stalled, a new backup whose copy was only in memory began to take over, and sent the restarted primary a
   snapshot. A power cut kept that snapshot and lost the entries below it, so neither holder had a complete copy. A broker now takes over
   only once its own copy is complete on disk (`PowerCut.CannotStrike...`, which checks that the primary's copy is left alone).
 - **2058099, 2066757, 2142876.** A primary handed a log over to make way for a broker on its own host, and the backup handed it straight
   back, every ten `settle` times without end. Each new epoch left entries to trim. In the first two a broken link kept the backup from
-  that broker; in the third the reason was not found. The wait now doubles each time, up to 32-fold, so such handovers become rare but
-  do not stop (`SharedHosts.ALogThatKeepsComingBack...`).
+  that broker; in the third the reason was not found. The wait now doubles each time, up to 32-fold, which made such handovers rare.
+  They [stopped](retention.md#making-way) once the primary asked its backup first (`MakingWay.HandsNoLog...`).
 
-### Still open
-
-Replay these at `34d1b75`. Seeds 2104542, 2015770 and 2039299 pass after the fixes above only because their runs take another course.
-
-- **2104542** (no answer with one link broken). The link is not the cause. A swamped client reads slowly, which the simulator models as a
-  pause after each frame, in proportion to its size. One pause outlasts the silence limit while the client's unread bytes stay at a full
-  window, so it takes its broker for silent, reconnects, and is sent the same frames again, for ever. This looks like the simulator's fault,
-  since on a slow link bytes would keep arriving.
-- **2015770, 2124861, 2150100** (no answer with a long path). Partly diagnosed. After a swamped round, a session falls behind again about once
-  in each round trip or few, and its replay is begun anew, so it barely advances and its change waits. Why `CatchUp::pause_for` does not
-  keep the replay was not established.
-- **2181760** (the same complaint). Partly diagnosed. The relay a1 finds its parent behind in fences and repairs a gap in `stream-1` once in
-  every round trip, 116 times, with `link_backlog_bytes` at 603. Why it never gets level was not established.
-- **2039299** (the same complaint). Partly diagnosed. After a takeover a publisher sends its events again to a stream whose disk is full. They
-  may have been delivered already, so they are neither taken nor refused (`publisher_awaits_room`), and no room comes for 29 s. Why the disk
-  stays full was not established.
-- **2192124** (a broker stays full). Not diagnosed. Both holders of `sessions-c3-0`, which has no subscriptions left, keep a snapshot of 82,299 bytes
-  in a room of 84,203. It was 537 bytes just before the last filters were removed.
+The other seven, and seed 3043314 at `ceb33be`, are in [the last stalls](simulated-stalls.md).
 
 ## The rest
 
@@ -141,10 +125,8 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 | 4088465 | A fenced publisher was told `protocol_error` | A late copy of its first Open had taken the name back, with its count at zero | More answers than were given means `fenced` |
 | 22492, 1034683, 1039918 | An idle broker stayed full, or two copies stayed on one host | A 60 kB snapshot outlived its state, and its size decided both when it was replaced and how much room a move asked for | Where room is short the state is measured, and a snapshot of twice its size is replaced |
 | 6883, with little room in every seed | An idle broker stayed full | What a new snapshot would free was reckoned in segments, and entries can be larger than those | The bytes of trimmed entries count too |
+| 10427, with little room in every seed | Two copies stayed on one host | The group's snapshot was 43 kB, each broker had 78 kB, and a move asked for twice the log's size | A copy that has to move [takes any place where it fits](retention.md#the-room-that-a-move-needs) |
 | A story | `weir recover` said that all was well, and did nothing | A broker that had never held the log forgot the order when it learned the placement | Read the placement first |
-
-**Still open.** With little room in every seed, 1 of 5,000 (seed 10427) kept two copies on one host. Its group's snapshot is 43 kB, each broker
-has 78 kB, and a move asks for twice the log's size, so no broker can take it.
 
 ## Where the simulator was wrong
 
@@ -192,6 +174,7 @@ Both are at `9b37bfd`. Both checkers have [since been mended](status.md#the-two-
 | `7e81e8b` | 4,000,001 to 4,100,000 | 4: seeds 4088465, 4090036 and 4096830 above, and one such client |
 | `9b37bfd`, with swamped subscribers | 100,001 to 200,000 | 3: seed 122653 above, and two that are [the checkers' own](#two-seeds-that-the-checkers-get-wrong) |
 | `a221f98`, and `f110c57` | 200,001 to 300,000, and on to 320,000 | None ([output](../bench/results/simulation-swamped.txt)) |
+| With [witnesses](etcd-going-back.md#witnesses) | 3,000,001 to 3,004,000, and 4,000,001 to 4,004,000 | 1, not mended: in seed 4001218 a session with a limit of 1.57 s expired when its client was moved 500 ms away. etcd had no fault then |
 
 Those clients (seeds 2056306, 2084599, 4074215) knew only two founders, and both were down. Brokers that joined were named to a
 client only when it connected. A broker now says Welcome again whenever its neighbours change.

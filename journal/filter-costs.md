@@ -93,7 +93,7 @@ An unloaded firm is told `unavailable` and not `quota_exceeded`, which clients t
 A log cannot say why a broker died. Counting crashes against every session that was open would end innocent ones in a run of ordinary
 crashes. So only a heavy session is recorded, only while it is being loaded, and it takes two in a row. The price is that a session which
 grows until it kills its broker kills two more before it is stopped. An innocent heavy session whose brokers are killed twice within its few
-seconds of loading is kept out for a minute, and loses nothing.
+seconds of loading is kept out for a minute, and loses nothing. This is now only the last resort: see [sessions that bring brokers down](fatal-sessions.md).
 
 ## Attacking the result
 
@@ -115,7 +115,82 @@ separate clusters. The figures are the longest waits of another firm at that bro
 
 The share of each second was not enough by itself: on a machine four times slower than the estimates, a firm never runs out of it.
 
-Large sets of new keys remain the worst. They took a broker to 1.1 GB for 512 MiB of quota, and one filter is indexed and summarised in one turn.
+Large sets of new keys were the worst. They took a broker to 1.1 GB for 512 MiB of quota, and one filter is indexed and summarised in one turn.
+
+## Three more ways to hold up another firm
+
+**Large sets.** A change takes several turns, and a firm that kept changing large sets could put one into each of them: to be compiled, to be
+indexed or to be cleared away. One filter cannot be divided between turns without making the index and the summary resumable. So its firm
+rests for up to 20 ms after each, which is time enough for an ordinary change. Indexing is now paced as well as compiling, since a client
+that holds back its confirmations could have many changes indexed at once.
+
+One firm kept modifying sets of 30,000 new keys in 20 sessions for 18 s, at one of six brokers, beside 900 events a second. This machine was
+otherwise idle, unlike the one above, so the figures cannot be compared with the 1.5 s there. They are the longest waits of another firm at that
+broker in each of four runs, in seconds. The attacker made 100 changes in every run.
+
+| | Change | Delivery |
+|---|---|---|
+| Before | 0.55, 0.21, 0.30, 0.27 | 0.16, 0.15, 0.08, 0.10 |
+| After | 0.25, 0.28, 0.20, 0.17 | 0.12, 0.13, 0.10, 0.10 |
+
+The ranges overlap, so on an idle machine the gain is small at best. A story in `sim/stories/heavy_firms_test.cpp` checks the order of the work.
+
+**Replays.** Two replays of long ranges ran at once, and one firm could keep both busy. A pair for each firm would have multiplied the work of
+an ordinary failover, in which all firms want the same range. So firms still share, but one that is in no replay gets its own after 250 ms.
+That was not enough. A replay begins with some batches that are not filtered, and it ran every firm's filters on those, so the honest firm's
+replay was as slow for each event as the other's. A replay now runs only the filters of its own sessions.
+
+**Long strings.** A search was charged to the filter's firm by the length of the string, which a rival could choose. Charging the publisher
+would be as unjust, since it does not choose the filters. So the work beyond 256 bytes is charged to nobody, and is rationed: a firm that has
+had its share of a turn falls behind, and its long searches are then skipped for live events. Its replay remembers the answers for the event at
+which it stopped, so that an event which needs several turns gets further in each.
+
+**A mistake.** A shared replay drops such a firm too, so that the others need not wait. But two such firms fell behind together, set out together
+and were both dropped again, without end. A firm that has been dropped for long strings now replays alone until it is live.
+
+**A wrong guess.** A replay searches for an estimated 10 ms in each turn. Under ThreadSanitizer such turns took 300 to 900 ms, so the client took the
+broker for dead, reconnected, and began the event again, without end. Slices of a quarter the size hardly helped. A profile showed why: the index
+reads the whole string again for each slice, and that work is not estimated at all. So the slices were left as they were, and a broker that
+is that slow needs a longer `silence`.
+
+## What summaries cost
+
+[A later check](half-failures-check.md#a-second-check) found filters that took 654 MiB and were charged 141. The model above was measured against one index and one summary.
+But a summary has entries for each different value, and the relay and the primary each index those again, and the relay summarises them again.
+
+**The charge.** What is dear is a value that no other filter names, and one filter cannot show that.
+
+| Option | Why not |
+|---|---|
+| Charge each value in full | Tidewater's filters share 10,000 symbols, and would count for about four times as much. Honest firms would look as heavy as an attacker |
+| Charge only large sets in full | Sets of 20 new values took 7.7 times their charge, as large ones did |
+| Lower the bound on a summary's entries | One firm could then more easily make a summary admit everything, for all |
+
+So the edge counts how often each firm names each value (`KeyCounts`), and charges for the entries that a summary would allow. The first price was 1,280 bytes an entry. With
+it, one firm on a cluster of three gave these figures in MiB, at the broker that held the most. Values were random, and there were no events.
+
+| Filters | Charged | Taken | Still held, once the summaries had drained |
+|---|---|---|---|
+| 341 of the attack's, until the quota refused more | 953 | 599 | 48, after 2 minutes |
+| 88,000 with one value each | 166 | 148 | 34 |
+| 2,200 with 40 values each | 125 | 124 | 13 |
+| 2,800 with 30 narrow ranges each | 151 | 84 | 20 |
+| 200 with 20 values and 32 alternatives | 185 | 192 | Not measured |
+
+The last was over its charge, so the price is 1,536. The default quota rose from 512 MiB to 1 GB, since 450,000 of Tidewater's filters at one edge now count for 724 MiB. That
+also lets a firm store nearly twice as much text. The counting costs a hash and a lookup for each value in each change, with security only. Its effect at full load has not been measured.
+
+**Giving back.** Indexes and summaries kept their largest size for ever. Now an index frees a chunk with its last block, and a summary does so with its last slot. An index's records and
+tables are allocated apart, since they would keep every chunk in use. Those, and a few arrays of numbers, are most of what can still be held. What a relay's or a
+primary's index has spare is left out of the reading, as the edge's was.
+
+**Whom to shed.** Summaries drain slowly on purpose, and a relay holds entries for firms that are not connected to it. So some memory is always nobody's. A broker now
+sheds only if the firms that it still serves count for a quarter of its limit between them. A bar for each firm alone would let many light firms fill a broker. The simulator
+makes its readings up, and so runs without this rule.
+
+The share was an eighth at first, and `hostile` failed with seed 1. The firm of `weir bench`, with 8,000 filters in all, had 8 changes refused at a broker of 256 MiB, 19 s after an attacker
+was last unloaded there. So the share was doubled, and a large summary now drops unused values up to eight times as fast. A firm that counts for more than the share can still be shed
+while another's memory drains. The attack then took 539 MiB for a charge of 952, and 38 MiB were left 20 s after the firm. `hostile` passed with seeds 1 and 2.
 
 ## What it costs
 

@@ -27,10 +27,13 @@ void Census::add(const std::string& broker, std::string_view report) {
   for (const char* kind : {"counters", "gauges"})
     for (const auto& [name, value] : said.at(kind).as_object()) totals[name] += value.to_number<std::uint64_t>();
   const json::object& gauges = said.at("gauges").as_object();
+  if (const json::value* flag = gauges.if_contains("disk_nearly_full"); flag && *flag == 1) full.insert(broker);
   if (const json::value* bytes = gauges.if_contains("directory_copy_bytes"))
     largest_directory_copy = std::max(largest_directory_copy, bytes->to_number<std::uint64_t>());
   if (const json::value* flag = gauges.if_contains("etcd_rebuilding"); flag && *flag == 1)
     rebuilding[broker] = gauges.at("etcd_generation").to_number<std::uint64_t>();
+  if (report.find("weir rebuild-etcd --without") != report.npos)
+    short_of_witnesses[broker] = gauges.at("etcd_generation").to_number<std::uint64_t>();
 }
 
 const Census::Copy* Census::find(const std::string& log, std::string_view role) const {
@@ -45,6 +48,30 @@ std::size_t Census::roles_of(std::string_view broker) const {
   std::size_t count = 0;
   for (const auto& [log, copies] : logs) count += std::ranges::count(copies, broker, &Copy::broker);
   return count;
+}
+
+bool Census::has_no_room_for(const std::string& log) const {
+  const Copy* primary = find(log, "primary");
+  if (!primary) return false;
+  bool has_another_host = false, has_room_beside_primary = false;
+  for (const auto& [broker, host] : host_of) {
+    if (broker == primary->broker || broker == primary->partner) continue;
+    const bool is_elsewhere = host != host_of.at(primary->broker), has_room = !full.contains(broker);
+    if (is_elsewhere && has_room) return false;
+    has_another_host |= is_elsewhere;
+    has_room_beside_primary |= has_room;
+  }
+  return has_another_host || !has_room_beside_primary;
+}
+
+std::uint64_t Census::most_session_bytes_on_a_full_broker() const {
+  std::map<std::string, std::uint64_t> bytes;
+  std::uint64_t most = 0;
+  for (const auto& [log, copies] : logs)
+    for (const Copy& copy : copies)
+      if (log.starts_with("sessions-") && full.contains(copy.broker))
+        most = std::max(most, bytes[copy.broker] += copy.snapshot_bytes);
+  return most;
 }
 
 std::string Census::why_not_drained(const std::string& broker) const {

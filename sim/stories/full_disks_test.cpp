@@ -39,6 +39,41 @@ TEST_F(FullDisk, LosesItsLogsToBrokersWithRoomAndLaterGetsThemBack) {
   }
 }
 
+/// Found by the simulator. Only a later change said that the refusals had been heard, so they stayed in every snapshot.
+TEST_F(FullDisk, GetsBackTheRoomOfRefusedChangesThoughNoOtherChangeFollows) {
+  plan.settings.retention_bytes = 80 << 10;
+  plan.settings.segment_bytes = 4 << 10;
+  begin();
+  cluster->history().disk_was_full = true;
+  Subscriber& desk = subscriber();
+  const Change* last = nullptr;
+  for (SubscriptionId id = 1; id <= 2000; ++id) last = &desk.unsubscribe(id);
+  EXPECT_EQ(answered(*last).code, Code::unknown_subscription);
+  pass(20s);
+  Census census = cluster->census();
+  EXPECT_EQ(census.totals["disk_nearly_full"], 0);
+  EXPECT_LT(census.find("sessions-b5-0", "primary")->snapshot_bytes, 1000);
+
+  // The session's next broker still agrees with the client on how many changes have been answered.
+  holder("sessions-b5-0", "primary").crash();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+}
+
+/// A session without filters has no cursor after it has failed over, and must be sent the checkpoint all the same.
+TEST_F(FullDisk, GetsBackTheRoomOfRefusedChangesAfterAFailover) {
+  begin();
+  Subscriber& desk = subscriber();
+  const Change* last = nullptr;
+  for (SubscriptionId id = 1; id <= 200; ++id) last = &desk.unsubscribe(id);
+  EXPECT_EQ(answered(*last).code, Code::unknown_subscription);
+  edge().crash();
+  pass(5s);
+  edge().start();
+  pass(20s);
+  until_whole();
+  EXPECT_LT(cluster->census().find("sessions-b5-0", "primary")->snapshot_bytes, 1000);
+}
+
 TEST_F(FullDisk, RefusesPublishesWhileThereIsNowhereToGoAndLaterResumes) {
   begin();
   Publisher& feed = publisher();
@@ -74,6 +109,57 @@ TEST_F(FullDisk, DoesNotSendALogWhereItWouldNotFit) {
   pass(10s);
   EXPECT_EQ(holder(kStream, "backup").name(), "a4");
   successor(absent);
+}
+
+TEST_F(FullDisk, IsLeftForABrokerWhereTheLogOnlyJustFitsAndStatusSaysIfThereIsNone) {
+  plan.settings.when_full = "refuse-publishes";
+  begin();
+  cluster->history().disk_was_full = true;
+  Publisher& feed = publisher();
+  Subscriber& absent = subscriber();
+  acknowledged(absent.subscribe(1, topic_is("red")));
+  absent.app().kill();
+  publish_bulk(feed, "red", 200);
+  pass(70s);  // So that it no longer counts as traffic.
+  const auto leave_others = [this](std::uint64_t bytes) {
+    for (Machine* machine : cluster->machines())
+      if (machine != &primary() && machine != &backup())
+        machine->drive().set_capacity(plan.settings.disk_reserve_bytes + machine->drive().used_bytes() + bytes);
+    pass(1s);
+  };
+  const auto no_room = testing::Contains(testing::HasSubstr("stream-0 ought to move, but no broker has room"));
+
+  leave_others(150'000);
+  backup().drive().set_full(true);
+  pass(10s);
+  EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+  EXPECT_THAT(cluster->census().warnings, no_room);
+
+  leave_others(300'000);
+  pass(10s);
+  EXPECT_NE(holder(kStream, "backup").name(), backup().name());
+  EXPECT_THAT(cluster->census().warnings, testing::Not(no_room));
+  acknowledged(feed.publish({"red"}));
+
+  // Nor does it go back to a broker that has no more room than that.
+  const std::uint64_t before = epoch();
+  backup().drive().set_free(plan.settings.disk_reserve_bytes + 300'000);
+  pass(30s);
+  EXPECT_EQ(epoch(), before);
+  successor(absent);
+}
+
+TEST_F(FullDisk, IsLeftByAQuietLogThoughABusyOneBesideItFitsNowhere) {
+  begin();
+  cluster->history().disk_was_full = true;
+  publish_bulk(publisher(), "red", 200);
+  for (Machine* machine : cluster->machines()) machine->drive().set_free(plan.settings.disk_reserve_bytes + 100'000);
+  pass(1s);
+  primary().drive().set_full(true);
+  pass(10s);
+  EXPECT_EQ(holder(kStream, "primary").name(), primary().name());
+  EXPECT_NE(holder("sessions-a1-0", "primary").name(), primary().name());
+  primary().drive().set_full(false);
 }
 
 TEST_F(FullDisk, DoesNotPassLogsRoundAmongBrokersThatEachFillInSeconds) {

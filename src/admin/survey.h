@@ -14,7 +14,9 @@ inline constexpr Timeout kSurveyTimeout = std::chrono::seconds(7);
 using Reply = Result<boost::json::value>;
 
 /// Puts one question to the first of the servers that can be reached. A reply that holds an "error" becomes an Error.
-Reply ask(const ClientOptions& cluster, const boost::json::value& question, Timeout timeout);
+/// If that error is `unavailable`, the question is put again, to the servers in turn, until the time is up. So an order
+/// must be safe to carry out twice.
+Reply ask(ClientOptions cluster, const boost::json::value& question, Timeout timeout);
 
 /// Gets the roster from one of the servers, and then asks all its brokers at once to check their progress and report.
 /// Each question has `timeout`. The checks are given a seventh of that. If some need longer, they are given five
@@ -26,7 +28,11 @@ Health survey(const ClientOptions& cluster, Timeout timeout = kSurveyTimeout, st
 /// while etcd or the servers that it was given are down. Calls wait for their answers.
 class Observer {
  public:
-  Observer(ClientOptions cluster, Timeout timeout) : cluster_(std::move(cluster)), timeout_(timeout) {}
+  /// Whether a broker that keeps failing to answer is also tried through a few others.
+  enum class Paths { direct, any };
+
+  Observer(ClientOptions cluster, Timeout timeout, Paths paths = Paths::direct)
+      : cluster_(std::move(cluster)), timeout_(timeout), paths_(paths) {}
 
   /// Asks for the roster again. If there is no answer the last one stays, and this says why.
   Error refresh_roster();
@@ -42,16 +48,20 @@ class Observer {
 
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
   /// Asks all brokers that are not retired, at once. `heard` is told where each is in the roster.
-  void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& heard);
+  /// Those that answer `unavailable` are asked again, until `patience` is up.
+  void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& heard,
+               Timeout patience = {});
 
  private:
   Client& client_for(const BrokerHealth& broker);
+  std::vector<std::string> forwarders_to(const BrokerHealth& broker) const;
   Health gather_reports(Timeout check, bool same_check);
   void ask_for_roster();
   Error take_roster();
 
   const ClientOptions cluster_;
   const Timeout timeout_;
+  const Paths paths_;
   Health roster_;
   bool wants_fresh_roster_ = false;  ///< From etcd. Otherwise the server's own copy will do.
   bool has_looked_ = false, awaits_roster_ = false;

@@ -16,6 +16,7 @@ struct Broker::Parts {
   Parts(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now)
       : context{.settings = options.settings,
                 .operator_hash = std::move(options.operator_hash),
+                .least_share_to_shed = options.least_share_to_shed,
                 .read_memory = std::move(options.read_memory),
                 .started = now,
                 .now = now,
@@ -128,6 +129,10 @@ bool Broker::holds_a_stream() const {
 }
 
 bool Broker::awaits_the_disk() const { return parts_->journal.is_hurrying(); }
+
+std::optional<Suspect> Broker::suspect() const { return parts_->roles ? parts_->roles->edge.suspect() : std::nullopt; }
+
+std::uint64_t Broker::filter_progress() const { return parts_->roles ? parts_->roles->edge.filter_progress() : 0; }
 
 void Broker::on_accepted(ConnectionId connection, Port port) {
   if (parts_->roles)

@@ -4,9 +4,11 @@
 #include <functional>
 #include <memory>
 
+#include "cluster/crash_report.h"
 #include "cluster/priority.h"
 #include "directory/guard.h"
 #include "firm/firm.h"
+#include "firm/load_shedder.h"
 #include "ports/directory_health.h"
 #include "ports/disk.h"
 #include "ports/network.h"
@@ -31,6 +33,7 @@ struct BrokerOptions {
   InspectDirectory inspect_directory;  ///< May be null.
   /// How many bytes the process is using. It is called once in each heartbeat, if there is a `memory_limit`.
   std::function<std::uint64_t()> read_memory;
+  double least_share_to_shed = LoadShedder::kLeastShare;  ///< Only the simulator changes it.
 };
 
 enum class Port { peer, client };
@@ -65,6 +68,12 @@ class Broker {
   /// Tells, perhaps in a later turn, what the holder of a credential may do. It is for ports that do not speak the
   /// client protocol. Call it within a turn.
   void authenticate(std::string credential, std::function<void(Result<Rights>)> verdict);
+
+  /// The session in one of whose filters the broker is just now, if any. A signal handler on its thread may call this.
+  std::optional<Suspect> suspect() const;
+  /// Rises whenever it begins or finishes a filter. Such a handler may call this too, and once there has been a
+  /// suspect, so may any thread.
+  std::uint64_t filter_progress() const;
 
  private:
   struct Parts;

@@ -15,6 +15,7 @@ struct PlantedBugs {
   bool answer_fence_without_backup = false;
   bool acknowledge_with_one_copy = false;
   bool use_etcd_without_polling = false;
+  bool confirm_writes_alone = false;
 };
 
 /// For a time limit that is not set.
@@ -69,7 +70,8 @@ struct Settings {
   std::uint64_t memory_limit = 0;
   Duration matching_per_turn = 80ms;  ///< Of estimated work. If events need more, sessions catch up on them in slices.
   std::uint64_t heavy_session_bytes = 64 << 20;  ///< Loading a session with more filters is recorded in its log.
-  Duration quarantine = 1min;                    ///< How long a session that brought brokers down is kept out.
+  Duration quarantine = 1min;                    ///< How long a session is kept out if brokers vanished loading it.
+  Duration crash_quarantine = kNoTimeLimit;      ///< The same, if a broker reported a crash or hang in its filter.
 
   PlantedBugs planted;
 

@@ -20,11 +20,13 @@ struct Account {
   Usage elsewhere;  ///< At all other brokers, a moment ago.
   Meter changes, publishing;
   Meter matching, loading;  ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
+  Meter indexing;  ///< Paces the step of a change that puts its filter into the index, at the rate of `loading`.
   /// Both run at its quota of lookups. They are apart so that a backlog of new names does not slow its own failover.
   Meter lookups, placement_reads;
   Meter reopening;                       ///< Of names that are held here. Other brokers are not told of it.
   std::uint64_t queued_event_bytes = 0;  ///< That it has published, and that wait here for a stream to take them.
   std::uint64_t pending_bytes = 0;       ///< Of its requests that are being held here.
+  std::uint64_t summary_bytes = 0;       ///< What its filters here count for in summaries. Part of `here.filter_bytes`.
   std::uint64_t publishers_tied = 0;     ///< By this process.
 
   /// The name under which the cluster keeps one of the firm's sessions: FIRM/NAME.

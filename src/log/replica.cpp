@@ -23,12 +23,13 @@ Replica::Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique
     : context_(host.context),
       peers_(host.peers),
       placements_(host.placements),
+      latest_known_(placements_.of(id)),
       copy_(host, id, std::move(found), std::move(machine)),
       on_leading_(std::move(on_leading)),
       since_(context_.now) {}
 
 void Replica::work() {
-  if (const Placement& known = placements_.of(id()); known.revision > placement_.revision) adopt(known);
+  if (latest_known_.revision > placement_.revision) adopt(latest_known_);
   copy_.work();
   for (Follower* follower : {backup_.get(), recruit_.get()})
     if (follower) follower->work();
@@ -140,6 +141,7 @@ void Replica::enlist(BrokerId candidate) {
   WEIR_CHECK(!recruit_ && !proposal_ && !following_);
   const Link link = peers_.reach(candidate);
   if (!link) return;
+  placements_.expect_change();
   recruit_ = std::make_unique<Follower>(copy_, link, placement_, forced_era_.has_value());
   // Only the first try, or two brokers that keep taking one recruit from each other would never have read in time.
   if (enlisted_at_ < since_) enlisted_at_ = context_.now;

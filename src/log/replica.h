@@ -35,7 +35,9 @@ class Replica {
   /// False while the log is being handed over.
   bool can_append() const { return leading_ && !handing_over_; }
   /// Whether so much is unsaved that writers should be held back.
-  bool is_congested() const { return unsaved_bytes_ > context_.settings.unsaved_bytes; }
+  bool is_congested() const {
+    return unsaved_bytes_ > context_.settings.unsaved_bytes && unsaved_.size() >= kEntriesAlwaysAllowed;
+  }
   /// Whether we have been without a partner for so long that clients are better off asking elsewhere.
   bool is_stranded() const;
   bool is_disk_nearly_full() const;
@@ -71,6 +73,8 @@ class Replica {
   Standing standing() const;
   /// The broker that we are preparing to become a holder, if any.
   BrokerId recruit() const { return recruit_ ? recruit_->link().peer : kNoBroker; }
+  /// As the primary: the bytes that a copy needs, if one ought to move and no broker that we can reach has so many.
+  std::optional<std::uint64_t> room_that_nobody_has();
 
   // ---- For the health check (replica_goals.cpp) ----
 
@@ -87,6 +91,9 @@ class Replica {
   std::string obstacle_to(const Goal& goal) const;
 
  private:
+  /// So many entries may be unsaved however large they are, or a log would save only one in each round trip.
+  static constexpr std::size_t kEntriesAlwaysAllowed = 8;
+
   struct Unsaved {
     Position position;
     std::size_t bytes;
@@ -97,6 +104,12 @@ class Replica {
     BrokerId from, to;
     Position test_entry;  ///< Appended when the attempt began. `to` shows that its disk works by flushing it.
     Instant began;
+  };
+
+  /// What a broker must have to spare, for a copy to move there.
+  struct RoomNeeded {
+    std::uint64_t least;  ///< If the copy has to move, and no broker has more.
+    std::uint64_t ample;  ///< If the move only suits the layout.
   };
 
   void check_invariants() const;
@@ -133,9 +146,10 @@ class Replica {
   // Planned moves (replica_moves.cpp).
   void rebalance();
   BrokerId first_on_another_machine(const std::vector<BrokerId>& brokers) const;
-  bool could_part_copies();
+  replication::Intent intent_if_leading();
   void begin_handing_over();
   void make_way_for(const std::vector<BrokerId>& best);
+  RoomNeeded room_needed() const;
   std::vector<BrokerId> best_holders();
   bool is_draining_a_holder() const;
   bool is_fit_to_lead(BrokerId backup) const;
@@ -179,6 +193,7 @@ class Replica {
   Context& context_;
   Peers& peers_;
   Placements& placements_;
+  const Placement& latest_known_;  ///< What `placements_` knows of this log. It is adopted in the next turn.
   Copy copy_;
   Backfill backfill_{copy_};
   const std::function<void(bool)> on_leading_;

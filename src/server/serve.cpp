@@ -12,6 +12,7 @@
 #include "os/memory.h"
 #include "os/process.h"
 #include "os/undertaker.h"
+#include "server/crash_reporter.h"
 #include "server/endpoints.h"
 #include "server/file_disk.h"
 #include "server/label.h"
@@ -72,13 +73,14 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
 
 /// A third is left for the logs' index, STOMP, the allocator's spare memory, the kernel's buffers and etcd. Where very
 /// many brokers share a machine, a few of them need far more than the rest, so a share is never less than one busy
-/// broker needs.
+/// broker needs. A setting that is beyond what the process can really have would protect nothing, so it is lowered.
 Settings with_memory_limit(const Tuning& tuning) {
   constexpr std::uint64_t kLeastShare = 512 << 20;
   const std::uint64_t usable = os::available_memory() / 3 * 2;
   Settings settings = tuning;
   if (settings.memory_limit == 0)
     settings.memory_limit = std::max(usable / tuning.brokers_on_host, std::min(usable, kLeastShare));
+  settings.memory_limit = std::min(settings.memory_limit, usable);
   return settings;
 }
 
@@ -122,17 +124,33 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
           .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
 }
 
-ClientOptions as_own_client(const Config& config) {
-  return {.servers = {config.place.address.text()}, .ca = config.security ? config.security->files.authority : ""};
+/// It calls from the address that the broker does, so that a firewall treats the two alike.
+ClientOptions as_own_client(const Config& config, const TcpNetwork::Options& network) {
+  return {.servers = {config.place.address.text()},
+          .ca = config.security ? config.security->files.authority : "",
+          .is_inside_first_server = true,
+          .source_host = network.source ? network.source->address().host : ""};
 }
 
-gateway::Options gateway_options(const Config& config, const Tls& tls, gateway::Options::Authenticate authenticate) {
+gateway::Options gateway_options(const Config& config, const TcpNetwork::Options& network,
+                                 gateway::Options::Authenticate authenticate) {
   return {.broker = config.place.name,
-          .cluster = as_own_client(config),
-          .tls = tls.for_clients,
+          .cluster = as_own_client(config, network),
+          .tls = network.tls.for_clients,
           .authenticate = std::move(authenticate),
           .most_descriptors = files_for_stomp(),
           .most_bytes = memory_for_stomp(config.tuning)};
+}
+
+/// Peers take a broker for dead `silence` after its last heartbeat, so a stall has to be reported well before that.
+CrashReporter::Options reporter_options(const Tuning& tuning, const TcpNetwork::Options& network,
+                                        const Broker& broker) {
+  return {.suspect = [&broker] { return broker.suspect(); },
+          .progress = [&broker] { return broker.filter_progress(); },
+          .hang = std::max<Duration>(tuning.silence, 500ms),
+          .stall = tuning.silence / 8,
+          .source = network.source,
+          .tls = network.tls.as_caller};
 }
 
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
@@ -146,10 +164,11 @@ class Shell final : public Protocol {
         broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, shell_for_directory(config, cluster),
                                store_),
                 loop_.network(), disk_, store_, Instant::clock::now()),
+        crash_reporter_(reporter_options(config.tuning, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
-                   as_own_client(config)),
+                   as_own_client(config, network)),
         http_(std::bind_front(&Shell::answer_http, this)),
-        gateway_(gateway_options(config, network.tls, std::bind_front(&Shell::authenticate, this)), stomp_figures_),
+        gateway_(gateway_options(config, network, std::bind_front(&Shell::authenticate, this)), stomp_figures_),
         acceptor_(listeners(claims, network.tls), acceptor_options(loop_.network(), stomp_figures_),
                   acceptor_figures_) {}
 
@@ -221,6 +240,7 @@ class Shell final : public Protocol {
   accept::Figures acceptor_figures_;
   gateway::Figures stomp_figures_;
   Broker broker_;
+  CrashReporter crash_reporter_;
   Endpoints endpoints_;
   http::Server http_;
   gateway::Gateway gateway_;
@@ -250,6 +270,8 @@ Result<Ending> run_broker(const Config& config, const Tls& tls) {
   Shell shell(config, std::move(*claims), network, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
                                  network.most_connections, config.place.address.text()));
+  if (const std::uint64_t limit = with_memory_limit(config.tuning).memory_limit; limit < config.tuning.memory_limit)
+    os::log("memory_limit_lowered", fmt::format("to {} MiB, two thirds of what this process may have", limit >> 20));
   running_loop = &shell.loop();
   shell.loop().run(shell);
   const bool was_signalled = running_loop.exchange(nullptr) == nullptr;

@@ -25,10 +25,13 @@ constexpr std::size_t most_recipient_bytes(std::size_t ids) { return (3 + ids) *
 }
 }  // namespace
 
+static_assert(kNoVersion == KeyCounts::kNoFilter);
+
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
     : context_(context), network_(network), summary_(summary) {}
 
-Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
+Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
+                             Version replaces) {
   constexpr std::uint32_t kMostWork = (1 << 24) - 1;
   WEIR_CHECK(cost.bytes <= UINT32_MAX);
   if (free_.empty()) {
@@ -41,7 +44,11 @@ Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Fi
   versions_[version].work = std::min<Work>(cost.work, kMostWork);
   versions_[version].bytes = cost.bytes;
   session.loaded += this->cost(version);
-  if (session.account) forms_.add(version, *session.account, form_of(filter.encoded_terms()));
+  if (session.account) {
+    forms_.add(version, *session.account, form_of(filter.encoded_terms()));
+    keys_.add(version, *session.account, filter, replaces);
+    session.summary_share += keys_.share(version);
+  }
   return version;
 }
 
@@ -62,6 +69,8 @@ void Dispatcher::prefetch_index(std::span<const Version> versions) {
 void Dispatcher::retire(Version version) {
   if (std::exchange(versions_[version].phase, Phase::retired) == Phase::retired) return;
   versions_[version].session->loaded -= cost(version);
+  versions_[version].session->summary_share -= keys_.share(version);
+  if (Account* account = versions_[version].session->account) keys_.remove(version, *account);
   retired_.push_back(version);
 }
 
@@ -129,6 +138,8 @@ std::int64_t Dispatcher::bytes_per_turn() const { return context_.settings.edge_
 /// Once the turn has written all that it should, a connection is still sent events while it has less than an equal
 /// share of as much again. So it is the connections that took the room that fall behind.
 bool Dispatcher::overflows(Session& session, const flow::Event& event) {
+  // An event is written once for all of a connection's sessions, so leaving some of them out would save nothing.
+  if (session.line->last_event == event_) return session.has_overflowed;
   const Buffer* output = session.line->output;
   const std::size_t bytes = (output ? output->size() : 0) + event.publication.event.size();
   if (bytes > bytes_per_turn() / (written_.size() + 1)) overflow(session);
@@ -198,19 +209,58 @@ bool Dispatcher::on_check(std::uint32_t version, Work work, std::size_t event) {
   return work_of_removable <= most_work_of_a_replay();
 }
 
+/// All sessions share the index, so a replay would otherwise go at the pace of the dearest firm's filters.
+bool Dispatcher::wants(std::uint32_t version) const {
+  if (versions_[version].phase == Phase::retired) return false;
+  const Session& session = *versions_[version].session;
+  const bool is_served = is_replaying_ ? session.replayed == replaying_.cursor : session.state == State::live;
+  return is_served && !session.has_overflowed;
+}
+
+/// A search is left out if its session would not be sent the event anyway, so a firm that has fallen behind through
+/// long strings costs the live events no more than short strings would.
+Dispatcher::Verdict Dispatcher::before_long_check(std::uint32_t version, Work extra, std::size_t event) {
+  if (!wants(version)) return Verdict::reject;
+  Session& session = *versions_[version].session;
+  if (is_replaying_ && event == 0) {
+    if (const auto accepts = replaying_.results->find(event_ - replaying_.first_event, version))
+      return *accepts ? Verdict::accept : Verdict::reject;
+  }
+  Effort& effort = is_replaying_ ? replay_ : live_;
+  const Work live_share = context_.settings.matching_per_turn / 1ns / LongSearchShares::kShares;
+  if (effort.long_searches.is_used_up(session.account, is_replaying_ ? replaying_.share : live_share)) {
+    // A replay for one firm can wait for the next turn. Live events, and a replay that others are in, go on without it.
+    if (is_replaying_ && !replaying_.is_shared) return Verdict::stop;
+    session.needs_own_replay = true;
+    overflow(session);
+    return Verdict::reject;
+  }
+  effort.long_searches.add(session.account, extra);
+  return Verdict::run;
+}
+
+/// Matching that is stopped begins again at that event, so only the first of a group need be remembered.
+void Dispatcher::after_long_check(std::uint32_t version, std::size_t event, bool accepts) {
+  if (is_replaying_ && event == 0) replaying_.results->add(event_ - replaying_.first_event, version, accepts);
+}
+
+const Session* Dispatcher::session_at_work() const {
+  if (const auto loading = load_marker_.subject()) return *loading;
+  const auto version = check_marker.subject();
+  return version && versions_[*version].phase != Phase::retired ? versions_[*version].session : nullptr;
+}
+
 /// Events go to the index in groups. It is mostly out of the cache, and this lets the misses overlap.
 template <class Deliver>
 std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver) {
   MatchingWork& work = is_replaying_ ? replay_.work : live_.work;
+  wants_only_some = is_replaying_;  // Nearly every session wants live events, so there it is not worth asking.
   while (first < events.size() && !must_stop()) {
     const std::size_t count = std::min(group_size_, events.size() - first);
-    for (std::size_t at = 0; at < count; ++at) {
-      group_[at] = events[first + at];
-      bodies_[at] = group_[at].publication.event;
-    }
+    for (std::size_t at = 0; at < count; ++at) bodies_[at] = events[first + at].publication.event;
     index_.match(std::span(bodies_).first(count), found_, this);
     const std::size_t matched = found_.events();
-    group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, group_.size());
+    group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, bodies_.size());
     if (matched == 0) break;
     for (const Version version : found_.all()) weir::prefetch(&versions_[version]);
     for (const Version version : found_.all()) weir::prefetch(versions_[version].session);
@@ -223,7 +273,8 @@ std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t firs
       ++events_matched_;
       work.add_matches(matches.size(), [&](std::size_t index) { return account_of(matches[index]); });
       sort_by_session(matches);
-      for (Session* session : sessions_) deliver(group_[at], *session);
+      const flow::Event event = events[first - 1];
+      for (Session* session : sessions_) deliver(event, *session);
       if (must_stop()) return first;
     }
   }
@@ -236,13 +287,12 @@ void Dispatcher::end_frames() {
 }
 
 [[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, const flow::Event& event) {
-  if (session.state != State::live) return;
+  if (session.state != State::live || session.has_overflowed) return;
   const Match& first = matches_[session.first_match];
   if (first.is_sole_and_steady && !session.is_holding) [[likely]] {
     const wire::SubscriptionId id = first.id;
     return send(session, event, {&id, 1});
   }
-  if (session.has_overflowed) return;
   if (!collect(session, Phase::leaving, ids_) && !session.is_holding) {
     // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
     collect(session, Phase::entering, ids_before_);
@@ -279,16 +329,21 @@ bool Dispatcher::deliver_live() {
   return event_ - events == arrived;
 }
 
-void Dispatcher::begin_replay(std::size_t cohorts) {
+void Dispatcher::begin_replay(std::size_t cohorts, bool is_shared) {
   const Work per_turn = context_.settings.matching_per_turn / 1ns;
+  replaying_ = {.is_shared = is_shared, .share = std::max<Work>(per_turn / 8 / cohorts, 1)};
+  replay_.long_searches.clear();
   // More than the live events took, so that a replay gains on them.
   replay_work_limit_ = replay_.work.total() + std::min(per_turn / cohorts, per_turn / 8 + 2 * live_.work.total());
   replay_bytes_limit_ = replay_.bytes + bytes_per_turn() / 4 / cohorts;
 }
 
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
-                                         const Positions& cursor) {
+                                         const Positions& cursor, LongSearchResults& results) {
   WEIR_CHECK(gathered_.empty());
+  replaying_.cursor = &cursor;
+  replaying_.results = &results;
+  replaying_.first_event = event_ - first;
   is_replaying_ = owes_an_event_ = true;
   work_limit_ = replay_work_limit_;
   room_ = bytes_per_turn();
@@ -312,6 +367,7 @@ void Dispatcher::charge_firms() {
   for (const Account* account : replay_.work.take_firms_beyond(most_work_of_a_replay()))
     context_.shedder.on_overwork(account->name, context_.now);
   live_.bytes = replay_.bytes = 0;
+  live_.long_searches.clear();
 }
 
 void Dispatcher::hold(Session& session, const flow::Event& event) {
@@ -344,6 +400,13 @@ void Dispatcher::forget(Line& line) {
   if (line.output) std::erase(written_, &line);
 }
 
+/// A change takes several turns, and must not have to wait for a large filter to be cleared away in each of them.
+bool Dispatcher::rests_from_clearing() {
+  constexpr Duration kRest = 20ms;
+  if (std::exchange(has_cleared_a_large_filter_, false)) next_clearing_ = context_.now + kRest;
+  return context_.accounts.has_several_in_use && context_.shedder.shed().empty() && !context_.due(next_clearing_);
+}
+
 void Dispatcher::end_turn() {
   WEIR_CHECK(open_frames_.empty());
   for (Line* line : written_) line->output = nullptr;
@@ -351,11 +414,14 @@ void Dispatcher::end_turn() {
   // Retired filters are still matched until they are cleared away, so clearing gets as much time as matching took.
   constexpr Work kLeastWork = 2'000'000;
   const Work matching = std::exchange(work_since_clearing_, 0);
-  if (matching < kLeastWork && context_.puts_off()) return;
+  if (matching < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
   constexpr std::size_t kTogether = 16;
   Work work = 0;
   for (std::size_t done = 0; !retired_.empty(); retired_.pop_back(), ++done) {
-    if (work > std::max(kLeastWork, matching)) return context_.wake_at(context_.now);
+    if (work > std::max(kLeastWork, matching)) {
+      has_cleared_a_large_filter_ = work > 2 * kLeastWork;
+      return context_.wake_at(context_.now);
+    }
     if (done % kTogether == 0) prefetch_index(std::span(retired_).last(std::min(kTogether, retired_.size())));
     const Version version = retired_.back();
     WEIR_CHECK(versions_[version].phase == Phase::retired);

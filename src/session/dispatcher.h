@@ -4,6 +4,8 @@
 #include "match/index.h"
 #include "route/events.h"
 #include "session/form_counts.h"
+#include "session/key_counts.h"
+#include "session/long_searches.h"
 #include "session/matching_work.h"
 #include "session/session.h"
 #include "summary/summary.h"
@@ -27,7 +29,8 @@ class Dispatcher final : private CheckObserver {
 
   Dispatcher(Context& context, Network& network, Summary& summary);
 
-  Version announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost);
+  Version announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
+                   Version replaces = kNoVersion);
   /// `like` is a version in the index that this one probably resembles, if there is any.
   void index(Version version, const Filter& filter, Phase phase, Version like = kNoVersion);
   void prefetch(Version version) const { weir::prefetch(&versions_[version], sizeof(Entry)); }
@@ -42,9 +45,17 @@ class Dispatcher final : private CheckObserver {
   void withdraw(Version version);
   std::size_t size() const { return index_.size(); }
   const FormCounts& forms() const { return forms_; }
+  const KeyCounts& keys() const { return keys_; }
+  /// What a version counts for while its session is away.
+  Cost cost_to_log(Version version) const { return cost(version) += {.bytes = keys_.share(version)}; }
   std::size_t spare_bytes() const { return index_.spare_bytes(); }
   /// The session's subscriptions in force that accept the event. For explanations.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
+
+  LoadMarker& load_marker() { return load_marker_; }
+  /// The session whose filter is being loaded or run just now, or null. A signal handler may call this and progress().
+  const Session* session_at_work() const;
+  std::uint64_t progress() const { return load_marker_.progress() + check_marker.progress(); }
 
   /// A batch holds only a few events, so a beat's are gathered and then matched together.
   void gather_live(const flow::Batch& batch);
@@ -52,11 +63,12 @@ class Dispatcher final : private CheckObserver {
   /// Returns false if the turn's work ran out, so that any session may have missed some of the events.
   [[nodiscard]] bool deliver_live();
   /// Gives the replays that follow, until the next call, an equal share of the turn with so many others.
-  void begin_replay(std::size_t cohorts);
+  /// `is_shared` says that they are for the sessions of several firms.
+  void begin_replay(std::size_t cohorts, bool is_shared);
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
   /// Returns the index of the first that is left for a later turn.
   std::size_t deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
-                               const Positions& cursor);
+                               const Positions& cursor, LongSearchResults& results);
   /// Charges firms for this turn's matching, and tells the LoadShedder of those that have had more than their share.
   void charge_firms();
 
@@ -100,8 +112,12 @@ class Dispatcher final : private CheckObserver {
   template <class Deliver>
   std::size_t dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver);
   bool must_stop() const;
+  bool rests_from_clearing();
   Work most_work_of_a_replay() const;
   bool on_check(std::uint32_t version, Work work, std::size_t event) override;
+  bool wants(std::uint32_t version) const override;
+  Verdict before_long_check(std::uint32_t version, Work extra, std::size_t event) override;
+  void after_long_check(std::uint32_t version, std::size_t event, bool accepts) override;
   Account* account_of(Version version) const;
   std::int64_t bytes_per_turn() const;
   bool overflows(Session& session, const flow::Event& event);
@@ -124,9 +140,9 @@ class Dispatcher final : private CheckObserver {
   std::vector<Entry> versions_;
   std::vector<Version> free_, retired_;
   FormCounts forms_;  ///< Of the versions that belong to a firm, until they are cleared away.
+  KeyCounts keys_;    ///< Of the same, until they are retired.
 
   std::uint64_t event_ = 0, events_matched_ = 0;
-  std::array<flow::Event, Matches::kMostEvents> group_;
   std::array<Bytes, Matches::kMostEvents> bodies_;
   std::size_t group_size_ = Matches::kMostEvents;  ///< Smaller while events have very many matches.
   Matches found_;
@@ -135,6 +151,7 @@ class Dispatcher final : private CheckObserver {
   struct Effort {
     MatchingWork work;
     std::int64_t bytes = 0;
+    LongSearchShares long_searches;
   };
   Effort live_, replay_;
   bool is_replaying_ = false;   ///< Which of those the delivery under way adds to.
@@ -143,6 +160,17 @@ class Dispatcher final : private CheckObserver {
   std::int64_t replay_bytes_limit_ = 0;
   std::int64_t room_ = 0;  ///< How many more bytes this delivery may write before connections are held to a share.
   Work work_since_clearing_ = 0;
+  bool has_cleared_a_large_filter_ = false;  ///< In the previous turn.
+  Instant next_clearing_;
+  /// Of the replay under way.
+  struct Replaying {
+    bool is_shared = false;
+    Work share = 0;  ///< Of long searches in this turn, for each of its firms.
+    const Positions* cursor = nullptr;
+    LongSearchResults* results = nullptr;
+    std::uint64_t first_event = 0;  ///< What `event_` would be at the start of the batch.
+  } replaying_;
+  LoadMarker load_marker_;
 
   Buffer gathered_;  ///< For each batch, where it starts and its events.
   flow::EventList events_ = flow::EventList::for_clients();

@@ -12,6 +12,7 @@ using Phase = Dispatcher::Phase;
 constexpr std::size_t kMostChangesInAWindow = 256;
 /// No more than this many are fetched into the cache at once.
 constexpr std::size_t kMostArrivals = 256;
+constexpr std::size_t kAdmissionsFetchedTogether = 32;
 /// One longer is counted against its firm at once.
 constexpr std::size_t kLongSelectorBytes = 4096;
 /// A window is logged in one entry, which has to fit in a frame.
@@ -32,15 +33,16 @@ void Edge::change(Seat seat, const wire::Change& change) {
 void Edge::take_arrivals() {
   for (Arrival& arrival : arrivals_)
     if ((arrival.session = find(arrival.seat))) arrival.session->prefetch();
-  for (Arrival& arrival : arrivals_) {
-    if (!arrival.session) continue;
-    const auto& versions = arrival.session->versions;
-    if (const auto found = versions.find(arrival.change.id); found != versions.end())
-      dispatcher_.prefetch(found->second);
-  }
+  for (Arrival& arrival : arrivals_)
+    if (arrival.session) prefetch_current_version(*arrival.session, arrival.change.id);
   for (Arrival& arrival : arrivals_)
     if (arrival.session && arrival.session->is_active()) take(*arrival.session, arrival);
   arrivals_.clear();
+}
+
+void Edge::prefetch_current_version(const Session& session, wire::SubscriptionId id) {
+  if (const auto found = session.versions.find(id); found != session.versions.end())
+    dispatcher_.prefetch(found->second);
 }
 
 void Edge::take(Session& session, Arrival& arrival) {
@@ -68,9 +70,26 @@ SessionRef Edge::mark_queues_of_changes() {
   return marker;
 }
 
+/// A long queue has been waiting, so what take_arrivals() fetched for it has left the cache again.
+void Edge::prefetch_admissions() {
+  if (to_admit_.size() <= kMostArrivals) return;
+  const auto first = to_admit_.begin(), last = first + kAdmissionsFetchedTogether;
+  std::for_each(first, last, [](const SessionRef& session) { session->prefetch(); });
+  std::for_each(first, last, [](const SessionRef& session) {
+    if (session->admitted < session->changes.size()) prefetch(&session->changes[session->admitted], sizeof(Change));
+  });
+  std::for_each(first, last, [this](const SessionRef& session) {
+    if (session->admitted >= session->changes.size()) return;
+    const Change& change = session->changes[session->admitted];
+    prefetch(change.selector.data(), std::min<std::size_t>(change.selector.size(), 256));
+    prefetch_current_version(*session, change.id);
+  });
+}
+
 void Edge::admit_changes(int& budget) {
   if (context_.puts_off()) return;
-  while (!to_admit_.empty() && budget > 0) {
+  for (std::size_t done = 0; !to_admit_.empty() && budget > 0; ++done) {
+    if (done % kAdmissionsFetchedTogether == 0) prefetch_admissions();
     const SessionRef session = std::move(to_admit_.front());
     to_admit_.pop_front();
     session->is_queued_to_admit = false;
@@ -122,13 +141,15 @@ Cost Edge::admit(Session& session, Change& change) {
     session.versions.erase(current);
   } else {
     if (exists) dispatcher_.prefetch(current->second);  // Its cost is needed as soon as the selector is compiled.
+    const LoadMarker::Step step(dispatcher_.load_marker(), &session);
     auto filter = session.compile(change.selector);
     if (filter) cost = filter->footprint().cost(change.selector.size());
     change.error =
         filter ? charge(session, change, *filter, cost, exists ? current->second : kNoVersion) : filter.error();
     if (change.error.code != Code::ok) return cost;
     change.filter = std::move(*filter);
-    change.brings = dispatcher_.announce(session, change.id, change.filter, cost);
+    change.brings =
+        dispatcher_.announce(session, change.id, change.filter, cost, exists ? current->second : kNoVersion);
     if (exists)
       change.replaces = std::exchange(current->second, change.brings);
     else
@@ -172,6 +193,10 @@ void Edge::open_windows(int& budget) {
   for (; !to_wake_.empty() && budget > 0; to_wake_.pop_front()) {
     Session& session = *to_wake_.front();
     if (!session.is_active() || session.state == State::opening || session.window || session.is_within_batch) continue;
+    if (session.admitted > 0 && window_pacer_.must_wait(session, context_.now)) {
+      window_pacer_.hold(&session, context_.now);
+      continue;
+    }
     if (session.state == State::live && session.admitted > 0) open_window(session, intake_.passed(), cut(), budget);
     if (session.is_behind()) check_landmark(session, budget);
     if (!session.wants_to_close || !session.changes.empty() || session.is_ahead_of_sent) continue;
@@ -209,13 +234,17 @@ void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at
   WEIR_CHECK(session.window == 0 && session.admitted <= session.changes.size());
   WEIR_CHECK(session.state == State::live || session.state == State::behind);
   const std::size_t most = std::min(session.admitted, kMostChangesInAWindow);
+  Work work = 0;
   for (std::size_t bytes = 0; session.window < most && bytes < kMostBytesInAWindow; ++session.window, --budget) {
     Change& change = session.changes[session.window];
     if (change.fence > passed) break;
     bytes += change.selector.size() + change.error.message.size();
     if (change.brings != kNoVersion) {
+      const LoadMarker::Step step(dispatcher_.load_marker(), &session);
       dispatcher_.index(change.brings, std::exchange(change.filter, {}), Phase::entering, change.replaces);
-      const int extra = share_of_turn(session, dispatcher_.cost(change.brings)) - 1;
+      const Work to_load = dispatcher_.forms().work_to_load(session.account, dispatcher_.cost(change.brings));
+      const int extra = share_of_turn(to_load) - 1;
+      work += to_load;
       budget -= extra;
       bytes += extra * kBytesForAShareOfTheTurn;
     }
@@ -229,6 +258,7 @@ void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at
     }
   }
   if (!session.window) return;
+  if (context_.accounts.has_several_in_use) window_pacer_.charge(session, work, context_.now);
   if (!session.logged) session.first_window = at;
   claim(session, Claim::Kind::window, session.sent = at);
 }
@@ -243,8 +273,8 @@ void Edge::log_window(Session& session, const Cut& cut) {
   for (std::size_t index = 0; index < session.window; ++index) {
     const Change& change = session.changes[index];
     ++request;
-    if (change.brings != kNoVersion) cost += dispatcher_.cost(change.brings);
-    if (change.replaces != kNoVersion) cost -= dispatcher_.cost(change.replaces);
+    if (change.brings != kNoVersion) cost += dispatcher_.cost_to_log(change.brings);
+    if (change.replaces != kNoVersion) cost -= dispatcher_.cost_to_log(change.replaces);
     if (change.error.code != Code::ok)
       group.note(Registry::Refused{number, {request, request, change.error.code, change.error.message}});
     else if (change.op == wire::Op::unsubscribe)
@@ -287,6 +317,7 @@ void Edge::close_window(Session& session) {
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.brings != kNoVersion) dispatcher_.set_phase(change.brings, Phase::steady);
   }
+  if (!outcomes.refusals.empty()) session.was_refused = true;
   outcomes.answer(network_.output(session.line->connection), session.channel, after, session.answered);
   session.changes.erase(session.changes.begin(), session.changes.begin() + window.size());
   // The next change of any session is then given this memory, which is still in the cache.
@@ -343,6 +374,7 @@ void Edge::settle(const Claim& claim) {
   if (claim.kind == Claim::Kind::window) return log_window(session, claim.cut);
   WEIR_CHECK(claim.kind == Claim::Kind::routine || session.state == State::ending);
   if (claim.cut && session.logged) session.group->note_reached(session, claim.cut);
+  if (claim.answered) forget_refusals(session, claim.answered);
   if (claim.kind == Claim::Kind::farewell) end(session, {Code::closed, "closed"});
 }
 

@@ -56,9 +56,11 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   session.line = &line;
   session.group = &group;
   session.account = context_.accounts.owner_of(open.name);
+  session.name = open.name;
   session.client_has = open.answered;
   session.is_ahead_of_sent = open.resuming;
 
+  log_crash_reports();
   group.flush();  // So that the registry is up to date.
   const Registry::Session* record = group.registry().find(open.name);
   if (open.erase) {
@@ -125,6 +127,7 @@ void Edge::finish_opening(Session& session) {
   Buffer& out = network_.output(session.line->connection);
   wire::write(out, wire::Opened{session.channel, session.group->id(), outcomes.taken});
   outcomes.answer(out, session.channel, session.client_has, outcomes.taken);
+  session.was_refused = !outcomes.refusals.empty();
   session.answered = outcomes.taken;
   // One without filters is owed nothing, and the logs may have been trimmed beyond its cursor. It starts as a new one.
   if (!session.record().selectors.empty()) session.sent = session.logged = session.record().cursor;
@@ -149,6 +152,7 @@ void Edge::join(int& budget) {
     for (; next != selectors.end(); ++next) {
       if (budget <= 0) return;
       if (pacer_.must_wait(session, context_.now)) break;
+      const LoadMarker::Step step(dispatcher_.load_marker(), &session);
       const auto filter = session.compile(next->selector);
       if (!filter) {
         context_.notice("stored_filter_invalid", session.record().name);
@@ -166,12 +170,15 @@ void Edge::join(int& budget) {
       continue;
     }
     session.join_fence = intake_.request_fence();
-    // The log's figure differs only if another version of the cost model worked it out.
+    // The log's figure may differ, since a session's share depends on which of its firm's filters were here first.
     session.charged = session.record().cost;
-    if (session.loaded != session.charged) {
-      note_cost(session, session.loaded);
-      count_usage();
-    }
+    const bool is_of_another_model =
+        session.charged.bytes < session.loaded.bytes || session.charged.work != session.loaded.work;
+    // Its share in the log stood in for its keys, which now count themselves.
+    if (session.account && !is_of_another_model)
+      session.account->here.filter_bytes -= session.charged.bytes - session.loaded.bytes;
+    note_cost(session, {session.loaded.bytes + session.summary_share, session.loaded.work});
+    if (is_of_another_model) count_usage();
     to_join_.push_back(to_install_.front());
     wake(session);
   }
@@ -203,7 +210,7 @@ void Edge::on_caught_up(Session& session) {
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
   WEIR_CHECK(!session.replayed && !session.is_holding && session.window == 0);
   session.state = State::live;
-  session.is_ahead_of_sent = false;
+  session.is_ahead_of_sent = session.needs_own_replay = false;
   session.joined = nullptr;
   session.landmark = {};
   wake(session);
@@ -259,6 +266,7 @@ void Edge::expire(Group& group, const Registry::Session& record) { end_for_good(
 void Edge::on_events_lost(Session& session) { end_for_good(*session.group, session.record(), Code::data_lost); }
 
 void Edge::stop_delivering(Session& session) {
+  if (session.account) session.account->here.filter_bytes += session.summary_share;  // In place of its keys.
   for (const auto& [id, version] : session.versions) dispatcher_.retire(version);
   for (const Change& change : session.changes)
     if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);

@@ -5,6 +5,7 @@
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <deque>
 
+#include "base/step_marker.h"
 #include "base/time.h"
 #include "cluster/context.h"
 #include "filter/filter.h"
@@ -58,9 +59,12 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   std::uint64_t last_event = 0;
   Group* group = nullptr;
   Registry::Number number = 0;  ///< Zero unless it is attached to its group.
+  bool has_overflowed = false;  ///< An event for it was dropped, and it is about to fall behind.
+  bool was_refused = false;     ///< Its log may be keeping refusals that the client has heard.
   Cut logged;                   ///< The last cursor noted in the group's log. Null until a change, if it has no filter.
 
   Account* account = nullptr;  ///< Null in a cluster without security.
+  std::string name;            ///< As in its record, which a signal handler cannot read.
   /// Its subscriptions as they will be when all admitted changes have taken effect.
   boost::unordered_flat_map<wire::SubscriptionId, Version> versions;
   std::vector<Change> changes;
@@ -75,10 +79,12 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     Cut cut;
   } landmark;
   bool wants_to_close = false, is_queued_to_admit = false;
-  bool has_overflowed = false;   ///< An event for it was dropped, and it is about to fall behind.
   bool is_within_batch = false;  ///< Its replay has sent it a part of a batch, which `replayed` does not show.
+  /// It has fallen behind through searching long strings, so until it is live again its firm replays alone.
+  bool needs_own_replay = false;
 
-  Cost loaded;   ///< Of all its versions that are not retired.
+  Cost loaded;                      ///< Of all its versions that are not retired.
+  std::uint64_t summary_share = 0;  ///< Of the same. See KeyCounts::share().
   Cost charged;  ///< Of its filters as they are in the log, with any window that has been noted there.
   std::optional<std::uint32_t> failed_loads_before;  ///< Set while the log says that it is being loaded.
 
@@ -108,6 +114,9 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   }
 };
 
+/// Marks the compiling, summarising or indexing of one of a session's filters, in case it is fatal.
+using LoadMarker = StepMarker<const Session*>;
+
 using SessionRef = boost::intrusive_ptr<Session>;
 
 /// What a client's Confirm will prove of one session.
@@ -116,6 +125,7 @@ struct Claim {
   Kind kind;
   SessionRef session;
   Cut cut;
+  std::uint64_t answered = 0;  ///< If not zero, the client has heard the answers to this many changes.
 };
 
 /// A client's connection, with the sessions that share it.
