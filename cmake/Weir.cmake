@@ -36,6 +36,13 @@ if(WEIR_TESTS)
   find_package(GTest REQUIRED)
 endif()
 
+# weir_folders(NAME...) adds those folders, in order. Each may use only those named before it.
+function(weir_folders)
+  foreach(folder ${ARGN})
+    add_subdirectory(${folder})
+  endforeach()
+endfunction()
+
 # weir_library(NAME [SHARDS N] [USES target...]) makes weir_NAME from this folder's sources, and NAME_test from its
 # *_test.cpp. With SHARDS, ctest runs those tests as N parts, side by side.
 function(weir_library name)
@@ -55,6 +62,7 @@ function(weir_library name)
   target_link_libraries(weir_${name} ${scope} ${ARG_USES})
   if(WEIR_TESTS AND tests)
     add_executable(${name}_test ${tests})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})  # For tests/support.
     target_link_libraries(${name}_test PRIVATE weir_${name} GTest::gmock GTest::gtest_main)
     if(ARG_SHARDS)
       math(EXPR last "${ARG_SHARDS} - 1")

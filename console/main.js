@@ -1,4 +1,4 @@
-// Asks for the cluster's pulse once a second (src/admin/pulse.h), and hands it to each part of the page.
+// Asks for the cluster's pulse once a second (src/admin/status/pulse.h), and hands it to each part of the page.
 
 import { bytes, call, count, html, showTab, sleep } from "./common.js";
 import { Explainer } from "./explain.js";

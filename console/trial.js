@@ -1,4 +1,4 @@
-// The filter box (src/console/trials.h).
+// The filter box (src/admin/console/trials.h).
 
 import { call, count, html, millis, plural, sleep } from "./common.js";
 

@@ -7,8 +7,8 @@
 #include <tao/pegtl.hpp>
 
 #include "base/check.h"
-#include "filter/filter.h"
-#include "filter/parser.h"
+#include "matching/filter/filter.h"
+#include "matching/filter/parser.h"
 
 namespace grammar {
 using namespace tao::pegtl;

@@ -57,13 +57,13 @@ These are promised too, and left to other tests:
 | An event is on one disk before it is delivered, or on two if so set; a move goes on without etcd | The simulator |
 | A flush that has returned survives a power cut, on real file systems | `src/server/power_cut_test.cpp` |
 | Damaged files; leaving a full disk; trimming; summaries draining; no deposing in a loop; a site lost for good | The simulator |
-| A malformed batch costs its link and no event | `sim/stories/malformed_batches_test.cpp` |
-| Brokers refuse the peers and the roster of another cluster | `sim/stories/identity_test.cpp` |
-| A reader that is always behind has its changes answered, and a stream that is out of reach holds up no other | `sim/stories/catching_up_test.cpp` |
+| A malformed batch costs its link and no event | `tests/sim/stories/malformed_batches_test.cpp` |
+| Brokers refuse the peers and the roster of another cluster | `tests/sim/stories/identity_test.cpp` |
+| A reader that is always behind has its changes answered, and a stream that is out of reach holds up no other | `tests/sim/stories/catching_up_test.cpp` |
 | Overload pushes back on publishers, and everyone reconnecting at once converges | `src/client/requests_test.cpp`, `Session.OfAWholeFirm...`, `bench/load/recovery` |
-| The selector language; bad input | `src/filter`, `tests/bad_input_test.py`, the fuzzers |
-| Every queue has a limit, and no client harms another | `tests/hostile_client_test.py`, below |
-| TLS, rights, revoking and the other quotas | `tests/security_test.py`, `tests/firms_test.py`, `tests/*quotas_test.py` |
+| The selector language; bad input | `src/matching/filter`, `tests/end_to_end/bad_input_test.py`, the fuzzers |
+| Every queue has a limit, and no client harms another | `tests/end_to_end/hostile_client_test.py`, below |
+| TLS, rights, revoking and the other quotas | `tests/end_to_end/security_test.py`, `tests/end_to_end/firms_test.py`, `tests/*quotas_test.py` |
 | STOMP's receipts, `replace` and errors; Python; monitoring | Their tests in `tests/` |
 | Failover times, and all other speeds | `bench/` |
 
@@ -100,11 +100,11 @@ None of those seeds showed a wrong answer from Weir. The audit itself was wrong 
 ## What reading the code found
 
 Faults had been tested thoroughly, and clients that are merely rude had not. Each of these has a test in
-`tests/hostile_client_test.py` that failed before its fix.
+`tests/end_to_end/hostile_client_test.py` that failed before its fix.
 
 | One client could | Because | Fix |
 |---|---|---|
-| **Stop a stream**, with one 4 MB frame of 800,000 empty events | Each gains its publisher's name in the log. The entry outgrew a peer's largest frame, so the backup dropped the link each time it was sent | At most 65,536 events in a frame. Entries end at a size, also during a hand-over (`log/scribe.h`) |
+| **Stop a stream**, with one 4 MB frame of 800,000 empty events | Each gains its publisher's name in the log. The entry outgrew a peer's largest frame, so the backup dropped the link each time it was sent | At most 65,536 events in a frame. Entries end at a size, also during a hand-over (`core/log/scribe.h`) |
 | **Stop a session group**, with 200 filters of 500 KB confirmed at once | The same: a turn's changes made one entry | A window has at most about 1 MiB, and entries end between windows |
 | Hold a broker in turns of 11 to 14 s, by never collecting its refusals | Each request went through all of them | Binary search |
 | Grow a broker's memory without limit, by asking and never reading | Only deliveries were limited | A client with twice `client_backlog_bytes` unread is not read |

@@ -7,7 +7,7 @@ A seed replays a failure only at the commit before its fix (`git log --grep "see
 the simulator changed in between.
 
 The broker's first version passed 99 of the first 100 seeds. Most bugs needed thousands of seeds, and the worst needed
-57,201, so the 1,000 in CI guard against regressions and are no substitute for a long run after a change to `src/log`.
+57,201, so the 1,000 in CI guard against regressions and are no substitute for a long run after a change to `src/core/log`.
 
 ## The one that lost acknowledged work
 

@@ -43,7 +43,7 @@ Memory at 9 brokers grows by 1,513 MB from 200,000 filters to 2M: 420 bytes for 
   its sessions, then their changes, then their versions. Sessions and cuts are counted without atomics.
 - **A summary's member is one cache line**, with numbers for attributes' names, and changes of members are queued until
   the entries are asked for.
-- **Plain conjunctions skip the program** (`filter/plain.h`). A test holds the short cut to the parser's very bytes.
+- **Plain conjunctions skip the program** (`matching/filter/plain.h`). A test holds the short cut to the parser's very bytes.
 
 ## Most updates came from narrowing
 
@@ -71,7 +71,7 @@ it should lie between the rows for no sweep and for 8 s.
 
 **Slack by strictness.** Padding a band costs traffic in proportion to what the box's thresholds let through, and that
 differs a thousandfold between filters. So a box whose thresholds are further out than is usual on their axes gets up to
-16 times the slack, and a lenient one as little as a twentieth (`summary/slack.h`).
+16 times the slack, and a lenient one as little as a twentieth (`matching/summary/slack.h`).
 
 **Tiles.** Small boxes with no key shared 64 entries, which then covered the whole map. They are now filed under their
 neighbourhood, as if that were a key.

@@ -52,7 +52,7 @@ parser for the structure and `std::from_chars` for each number.
 
 ## What the fuzzer and a crowd found
 
-`fuzz/client.cpp` found that an unused connection was closed only at some later turn, which a broker that named a
+`tests/fuzz/client.cpp` found that an unused connection was closed only at some later turn, which a broker that named a
 long silence could put off. Its closing time now counts as a deadline.
 
 15,000 clients on one loop, each with a real connection to a stand-in broker, connected in 1.5 and 1.9 s (two runs, busy

@@ -3,7 +3,7 @@
 **Status: stands.** Before an etcd member serves clients, a trial run checks its data against the other members', and a
 member with bad data rejoins empty. [half-failures-check.md](half-failures-check.md#violations) made the trial stricter.
 
-etcd assumes that a disk never forgets. `tests/etcd_rejoin_test.py` and `tests/etcd_majority_test.py` showed this of members that were started directly:
+etcd assumes that a disk never forgets. `tests/end_to_end/etcd_rejoin_test.py` and `tests/end_to_end/etcd_majority_test.py` showed this of members that were started directly:
 
 | Disk | What etcd 3.4.23 did |
 |---|---|

@@ -53,7 +53,7 @@ This quarantine has no end by default, since each new try would cost a broker. T
 
 ## How it is tested
 
-`tests/fatal_session_test.py` preloads a library into real brokers, which aborts, follows a bad pointer or loops when it meets a certain pattern.
+`tests/end_to_end/fatal_session_test.py` preloads a library into real brokers, which aborts, follows a bad pointer or loops when it meets a certain pattern.
 Each test fails as soon as a second broker dies, and checks that other sessions, of the same firm and of another, get their events. One test
 sends `SIGABRT` from outside while a filter is being compiled, and one lets a slow filter finish. The memory test kills any broker that
 outgrows a limit, as the kernel would. The simulator has no signals, so it does not cover the reports.

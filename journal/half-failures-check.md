@@ -12,7 +12,7 @@ real processes, every line that a client sends or gets recorded, and the record 
 
 The series `crashes` is the earlier audit. In `etcd`, `stalls` and `room`, `weir status` is also asked about three times a second
 through any broker, and each answer is recorded. `stalls` runs with `session_limit=10s`, so that a stall that is charged to a session
-ends it. `room` gives each broker a tmpfs of 48 MiB. Hung and crawling disks come from `tests/slow_disk.c`, not from a device.
+ends it. `room` gives each broker a tmpfs of 48 MiB. Hung and crawling disks come from `tests/end_to_end/slow_disk.c`, not from a device.
 
 ## Promises and verdicts
 
@@ -46,7 +46,7 @@ It then never served, so that `weir status` stayed at 1. Or, if the terms happen
 (revision 142 against 242), and in one run a rebuild made no progress for a minute. No client got a wrong answer. It takes no more
 than restoring three members from copies made a fraction of a second apart, and starting them together.
 
-It took three steps to mend, and the audit caught the first two as too narrow. `tests/etcd_fork_test.py` has a case for each.
+It took three steps to mend, and the audit caught the first two as too narrow. `tests/end_to_end/etcd_fork_test.py` has a case for each.
 
 | Step | What was left |
 |---|---|
@@ -60,7 +60,7 @@ A forked member now takes about 30 s to rejoin, during which `weir status` exits
 forwarded around a broken link. If the gateway's host cannot reach the broker that has the session, nothing is delivered (watched for a
 minute), and `weir status` exits 0 with a warning about the link. Cuts by address on loopback miss this, because the gateway's connections
 come from 127.0.0.1 and not from the broker's `host`. This has [since been mended](client-detours.md), and
-`tests/client_link_test.py` tests it.
+`tests/end_to_end/client_link_test.py` tests it.
 
 ## Where the audit was wrong
 
@@ -175,7 +175,7 @@ not given back at all. `Door::check_memory` weighed a firm by its sessions and b
 connected. In `hostile` it refused and unloaded firms that held a few dozen small filters. With seed 1 a broker that had no subscriptions left stayed above its limit, and kept four
 honest firms out, until the audit gave up after a minute. No event was lost, repeated or misdelivered. At 512 MiB, which is the smallest default share, `weir bench`
 had 1,289 changes refused. At 1 GiB no honest firm was shed.
-`tests/audit/run --series hostile --seed 2 --only 0` runs that attack alone. [The mending](filter-costs.md#what-summaries-cost) has three parts, and `tests/firm_memory_test.py` tests them.
+`tests/audit/run --series hostile --seed 2 --only 0` runs that attack alone. [The mending](filter-costs.md#what-summaries-cost) has three parts, and `tests/end_to_end/firm_memory_test.py` tests them.
 
 **4. `weir firm add` can fail when one etcd member dies.** It said `unavailable: etcd did not answer` within about a second, and did not try again, although etcd kept its
 majority and the command would wait 20 s for an answer. That failed the series `etcd` once, at a step that was there before. Of 108
@@ -183,7 +183,7 @@ commands that were given just as a member was killed, 5 failed. It was an honest
 
 Every command now repeats its order while brokers answer `unavailable`, and so do the confirmations of `set` and `revoke`. If no broker can be
 reached, it still fails at once. Revoking one credential was the only order that was not safe to repeat, since the second attempt would find no such
-credential. Ignoring that would report success for a mistyped id, so a dry run comes first. `tests/orders_test.py` tests both.
+credential. Ignoring that would report success for a mistyped id, so a dry run comes first. `tests/end_to_end/orders_test.py` tests both.
 
 ### That the new checks can fail
 

@@ -3,7 +3,7 @@
 **Status: stands.** The roster names each broker's machine, and a log's two copies are placed on different machines.
 
 The guide advised several brokers to a machine, and the layout gave each log's backup to the next broker on the list. With
-three hosts of four brokers, listed host by host, 15 of 28 logs had both copies on one host. `tests/hosts_test.py` finds the same
+three hosts of four brokers, listed host by host, 15 of 28 logs had both copies on one host. `tests/end_to_end/hosts_test.py` finds the same
 15 on the old program.
 
 The simulator got hosts first. A third of its seeds put one to four brokers on each, one kind of round takes a host's power and

@@ -114,7 +114,7 @@ its clients' connections are full (`CatchUp::pause_for`), and both seeds pass wi
 do not take the places of those that can run.
 
 Before that last change, and with a longer limit for such small buffers, seeds 25,001 to 75,000 all passed, with the new assertions in
-`src/route` and `src/cluster` on. So did about 98,000 runs of the broker
+`src/core/flow` and `src/core/cluster` on. So did about 98,000 runs of the broker
 fuzzer's cluster with random edits to the frames between brokers, which was to check that no assertion can be tripped by a peer.
 After it, seeds 1 to 10,000 passed with 30 s for all.
 

@@ -3,7 +3,7 @@
 **Status: stands.** The heap stays in huge pages, a background thread touches memory before the event loop needs it, and free
 memory is returned only in whole huge pages.
 
-**Decision** (`src/heap`). jemalloc keeps all of the main thread's free memory in one list, and never gives any back. One
+**Decision** (`src/runtime/heap`). jemalloc keeps all of the main thread's free memory in one list, and never gives any back. One
 thread keeps the next 24 MiB resident while the broker is busy, and every 30 s gives back long free stretches, in whole huge
 pages, if over a fifth of the heap is free.
 

@@ -29,7 +29,7 @@ first version back, raise `kEntriesReadAtOnce`.)
 The page could have asked every broker itself, and subscribed over STOMP. But a browser would then need to reach and trust
 every broker's ports, cross-origin requests would have to be allowed, and a broad filter would drown it in events. So the
 broker that serves the page asks the others through the client library, on a thread of its own, with the visitor's
-credential. That leaves one place where rights are checked, and lets `weir top` share all of the arithmetic (`admin/pulse.h`).
+credential. That leaves one place where rights are checked, and lets `weir top` share all of the arithmetic (`admin/status/pulse.h`).
 The price is that the page depends on one broker: when that dies it says so, and links to others.
 
 Latency plots began with linear axes. In the first screenshot one stall of 600 ms had flattened them, so they are

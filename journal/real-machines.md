@@ -111,7 +111,7 @@ about 2 ms on the median. No default was changed.
   brokers installed snapshots from old ones, and the cluster never became healthy, so no load ran. These were the first
   tries of `six-lanes`, `slow-paces` and the power loss everywhere. In the third, the fault came while the cluster was idle
   and stuck. It formed after the restart, and its load is `full-after-restart`. Since these runs the roster has a random
-  identity, which peers compare as they greet (`sim/stories/identity_test.cpp`).
+  identity, which peers compare as they greet (`tests/sim/stories/identity_test.cpp`).
 - **A relay's loss delays events for 3.3 s**, where other losses take 1.3. We suspect that with three lanes the borrowed
   relay carries twice its load, on a machine that is already full, while its new children repair their gaps. Not proven.
 - **After the two-way cut, two relays took 64 s to reach the far site again.** The machines' own network was reported broken

@@ -30,6 +30,6 @@ unanswered applies whatever they are. Brokers that join later are not counted ag
 written without both ends of its range, and a `static_assert` compares its length with the number of fields. The journal also asserts
 that no record ends beyond 32 bits, and loads a segment 4 MiB at a time, as far as 4 GiB, where it used to take one whole into memory.
 
-**Tested.** `TheLargestSegment` fills a real 1 GiB segment and reads it back after a restart, in 4 s. `tests/settings_test.py` takes the
+**Tested.** `TheLargestSegment` fills a real 1 GiB segment and reads it back after a restart, in 4 s. `tests/end_to_end/settings_test.py` takes the
 ranges from the program's own complaints, and runs a cluster through a kill of every broker with the sizes and paces all at their least, and
 again all at their greatest. The least `heartbeat` and `silence` are not run, since no loaded machine could keep to them.

@@ -32,7 +32,7 @@ An edge of 222,000 filters, in nanoseconds, each operation at its quickest in th
 - **Gates of forms.** Alerts ask for something rare whatever their key. Each layout keeps the least bounds that it ever held, and
   events that fail them are neither hashed nor looked up.
 - **Sieves.** Each piece of a hash table has a Bloom filter, a thirty-second of its size. Like the gates, it is left out while it
-  stops little (`match/hurdle.h`), so Tidewater pays for neither.
+  stops little (`matching/index/hurdle.h`), so Tidewater pays for neither.
 - **The screen** tries a key's hundreds of trees without reading their layouts.
 - **Ballots.** A filter's third and later sets are bits in one column, where they had been multiplied out into rows.
 
@@ -45,7 +45,7 @@ Whole-system figures here and below that are not in the next table are from sing
 - **Boxes on different attributes stay apart** at an edge, up to 64 a key. With 27 edges `listings` pulls 1.4 times instead of 2.8, for
   the same updates. On 9 brokers, where it pulls everything anyway, this costs 2 GB and nearly doubles the time to load.
 - **A set in a box stops growing at six values.** `adverts` loaded in 37 s, and now in 8 to 10.
-- **A parent stops matching** when all its children take over four fifths of the events, but for a sample (`route/appetite.h`).
+- **A parent stops matching** when all its children take over four fifths of the events, but for a sample (`core/flow/appetite.h`).
 
 ## The whole system
 

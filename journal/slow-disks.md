@@ -39,7 +39,7 @@ One case is left: if every disk is so overloaded that a flush takes over 4 s, a 
 - A partner that reconnected was sent the unsaved entries from the disk. They now stay in memory.
 - The loop wrote its own log lines, often to the same disk. A thread does that now. It was a thread that frees without ever
   allocating, and a flood of lines made it free a large block, which deadlocked jemalloc 5.3 under our extent hooks and so stopped the
-  broker. `tests/tenants_test.py` found that; `src/heap` now has a merge hook of its own.
+  broker. `tests/end_to_end/tenants_test.py` found that; `src/runtime/heap` now has a merge hook of its own.
 - With `acknowledge_before_flush` nothing held publishers or changes back while a disk hung, so memory grew without limit.
 - Even the quickest flush can span two turns, so a broker whose turns all took 300 ms blamed its disk. A turn now counts for at most half of `slow_disk`.
 - A backup that came back with an empty disk that hung was given up in the middle of a large snapshot, and then at once preferred to its
@@ -81,7 +81,7 @@ seeds kept too many segments (3797, 7615, 9349, 12349, 12499).
 
 ## Assertions
 
-`src/log` now asserts its invariants in release builds. Those that concern a whole replica are checked once in each heartbeat, and the
+`src/core/log` now asserts its invariants in release builds. Those that concern a whole replica are checked once in each heartbeat, and the
 rest where they apply, at most once for each entry. Several rest on what a partner says, so a `Begin`, `Append`, `Probe` or `Progress`
 whose positions cannot be true now costs its link.
 

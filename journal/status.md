@@ -52,7 +52,7 @@ events and fences flowed through a relay. Replays are now tested too, and both s
 ## What was measured
 
 With the health check's findings left out of the reports, 75 of 1,000 seeds fail with "status says healthy, but there is no answer",
-and so do 7 of the 12 `Status` stories. All 10 tests in `tests/status_test.py` fail on `ec4b7d1`. The attacks `hung-disk` and
+and so do 7 of the 12 `Status` stories. All 10 tests in `tests/end_to_end/status_test.py` fail on `ec4b7d1`. The attacks `hung-disk` and
 `one-broken-link`, with their faults still unmended, now both end with "status healthy: False".
 
 The rest was on one machine with 32 cores and a load average of 140 to 175. Each was run once, with a look every 200 ms, or as soon as

@@ -5,7 +5,7 @@ filters themselves. That stands, but [changes.md](changes.md) and [shapes.md](sh
 padding, the rate of narrowing and the size limits.
 
 **Decision.** Merged boxes under a key chosen from the data, padded with slack, widened at once and narrowed by a paced
-sweep (`src/summary/merged.h`). Exact covering and flooding stay selectable as yardsticks.
+sweep (`src/matching/summary/merged.h`). Exact covering and flooding stay selectable as yardsticks.
 
 `bench/summary/run.sh` makes every table here; the raw rows are `bench/results/summary-*.tsv`. It runs one site, edges
 under one relay, in simulated time with a turn every millisecond, and counts the last 12 s of a 24 s Tidewater trace

@@ -14,7 +14,7 @@ connections' checkpoints with one counter.
 
 **Method.** Mending that counter would have passed the attack. To find the rest of the class we went through every field of every
 frame that a client can get, and then wrote a test that does not depend on our having understood them: the simulator plays one script
-twice, with an idle rival and a busy one, and the spy must get the same bytes (`sim/stories/non_interference_test.cpp`). All six
+twice, with an idle rival and a busy one, and the spy must get the same bytes (`tests/sim/stories/non_interference_test.cpp`). All six
 cases failed on the old code, for four different reasons:
 
 | Leak | What it told | Now |

@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "client/stage.h"
+#include "tests/support/client_stage.h"
 #include "weir/client.h"
 
 namespace weir::client {

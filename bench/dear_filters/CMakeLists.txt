@@ -1,2 +1,2 @@
 add_executable(dear_filters_bench main.cpp)
-target_link_libraries(dear_filters_bench PRIVATE weir_match weir_summary)
+target_link_libraries(dear_filters_bench PRIVATE weir_index weir_summary)

@@ -1,5 +1,5 @@
-// Compares the cost model (src/filter/cost.h) with what filters really take, for as many of each kind as a new firm's
-// quotas admit. The event is chosen to reach as many of them as it can.
+// Compares the cost model (src/matching/filter/cost.h) with what filters really take, for as many of each kind as a new
+// firm's quotas admit. The event is chosen to reach as many of them as it can.
 //
 //     build/bench/dear_filters/dear_filters_bench
 
@@ -9,9 +9,9 @@
 #include <ctime>
 #include <functional>
 
-#include "firm/firm.h"
-#include "match/index.h"
-#include "summary/summary.h"
+#include "core/tenant/firm.h"
+#include "matching/index/index.h"
+#include "matching/summary/summary.h"
 
 namespace weir {
 namespace {

@@ -5,7 +5,7 @@
 #include <sys/eventfd.h>
 
 #include "base/durations.h"
-#include "os/files.h"
+#include "runtime/os/files.h"
 #include "server/file_disk.h"
 
 namespace weir::server {

@@ -7,11 +7,11 @@
 #include <random>
 #include <thread>
 
-#include "deploy/children.h"
-#include "deploy/plan.h"
-#include "etcd/etcd_store.h"
-#include "os/process.h"
-#include "os/scratch_folder.h"
+#include "runtime/etcd/etcd_store.h"
+#include "runtime/os/process.h"
+#include "tests/support/scratch_folder.h"
+#include "tools/deploy/children.h"
+#include "tools/deploy/plan.h"
 
 namespace weir {
 namespace {

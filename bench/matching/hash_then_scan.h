@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
-#include "filter/filter.h"
+#include "matching/filter/filter.h"
 
 namespace weir::matching {
 

@@ -7,12 +7,12 @@
 #include <deque>
 
 #include "base/check.h"
-#include "filter/event.h"
 #include "hash_then_scan.h"
-#include "heap/heap.h"
-#include "match/index.h"
-#include "match/kernels.h"
-#include "os/process.h"
+#include "matching/filter/event.h"
+#include "matching/index/index.h"
+#include "matching/index/kernels.h"
+#include "runtime/heap/heap.h"
+#include "runtime/os/process.h"
 #include "workloads.h"
 
 namespace weir::matching {

@@ -1,4 +1,4 @@
-#include "bench/workload/recipe.h"
+#include "bench/generator/workload/recipe.h"
 #include "workloads.h"
 
 namespace weir::matching {

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <set>
 
-#include "bench/workload/shape.h"
+#include "bench/generator/workload/shape.h"
 
 namespace weir::matching {
 namespace {

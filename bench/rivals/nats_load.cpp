@@ -16,10 +16,10 @@
 #include <thread>
 
 #include "base/check.h"
-#include "bench/oracle/predicate.h"
-#include "bench/workload/table_file.h"
-#include "bench/workload/workload.h"
-#include "os/descriptor.h"
+#include "bench/generator/oracle/predicate.h"
+#include "bench/generator/workload/table_file.h"
+#include "bench/generator/workload/workload.h"
+#include "runtime/os/descriptor.h"
 
 namespace weir::bench {
 namespace {

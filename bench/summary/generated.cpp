@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "bench/workload/shape.h"
+#include "bench/generator/workload/shape.h"
 #include "workload.h"
 
 namespace weir::summary_bench {

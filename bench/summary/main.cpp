@@ -5,8 +5,8 @@
 #include <map>
 #include <sstream>
 
+#include "matching/summary/merged.h"
 #include "measurements.h"
-#include "summary/merged.h"
 
 namespace weir::summary_bench {
 

@@ -3,8 +3,8 @@
 #include <memory>
 #include <vector>
 
-#include "match/index.h"
-#include "summary/summary.h"
+#include "matching/index/index.h"
+#include "matching/summary/summary.h"
 #include "workload.h"
 
 namespace weir::summary_bench {

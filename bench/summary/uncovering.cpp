@@ -2,8 +2,8 @@
 
 #include <span>
 
+#include "matching/summary/tuning.h"
 #include "measurements.h"
-#include "summary/tuning.h"
 
 namespace weir::summary_bench {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "filter/filter.h"
+#include "matching/filter/filter.h"
 
 namespace weir::summary_bench {
 

@@ -1,2 +1,2 @@
-find_package(Boost 1.81 REQUIRED COMPONENTS json)
-weir_library(admin USES weir_client Boost::json)
+# What operators see of a running cluster.
+weir_folders(jsonl status console)

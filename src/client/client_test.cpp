@@ -10,7 +10,7 @@
 #include <atomic>
 #include <thread>
 
-#include "client/stage.h"
+#include "tests/support/client_stage.h"
 
 namespace weir {
 namespace {

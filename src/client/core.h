@@ -28,7 +28,7 @@ class Core {
   /// Returns when the next turn is due even if nothing happens.
   Instant end_turn();
 
-  /// One frame without its length (wire/frame.h). The bytes need only last for the call.
+  /// One frame without its length (protocol/frame.h). The bytes need only last for the call.
   void on_frame(ConnectionId connection, Bytes frame);
   void on_closed(ConnectionId connection);
   /// In place of on_closed(), if the reason is known. Any but `unavailable` ends the connection's channels.

@@ -1,6 +1,6 @@
 #include <set>
 
-#include "client/core_fixture.h"
+#include "tests/support/client_fixture.h"
 
 namespace weir::client {
 namespace {

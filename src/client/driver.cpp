@@ -5,7 +5,7 @@
 #include <random>
 
 #include "client/trust.h"
-#include "wire/client_messages.h"
+#include "protocol/client_messages.h"
 
 namespace weir::client {
 namespace {

@@ -1,7 +1,7 @@
 #include "client/inbox.h"
 
 #include "client/channel.h"
-#include "wire/abridge.h"
+#include "protocol/abridge.h"
 
 namespace weir::client {
 namespace {

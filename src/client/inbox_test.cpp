@@ -6,7 +6,7 @@
 #include <map>
 #include <random>
 
-#include "client/stage.h"
+#include "tests/support/client_stage.h"
 
 namespace weir::client {
 namespace {

@@ -10,8 +10,8 @@
 #include "client/pace.h"
 #include "client/routes.h"
 #include "ports/network.h"
+#include "protocol/client_messages.h"
 #include "weir/client_options.h"
-#include "wire/client_messages.h"
 
 namespace weir::client {
 

@@ -1,4 +1,4 @@
-#include "client/core_fixture.h"
+#include "tests/support/client_fixture.h"
 
 namespace weir::client {
 namespace {

@@ -1,6 +1,6 @@
 #include "client/publisher_channel.h"
 
-#include "filter/event.h"
+#include "matching/filter/event.h"
 
 namespace weir::client {
 

@@ -1,7 +1,7 @@
 #include <map>
 #include <random>
 
-#include "client/core_fixture.h"
+#include "tests/support/client_fixture.h"
 
 namespace weir::client {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "wire/client_messages.h"
+#include "protocol/client_messages.h"
 
 namespace weir::client {
 

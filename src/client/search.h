@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "wire/client_messages.h"
+#include "protocol/client_messages.h"
 
 namespace weir::client {
 

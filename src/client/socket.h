@@ -4,7 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/time.h"
-#include "tls/stream.h"
+#include "runtime/tls/stream.h"
 
 namespace weir::client {
 

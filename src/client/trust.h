@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tls/context.h"
+#include "runtime/tls/context.h"
 #include "weir/client_options.h"
 
 namespace weir::client {

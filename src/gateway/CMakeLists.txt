@@ -1,1 +1,2 @@
-weir_library(gateway USES weir_stomp weir_accept weir_firm)
+# The STOMP gateway: the protocol without I/O, and the service that gives it sockets.
+weir_folders(stomp service)

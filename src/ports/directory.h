@@ -7,7 +7,7 @@
 namespace weir {
 
 /// The cluster's one source of agreement: a linearizable map with compare-and-swap. Never on the event path.
-/// It is kept in etcd, behind a guard (src/directory) that keeps it from ever going back in time.
+/// It is kept in etcd, behind a guard (src/core/directory) that keeps it from ever going back in time.
 /// Callbacks run on the broker's thread, never from inside a call. Keys are text, and values any bytes.
 class Directory {
  public:

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "os/thread_meter.h"
+#include "runtime/os/thread_meter.h"
 
 namespace weir::server {
 

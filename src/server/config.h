@@ -2,10 +2,10 @@
 
 #include <filesystem>
 
-#include "cluster/roster.h"
-#include "cluster/settings.h"
-#include "os/socket.h"
-#include "tls/context.h"
+#include "core/cluster/roster.h"
+#include "core/cluster/settings.h"
+#include "runtime/os/socket.h"
+#include "runtime/tls/context.h"
 
 namespace weir::server {
 
@@ -35,7 +35,8 @@ struct Place {
   }
 };
 
-/// The settings that only the shell has. Each needs a line in deploy/tuning.cpp, which does not compile without it.
+/// The settings that only the shell has. Each needs a line in tools/deploy/tuning.cpp, which does not compile without
+/// it.
 struct ShellSettings {
   std::uint32_t turn_pace_us = 1000;  ///< Least time between the turns of a busy event loop.
   std::uint32_t courier_writes = 12;  ///< A turn with this many clients or peers to write to leaves that to a thread.

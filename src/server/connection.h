@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/buffer.h"
-#include "broker/broker.h"
-#include "os/descriptor.h"
-#include "tls/stream.h"
+#include "core/broker/broker.h"
+#include "runtime/os/descriptor.h"
+#include "runtime/tls/stream.h"
 
 namespace weir::server {
 

@@ -2,7 +2,7 @@
 
 #include <sys/socket.h>
 
-#include "os/process.h"
+#include "runtime/os/process.h"
 
 namespace weir::server {
 

@@ -7,8 +7,8 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
-#include "os/thread_meter.h"
-#include "tls/stream.h"
+#include "runtime/os/thread_meter.h"
+#include "runtime/tls/stream.h"
 
 namespace weir::server {
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "os/process.h"
-#include "tls/stream.h"
-#include "wire/frame.h"
+#include "protocol/frame.h"
+#include "runtime/os/process.h"
+#include "runtime/tls/stream.h"
 
 namespace weir::server {
 namespace {

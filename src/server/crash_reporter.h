@@ -13,9 +13,9 @@
 #include <vector>
 
 #include "base/time.h"
-#include "cluster/crash_report.h"
-#include "os/socket.h"
-#include "tls/context.h"
+#include "core/cluster/crash_report.h"
+#include "runtime/os/socket.h"
+#include "runtime/tls/context.h"
 
 namespace weir::server {
 

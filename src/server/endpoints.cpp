@@ -2,8 +2,8 @@
 
 #include <boost/json.hpp>
 
-#include "admin/metrics.h"
-#include "os/process.h"
+#include "admin/status/metrics.h"
+#include "runtime/os/process.h"
 
 namespace weir::server {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "console/console.h"
-#include "gateway/gateway.h"
+#include "admin/console/console.h"
+#include "gateway/service/gateway.h"
 #include "server/event_loop.h"
 
 namespace weir::server {

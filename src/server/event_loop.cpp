@@ -5,7 +5,7 @@
 #include <cmath>
 #include <thread>
 
-#include "os/process.h"
+#include "runtime/os/process.h"
 
 namespace weir::server {
 namespace {

@@ -9,8 +9,8 @@
 #include <set>
 #include <thread>
 
-#include "tls/certificates.h"
-#include "wire/frame.h"
+#include "protocol/frame.h"
+#include "runtime/tls/certificates.h"
 
 namespace weir::server {
 namespace {

@@ -9,8 +9,8 @@
 #include <fstream>
 #include <random>
 
-#include "os/files.h"
-#include "os/scratch_folder.h"
+#include "runtime/os/files.h"
+#include "tests/support/scratch_folder.h"
 
 namespace weir::server {
 namespace {

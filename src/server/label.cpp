@@ -5,7 +5,7 @@
 
 #include <sstream>
 
-#include "os/files.h"
+#include "runtime/os/files.h"
 
 namespace weir::server {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "os/files.h"
-#include "os/scratch_folder.h"
+#include "runtime/os/files.h"
+#include "tests/support/scratch_folder.h"
 
 namespace weir::server {
 namespace {

@@ -1,10 +1,10 @@
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
 
-#include "log/journal.h"
-#include "os/files.h"
-#include "os/scratch_folder.h"
+#include "core/log/journal.h"
+#include "runtime/os/files.h"
 #include "server/file_disk.h"
+#include "tests/support/scratch_folder.h"
 
 namespace weir::server {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "os/descriptor.h"
+#include "runtime/os/descriptor.h"
 
 namespace weir::server {
 

@@ -12,9 +12,9 @@
 #include <fstream>
 #include <random>
 
-#include "os/files.h"
-#include "os/scratch_folder.h"
+#include "runtime/os/files.h"
 #include "server/file_disk.h"
+#include "tests/support/scratch_folder.h"
 
 namespace weir::server {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "os/descriptor.h"
+#include "runtime/os/descriptor.h"
 #include "server/worker.h"
 
 namespace weir::server {

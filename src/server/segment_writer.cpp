@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-#include "os/process.h"
+#include "runtime/os/process.h"
 
 namespace weir::server {
 namespace {

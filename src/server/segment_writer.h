@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "os/descriptor.h"
+#include "runtime/os/descriptor.h"
 #include "server/recent_pages.h"
 
 namespace weir::server {

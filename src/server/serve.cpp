@@ -6,12 +6,12 @@
 #include <random>
 #include <thread>
 
-#include "etcd/etcd_store.h"
-#include "gateway/gateway.h"
-#include "os/files.h"
-#include "os/memory.h"
-#include "os/process.h"
-#include "os/undertaker.h"
+#include "gateway/service/gateway.h"
+#include "runtime/etcd/etcd_store.h"
+#include "runtime/os/files.h"
+#include "runtime/os/memory.h"
+#include "runtime/os/process.h"
+#include "runtime/os/undertaker.h"
 #include "server/crash_reporter.h"
 #include "server/endpoints.h"
 #include "server/file_disk.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/priority.h"
+#include "core/cluster/priority.h"
 
 namespace weir::server {
 

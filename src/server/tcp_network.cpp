@@ -2,8 +2,8 @@
 
 #include "server/tcp_network.h"
 
-#include "os/process.h"
-#include "wire/client_messages.h"
+#include "protocol/client_messages.h"
+#include "runtime/os/process.h"
 
 namespace weir::server {
 namespace {

@@ -4,11 +4,11 @@
 #include <atomic>
 #include <deque>
 
-#include "accept/acceptor.h"
-#include "os/inbox.h"
-#include "os/log_limiter.h"
-#include "os/resolver.h"
 #include "ports/network.h"
+#include "runtime/accept/acceptor.h"
+#include "runtime/os/inbox.h"
+#include "runtime/os/log_limiter.h"
+#include "runtime/os/resolver.h"
 #include "server/buffer_pool.h"
 #include "server/client_pace.h"
 #include "server/connection.h"

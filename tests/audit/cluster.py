@@ -145,12 +145,12 @@ class Cluster:
 
     def prepare_slow_disks(self):
         library = self.folder / "slow_disk.so"
-        source = Path(__file__).resolve().parents[1] / "slow_disk.c"
+        source = Path(__file__).resolve().parents[1] / "end_to_end" / "slow_disk.c"
         subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
         self.environment = {"LD_PRELOAD": str(library), "SLOW_DISK_FOLDER": str(self.folder)}
 
     def slow_disk(self, name, delay_ms):
-        """Each write takes that long, as tests/slow_disk.c explains. So does each read."""
+        """Each write takes that long, as tests/end_to_end/slow_disk.c explains. So does each read."""
         self.record.note("disk_slowed", node=name, delay_ms=delay_ms)
         self.failing_disks.add(name)
         for kind in ("writes", "reads"):

@@ -4,7 +4,7 @@
 #include <variant>
 #include <vector>
 
-#include "os/descriptor.h"
+#include "runtime/os/descriptor.h"
 #include "weir/client.h"
 
 namespace weir::python {

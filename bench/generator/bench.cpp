@@ -1,0 +1,156 @@
+#include "bench/generator/bench.h"
+
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <random>
+
+#include "bench/generator/shard_run.h"
+#include "bench/generator/verify/stamp.h"
+
+namespace weir::bench {
+namespace {
+
+constexpr std::size_t kSpareFiles = 200;
+constexpr Micros kTimeToGather = 600 * kSecond;
+
+/// What each shard says first. All adopt shard 0's recipe and prefix.
+struct Introduction {
+  int site;
+  Recipe recipe;
+  std::string prefix;
+};
+
+/// Short, because a publisher's name travels with each of its events.
+std::string fresh_prefix() {
+  constexpr std::string_view kLetters = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
+  std::random_device random;
+  std::string prefix(5, ' ');
+  for (char& letter : prefix) letter = kLetters[random() % kLetters.size()];
+  return prefix;
+}
+
+KeepWaiting while_gathering(const Options& options) {
+  return [&options, limit = local_time() + kTimeToGather] { return *options.interrupts == 0 && local_time() < limit; };
+}
+
+Result<Workload> playable_workload(const Recipe& recipe) {
+  auto workload = make_workload(recipe);
+  if (workload && workload->publishers.size() > kMostPublishers)
+    return Error{Code::invalid_request, fmt::format("there are more than {} publishers", kMostPublishers)};
+  return workload;
+}
+
+/// `made` is null unless the workload is known before the shards have met.
+Result<Outcome> run_in_team(Options options, Team& team, const Workload* made) {
+  const int site = options.site.value_or(team.count() >= kSites ? team.index() % kSites : kAnySite);
+  const auto met = team.exchange(Introduction{site, options.recipe, fresh_prefix()}, while_gathering(options));
+  if (!met) return met.error();
+  std::vector<int> sites;
+  for (const Introduction& shard : *met) sites.push_back(shard.site);
+
+  const std::string own_trace = std::exchange(options.recipe, met->front().recipe).trace;
+  if (!own_trace.empty() && !options.recipe.trace.empty()) options.recipe.trace = own_trace;
+  if (made) return ShardRun(options, *made, team, sites, met->front().prefix).run();
+  const auto workload = playable_workload(options.recipe);
+  if (!workload) return workload.error();
+  return ShardRun(options, *workload, team, sites, met->front().prefix).run();
+}
+
+Result<Outcome> lead(const Options& options, Team::Post post, const Workload* made) {
+  Team team(0, options.shard_count);
+  if (const auto error = team.lead(std::move(post), while_gathering(options))) return *error;
+  return run_in_team(options, team, made);
+}
+
+Result<Outcome> join(const Options& options, const Workload* made) {
+  Team team(options.shard, options.shard_count);
+  if (const auto error = team.join(options.reference_host, options.reference_port, while_gathering(options)))
+    return *error;
+  return run_in_team(options, team, made);
+}
+
+struct Child {
+  pid_t pid;
+  std::FILE* result;
+};
+
+Child fork_shard(const Options& options, const Workload& workload, Team::Post& post) {
+  std::FILE* const result = std::tmpfile();
+  const pid_t pid = result ? ::fork() : -1;
+  if (pid != 0) return {pid, result};
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  post = {};
+  const auto outcome = join(options, &workload);
+  outcome ? fmt::print(result, "{}", to_file(*outcome))
+          : fmt::print(stderr, "shard {}: {}\n", options.shard, outcome.error().message);
+  std::fflush(result);
+  ::_exit(0);
+}
+
+Result<Outcome> collect(const Child& child) {
+  if (child.pid < 0) return Error{Code::io_error, "could not start a load process"};
+  while (::waitpid(child.pid, nullptr, 0) < 0 && errno == EINTR) continue;
+  std::string text(::lseek(::fileno(child.result), 0, SEEK_END), '\0');
+  text.resize(std::max<ssize_t>(0, ::pread(::fileno(child.result), text.data(), text.size(), 0)));
+  std::fclose(child.result);
+  return from_file(text);
+}
+
+Result<Outcome> run_in_processes(Options options, const Workload& workload, int processes) {
+  auto post = Team::Post::open("127.0.0.1", 0);
+  if (!post) return post.error();
+  options.shard_count = processes, options.site = kAnySite;
+  options.reference_host = "127.0.0.1", options.reference_port = post->stream.port();
+  std::vector<Child> children;
+  for (options.shard = processes - 1; options.shard > 0; --options.shard) {
+    Options quietly = options;
+    quietly.quiet = true;
+    children.push_back(fork_shard(quietly, workload, *post));
+  }
+  auto own = lead(options, std::move(*post), &workload);
+  if (!own) *options.interrupts += 1;
+  std::vector<Outcome> parts;
+  for (const Child& child : children)
+    if (auto part = collect(child)) parts.push_back(std::move(*part));
+  if (!own) return own;
+  parts.push_back(std::move(*own));
+  return merge(std::move(parts));
+}
+
+std::size_t raise_file_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<rlim_t>(limit.rlim_cur, 1 << 20);
+}
+
+}  // namespace
+
+Result<Outcome> run(const Options& options) {
+  const std::size_t files = std::max(raise_file_limit(), 2 * kSpareFiles);
+  if (options.shard != 0) return join(options, nullptr);
+  if (options.shard_count > 1) {
+    // The others know best how to reach us, so anything but a loopback address means all of this machine's.
+    const bool loopback = options.reference_host.starts_with("127.") || options.reference_host == "localhost";
+    auto post = Team::Post::open(loopback ? options.reference_host : "0.0.0.0", options.reference_port);
+    return post ? lead(options, std::move(*post), nullptr) : post.error();
+  }
+
+  const auto workload = playable_workload(options.recipe);
+  if (!workload) return workload.error();
+  // A fifth is kept free, for clients that are between brokers.
+  const std::size_t needed = (options.connection_each ? workload->subscribers.size() : 0) + workload->publishers.size();
+  const int processes =
+      options.processes ? options.processes : 1 + static_cast<int>(needed / ((files - kSpareFiles) * 4 / 5));
+  if (processes > 1) return run_in_processes(options, *workload, processes);
+  Team alone(0, 1);
+  return run_in_team(options, alone, &*workload);
+}
+
+}  // namespace weir::bench

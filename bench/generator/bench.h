@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+
+#include "bench/generator/drive/placement.h"
+#include "bench/generator/measure/outcome.h"
+#include "bench/generator/workload/recipe.h"
+
+namespace weir::bench {
+
+struct Options {
+  Recipe recipe;
+  std::vector<BrokerAddress> brokers;
+  bool connection_each = false;  ///< Otherwise a firm's sessions share one.
+  bool advertise = false;
+  double check_share = -1;  ///< Of sessions to audit. If negative, all in a small run and 2% in a large one.
+
+  int threads = 0;      ///< For each process. Zero follows the load.
+  int processes = 0;    ///< On this machine. Zero means as many as the limit on open files calls for.
+  Micros quantum = -1;  ///< How often a thread sends and reads. If negative, it follows the number of threads.
+  double patience_seconds = 120;  ///< How long to wait while nothing at all is answered or delivered.
+  double watch_seconds = 0;       ///< How often to sample the brokers during the run, if at all.
+  bool quiet = false;
+
+  int shard = 0, shard_count = 1;
+  std::optional<int> site;  ///< Of this shard. By default, its index modulo three.
+  std::string reference_host = "127.0.0.1";
+  std::uint16_t reference_port = 0;
+  double start_unix = 0;  ///< By the reference's clock. The run starts later if some shard is not ready.
+
+  /// How often the user has asked to stop. Once ends the run early but checks it, and twice gives up.
+  std::atomic<int>* interrupts = nullptr;
+};
+
+/// Runs the benchmark, or this shard of it. It may fork, so the caller must have no other threads, and `interrupts`
+/// should be in shared memory. An error means that the run never began.
+Result<Outcome> run(const Options& options);
+
+}  // namespace weir::bench

@@ -1,0 +1,104 @@
+#include "bench/generator/drive/feeder.h"
+
+#include "bench/generator/verify/stamp.h"
+
+namespace weir::bench {
+namespace {
+
+constexpr int kMostEventsInOneTurn = 2'000;  // Catching up must not stop the thread from reading.
+constexpr int kEventsInASlice = 256;
+constexpr std::size_t kMostScriptBytes = 4 << 20, kBytesAhead = 512;
+
+Value to_value(const Datum& datum) {
+  switch (datum.kind) {
+    case Datum::Kind::text:
+      return datum.text();
+    case Datum::Kind::integer:
+      return datum.integer();
+    case Datum::Kind::real:
+      return datum.real();
+    default:
+      return datum.bits != 0;
+  }
+}
+
+}  // namespace
+
+Feeder::Feeder(Stage& stage, Tally& tally, Client& client, std::uint32_t index)
+    : stage_(stage),
+      tally_(tally),
+      index_(index),
+      source_(stage.workload.publishers[index].events()),
+      row_(stage.workload.columns.size()) {
+  const auto& advertisement = stage.workload.publishers[index].advertisement;
+  publisher_ = client.publisher({
+      .name = stage.publisher_name(index),
+      .advertisement = stage.advertise && advertisement ? advertisement() : "",
+      .on_answer = [this](const PublishAnswer& answer) { on_answer(answer); },
+      .on_status =
+          [this](const ConnectionStatus& status) {
+            if (status.connected) tally_.reconnections += std::exchange(opened_, true);
+          },
+      .on_ended =
+          [this](const Ending& ending) {
+            ended_ = true;
+            if (stage_.phase >= Phase::closing) return;
+            tally_.findings.note(Wrong::failed, "{} ended: {}: {}", stage_.publisher_name(index_),
+                                 name_of(ending.error.code), ending.error.message);
+          },
+  });
+}
+
+bool Feeder::prepare(Micros until) {
+  int count = 0;
+  for (; count < kEventsInASlice && source_->due() < until && script_.size() < kMostScriptBytes; ++count) write_next();
+  return count > 0;
+}
+
+void Feeder::send_due(Micros now) {
+  for (int count = 0; count < kMostEventsInOneTurn && due() <= now; ++count) {
+    if (script_.empty()) write_next();
+    prefetch(script_.data() + kBytesAhead, 128);
+    const auto [due, bytes] = load<Written>(script_.data());
+    const Queued queued = publisher_.try_publish(script_.view().substr(sizeof(Written), bytes), due);
+    if (queued == Queued::full) return;
+    tally_.lateness.record(now - due);
+    script_.consume(sizeof(Written) + bytes), ++sent_;
+    if (queued == Queued::ended) {
+      ended_ = true;
+      tally_.findings.note(Wrong::failed, "{} would not take an event", publisher_.name());
+    }
+  }
+}
+
+void Feeder::write_next() {
+  Stamp stamp{static_cast<std::uint64_t>(source_->due()), index_, ++written_};
+  payload_.resize(std::max<std::size_t>(source_->take(row_), sizeof stamp));
+  stamp.checksum = stamp.checksum_with(row_, payload_.size());
+  store(payload_.data(), stamp);
+  event_.clear().set_payload(payload_);
+  for (std::size_t column = 0; column < row_.size(); ++column)
+    if (row_[column].kind != Datum::Kind::absent) event_.set(stage_.workload.columns[column], to_value(row_[column]));
+  script_.append_fixed(Written{stamp.due(), event_.bytes().size()});
+  script_.append(event_.bytes());
+}
+
+void Feeder::on_answer(const PublishAnswer& answer) {
+  ++answered_;
+  if (answer.code != Code::ok) {
+    if (tally_.refused++ == 0)
+      tally_.findings.examples.push_back(fmt::format("refused: an event of {}: {}", publisher_.name(), answer.message));
+    return;
+  }
+  ++tally_.events_acked;
+  untimed_.push_back(static_cast<Micros>(answer.tag));
+  if (saved_ + 1 == answered_) ++saved_;
+}
+
+void Feeder::note_answers(Micros now) {
+  for (const Micros due : untimed_) tally_.publish_ack.record(now - due);
+  untimed_.clear();
+  if (std::exchange(noted_, saved_) != saved_) stage_.ack_logs[index_].record({saved_, now});
+}
+
+}  // namespace weir::bench

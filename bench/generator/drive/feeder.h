@@ -1,0 +1,56 @@
+#pragma once
+
+#include "base/buffer.h"
+#include "bench/generator/drive/stage.h"
+#include "weir/client.h"
+
+namespace weir::bench {
+
+/// Plays one publisher.
+class Feeder {
+ public:
+  Feeder(Stage& stage, Tally& tally, Client& client, std::uint32_t index);
+
+  /// When it next has something to send, or kEndOfTime.
+  Micros due() const {
+    const Micros due = script_.empty() ? source_->due() : load<Written>(script_.view().data()).due;
+    return !ended_ && due < stage_.end ? due : kEndOfTime;
+  }
+  /// Makes a few more events ahead of time, if any are due before `until`, and says whether it did.
+  bool prepare(Micros until);
+  void send_due(Micros now);
+  /// Times and writes down the answers since the last call, as of `now`.
+  void note_answers(Micros now);
+  void close() { publisher_.close(Timeout::zero()); }
+
+  bool opened() const { return opened_ || ended_; }
+  bool ended() const { return ended_; }
+  std::size_t unanswered() const { return ended_ ? 0 : sent_ - answered_; }
+
+ private:
+  /// Comes before each event in the script.
+  struct Written {
+    Micros due;
+    std::size_t bytes;
+  };
+
+  void write_next();
+  void on_answer(const PublishAnswer& answer);
+
+  Stage& stage_;
+  Tally& tally_;
+  std::uint32_t index_;
+  std::unique_ptr<EventSource> source_;
+  std::vector<Datum> row_;
+  std::string payload_;
+  Event event_;
+  Buffer script_;
+  std::vector<Micros> untimed_;  ///< When each event that has just been acknowledged was due.
+  std::uint32_t written_ = 0, sent_ = 0, answered_ = 0;
+  std::uint32_t saved_ = 0;  ///< All up to here were accepted.
+  std::uint32_t noted_ = 0;
+  bool opened_ = false, ended_ = false;
+  Publisher publisher_;
+};
+
+}  // namespace weir::bench

@@ -1,0 +1,48 @@
+#include "bench/generator/drive/intake.h"
+
+namespace weir::bench {
+
+/// A stamp that is further ahead than this is garbled, and must not stretch the histograms.
+constexpr Micros kFurthestAhead = 60 * kSecond;
+
+Intake::Intake(const Stage& stage, Tally& tally) : stage_(stage), tally_(tally), prefix_(stage.prefix) {
+  for (const PublisherPlan& plan : stage.workload.publishers) publisher_sites_.push_back(plan.site);
+}
+
+bool Intake::open(const Party& party, const Delivery& delivery) {
+  if (!same_bytes(delivery.publisher.substr(0, prefix_.size()), prefix_)) return ++tally_.foreign_deliveries, false;
+  const Bytes bytes = delivery.event.bytes(), payload = delivery.event.payload();
+  const Stamp stamp = payload.size() < sizeof(Stamp) ? Stamp{} : load<Stamp>(payload.data());
+  if (payload.size() < sizeof stamp || stamp.publisher >= publisher_sites_.size())
+    return tally_.findings.note(Wrong::altered, "event {}:{}", delivery.publisher, delivery.number), false;
+  if (untimed_count_ == untimed_.size()) read_clock();
+  untimed_[untimed_count_++] = {stamp.due(), 0, static_cast<std::uint16_t>(stamp.publisher), party.site, party.slow};
+  const Bytes shape = delivery.event.shape();
+  party.transcript.event(shape, {shape.data() + shape.size(), payload.data() + sizeof stamp},
+                         payload.size() - sizeof stamp);
+  open_ = {&party, delivery.number, bytes, payload.data(), stamp};
+  return true;
+}
+
+void Intake::read_clock() {
+  if (untimed_count_ == 0) return;
+  const Micros now = stage_.clock.now();
+  Micros second_from = kEndOfTime;
+  Histogram* of_second = nullptr;
+  for (const auto& [due, deliveries, publisher, site, slow] : std::span(untimed_.data(), untimed_count_)) {
+    tally_.deliveries += deliveries;
+    if (due > now + kFurthestAhead) {
+      tally_.findings.note(Wrong::altered, "an event that is not due until {} us", due);
+    } else if (slow) {
+      tally_.slow_delivery.record(now - due, deliveries);
+    } else {
+      if (due < second_from || due >= second_from + kSecond)
+        of_second = &tally_.by_second[due / kSecond], second_from = due / kSecond * kSecond;
+      of_second->record(now - due, deliveries);
+      tally_.by_sites[publisher_sites_[publisher] * kSites + site].record(now - due, deliveries);
+    }
+  }
+  untimed_count_ = 0, open_.party = nullptr;
+}
+
+}  // namespace weir::bench

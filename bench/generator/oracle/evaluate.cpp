@@ -1,0 +1,129 @@
+#include <algorithm>
+
+#include "bench/generator/oracle/predicate.h"
+#include "bench/generator/oracle/program.h"
+
+namespace weir::bench {
+namespace {
+
+using namespace program;
+
+Truth truth(bool so) { return so ? Truth::yes : Truth::no; }
+
+template <class T>
+Truth relate(T attribute, std::uint8_t relation, T literal) {
+  return truth(relation & (kLess << ((attribute >= literal) + (attribute > literal))));
+}
+
+/// A binary search with no branch that depends on the data.
+bool holds(const Word* sorted, std::size_t count, Word wanted) {
+  for (std::size_t half; (half = count / 2) > 0; count -= half) sorted += sorted[half] <= wanted ? half : 0;
+  return *sorted == wanted;
+}
+
+std::string_view after_first_character(std::string_view text) {
+  do text.remove_prefix(1);
+  while (!text.empty() && (text.front() & 0xc0) == 0x80);  // The rest of a UTF-8 sequence.
+  return text;
+}
+
+bool is_like(std::string_view text, std::string_view pattern, char escape) {
+  while (!pattern.empty()) {
+    const bool escaped = escape && pattern.front() == escape && pattern.size() > 1;
+    const char wanted = pattern[escaped];
+    pattern.remove_prefix(1 + escaped);
+    if (wanted == '%' && !escaped) {
+      if (pattern.empty()) return true;
+      for (; !is_like(text, pattern, escape); text = after_first_character(text))
+        if (text.empty()) return false;
+      return true;
+    }
+    const bool any = wanted == '_' && !escaped;
+    if (text.empty() || (!any && text.front() != wanted)) return false;
+    text = any ? after_first_character(text) : text.substr(1);
+  }
+  return text.empty();
+}
+
+[[gnu::always_inline]] inline Truth test(const Word* node, const Datum& value) {
+  using Kind = Datum::Kind;
+  const Header header = header_of(node);
+  switch (header.op) {
+    case Op::is_null:
+      return truth(value.kind == Kind::absent);
+    case Op::compare_integer: {
+      const auto literal = static_cast<std::int64_t>(node[1]);
+      if (value.kind == Kind::integer) return relate(value.integer(), header.detail, literal);
+      return value.is_number() ? relate<long double>(value.exact(), header.detail, literal) : Truth::unknown;
+    }
+    case Op::compare_real: {
+      const auto literal = std::bit_cast<double>(node[1]);
+      if (value.kind == Kind::real) return relate(value.real(), header.detail, literal);
+      return value.is_number() ? relate<long double>(value.exact(), header.detail, literal) : Truth::unknown;
+    }
+    case Op::compare_boolean:
+      return value.kind == Kind::boolean ? relate(value.bits, header.detail, node[1]) : Truth::unknown;
+    default:
+      break;
+  }
+  if (value.kind != Kind::text) return Truth::unknown;
+  if (header.op == Op::among_texts) return truth(holds(node + 1, header.words - 1, value.bits));
+  if (header.op == Op::like) return truth(is_like(value.text(), text_of(node), static_cast<char>(header.detail)));
+  return relate(value.text(), header.detail, text_of(node));
+}
+
+Truth combine(const Word* node, Row event);
+
+[[gnu::always_inline]] inline Truth evaluate(const Word* node, Row event) {
+  const Header header = header_of(node);
+  return header.op >= Op::is_null ? test(node, event[header.column]) : combine(node, event);
+}
+
+Truth combine(const Word* node, Row event) {
+  const Header header = header_of(node);
+  switch (header.op) {
+    case Op::all: {
+      Truth result = Truth::yes;
+      for (const Word* child = node + 1; child < end_of(node) && result != Truth::no; child = end_of(child))
+        result = std::min(result, evaluate(child, event));
+      return result;
+    }
+    case Op::any: {
+      Truth result = Truth::no;
+      for (const Word* child = node + 1; child < end_of(node) && result != Truth::yes; child = end_of(child))
+        result = std::max(result, evaluate(child, event));
+      return result;
+    }
+    case Op::negation: {
+      const Truth inner = evaluate(node + 1, event);
+      return inner == Truth::unknown ? inner : truth(inner == Truth::no);
+    }
+    default:
+      return Truth{header.detail};
+  }
+}
+
+/// The commonest terms of a conjunction, without the detour through three values.
+[[gnu::always_inline]] inline bool is_true(const Word* node, Row event) {
+  const Header header = header_of(node);
+  if (header.op < Op::is_null) return combine(node, event) == Truth::yes;
+  const Datum& value = event[header.column];
+  if (header.op == Op::compare_real && value.kind == Datum::Kind::real)
+    return relate(value.real(), header.detail, std::bit_cast<double>(node[1])) == Truth::yes;
+  if (header.op == Op::compare_integer && value.kind == Datum::Kind::integer)
+    return relate(value.integer(), header.detail, static_cast<std::int64_t>(node[1])) == Truth::yes;
+  if (header.op == Op::among_texts)
+    return value.kind == Datum::Kind::text && holds(node + 1, header.words - 1, value.bits);
+  return test(node, value) == Truth::yes;
+}
+
+}  // namespace
+
+bool Predicate::accepts(Row event) const {
+  const Word *node = program_.get(), *const end = end_of(node);
+  for (node += header_of(node).op == Op::all; node < end; node = end_of(node))
+    if (!is_true(node, event)) return false;
+  return true;
+}
+
+}  // namespace weir::bench

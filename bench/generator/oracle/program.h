@@ -1,0 +1,48 @@
+#pragma once
+
+// A parsed selector is its syntax tree laid flat in one array of words, so that evaluating it touches a cache line or
+// two. Each node is a header word followed by its operands or its children.
+
+#include <bit>
+#include <cstdint>
+#include <string_view>
+
+#include "bench/generator/oracle/datum.h"
+
+namespace weir::bench::program {
+
+using Word = std::uint64_t;
+
+/// Ordered so that AND is the minimum and OR the maximum.
+enum class Truth : std::uint8_t { no, unknown, yes };
+
+enum class Op : std::uint8_t {
+  all,
+  any,
+  negation,
+  constant,         ///< The detail is a Truth.
+  is_null,          ///< This and all that follow test one attribute.
+  compare_integer,  ///< For each comparison, the detail is the Relation and the operand is the literal.
+  compare_real,
+  compare_boolean,
+  compare_text,
+  among_texts,  ///< The operands are sorted hashes.
+  like,         ///< The detail is the escape character or zero, and the operand is the pattern.
+};
+
+/// The outcomes of comparing an attribute with a literal that satisfy the comparison.
+enum Relation : std::uint8_t { kLess = 1, kEqual = 2, kGreater = 4 };
+
+struct Header {
+  Op op;
+  std::uint8_t detail;
+  Column column;
+  std::uint32_t words;  ///< Of the whole node, this one included.
+};
+
+inline Header header_of(const Word* node) { return std::bit_cast<Header>(*node); }
+inline const Word* end_of(const Word* node) { return node + header_of(node).words; }
+/// A text operand is its length, then its bytes.
+inline std::string_view text_of(const Word* node) { return {reinterpret_cast<const char*>(node + 2), node[1]}; }
+
+}  // namespace weir::bench::program

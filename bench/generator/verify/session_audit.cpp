@@ -1,0 +1,102 @@
+#include "bench/generator/verify/session_audit.h"
+
+#include <algorithm>
+
+namespace weir::bench {
+namespace {
+
+constexpr Micros kRaceMargin = 5 * kMillisecond;
+
+constexpr auto identity_of = [](const auto& event) { return std::uint64_t{event.publisher} << 32 | event.sequence; };
+
+}  // namespace
+
+void SessionAudit::judge(const Window& window, Findings& findings) {
+  auto [changes, deliveries, horizon] = ledger_->take(window.number);
+  horizon_ = horizon;
+  absorb(std::move(changes));
+  std::erase_if(versions_, [&](const Version& version) {
+    return version.ended.acked < window.earliest && !window.events.empty();
+  });
+  std::ranges::sort(deliveries, {}, identity_of);
+
+  const std::vector<Match> matches = find_matches(window);
+  auto delivery = deliveries.begin();
+  for (auto first = matches.begin(), last = first; first != matches.end(); first = last) {
+    while (last != matches.end() && last->row == first->row) ++last;
+    const Window::Event& event = window.events[first->row];
+    while (delivery != deliveries.end() && identity_of(*delivery) < identity_of(event)) ++delivery;
+    const bool came = delivery != deliveries.end() && identity_of(*delivery) == identity_of(event);
+    settle(event, {first, last}, came ? &*delivery : nullptr, findings);
+  }
+}
+
+void SessionAudit::absorb(std::vector<Ledger::Change> changes) {
+  for (Ledger::Change& change : changes) {
+    const Moment moment{acks_++, change.sent, change.acked};
+    if (const auto live = begun_.find(change.id); live != begun_.end()) {
+      const auto ordinal = [](const Version& version) { return version.begun.ordinal; };
+      std::ranges::lower_bound(versions_, live->second, {}, ordinal)->ended = moment;
+      begun_.erase(live);
+    }
+    if (!change.filter) continue;
+    begun_[change.id] = moment.ordinal;
+    versions_.push_back({change.id, std::move(change.filter), moment, {}});
+  }
+}
+
+/// Ordered by event, then subscription, then version.
+std::vector<SessionAudit::Match> SessionAudit::find_matches(const Window& window) const {
+  std::vector<Match> matches;
+  std::vector<std::uint32_t> rows;
+  for (const Version& version : versions_) {
+    if (version.begun.sent > window.latest) break;
+    window.table->search(version.filter, rows);
+    for (const std::uint32_t row : rows) matches.push_back({row, &version});
+  }
+  std::ranges::sort(matches, [](const Match& a, const Match& b) {
+    return a.row != b.row ? a.row < b.row : std::pair(a.version->id, a.version) < std::pair(b.version->id, b.version);
+  });
+  return matches;
+}
+
+SessionAudit::Debt SessionAudit::debt(const Window::Event& event, std::span<const Match> matches) {
+  Debt debt;
+  const Version* previous = nullptr;
+  Micros accepted_since = kEndOfTime;  // By an unbroken run of versions.
+  for (const auto& [row, version] : matches) {
+    if (!previous || previous->ended.ordinal != version->begun.ordinal) accepted_since = version->begun.acked;
+    previous = version;
+    if (accepted_since >= event.sent || version->ended.sent <= event.acked) continue;
+    if (!debt.until || version->ended.ordinal < debt.until->ended.ordinal) debt.until = version;
+    debt.margin = std::max(debt.margin, std::min(event.sent - accepted_since, version->ended.sent - event.acked));
+  }
+  return debt;
+}
+
+void SessionAudit::settle(const Window::Event& event, std::span<const Match> matches, const Ledger::Delivery* delivery,
+                          Findings& findings) const {
+  const auto convict = [&](Wrong kind, const Version& version) {
+    findings.note(kind, "{}, subscription {} (acked at {} us, next changed {}), event {} of publisher {} ({} to {} us)",
+                  ledger_->session(), version.id, version.begun.acked,
+                  version.ended.sent == kEndOfTime ? "never" : fmt::format("at {} us", version.ended.sent),
+                  event.sequence, event.publisher, event.sent, event.acked);
+  };
+  if (delivery) {
+    // Each subscription that it named was checked on arrival, so the list is exact if it is long enough.
+    const auto in_force = std::ranges::count_if(matches, [&](const Match& match) {
+      return match.version->begun.ordinal < delivery->acks_before &&
+             delivery->acks_before <= match.version->ended.ordinal;
+    });
+    if (std::min<std::size_t>(in_force, UINT16_MAX) > delivery->listed) convict(Wrong::unlisted, *matches[0].version);
+  }
+  if (event.acked >= horizon_) return;  // It may yet come, and a change that excuses it may be in flight.
+  const Debt owed = debt(event, matches);
+  if (!owed.until) return;
+  ++findings.owed;
+  findings.races += owed.margin < kRaceMargin;
+  if (!delivery) return convict(Wrong::missing, *owed.until);
+  if (delivery->acks_before > owed.until->ended.ordinal) convict(Wrong::late, *owed.until);
+}
+
+}  // namespace weir::bench

@@ -1,0 +1,184 @@
+#include <gmock/gmock.h>
+
+#include "bench/generator/verify/audit.h"
+#include "bench/generator/verify/session_check.h"
+#include "bench/generator/workload/recipe.h"
+
+namespace weir::bench {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// One publisher, whose event n is due at n times 100 ms and has the one attribute x = n.
+class Counter : public EventSource {
+ public:
+  static constexpr Micros kStep = 100 * kMillisecond;
+  Micros due() const override { return next_ * kStep; }
+  std::uint32_t take(std::span<Datum> row) override { return row[0] = Datum::of_integer(next_++), 0; }
+
+ private:
+  std::int64_t next_ = 1;
+};
+
+/// Tells one session's story by hand. Events 1 to 29 are published, each acknowledged 10 ms after it is due.
+class Story : public testing::Test {
+ protected:
+  void change(std::int64_t id, const char* selector, Micros sent_ms, Micros acked_ms) {
+    const Predicate filter = selector ? *Predicate::parse(selector, workload_.columns) : Predicate();
+    check_.sent({id, filter, sent_ms * kMillisecond, sent_ms * kMillisecond});
+    check_.answered(true, acked_ms * kMillisecond);
+  }
+
+  void deliver(std::uint32_t x, std::vector<std::int64_t> subscriptions = {1}) {
+    const Datum row[] = {Datum::of_integer(x)};
+    check_.delivered(Stamp{static_cast<std::uint64_t>(x * Counter::kStep), 0, x}, row, subscriptions, findings_);
+  }
+
+  void acknowledge_events(Micros doubt = 0) {
+    for (std::uint32_t x = 1; x < 30; ++x)
+      audit_.acknowledged(0, std::array{AckStep{x, x * Counter::kStep + 10 * kMillisecond}}, doubt);
+  }
+
+  /// The name of each thing wrong.
+  std::vector<std::string> verdict(Micros doubt = 0) {
+    acknowledge_events(doubt);
+    change(99, "x < 0", 5000, 5001);
+    audit_.judge_rest(workload_.length, 1, findings_);
+    std::vector<std::string> names;
+    for (std::size_t kind = 0; kind < kWrongNames.size(); ++kind)
+      names.insert(names.end(), findings_.counts[kind], kWrongNames[kind]);
+    return names;
+  }
+
+  Workload workload_{
+      .columns = {"x"}, .publishers = {{0, [] { return std::make_unique<Counter>(); }}}, .length = 3 * kSecond};
+  Ledger ledger_{"s"};
+  SessionCheck check_{"s", 1, &ledger_};
+  Audit audit_{workload_, std::array{&ledger_}};
+  Findings findings_;
+};
+
+TEST_F(Story, PassesAFaultlessStream) {
+  change(1, "x IN (3, 4, 25)", -2, -1);
+  deliver(3), deliver(4), deliver(25);
+  EXPECT_THAT(verdict(), IsEmpty());
+  EXPECT_EQ(findings_.owed, 3);
+}
+
+TEST_F(Story, CatchesADroppedEvent) {
+  change(1, "x IN (3, 4, 29)", -2, -1);
+  deliver(3), deliver(4);
+  EXPECT_THAT(verdict(), ElementsAre("missing"));
+}
+
+TEST_F(Story, CatchesARepeatedEvent) {
+  change(1, "x IN (3, 4)", -2, -1);
+  deliver(3), deliver(4), deliver(4), deliver(3);
+  EXPECT_THAT(verdict(), ElementsAre("duplicate", "duplicate"));
+}
+
+TEST_F(Story, CatchesAReorderedEvent) {
+  change(1, "x IN (3, 4)", -2, -1);
+  deliver(4), deliver(3);
+  EXPECT_THAT(verdict(), ElementsAre("out_of_order"));
+}
+
+TEST_F(Story, CatchesAnUnwantedEvent) {
+  change(1, "x = 3", -2, -1);
+  deliver(3), deliver(4);
+  EXPECT_THAT(verdict(), ElementsAre("unwanted"));
+}
+
+TEST_F(Story, CatchesTheOldFilterYieldingAfterTheAcknowledgement) {
+  change(1, "x = 3", -2, -1);
+  change(1, "x = 0", 299, 305);
+  deliver(3);
+  EXPECT_THAT(verdict(), ElementsAre("unwanted"));
+}
+
+TEST_F(Story, CatchesAListOfSubscriptionsThatIsNotExact) {
+  change(1, "x IN (3, 4, 5)", -2, -1), change(2, "x IN (3, 4, 5)", -2, -1);
+  deliver(3, {2, 1}), deliver(4, {1}), deliver(5, {1, 1});
+  EXPECT_THAT(verdict(), ElementsAre("unwanted", "unlisted"));
+}
+
+TEST_F(Story, CatchesAnEventThatComesAfterTheNextChangesAcknowledgement) {
+  change(1, "x = 3", -2, -1);
+  change(1, "x = 3 OR x = 0", 311, 320);
+  deliver(3);
+  EXPECT_THAT(verdict(), ElementsAre("late"));
+}
+
+TEST_F(Story, ExcusesEventsThatRaceAChange) {
+  change(1, "x = 3", 290, 301);  // Acknowledged after event 3 was sent.
+  change(1, "x = 5", 400, 410);
+  change(1, nullptr, 509, 520);  // Sent before event 5 was acknowledged.
+  EXPECT_THAT(verdict(), IsEmpty());
+}
+
+TEST_F(Story, DemandsWhatBothVersionsAcceptWhileAChangeIsInFlight) {
+  change(1, "x IN (3, 4)", -2, -1);
+  change(1, "x IN (4, 5)", 250, 550);
+  EXPECT_THAT(verdict(), ElementsAre("missing"));
+}
+
+TEST_F(Story, ExcusesAnEventThatSomeVersionInFlightRejects) {
+  change(1, "x = 3", -2, -1);
+  change(1, "x = 0", 250, 400);
+  change(1, "x = 3", 251, 401);
+  EXPECT_THAT(verdict(), IsEmpty());
+}
+
+TEST_F(Story, DoesNotConvictWithinTheDoubtAboutClocks) {
+  change(1, "x IN (3, 4, 5)", 290, 295);
+  change(1, nullptr, 515, 520);
+  EXPECT_THAT(verdict(6 * kMillisecond), ElementsAre("missing"));  // Event 4 alone.
+}
+
+TEST_F(Story, ALiveAuditWaitsUntilAChangeHasFollowedTheEvents) {
+  change(1, "x = 19", -2, -1);
+  acknowledge_events();
+  EXPECT_FALSE(audit_.judge_settled_window(findings_));
+  change(2, "x < 0", 2001, 2002);
+  EXPECT_TRUE(audit_.judge_settled_window(findings_));
+  EXPECT_EQ(findings_[Wrong::missing], 1);
+  EXPECT_FALSE(audit_.judge_settled_window(findings_));
+}
+
+TEST(Stamp, NoticesAnAlteredEvent) {
+  const Stamp stamp{5, 1, 2};
+  const Datum sent[] = {Datum::of_text("a"), Datum::of_integer(0)}, retyped[] = {sent[0], Datum::of_real(0)};
+  EXPECT_NE(stamp.checksum_with(sent, 32), stamp.checksum_with(retyped, 32));
+  EXPECT_NE(stamp.checksum_with(sent, 32), stamp.checksum_with(sent, 31));
+}
+
+TEST(EventTable, AgreesWithALinearScan) {
+  for (const char* shape : {"tidewater", "telemetry"}) {
+    const Workload workload =
+        *make_workload({.shape = shape, .seed = 7, .subscribers = 1, .subscriptions = 4000, .fanout = 2000});
+    const std::size_t columns = workload.columns.size(), rows = 20'000;
+    std::vector<Datum> values(columns * rows);
+    const auto events = workload.publishers[0].events();
+    for (std::size_t row = 0; row < rows; ++row) events->take(std::span(values).subspan(row * columns, columns));
+    const EventTable table(columns, rows, std::move(values));
+
+    std::size_t matches = 0;
+    PlannedChange change;
+    for (const auto changes = workload.subscribers[0].changes(); changes->due() == kStanding;) {
+      changes->take(change);
+      const Predicate filter = *Predicate::parse(change.selector, workload.columns);
+      std::vector<std::uint32_t> found, expected;
+      table.search(filter, found);
+      std::ranges::sort(found);
+      for (std::uint32_t row = 0; row < rows; ++row)
+        if (filter.accepts(table.row(row))) expected.push_back(row);
+      ASSERT_EQ(found, expected) << change.selector;
+      matches += found.size();
+    }
+    EXPECT_GT(matches, 100) << shape;
+  }
+}
+
+}  // namespace
+}  // namespace weir::bench

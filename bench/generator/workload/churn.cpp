@@ -1,0 +1,79 @@
+#include "bench/generator/workload/churn.h"
+
+namespace weir::bench {
+namespace {
+
+// One action in nine is a replacement, which is two changes: so 80% modify, 10% subscribe, 10% unsubscribe.
+constexpr double kReplacements = 1.0 / 9;
+constexpr double kActionsPerChange = 1 / (1 + kReplacements);
+
+}  // namespace
+
+Churn::Churn(std::uint64_t seed, Habits habits, FilterWriter writer)
+    : seed_(seed),
+      habits_(std::move(habits)),
+      writer_(std::move(writer)),
+      random_(seed, 'r'),
+      arrivals_(Random(seed, 'a'), habits_.changes_per_second * kActionsPerChange, habits_.bursts),
+      ids_(habits_.filters),
+      drop_(habits_.filters),
+      end_(habits_.filters),
+      swap_at_(habits_.first_at) {
+  while (arrivals_.due() < habits_.first_at) arrivals_.advance();
+}
+
+Micros Churn::due() const {
+  if (fill_ < end_ || !habits_.fixed_selector.empty()) return swap_at_;
+  return std::min(arrivals_.due(), habits_.remake_at);
+}
+
+void Churn::take(PlannedChange& change) {
+  const Micros when = due();
+  change.selector.clear();
+  if (!habits_.fixed_selector.empty()) {
+    change = {PlannedChange::Op::subscribe, next_id_++, std::exchange(habits_.fixed_selector, {})};
+    return;
+  }
+  if (fill_ == end_ && when == habits_.remake_at) {
+    drop_ = fill_ = 0, end_ = habits_.filters, swap_at_ = std::exchange(habits_.remake_at, kEndOfTime);
+  } else if (fill_ == end_) {
+    arrivals_.advance();
+    const int slot = random_.below(ids_.size());
+    if (!random_.chance(kReplacements)) {
+      change.op = PlannedChange::Op::modify, change.id = ids_[slot];
+      return writer_(Random(seed_, 'f', change.id), when, change.selector);
+    }
+    drop_ = fill_ = slot, end_ = slot + 1, swap_at_ = when;
+  }
+  if (drop_ == end_) return subscribe(fill_++, when, change);
+  change.op = PlannedChange::Op::unsubscribe, change.id = ids_[drop_++];
+}
+
+void Churn::subscribe(int slot, Micros when, PlannedChange& change) {
+  change.op = PlannedChange::Op::subscribe, change.id = ids_[slot] = next_id_++;
+  writer_(Random(seed_, 'f', change.id), std::max<Micros>(when, 0), change.selector);
+}
+
+std::vector<SubscriberPlan> churning_subscribers(const Recipe& recipe, FilterWriter writer,
+                                                 std::function<std::string(int)> fixed_selector) {
+  const int count = recipe.subscriber_count(), filters = recipe.subscription_count(), busy = (count + 4) / 5;
+  std::vector<SubscriberPlan> plans;
+  for (int s = 0; s < count; ++s) {
+    const int firm = s / kSubscribersPerFirm;
+    const bool remakes = recipe.scenario == "firm-remake" && firm == 0;
+    const Churn::Habits habits{
+        .filters = filters / count + (s < filters % count),
+        .changes_per_second = recipe.change_rate() * (0.25 / count + (s % 5 == 0 ? 0.75 / busy : 0)),
+        .bursts = recipe.bursts != 0,
+        .remake_at = remakes ? recipe.scenario_time() : kEndOfTime,
+        .fixed_selector = fixed_selector(s)};
+    const std::uint64_t seed = Random(recipe.seed, 's', s)();
+    plans.push_back({.site = firm % kSites,
+                     .firm = firm,
+                     .changes = [=] { return std::make_unique<Churn>(seed, habits, writer); },
+                     .always_checked = remakes});
+  }
+  return plans;
+}
+
+}  // namespace weir::bench

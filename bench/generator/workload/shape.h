@@ -1,0 +1,43 @@
+#pragma once
+
+// Loads of Tidewater's size that have little else in common with it. Each is hard for a broker in a way of its own.
+
+#include "bench/generator/workload/churn.h"
+
+namespace weir::bench {
+
+struct Shape {
+  ColumnNames columns;
+  /// Fills in every column of an event that is due then, and returns the payload's length.
+  std::function<std::uint32_t(Random& random, Micros when, std::span<Datum> row)> write_event;
+  FilterWriter write_filter;
+};
+
+/// Readings from 200,000 devices: a dozen attributes, many absent, a large payload now and then, and OR, NOT and LIKE.
+Shape telemetry();
+/// Vehicles in cities whose crowds drift, and boxes on the map. No filter has a set.
+Shape rides();
+/// Auctions of advertising space. Filters have many sets, none of them selective, and NOT IN.
+Shape adverts();
+/// Lines of logs: long strings, matched by their beginnings, their ends and words inside them.
+Shape logs();
+/// Transfers among millions of numbered accounts, where the obvious set tells nothing.
+Shape payments();
+/// Three keys, one of them hot, with narrow bands that drift and ranges that have only one end.
+Shape gauges();
+/// Homes to let. Each filter tests a few of ten measures that are often absent, so hardly two have the same form.
+Shape listings();
+
+/// Tidewater first.
+std::vector<std::string> shape_names();
+/// For any of those names but Tidewater's. It ignores `fanout` and `recorders`.
+Workload shaped(const Recipe& recipe);
+
+inline Datum sometimes(Random& random, double probability, Datum value) {
+  return random.chance(probability) ? value : Datum{};
+}
+
+/// name(0), name(1) and so on.
+std::vector<std::string> numbered(int count, const std::function<std::string(int)>& name);
+
+}  // namespace weir::bench

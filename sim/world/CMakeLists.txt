@@ -1,2 +1,0 @@
-weir_library(sim_world USES weir_ports weir_wire)
-target_include_directories(weir_sim_world PUBLIC ${PROJECT_SOURCE_DIR})

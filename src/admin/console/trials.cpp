@@ -1,0 +1,133 @@
+#include "admin/console/trials.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "admin/jsonl/write.h"
+#include "admin/status/fields.h"
+#include "core/tenant/credential.h"
+
+namespace weir::console {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::size_t kMostTrials = 8, kEventsSampled = 3, kMostLines = 64;
+constexpr Duration kAbandonedAfter = 15s, kErasePatience = 500ms, kPoll = 20ms;
+constexpr SubscriptionId kTheSubscription = 1;
+
+std::string random_word() {
+  std::random_device random;
+  return fmt::format("{:08x}{:08x}", random(), random());
+}
+
+}  // namespace
+
+class Trials::Trial {
+ public:
+  Trial(Loop& loop, const ClientOptions& cluster)
+      : credential_(cluster.credential),
+        client_(loop, cluster),
+        session_(client_.session({.name = "~console-" + random_word().substr(0, 8),
+                                  .on_event = std::bind_front(&Trial::on_event, this),
+                                  .on_answer = std::bind_front(&Trial::on_answer, this),
+                                  .on_ended = [this](const Ending& ending) { ended_ = ending.error; }})) {}
+  ~Trial() { session_.erase(kErasePatience); }
+
+  /// As an operator would give it.
+  std::string name() const {
+    return credential_.empty() ? session_.name() : fmt::format("{}/{}", firm_of(credential_), session_.name());
+  }
+  bool belongs_to(const Call& call) const { return call.cluster.credential == credential_; }
+  bool is_abandoned() const { return Instant::clock::now() - read_at_ > kAbandonedAfter; }
+
+  /// Whether the next is a subscribe or a modify depends on how the last went, so only the newest filter waits.
+  void set_filter(std::string filter) {
+    wanted_ = std::move(filter);
+    if (!asked_) send_change();
+  }
+
+  Result<json::value> read() {
+    if (ended_.code != Code::ok) return ended_;
+    const Instant now = Instant::clock::now();
+    const double seconds = (now - std::exchange(read_at_, now)) / 1.0s;
+    sampled_ = 0;
+    return json::value{
+        {"lines", std::exchange(lines_, {})}, {"events", std::exchange(events_, 0)}, {"seconds", seconds}};
+  }
+
+ private:
+  void send_change() {
+    asked_ = std::exchange(wanted_, std::nullopt);
+    asked_at_ = Instant::clock::now();
+    is_subscribed_ ? session_.modify(kTheSubscription, *asked_) : session_.subscribe(kTheSubscription, *asked_);
+  }
+
+  void on_answer(const ChangeAnswer& answer) {
+    is_subscribed_ |= answer.code == Code::ok;
+    if (lines_.size() == kMostLines) lines_.erase(lines_.begin());
+    lines_.push_back({{"type", answer.code == Code::ok ? jsonl::name_of(answer.op) : "refusal"},
+                      {"filter", *asked_},
+                      {"message", answer.message},
+                      {"took_ms", (Instant::clock::now() - asked_at_) / 1us / 1e3}});
+    sampled_ = 0;
+    asked_.reset();
+    if (wanted_) send_change();
+  }
+
+  void on_event(const Delivery& delivery) {
+    ++events_;
+    if (++sampled_ > kEventsSampled || lines_.size() == kMostLines) return;
+    // As text, since JavaScript would round a large integer.
+    json::array attributes;
+    for (const auto& [name, value] : delivery.event) {
+      std::string written_name, written_value;
+      jsonl::write_string(written_name, name);
+      jsonl::write_value(written_value, value);
+      attributes.push_back(json::array{written_name, written_value});
+    }
+    lines_.push_back({{"type", "event"},
+                      {"publisher", delivery.publisher},
+                      {"number", std::to_string(delivery.number)},
+                      {"attributes", std::move(attributes)}});
+  }
+
+  const std::string credential_;
+  std::optional<std::string> wanted_, asked_;
+  bool is_subscribed_ = false;
+  Instant asked_at_, read_at_ = Instant::clock::now();
+  json::array lines_;
+  std::uint64_t events_ = 0, sampled_ = 0;
+  Error ended_;
+  Client client_;
+  Session session_;
+};
+
+Result<json::value> Trials::open(const ClientOptions& cluster) {
+  if (trials_.size() == kMostTrials) return Error{Code::unavailable, "too many filters are being tried on this broker"};
+  const auto& [key, trial] = *trials_.emplace(random_word(), std::make_shared<Trial>(loop_, cluster)).first;
+  return json::value{{"key", key}, {"session", trial->name()}};
+}
+
+Result<json::value> Trials::answer(const Call& call) {
+  if (call.path == "/api/trial/open") return open(call.cluster);
+  const auto found = trials_.find(admin::text(call.body, "key"));
+  if (found == trials_.end() || !found->second->belongs_to(call)) return Error{Code::closed, "that trial has ended"};
+  if (call.path == "/api/trial/read") return found->second->read();
+  if (call.path == "/api/trial/filter")
+    found->second->set_filter(admin::text(call.body, "filter"));
+  else if (call.path == "/api/trial/close")
+    trials_.erase(found);
+  else
+    return Error{Code::invalid_request, "a trial can open, filter, read and close"};
+  return json::value(json::object());
+}
+
+Duration Trials::tend() {
+  std::erase_if(trials_, [](const auto& trial) { return trial.second->is_abandoned(); });
+  loop_.poll(kPoll);
+  return trials_.empty() ? 1h : 0s;
+}
+
+}  // namespace weir::console

@@ -1,0 +1,129 @@
+#include "admin/jsonl/read.h"
+
+#include <boost/json/basic_parser_impl.hpp>
+#include <boost/json/parse.hpp>
+#include <charconv>
+
+namespace weir::jsonl {
+namespace {
+
+namespace json = boost::json;
+
+/// Hears the parser's findings. Numbers are converted here from their text, because Boost.JSON 1.81 can be off by a
+/// last digit.
+class EventBuilder {
+ public:
+  static constexpr std::size_t max_object_size = -1, max_array_size = -1, max_key_size = -1, max_string_size = -1;
+  using Text = json::string_view;
+  using Status = json::error_code;
+
+  Event event;
+  std::string complaint;
+
+  void reset() { event.clear(), complaint.clear(), key_.clear(), text_.clear(), inside_ = has_payload_ = false; }
+
+  bool on_object_begin(Status& status) { return !std::exchange(inside_, true) || reject(status, "is an object"); }
+  bool on_array_begin(Status& status) { return reject(status, "is an array"); }
+  bool on_null(Status& status) { return reject(status, "is null"); }
+  bool on_bool(bool value, Status& status) { return set(value, status); }
+
+  bool on_key_part(Text part, std::size_t, Status&) { return key_.append(part), true; }
+  bool on_key(Text part, std::size_t, Status&) { return key_.append(part), true; }
+  bool on_string_part(Text part, std::size_t, Status&) { return text_.append(part), true; }
+  bool on_string(Text part, std::size_t, Status& status) { return set(std::string_view(text_.append(part)), status); }
+
+  bool on_number_part(Text part, Status&) { return text_.append(part), true; }
+  bool on_int64(std::int64_t, Text part, Status& status) { return on_number(part, status); }
+  bool on_uint64(std::uint64_t, Text part, Status& status) { return on_number(part, status); }
+  bool on_double(double, Text part, Status& status) { return on_number(part, status); }
+
+  bool on_document_begin(Status&) { return true; }
+  bool on_document_end(Status&) { return true; }
+  bool on_object_end(std::size_t, Status&) { return true; }
+  bool on_array_end(std::size_t, Status&) { return true; }
+  bool on_comment_part(Text, Status&) { return true; }
+  bool on_comment(Text, Status&) { return true; }
+
+ private:
+  bool on_number(Text part, Status& status) {
+    const bool integer = text_.append(part).find_first_of(".eE") == std::string::npos;
+    return integer ? set_number<std::int64_t>(status, "does not fit a 64-bit integer")
+                   : set_number<double>(status, "does not fit a double");
+  }
+
+  template <class Number>
+  bool set_number(Status& status, const char* if_out_of_range) {
+    Number number{};
+    const bool fits = std::from_chars(text_.data(), text_.data() + text_.size(), number).ec == std::errc{};
+    return fits ? set(number, status) : reject(status, if_out_of_range);
+  }
+
+  bool set(Value value, Status& status) {
+    if (!inside_) return reject(status, "");
+    if (key_ == kPayloadKey) {
+      if (type_of(value) != Type::string) return reject(status, "is not a string");
+      if (std::exchange(has_payload_, true)) return reject(status, "is given twice");
+      event.set_payload(text_);
+    } else {
+      event.set(key_, value);
+    }
+    return key_.clear(), text_.clear(), true;
+  }
+
+  bool reject(Status& status, const char* what) {
+    complaint = inside_ ? "the value of \"" + key_.substr(0, kMaxAttributeNameBytes) + "\" " + what
+                        : "an event is a JSON object";
+    status = json::error::syntax;
+    return false;
+  }
+
+  std::string key_, text_;
+  bool inside_ = false, has_payload_ = false;
+};
+
+}  // namespace
+
+struct EventReader::Parser : json::basic_parser<EventBuilder> {
+  Parser() : basic_parser(json::parse_options()) {}
+};
+
+EventReader::EventReader() : parser_(std::make_unique<Parser>()) {}
+EventReader::~EventReader() = default;
+
+Result<EventView> EventReader::read(std::string_view line) {
+  EventBuilder& builder = parser_->handler();
+  parser_->reset();
+  builder.reset();
+  json::error_code status;
+  const std::size_t used = parser_->write_some(/*more=*/false, line.data(), line.size(), status);
+  if (!builder.complaint.empty()) return Error{Code::invalid_event, builder.complaint};
+  if (status) return Error{Code::invalid_event, "not JSON: " + status.message()};
+  if (used < line.size()) return Error{Code::invalid_event, "there is more after the object"};
+  return builder.event.view();
+}
+
+std::string_view name_of(ChangeOp op) {
+  return op == ChangeOp::subscribe ? "subscribe" : op == ChangeOp::modify ? "modify" : "unsubscribe";
+}
+
+ChangeLine read_change(std::string_view line) {
+  ChangeLine change;
+  const auto invalid = [&](const char* why) { return change.error = {Code::invalid_request, why}, change; };
+  json::error_code status;
+  json::value parsed = json::parse(line, status);
+  if (status || !parsed.is_object()) return invalid("a change is a JSON object");
+  json::object& fields = parsed.get_object();
+
+  for (const ChangeOp op : {ChangeOp::subscribe, ChangeOp::modify, ChangeOp::unsubscribe}) {
+    if (fields["op"].is_string() && fields["op"].get_string() == name_of(op)) change.op = op;
+  }
+  if (fields["id"].is_int64()) change.id = fields["id"].get_int64();
+  if (!change.op) return invalid("\"op\" must be subscribe, modify or unsubscribe");
+  if (!change.id) return invalid("\"id\" must be a 64-bit integer");
+  if (change.op == ChangeOp::unsubscribe) return change;
+  if (!fields["filter"].is_string()) return invalid("\"filter\" must be a string");
+  change.filter = fields["filter"].get_string();
+  return change;
+}
+
+}  // namespace weir::jsonl

@@ -1,0 +1,156 @@
+#include "admin/jsonl/write.h"
+
+#include <charconv>
+#include <cmath>
+
+namespace weir::jsonl {
+namespace {
+
+/// The length of the well-formed character of two bytes or more that `text` starts with, or 0.
+std::size_t multibyte_length(std::string_view text) {
+  const auto byte = [&](std::size_t index) { return static_cast<std::uint8_t>(text[index]); };
+  const std::size_t length = std::countl_one(byte(0));
+  if (length < 2 || length > 4 || length > text.size()) return 0;
+  std::uint32_t point = byte(0) & (0x7f >> length);
+  for (std::size_t index = 1; index < length; ++index) {
+    if (byte(index) >> 6 != 2) return 0;
+    point = point << 6 | (byte(index) & 0x3f);
+  }
+  constexpr std::uint32_t kLeast[] = {0, 0, 0x80, 0x800, 0x10000};
+  const bool surrogate = point >= 0xd800 && point <= 0xdfff;
+  return point >= kLeast[length] && point <= 0x10ffff && !surrogate ? length : 0;
+}
+
+void write_escaped(std::string& out, std::string_view text) {
+  while (!text.empty()) {
+    const auto byte = static_cast<std::uint8_t>(text.front());
+    const std::size_t length = byte < 0x80 ? 1 : multibyte_length(text);
+    if (length == 0) {
+      out += "\\ufffd";
+    } else if (length > 1) {
+      out += text.substr(0, length);
+    } else if (byte == '"' || byte == '\\' || byte == '\n' || byte == '\t') {
+      out += {'\\', byte == '\n' ? 'n' : byte == '\t' ? 't' : text.front()};
+    } else if (byte < 0x20) {
+      out += {'\\', 'u', '0', '0', "01"[byte >> 4], "0123456789abcdef"[byte & 15]};
+    } else {
+      out += text.front();
+    }
+    text.remove_prefix(std::max<std::size_t>(length, 1));
+  }
+}
+
+template <class Number>
+void write_number(std::string& out, Number number) {
+  char digits[32];
+  out.append(digits, std::to_chars(std::begin(digits), std::end(digits), number).ptr);
+}
+
+void write_double(std::string& out, double number) {
+  if (!std::isfinite(number)) {
+    out += std::isnan(number) ? "null" : number > 0 ? "1e999" : "-1e999";
+    return;
+  }
+  const std::size_t start = out.size();
+  write_number(out, number);
+  if (out.find_first_of(".e", start) == std::string::npos) out += ".0";
+}
+
+void write_id(std::string& out, std::string_view publisher, std::uint64_t number) {
+  out += ", \"id\": \"";
+  write_escaped(out, publisher);
+  out += ':';
+  write_number(out, number);
+  out += '"';
+}
+
+void write_field(std::string& out, std::string_view key, std::string_view text) {
+  out.append(", \"").append(key).append("\": ");
+  write_string(out, text);
+}
+
+void write_error(std::string& out, Code code, std::string_view message) {
+  write_field(out, "code", weir::name_of(code));
+  write_field(out, "message", message);
+}
+
+void begin_line(std::string& out, std::string_view type) { out.append("{\"type\": \"").append(type) += '"'; }
+void end_line(std::string& out) { out += "}\n"; }
+
+}  // namespace
+
+void write_string(std::string& out, std::string_view text) {
+  out += '"';
+  write_escaped(out, text);
+  out += '"';
+}
+
+void write_value(std::string& out, const Value& value) {
+  switch (type_of(value)) {
+    case Type::string:
+      return write_string(out, std::get<std::string_view>(value));
+    case Type::integer:
+      return write_number(out, std::get<std::int64_t>(value));
+    case Type::real:
+      return write_double(out, std::get<double>(value));
+    case Type::boolean:
+      out += std::get<bool>(value) ? "true" : "false";
+  }
+}
+
+void write_attributes(std::string& out, const EventView& event) {
+  const char* separator = "";
+  const auto write_member = [&](std::string_view name, const Value& value) {
+    out += std::exchange(separator, ", ");
+    write_string(out, name);
+    out += ": ";
+    write_value(out, value);
+  };
+  out += '{';
+  for (const auto [name, value] : event) write_member(name, value);
+  if (const std::string_view payload = event.payload(); !payload.empty()) write_member(kPayloadKey, payload);
+  out += '}';
+}
+
+void write_line(std::string& out, const Delivery& delivery) {
+  begin_line(out, "event");
+  write_id(out, delivery.publisher, delivery.number);
+  out += ", \"subscriptions\": [";
+  const char* separator = "";
+  for (const SubscriptionId id : delivery.subscriptions) write_number(out += std::exchange(separator, ", "), id);
+  out += "], \"attributes\": ";
+  write_attributes(out, delivery.event);
+  end_line(out);
+}
+
+void write_line(std::string& out, std::string_view publisher, const PublishAnswer& answer) {
+  begin_line(out, answer.code == Code::ok ? "ack" : "error");
+  answer.code == Code::ok ? write_id(out, publisher, answer.number) : write_error(out, answer.code, answer.message);
+  end_line(out);
+}
+
+void write_line(std::string& out, const ChangeLine& change) {
+  begin_line(out, change.error.code == Code::ok ? "ack" : "error");
+  if (change.op) write_field(out, "op", name_of(*change.op));
+  if (change.id) write_number(out += ", \"id\": ", *change.id);
+  if (change.error.code != Code::ok) write_error(out, change.error.code, change.error.message);
+  end_line(out);
+}
+
+void write_line(std::string& out, const ConnectionStatus& status) {
+  begin_line(out, "status");
+  write_field(out, "state", status.connected ? "connected" : "disconnected");
+  write_field(out, "broker", status.broker);
+  write_field(out, "address", status.address);
+  if (!status.connected) write_field(out, "reason", status.reason);
+  end_line(out);
+}
+
+void write_line(std::string& out, const Ending& ending) {
+  begin_line(out, "fatal");
+  write_error(out, ending.error.code, ending.error.message);
+  write_number(out += ", \"unanswered\": ", ending.unanswered);
+  end_line(out);
+}
+
+}  // namespace weir::jsonl

@@ -1,0 +1,22 @@
+#pragma once
+
+// The lines that `weir pub` and `weir sub` print for scripts. Each function appends to `out`.
+
+#include "admin/jsonl/read.h"
+
+namespace weir::jsonl {
+
+/// Quoted and escaped. JSON cannot hold bytes that are not UTF-8, so each becomes U+FFFD.
+void write_string(std::string& out, std::string_view text);
+/// A double reads back as the same double, and never as an integer.
+void write_value(std::string& out, const Value& value);
+void write_attributes(std::string& out, const EventView& event);
+
+void write_line(std::string& out, const Delivery& delivery);
+void write_line(std::string& out, std::string_view publisher, const PublishAnswer& answer);
+/// The answer to a change: an ack unless it has an error.
+void write_line(std::string& out, const ChangeLine& change);
+void write_line(std::string& out, const ConnectionStatus& status);
+void write_line(std::string& out, const Ending& ending);
+
+}  // namespace weir::jsonl

@@ -1,0 +1,174 @@
+#include "admin/status/explain.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/json/serialize.hpp>
+#include <cmath>
+
+#include "admin/status/fields.h"
+
+namespace weir::admin {
+namespace {
+
+namespace json = boost::json;
+
+/// More than any path has, in case brokers that are changing places name one another.
+constexpr std::size_t kMostHops = 8;
+
+struct Ends {
+  const BrokerHealth* edge = nullptr;
+  std::optional<std::uint64_t> stream;
+};
+
+Result<Ends> locate(Observer& cluster, const Inquiry& inquiry, const json::object& question) {
+  Ends ends;
+  std::optional<std::pair<bool, std::uint64_t>> best;  // Streams that advertise the event come first.
+  Error trouble;
+  cluster.ask_all(question, [&](std::size_t place, const Reply& reply) {
+    if (!reply) return void(trouble = reply.error());
+    if (flag(*reply, "has_session")) ends.edge = &cluster.roster().brokers[place];
+    for (const json::value& stream : list(*reply, "streams")) {
+      const std::pair rank(!flag(stream, "advertises"), number(stream, "stream"));
+      if ((inquiry.publisher.empty() || flag(stream, "has_publisher")) && (!best || rank < *best)) best = rank;
+    }
+  });
+  if (ends.edge && best) return ends.stream = best->second, ends;
+  if (trouble.code != Code::ok && trouble.code != Code::unavailable) return trouble;
+  const std::string missing = !ends.edge                  ? fmt::format("session \"{}\"", inquiry.session)
+                              : inquiry.publisher.empty() ? "stream"
+                                                          : fmt::format("publisher \"{}\"", inquiry.publisher);
+  if (trouble.code == Code::ok) return Error{Code::invalid_name, "there is no " + missing};
+  return Error{Code::unavailable,
+               fmt::format("found no {}, but not every broker answered: {}", missing, trouble.message)};
+}
+
+/// Further than any entry, for a slice that has none.
+std::vector<double> distance_of(const json::value& summary) {
+  std::vector<double> distance;
+  json::error_code ignored;
+  for (const json::value& part : list(summary, "distance")) distance.push_back(part.to_number<double>(ignored));
+  return distance.empty() ? std::vector{HUGE_VAL} : distance;
+}
+
+/// A broker reads only a slice of its summary for each question, so that its events never wait long.
+Reply ask_hop(Observer& cluster, const BrokerHealth& broker, json::object question) {
+  Reply hop = cluster.ask(broker, question);
+  for (std::uint64_t next = hop ? number(field(*hop, "summary"), "next") : 0; next > 0;) {
+    question["first_entry"] = next;
+    const Reply more = cluster.ask(broker, question);
+    if (!more) return more;
+    const json::value& slice = field(*more, "summary");
+    if (distance_of(slice) < distance_of(field(*hop, "summary"))) hop->as_object()["summary"] = slice;
+    next = number(slice, "next") > next ? number(slice, "next") : 0;
+  }
+  return hop;
+}
+
+/// From the edge up.
+Result<std::vector<json::value>> climb(Observer& cluster, const BrokerHealth* broker, json::object question) {
+  std::vector<json::value> hops;
+  while (broker && hops.size() < kMostHops) {
+    Reply hop = ask_hop(cluster, *broker, question);
+    if (!hop) return Error{hop.error().code, broker->name + ": " + hop.error().message};
+    hop->as_object()["broker"] = broker->name;
+    hop->as_object()["site"] = broker->site;
+    hops.push_back(*hop);
+    if (text(*hop, "role") == "stream") return hops;
+    question["child"] = broker->name;
+    question["flow"] = number(field(*hop, "parent"), "flow");
+    broker = cluster.roster().find(text(field(*hop, "parent"), "broker"));
+  }
+  return Error{Code::unavailable, text(hops.back(), "broker") + " is looking for a new parent; try again"};
+}
+
+/// A parent keeps its children's entries only in its index, so the words come from the child's own summary.
+void narrate_forwarding(json::value& hop, const json::value& child, json::array& reasons) {
+  const json::value& summary = field(child, "summary");
+  const std::string name = text(child, "broker");
+  const bool passes = flag(hop, "passes"), admits = flag(summary, "admits");
+  hop.as_object()["verdict"] =
+      fmt::format("{} the {} on {}", passes ? "forwards it to" : "keeps it from", text(child, "role"), name);
+  const std::string entry = fmt::format("entry {}", number(summary, "entry"));
+  if (admits) {
+    reasons.emplace_back(fmt::format("{} of that summary admits it: {}", entry, text(summary, "text")));
+  } else if (field(summary, "text").is_null()) {
+    reasons.emplace_back("that summary is empty");
+  } else {
+    reasons.emplace_back(
+        fmt::format("nothing in that summary admits it; the nearest is {}: {}", entry, text(summary, "text")));
+    reasons.emplace_back("which needs: " + text(summary, "unmet"));
+  }
+  const bool is_stream = text(hop, "role") == "stream";
+  if (is_stream && !flag(hop, "advertises")) {
+    reasons.emplace_back("no publisher on this stream advertises such an event, so entries for it are not sent here");
+  } else if (is_stream && !flag(hop, "filtered")) {
+    reasons.emplace_back("everything is forwarded for a moment, while a new advertisement takes effect");
+  } else if (passes != admits) {
+    reasons.emplace_back(fmt::format("but the summary is changing, and the copy here said {}", passes ? "yes" : "no"));
+  }
+}
+
+void narrate_edge(json::value& hop, std::string_view session, json::array& reasons) {
+  const auto describe = [](const json::value& one) {
+    return fmt::format("subscription {}: {}", json::serialize(field(one, "id")), text(one, "filter"));
+  };
+  const std::string state = text(hop, "state");
+  const std::uint64_t all = number(hop, "subscriptions"), shown = list(hop, "matches").size();
+  const char* verb = !flag(hop, "passes") ? "has no filter for it in"
+                     : state == "live"    ? "delivers it to"
+                                          : "owes it to";
+  hop.as_object()["verdict"] = fmt::format("{} session {}, which is {}", verb, session, state);
+  for (const json::value& match : list(hop, "matches")) reasons.emplace_back("accepted by " + describe(match));
+  if (number(hop, "accepting") > shown)
+    reasons.emplace_back(fmt::format("and by {} more", number(hop, "accepting") - shown));
+  if (flag(hop, "passes")) return;
+  if (all == 0) reasons.emplace_back("it has no subscriptions");
+  if (const json::value& nearest = field(hop, "nearest"); !nearest.is_null()) {
+    reasons.emplace_back(fmt::format("the nearest of its {} is {}", all, describe(nearest)));
+    if (!text(nearest, "unmet").empty()) reasons.emplace_back("which needs: " + text(nearest, "unmet"));
+  }
+  if (number(hop, "examined") < all)
+    reasons.emplace_back(fmt::format("only {} of its selectors were read", number(hop, "examined")));
+}
+
+json::value narrate(std::vector<json::value> hops, const Inquiry& inquiry, std::uint64_t stream) {
+  json::value stopped_at;
+  std::ranges::reverse(hops);
+  for (std::size_t n = 0; n < hops.size(); ++n) {
+    json::array reasons;
+    n + 1 < hops.size() ? narrate_forwarding(hops[n], hops[n + 1], reasons)
+                        : narrate_edge(hops[n], inquiry.session, reasons);
+    hops[n].as_object()["reasons"] = std::move(reasons);
+    hops[n].as_object()["reached"] = stopped_at.is_null();
+    if (stopped_at.is_null() && !flag(hops[n], "passes")) stopped_at = n;
+  }
+  const json::value& edge = hops.back();
+  // A session that is not live is served from the log, through a flow of its own.
+  const bool is_owed = flag(edge, "passes") && text(edge, "state") != "live";
+  return {{"session", inquiry.session},
+          {"stream", fmt::format("stream-{}", stream)},
+          {"outcome", is_owed                ? "kept"
+                      : stopped_at.is_null() ? "delivered"
+                                             : "stopped"},
+          {"stopped_at", is_owed ? json::value() : stopped_at},
+          {"hops", json::array(hops.begin(), hops.end())}};
+}
+
+}  // namespace
+
+Reply explain(Observer& cluster, const Inquiry& inquiry) {
+  if (Error error = cluster.refresh_roster(); cluster.roster().brokers.empty()) return error;
+  json::object question{{"op", "explain"},
+                        {"event", boost::algorithm::hex(inquiry.event)},
+                        {"session", inquiry.session},
+                        {"publisher", inquiry.publisher}};
+  const Result<Ends> ends = locate(cluster, inquiry, question);
+  if (!ends) return ends.error();
+  question["stream"] = *ends->stream;
+  auto hops = climb(cluster, ends->edge, std::move(question));
+  if (!hops) return hops.error();
+  return narrate(std::move(*hops), inquiry, *ends->stream);
+}
+
+}  // namespace weir::admin

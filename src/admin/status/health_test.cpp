@@ -1,0 +1,174 @@
+#include "admin/status/health.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/json/parse.hpp>
+#include <map>
+
+namespace weir::admin {
+namespace {
+
+namespace json = boost::json;
+using testing::HasSubstr;
+
+/// One log, led by a and backed by b. Broker c is idle and d has retired.
+class Judging : public testing::Test {
+ protected:
+  static json::object copy(const char* role, int epoch, const char* partner) {
+    return {{"log", "stream-0"},  {"role", role},     {"epoch", epoch},
+            {"partner", partner}, {"complete", true}, {"settled", true}};
+  }
+  static json::object report(const char* broker, json::array logs) {
+    return {{"broker", broker}, {"ready", true}, {"logs", std::move(logs)}};
+  }
+
+  json::value& field_of_copy(const char* broker, const char* field) { return reports[broker]["logs"].at(0).at(field); }
+
+  Health judged() {
+    Health health = Health::from_roster(roster);
+    for (BrokerHealth& broker : health.brokers) {
+      const bool up = reports.contains(broker.name);
+      broker.take_report(up ? Result<json::value>(reports[broker.name]) : Error{Code::unavailable, "no answer"});
+    }
+    health.judge();
+    return health;
+  }
+  std::string first_problem() { return judged().problems.at(0).text; }
+
+  json::value roster = json::parse(
+      R"({"logs": 1, "members": [{"name": "a"}, {"name": "b"}, {"name": "c"}, {"name": "d", "retired": true}]})");
+  std::map<std::string, json::object> reports{{"a", report("a", {copy("primary", 4, "b")})},
+                                              {"b", report("b", {copy("backup", 4, "a")})},
+                                              {"c", report("c", {})}};
+};
+
+TEST_F(Judging, TwoSettledCompleteCopiesAreHealthy) {
+  reports["c"] = report("c", {copy("spare", 9, "")});
+  EXPECT_TRUE(judged().healthy());
+  EXPECT_EQ(judged().to_json().at("sound_logs"), 1);
+}
+
+TEST_F(Judging, ABrokenLinkIsAWarningUnlessItDoesHarm) {
+  reports["c"]["uptime_ms"] = 60'000;
+  reports["a"]["unreachable"] = json::parse(R"([{"peer": "c", "via": "b", "harm": ""}])");
+  EXPECT_TRUE(judged().healthy());
+  EXPECT_THAT(judged().warnings, testing::ElementsAre("a: its link to c is broken, and b forwards between them"));
+  reports["a"]["unreachable"] = json::parse(R"([{"peer": "c", "via": "", "harm": "events wait"}])");
+  EXPECT_EQ(first_problem(), "a: its link to c is broken; events wait");
+}
+
+TEST_F(Judging, ALinkIsNotBlamedForABrokerThatIsDownOrHasJustStarted) {
+  reports["a"]["unreachable"] = json::parse(R"([{"peer": "c", "via": "", "harm": "events wait"}])");
+  reports["c"]["uptime_ms"] = 200;
+  EXPECT_TRUE(judged().healthy());
+  reports.erase("c");
+  EXPECT_TRUE(judged().can_spare("c"));
+}
+
+TEST_F(Judging, WithoutEtcdNothingIsHealthy) {
+  EXPECT_FALSE(Health::from_roster(Error{Code::unavailable, "etcd has no quorum"}).healthy());
+  EXPECT_FALSE(Health::from_roster(json::parse("{}")).healthy());
+}
+
+TEST_F(Judging, EvenAnIdleBrokerMustBeUpReadyAndItself) {
+  reports["c"]["ready"] = false;
+  EXPECT_EQ(first_problem(), "c is not ready");
+  reports["c"] = report("z", {});
+  EXPECT_THAT(first_problem(), HasSubstr("answers as \"z\""));
+  reports.erase("c");
+  EXPECT_EQ(first_problem(), "c is down: no answer");
+}
+
+TEST_F(Judging, EachCopyMustBeCompleteAndSettled) {
+  for (const char* broker : {"a", "b"}) {
+    for (const char* field : {"complete", "settled"}) {
+      field_of_copy(broker, field) = false;
+      EXPECT_THAT(first_problem(), HasSubstr(field));
+      field_of_copy(broker, field) = true;
+    }
+  }
+}
+
+TEST_F(Judging, PartnersMustNameEachOther) {
+  field_of_copy("b", "partner") = "c";
+  EXPECT_THAT(first_problem(), HasSubstr("does not name a"));
+}
+
+TEST_F(Judging, PartnersMustAgreeOnTheEpoch) {
+  field_of_copy("b", "epoch") = 3;
+  EXPECT_THAT(first_problem(), HasSubstr("1 primary and 0 backup at epoch 4"));
+}
+
+TEST_F(Judging, APairThatHasBeenSupersededDoesNotCount) {
+  reports["c"] = report("c", {copy("primary", 5, "b")});
+  EXPECT_THAT(first_problem(), HasSubstr("at epoch 5"));
+}
+
+TEST_F(Judging, ALogThatNobodyHoldsIsMissed) {
+  roster.at("logs") = 2;
+  EXPECT_THAT(first_problem(), HasSubstr("1 logs, not 2"));
+}
+
+TEST_F(Judging, ABrokerCanBeSparedOnlyIfTheRestIsWholeWithoutIt) {
+  EXPECT_FALSE(judged().can_spare("b"));
+  EXPECT_TRUE(judged().can_spare("c"));
+  reports.erase("c");
+  EXPECT_TRUE(judged().can_spare("c"));
+  reports.erase("b");
+  EXPECT_FALSE(judged().can_spare("c"));
+}
+
+TEST_F(Judging, ABrokerCannotBeSparedWhileALogMayBeOnItsWayThere) {
+  reports["a"]["logs"].at(0).as_object()["recruit"] = "c";
+  EXPECT_FALSE(judged().can_spare("c"));
+  field_of_copy("a", "recruit") = "";
+  roster.as_object()["revision"] = 7;
+  reports["b"]["roster_revision"] = 7;
+  EXPECT_THAT(judged().move_toward("c"), HasSubstr("a has not heard"));
+  EXPECT_FALSE(judged().can_spare("c"));
+  reports["a"]["roster_revision"] = 7;
+  EXPECT_TRUE(judged().can_spare("c"));
+}
+
+TEST_F(Judging, ARiskIsUnhealthyButDoesNotHoldUpADrain) {
+  reports["a"]["risks"] = json::array{"an etcd member is dead"};
+  EXPECT_EQ(first_problem(), "a: an etcd member is dead");
+  EXPECT_TRUE(judged().can_spare("c"));
+}
+
+TEST_F(Judging, AStallHoldsUpADrainUnlessItIsAtTheDrainedBroker) {
+  reports["c"]["problems"] = json::array{"its disk hangs"};
+  EXPECT_TRUE(judged().can_spare("c"));
+  reports["a"]["problems"] = json::array{"its disk hangs"};
+  EXPECT_FALSE(judged().can_spare("c"));
+}
+
+TEST_F(Judging, ALookByAnOldRosterIsNotHealthy) {
+  roster.as_object()["revision"] = 7;
+  reports["b"]["roster_revision"] = 7;
+  EXPECT_TRUE(judged().healthy());
+  reports["b"]["roster_revision"] = 8;
+  EXPECT_THAT(first_problem(), HasSubstr("roster changed"));
+}
+
+TEST_F(Judging, AThirdBrokerThatIsFullIsAProblemAndOneThatWasRetiredOnlyAWarning) {
+  reports["c"]["gauges"] = json::object{{"disk_nearly_full", 1}};
+  EXPECT_THAT(first_problem(), HasSubstr("nearly full on c"));
+  roster.at("members").at(2).as_object()["retired"] = true;
+  EXPECT_TRUE(judged().healthy());
+  EXPECT_THAT(judged().warnings, testing::ElementsAre(HasSubstr("no third broker")));
+}
+
+TEST_F(Judging, WhatManyBrokersSayIsGivenOnce) {
+  for (int number = 0; number < 100; ++number) {
+    const std::string name = "x" + std::to_string(number);
+    roster.at("members").as_array().push_back(json::object{{"name", name}});
+    reports[name] = report(name.c_str(), {});
+    reports[name]["problems"] = json::array{"it waits"};
+  }
+  EXPECT_EQ(judged().problems.size(), 1);
+  EXPECT_EQ(first_problem(), "x0, x1, x2 and 97 more: it waits");
+}
+
+}  // namespace
+}  // namespace weir::admin

@@ -1,0 +1,191 @@
+#include "admin/status/metrics.h"
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "admin/status/fields.h"
+
+namespace weir::admin {
+namespace {
+
+namespace json = boost::json;
+
+struct Plain {
+  std::string_view part, key;  ///< Where it is in the report.
+  std::string_view name, help;
+  double scale = 1;
+};
+
+// clang-format off
+constexpr Plain kPlain[] = {
+    {"counters", "events_published", "events_published_total", "Events taken from publishers."},
+    {"counters", "events_refused", "events_refused_total", "Events refused, such as malformed ones."},
+    {"counters", "publishers_slowed", "publishers_slowed_total", "Times that a publisher waited for its firm's rate."},
+    {"counters", "events_forwarded", "events_forwarded_total", "Events sent down a flow by a stream or relay here."},
+    {"counters", "events_withheld", "events_withheld_total", "Events that a summary kept off a flow."},
+    {"counters", "events_pulled", "events_pulled_total", "Events that arrived at this edge."},
+    {"counters", "events_wanted", "events_wanted_total", "Events that arrived at this edge and met a filter."},
+    {"counters", "events_replayed", "events_replayed_total", "Events matched again for sessions that were behind."},
+    {"counters", "replay_events_scanned", "replay_events_scanned_total", "Events that a stream or relay here read again."},
+    {"counters", "replay_events_sent", "replay_events_sent_total", "Events that a stream or relay here sent in replays."},
+    {"counters", "replay_entries_sent", "replay_entries_sent_total", "Summary entries sent to narrow replays."},
+    {"counters", "replay_bytes_fetched", "replay_fetched_bytes_total", "Bytes of log that a relay here fetched for replays."},
+    {"counters", "deliveries", "deliveries_total", "Events handed to a session."},
+    {"counters", "deliveries_held", "deliveries_held_total", "Deliveries that waited for a change."},
+    {"counters", "changes", "changes_total", "Subscribes, modifies and unsubscribes."},
+    {"counters", "fences", "fences_total", "Fences sent by this edge."},
+    {"counters", "bytes_rewritten", "journal_rewritten_bytes_total", "Entries copied so that segments could be freed."},
+    {"counters", "events_first_us", "events_first_seconds_total", "Time that changes waited for CPU.", 1e6},
+    {"counters", "edge_summary_updates", "edge_entry_updates_total", "Summary entries changed by this edge."},
+    {"counters", "relay_summary_updates", "relay_entry_updates_total", "Summary entries changed by relays here."},
+    {"counters", "bytes_between_sites", "between_sites_bytes_total", "Bytes received from brokers in other sites."},
+    {"gauges", "sessions", "sessions", "Sessions of the groups led here, attached or not."},
+    {"gauges", "publishers", "publishers", "Publishers attached here."},
+    {"gauges", "publishers_awaiting_room", "publishers_awaiting_room", "Publishers whose resent events wait for room."},
+    {"gauges", "subscriptions", "subscriptions", "Filters in this edge's index."},
+    {"gauges", "edge_summary_entries", "edge_entries", "Summary entries that cover this edge's filters."},
+    {"gauges", "summary_entries", "entries", "Entries in the summaries of this edge and its relays."},
+    {"gauges", "relays", "relays", "Relays running here."},
+    {"gauges", "client_connections", "client_connections", "Clients' connections."},
+    {"gauges", "lookups_waiting", "lookups_waiting", "Names that wait their turn to be looked up in etcd."},
+    {"gauges", "client_backlog_bytes", "client_backlog_bytes", "Deliveries that clients have yet to read."},
+    {"gauges", "recording_bytes", "recording_bytes", "Events kept at this edge for sessions that are behind."},
+    {"gauges", "memory_used_bytes", "memory_used_bytes", "Memory that counts against the limit."},
+    {"gauges", "memory_limit_bytes", "memory_limit_bytes", "The limit that the broker keeps by shedding firms."},
+    {"gauges", "firms_shed", "firms_shed", "Firms that are refused anything new here, or are disconnected."},
+    {"gauges", "sessions_quarantined", "sessions_quarantined", "Sessions kept out because they brought brokers down."},
+    {"gauges", "etcd_generation", "etcd_generation", "How many times the brokers have rebuilt etcd's contents."},
+    {"gauges", "etcd_rebuilding", "etcd_rebuilding", "1 while this broker waits for etcd's contents to be rebuilt."},
+    {"gauges", "peer_links", "peer_links", "Connections to other brokers."},
+    {"gauges", "forwarded_clients", "forwarded_clients", "Connections passed on to a broker that their client cannot reach."},
+    {"gauges", "detours", "detours", "Links to other brokers that a third forwards, because the direct one is broken."},
+    {"gauges", "journal_segments", "journal_segments", "Files of the journal on disk."},
+    {"gauges", "disk_nearly_full", "disk_nearly_full", "1 while publishes are refused for lack of disk."},
+    {"gauges", "disk_slow", "disk_slow", "1 while this broker's disk hangs or crawls."},
+    {"gauges", "disk_recovering", "disk_recovering", "1 while it is given no logs because its disk was lately slow."},
+    {"gauges", "disk_latency_ms", "disk_latency_seconds", "The wait of the disk's latest or present read or flush.", 1e3},
+    {"gauges", "disk_unflushed_bytes", "disk_unflushed_bytes", "Bytes held in memory until the disk has flushed them."},
+    {"gauges", "retention_used_percent", "retention_used_ratio", "Share in use of the room for events. At 1, sessions are ended.", 100},
+    {"gauges", "sessions_at_risk", "sessions_at_risk", "Sessions here that hold back a stream that is short of room."},
+    {"shell", "processor_us", "processor_seconds_total", "Processor time of the whole process.", 1e6},
+    {"shell", "resident_bytes", "resident_bytes", "Memory in use."},
+    {"shell", "allocated_bytes", "allocated_bytes", "The part of it that holds data, and is not spare."},
+    {"shell", "loop_page_faults", "loop_page_faults_total", "Page faults on the event loop, each of which stalls it."},
+    {"shell", "busy_us", "loop_busy_seconds_total", "Time that the event loop spent working.", 1e6},
+    {"shell", "turns", "loop_turns_total", "Turns of the event loop."},
+    {"shell", "bytes_read", "read_bytes_total", "Bytes read from clients and brokers."},
+    {"shell", "bytes_written", "written_bytes_total", "Bytes written to clients and brokers."},
+    {"shell", "accepted", "connections_accepted_total", "Connections accepted."},
+    {"shell", "turned_away", "connections_turned_away_total", "Connections refused because there were too many."},
+    {"shell", "tls_failures", "tls_failures_total", "Clients' and brokers' connections on which TLS failed."},
+    {"shell", "newcomers", "newcomers", "Connections, to any port, that have not yet sent their first message."},
+    {"shell", "newcomers_evicted", "newcomers_evicted_total", "Those of them that were closed to make room."},
+    {"stomp", "connections", "stomp_connections", "Connections to the STOMP port, WebSockets included."},
+    {"stomp", "accepted", "stomp_connections_accepted_total", "Connections accepted on the STOMP port."},
+    {"stomp", "turned_away", "stomp_turned_away_total", "STOMP clients refused for lack of open files or memory."},
+    {"stomp", "held_bytes", "stomp_held_bytes", "Memory that counts toward stomp_bytes."},
+    {"stomp", "cut_for_memory", "stomp_cut_for_memory_total", "STOMP connections closed for holding too much."},
+    {"stomp", "events_taken", "stomp_sends_total", "SEND frames passed on to the cluster."},
+    {"stomp", "messages_sent", "stomp_messages_total", "MESSAGE frames written."},
+    {"stomp", "errors_sent", "stomp_errors_total", "STOMP connections that ended with an ERROR frame."},
+};
+
+constexpr std::pair<std::string_view, std::string_view> kTimings[] = {
+    {"publish", "From an event being appended to its stream until both disks hold it."},
+    {"change", "From a change's arrival to its acknowledgement."},
+    {"fence", "From this edge to every stream's primary and backup, and back the way that events come."},
+    {"flush", "One flush of the journal to disk."},
+};
+// clang-format on
+
+/// Written even at zero, since Prometheus sees no increase in a series' first sample, and alerts rest on these.
+constexpr std::string_view kAlarmingNotices[] = {
+    "took_over", "peer_down",           "session_fell_behind",  "session_expired",
+    "data_lost", "publisher_held_back", "stored_filter_invalid"};
+
+class Exposition {
+ public:
+  void family(std::string_view name, std::string_view help, std::string_view type = {}) {
+    name_ = name;
+    if (type.empty()) type = name.ends_with("_total") ? "counter" : "gauge";
+    text_ += fmt::format("# HELP weir_{0} {1}\n# TYPE weir_{0} {2}\n", name, help, type);
+  }
+  /// `rest` follows the family's name: a suffix, labels, or both.
+  void sample(double value, std::string_view rest = {}) { text_ += fmt::format("weir_{}{} {}\n", name_, rest, value); }
+  std::string take() { return std::move(text_); }
+
+ private:
+  std::string name_, text_;
+};
+
+/// JSON's escapes are Prometheus's, for the printable text that names are made of.
+std::string quoted(std::string_view label) { return json::serialize(json::string(label)); }
+
+void write_histogram(Exposition& out, const Durations& durations) {
+  std::uint64_t seen = 0;
+  for (std::size_t n = 0; n + 1 < Durations::kBuckets; ++n) {
+    seen += durations.buckets[n];
+    // Two for each doubling where a latency budget lies, and one for each outside it.
+    const Duration limit = Durations::limit(n);
+    const bool is_shown = limit > 1ms && limit < 100ms ? n % 2 == 1 : limit > 100us && n % 4 == 3;
+    if (is_shown) out.sample(seen, fmt::format("_bucket{{le=\"{}\"}}", limit / 1us / 1e6));
+  }
+  out.sample(durations.count, "_bucket{le=\"+Inf\"}");
+  out.sample(durations.total / 1us / 1e6, "_sum");
+  out.sample(durations.count, "_count");
+}
+
+void write_logs(Exposition& out, const json::array& logs) {
+  const auto family = [&](std::string_view name, std::string_view help, auto value_of) {
+    out.family(name, help);
+    for (const json::value& log : logs)
+      out.sample(value_of(log), fmt::format("{{log={},role={}}}", quoted(text(log, "log")), quoted(text(log, "role"))));
+  };
+  family("log_settled", "1 if this copy and its partner are in step.", [](auto& log) { return flag(log, "settled"); });
+  family("log_epoch", "Rises whenever the log changes hands.", [](auto& log) { return number(log, "epoch"); });
+  family("log_entries", "Entries that cannot be trimmed yet.", [](auto& log) { return number(log, "entries_kept"); });
+}
+
+void write_notices(Exposition& out, json::object notices) {
+  out.family("notices_total", "Rare things that have happened, as named in the broker's log.");
+  for (const std::string_view what : kAlarmingNotices) notices.emplace(what, 0);
+  for (const auto& [what, count] : notices) out.sample(number(count), fmt::format("{{what={}}}", quoted(what)));
+}
+
+}  // namespace
+
+std::string metrics_of(const json::value& report) {
+  Exposition out;
+  const auto gauge = [&](std::string_view name, std::string_view help, double value, std::string_view labels = {}) {
+    out.family(name, help);
+    out.sample(value, labels);
+  };
+  gauge("ready", "1 if this broker's logs are settled and its edge is attached.", flag(report, "ready"));
+  if (!text(report, "broker").empty()) {
+    gauge("broker_info", "Which broker this is.", 1,
+          fmt::format("{{broker={},site=\"{}\"}}", quoted(text(report, "broker")), number(report, "site")));
+  }
+  gauge("problems", "Problems that weir status would name at this broker, such as stalled work.",
+        list(report, "problems").size());
+  gauge("risks", "Reasons found here why one more failure is not safe, such as a dead etcd member.",
+        list(report, "risks").size());
+  gauge("draining", "1 if this broker is handing on its logs.", flag(report, "draining"));
+  gauge("uptime_seconds", "Since this process started.", number(report, "uptime_ms") / 1e3);
+  const json::array& slowest = list(report, "slowest");
+  gauge("session_lag_seconds", "How far behind the slowest session here is.",
+        slowest.empty() ? 0 : number(slowest.front(), "lag_ms") / 1e3);
+  for (const auto& [part, key, name, help, scale] : kPlain) {
+    out.family(name, help);
+    out.sample(number(field(report, part), key) / scale);
+  }
+  for (const auto& [timing, help] : kTimings) {
+    out.family(fmt::format("{}_seconds", timing), help, "histogram");
+    write_histogram(out, histogram(report, timing));
+  }
+  write_logs(out, list(report, "logs"));
+  write_notices(out, table(report, "notices"));
+  return out.take();
+}
+
+}  // namespace weir::admin

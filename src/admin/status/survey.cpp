@@ -1,0 +1,181 @@
+#include "admin/status/survey.h"
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+#include <numeric>
+#include <thread>
+
+#include "admin/status/fields.h"
+#include "base/time.h"
+
+namespace weir::admin {
+namespace {
+
+namespace json = boost::json;
+
+/// Well inside the usual limit of 1,024 open files.
+constexpr std::size_t kMaxConnections = 512;
+constexpr Duration kBetweenTries = 100ms;
+
+Error error_in(const json::value& error) {
+  Error result{Code::unavailable, json::serialize(error)};
+  const json::object* fields = error.if_object();
+  if (!fields) return result;
+  if (const json::value* message = fields->if_contains("message"); message && message->is_string()) {
+    result.message = message->get_string();
+  }
+  const json::value* code = fields->if_contains("code");
+  for (int number = 1; code && code->is_string() && name_of(Code(number)) != "unknown"; ++number) {
+    if (code->get_string() == name_of(Code(number))) result.code = Code(number);
+  }
+  return result;
+}
+
+Result<json::value> interpret(const Result<std::string>& reply) {
+  if (!reply) return reply.error();
+  json::error_code status;
+  json::value parsed = json::parse(*reply, status);
+  if (status || !parsed.is_object()) return Error{Code::protocol_error, "the reply is not a JSON object"};
+  if (const json::value* error = parsed.get_object().if_contains("error")) return error_in(*error);
+  return parsed;
+}
+
+/// A broker that says so itself is waiting for etcd, which takes a moment to get over the loss of a member.
+bool is_worth_repeating(const Result<std::string>& answer, Instant deadline) {
+  if (!answer || Instant::clock::now() + kBetweenTries >= deadline) return false;
+  const Reply reply = interpret(answer);
+  return !reply && reply.error().code == Code::unavailable;
+}
+
+}  // namespace
+
+Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
+  const Instant deadline = Instant::clock::now() + timeout;
+  Loop loop;
+  Result<std::string> answer = Client(loop, cluster).ask(json::serialize(question), timeout);
+  while (is_worth_repeating(answer, deadline)) {
+    const auto left = std::chrono::ceil<Timeout>(deadline - Instant::clock::now() - kBetweenTries);
+    std::this_thread::sleep_for(kBetweenTries);
+    std::ranges::rotate(cluster.servers, cluster.servers.begin() + 1);
+    Result<std::string> next = Client(loop, cluster).ask(json::serialize(question), left);
+    // If no broker answers this time, the last answer still says best what is wrong.
+    if (next || next.error().code != Code::unavailable) answer = std::move(next);
+  }
+  return interpret(answer);
+}
+
+Health survey(const ClientOptions& cluster, Timeout timeout, std::string_view may_be_down) {
+  Observer observer(cluster, timeout);
+  if (const Error error = observer.refresh_roster(); error.code != Code::ok) return Health::from_roster(error);
+  const Health first = observer.look(timeout / 7);
+
+  const auto is_down = [&](const BrokerHealth& broker) {
+    return !broker.retired && !broker.up && broker.name != may_be_down;
+  };
+  const auto needs_time = [](const BrokerHealth& broker) { return flag(broker.report, "check_unfinished"); };
+  if (std::ranges::any_of(first.brokers, is_down)) return first;  // Waiting could not make it healthy.
+  if (first.has_outdated_roster())
+    return observer.refresh_roster().code == Code::ok ? observer.look(timeout * 5 / 7) : first;
+  return std::ranges::any_of(first.brokers, needs_time) ? observer.wait_longer(timeout * 5 / 7) : first;
+}
+
+void Observer::ask_for_roster() {
+  if (std::exchange(awaits_roster_, true)) return;
+  if (!any_) {
+    ClientOptions options = cluster_;
+    for (const BrokerHealth& broker : roster_.brokers) options.servers.push_back(broker.client);
+    any_.emplace(loop_, std::move(options));
+  }
+  const bool is_fresh = std::exchange(wants_fresh_roster_, false);
+  // A fresh one gets twice as long, because the broker must in turn ask etcd, which may be far away.
+  any_->ask(json::serialize(json::object{{"op", "roster"}, {"cached", !is_fresh}}), is_fresh ? 2 * timeout_ : timeout_,
+            [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
+}
+
+Error Observer::take_roster() {
+  awaits_roster_ = false;
+  const Reply reply = *std::exchange(new_roster_, std::nullopt);
+  Health fresh = Health::from_roster(reply);
+  if (fresh.brokers.size() != roster_.brokers.size()) any_.reset();
+  if (!reply) return reply.error();
+  if (fresh.brokers.empty()) return {Code::protocol_error, "it names no brokers or no logs"};
+  roster_ = std::move(fresh);
+  return {};
+}
+
+Error Observer::refresh_roster() {
+  ask_for_roster();
+  while (!new_roster_) loop_.poll(timeout_);
+  return take_roster();
+}
+
+Health Observer::look(Timeout check) {
+  if (new_roster_) take_roster();
+  if (std::exchange(has_looked_, true)) ask_for_roster();
+  return gather_reports(check, /*same_check=*/false);
+}
+
+Health Observer::gather_reports(Timeout check, bool same_check) {
+  Health health = roster_;
+  const auto check_ms = std::chrono::ceil<std::chrono::milliseconds>(check).count();
+  ask_all(json::object{{"op", "report"}, {"check_ms", check_ms}, {"same_check", same_check}},
+          [&](std::size_t place, const Reply& reply) { health.brokers[place].take_report(reply); });
+  health.judge();
+  wants_fresh_roster_ = health.has_outdated_roster();
+  return health;
+}
+
+/// Those that follow it in the roster, which are mostly in its site.
+std::vector<std::string> Observer::forwarders_to(const BrokerHealth& broker) const {
+  constexpr std::size_t kMostForwarders = 4;
+  const std::vector<BrokerHealth>& all = roster_.brokers;
+  const std::size_t place = std::ranges::find(all, broker.client, &BrokerHealth::client) - all.begin();
+  std::vector<std::string> addresses;
+  for (std::size_t step = 1; step < all.size() && addresses.size() < kMostForwarders; ++step) {
+    const BrokerHealth& other = all[(place + step) % all.size()];
+    if (!other.retired) addresses.push_back(other.client);
+  }
+  return addresses;
+}
+
+Client& Observer::client_for(const BrokerHealth& broker) {
+  if (const auto found = clients_.find(broker.client); found != clients_.end()) return found->second;
+  ClientOptions options = cluster_;
+  options.servers = {broker.client};
+  if (paths_ == Paths::any) options.forwarders = forwarders_to(broker);
+  return clients_.try_emplace(broker.client, loop_, std::move(options)).first->second;
+}
+
+Reply Observer::ask(const BrokerHealth& broker, const json::value& question) {
+  return interpret(client_for(broker).ask(json::serialize(question), timeout_));
+}
+
+void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& heard,
+                       Timeout patience) {
+  const std::string written = json::serialize(question);
+  const bool keeps_connections = roster_.brokers.size() <= kMaxConnections;
+  const Instant deadline = Instant::clock::now() + patience;
+  std::vector<std::size_t> to_ask(roster_.brokers.size());
+  std::iota(to_ask.begin(), to_ask.end(), 0);
+  while (!to_ask.empty()) {
+    std::size_t unanswered = 0;
+    for (const std::size_t place : std::exchange(to_ask, {})) {
+      const BrokerHealth& broker = roster_.brokers[place];
+      if (broker.retired) continue;
+      while (unanswered == kMaxConnections) loop_.poll(timeout_);
+      ++unanswered;
+      client_for(broker).ask(written, timeout_, [&, place](Result<std::string> answer) {
+        if (is_worth_repeating(answer, deadline))
+          to_ask.push_back(place);
+        else
+          heard(place, interpret(answer));
+        --unanswered;
+        if (!keeps_connections) clients_.erase(broker.client);
+      });
+    }
+    while (unanswered > 0) loop_.poll(timeout_);
+    if (!to_ask.empty()) std::this_thread::sleep_for(kBetweenTries);
+  }
+}
+
+}  // namespace weir::admin

@@ -1,2 +1,0 @@
-find_package(Boost 1.81 REQUIRED COMPONENTS json)
-weir_library(broker USES weir_directory weir_stream weir_session Boost::json)

@@ -1,1 +1,0 @@
-weir_library(cluster USES weir_firm weir_wire weir_ports)

@@ -1,0 +1,2 @@
+find_package(Boost 1.81 REQUIRED COMPONENTS json)
+weir_library(broker USES weir_directory weir_stream weir_relay weir_edge Boost::json)

@@ -1,0 +1,164 @@
+#include "core/broker/admin.h"
+
+#include <boost/algorithm/hex.hpp>
+#include <boost/json.hpp>
+
+#include "core/broker/explain.h"
+#include "core/broker/firm_admin.h"
+#include "core/broker/report.h"
+#include "matching/filter/event.h"
+
+namespace weir {
+namespace {
+
+namespace json = boost::json;
+using Reply = std::function<void(std::string)>;
+
+std::string outcome(const Error& error) {
+  if (error.code == Code::ok) return "{}";
+  return json::serialize(
+      json::object{{"error", json::object{{"code", name_of(error.code)}, {"message", error.message}}}});
+}
+
+std::string text(const json::object& request, std::string_view field) {
+  const json::value* value = request.if_contains(field);
+  return value && value->is_string() ? std::string(value->get_string()) : "";
+}
+
+json::object describe(const Context& context) {
+  const Roster& roster = context.roster;
+  json::array members;
+  for (const Member& member : roster.members) {
+    members.push_back({{"name", member.name},
+                       {"site", member.site},
+                       {"client", member.client_address},
+                       {"http", member.http_address},
+                       {"draining", member.draining},
+                       {"retired", member.retired}});
+  }
+  return {{"revision", context.roster_revision}, {"logs", roster.log_count()}, {"members", std::move(members)}};
+}
+
+void drain(const json::object& request, Membership& membership, Reply reply) {
+  const std::string state = text(request, "state");
+  if (state != "draining" && state != "active" && state != "retired")
+    return reply(outcome({Code::invalid_request, "state must be draining, active or retired"}));
+  const auto change = [state](Member& member) {
+    member.draining = state != "active";
+    member.retired = state == "retired";
+  };
+  membership.amend(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
+}
+
+void recover(const json::object& request, Roles& roles, Reply reply) {
+  const Roster& roster = roles.host.context.roster;
+  std::uint32_t log = 0;
+  while (log < roster.log_count() && roster.name_of(LogId{log}) != text(request, "log")) ++log;
+  if (log == roster.log_count())
+    return reply(outcome({Code::invalid_request, "there is no log named " + text(request, "log")}));
+  // The operator's word holds for one placement, and this broker may never have had reason to read the current one.
+  const bool empty = request.contains("empty") && request.at("empty") == true;
+  roles.host.placements.read(LogId{log}, [=, &roles](bool reached) {
+    reply(outcome(reached ? roles.logs.replica(LogId{log})->force(empty)
+                          : Error{Code::unavailable, "etcd did not answer"}));
+  });
+}
+
+void firms(const json::object& request, Roles& roles, Reply reply) {
+  if (!roles.door.firms()) return reply(outcome({Code::invalid_request, "a cluster without security has no firms"}));
+  administer_firms(request, *roles.door.firms(), roles.host.context.accounts, [reply](Result<json::object> answer) {
+    reply(answer ? json::serialize(*answer) : outcome(answer.error()));
+  });
+}
+
+std::uint64_t number(const json::object& request, std::string_view field) {
+  json::error_code ignored;
+  const json::value* value = request.if_contains(field);
+  return value ? value->to_number<std::uint64_t>(ignored) : 0;
+}
+
+/// Without "replace" it only reports. With it, it has that generation of etcd's contents replaced, if it has not been.
+std::string rebuild(const json::object& request, Roles& roles) {
+  directory::Guard& directory = roles.directory;
+  if (request.contains("replace") && number(request, "replace") == directory.generation()) {
+    std::set<std::string> without;
+    if (const json::value* names = request.if_contains("without"); names && names->is_array())
+      for (const json::value& name : names->get_array())
+        if (name.is_string()) without.emplace(name.get_string());
+    directory.order_rebuild(std::move(without));
+  }
+  json::object state = describe(roles.host.context);
+  state["generation"] = directory.generation();
+  state["rebuilding"] = directory.rebuild() != nullptr;
+  state["trouble"] = directory.trouble();
+  return json::serialize(state);
+}
+
+Result<json::object> explain(const json::object& request, Roles& roles) {
+  const std::string hex = text(request, "event"), session = text(request, "session");
+  if (hex.size() % 2 || hex.find_first_not_of("0123456789ABCDEFabcdef") != hex.npos)
+    return Error{Code::invalid_request, "the event must be in hexadecimal"};
+  const std::string bytes = boost::algorithm::unhex(hex);
+  if (Error error = validate_event(bytes); error.code != Code::ok) return error;
+  const EventView event(bytes);
+  if (!request.contains("stream")) return locate(roles, event, session, text(request, "publisher"));
+  if (number(request, "stream") >= roles.host.context.roster.shape.streams)
+    return Error{Code::invalid_request, "there is no such stream"};
+  const Probe probe{event, flow::Stream(number(request, "stream")), Summary::EntryId(number(request, "first_entry"))};
+  if (!request.contains("flow")) return explain_at_edge(roles, probe, session);
+  return explain_at_parent(roles, probe, text(request, "child"), number(request, "flow"));
+}
+
+std::string report(Roles* roles, const AddToReport& add_to_report, HealthCheck::Number check = 0) {
+  json::object report = roles ? report_of(*roles, check) : empty_report();
+  if (add_to_report) add_to_report(report);
+  return json::serialize(report);
+}
+
+/// With no time to wait, the report is made at once, and the check serves the reports that follow.
+void check_and_report(const json::object& request, Roles& roles, const AddToReport& add_to_report, Reply reply) {
+  constexpr std::uint64_t kLongestWaitMs = 3'600'000;
+  const Duration patience = 1ms * std::min(number(request, "check_ms"), kLongestWaitMs);
+  const bool is_same = request.contains("same_check") && request.at("same_check") == true;
+  const HealthCheck::Number check = is_same ? roles.health_check.latest() : roles.health_check.request();
+  if (patience == Duration::zero()) return reply(report(&roles, add_to_report));
+  roles.health_check.await(check, patience, [&roles, add_to_report, check, reply = std::move(reply)] {
+    reply(report(&roles, add_to_report, check));
+  });
+}
+
+}  // namespace
+
+void answer_operator(std::string_view question, directory::Guard& directory, Membership& membership, Roles* roles,
+                     const AddToReport& add_to_report, Reply reply) {
+  json::error_code malformed;
+  const json::value parsed = json::parse(question, malformed);
+  if (!parsed.is_object()) return reply(outcome({Code::invalid_request, "expected a JSON object"}));
+  const json::object& request = parsed.get_object();
+  const std::string op = text(request, "op");
+
+  if (op == "report" && roles && request.contains("check_ms"))
+    return check_and_report(request, *roles, add_to_report, std::move(reply));
+  if (op == "report") return reply(report(roles, add_to_report));
+  const auto unavailable = [&directory](std::string usual_reason) {
+    return outcome({Code::unavailable, directory.trouble().empty() ? usual_reason : directory.trouble()});
+  };
+  if (!roles) return reply(unavailable("this broker has not reached etcd yet"));
+  if (op == "rebuild") return reply(rebuild(request, *roles));
+  if (op == "firm") return firms(request, *roles, std::move(reply));
+  if (op == "explain") {
+    const Result<json::object> hop = explain(request, *roles);
+    return reply(hop ? json::serialize(*hop) : outcome(hop.error()));
+  }
+  if (op == "drain") return drain(request, membership, std::move(reply));
+  if (op == "recover") return recover(request, *roles, std::move(reply));
+  if (op != "roster") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
+  if (request.contains("cached") && request.at("cached") == true)
+    return reply(json::serialize(describe(roles->host.context)));
+  if (!directory.trouble().empty()) return reply(unavailable({}));
+  membership.refresh([roles, unavailable, reply = std::move(reply)](bool reached) {
+    reply(reached ? json::serialize(describe(roles->host.context)) : unavailable("etcd did not answer"));
+  });
+}
+
+}  // namespace weir

@@ -1,0 +1,176 @@
+#include "core/broker/broker.h"
+
+#include <set>
+
+#include "core/broker/admin.h"
+#include "core/broker/ties.h"
+
+namespace weir {
+namespace {
+
+const Error kNotEnrolled{Code::unavailable, "this broker has not reached etcd yet"};
+
+}  // namespace
+
+struct Broker::Parts {
+  Parts(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now)
+      : context{.settings = options.settings,
+                .operator_hash = std::move(options.operator_hash),
+                .least_share_to_shed = options.least_share_to_shed,
+                .read_memory = std::move(options.read_memory),
+                .started = now,
+                .now = now,
+                .random = std::mt19937_64(options.seed),
+                .listener = std::move(options.notice)},
+        network(network),
+        peers(context, network),
+        journal(context, disk),
+        directory(context, store, peers, journal, options.self.name, std::move(options.shell),
+                  [this] { return names(); }),
+        membership(context, directory, std::move(options.self), std::move(options.founders)),
+        placements(context, directory),
+        add_to_report(std::move(options.add_to_report)),
+        inspect_directory(std::move(options.inspect_directory)),
+        next_chores(now) {}
+
+  /// The directory's entries for the names in this broker's logs, once all of those have been read.
+  std::optional<directory::Entries> names() {
+    if (roles) return ties_in(roles->logs, context.roster, directory.local_copy());
+    return found.empty() ? std::optional(directory::Entries{}) : std::nullopt;
+  }
+
+  Context context;
+  Network& network;
+  Peers peers;
+  Journal journal;
+  directory::Guard directory;
+  Membership membership;
+  Placements placements;
+  Host host{context, peers, placements, journal};
+  AddToReport add_to_report;
+  InspectDirectory inspect_directory;
+
+  Logs::Found found;
+  std::optional<Roles> roles;  ///< Once enrolled.
+  /// Clients that came before that. Each is told why not once it speaks, since under TLS it can hear nothing sooner.
+  std::set<ConnectionId> too_early;
+  Instant next_chores;
+  Buffer loopback;
+};
+
+Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now)
+    : parts_(std::make_unique<Parts>(std::move(options), network, disk, store, now)) {
+  parts_->journal.load([&](const Record& record, Location location) {
+    if (record.log == directory::LocalCopy::kLog) return parts_->directory.local_copy().restore(record, location);
+    std::unique_ptr<Chain>& chain = parts_->found[record.log];
+    if (!chain) chain = std::make_unique<Chain>(parts_->journal, record.log);
+    chain->restore(record, location);
+  });
+  for (auto& [log, chain] : parts_->found) chain->end_restoring();
+}
+
+Broker::~Broker() = default;
+
+void Broker::begin_turn(Instant now, Pressure pressure) {
+  Context& context = parts_->context;
+  if (context.priority.events_first()) context.counters.events_first_us += (now - context.now) / 1us;
+  context.priority.on_turn(now, pressure, context.settings.events_first);
+  context.now = now;
+  if (now > parts_->next_chores) parts_->peers.excuse(now - parts_->next_chores);
+  context.next_turn = kNever;
+  if (parts_->roles) parts_->roles->board.replay_allowance.begin_turn();
+}
+
+Instant Broker::end_turn() {
+  Parts& parts = *parts_;
+  Context& context = parts.context;
+  if (parts.directory.must_restart()) return kNever;
+  if (!parts.roles && parts.membership.enrolled()) {
+    parts.roles.emplace(
+        parts.host, parts.network, parts.directory, parts.membership, std::move(parts.found),
+        [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory);
+  }
+  context.chores = context.now >= parts.next_chores;
+  if (context.chores) parts.next_chores = context.now + context.settings.heartbeat;
+  // This comes before anything that may dial, or the first greeting would say that the disk is full.
+  if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
+  if (parts.roles) parts.peers.set_disk_health(parts.journal.disk_health());
+  parts.directory.work();
+  parts.membership.work();
+  parts.peers.work();
+
+  // What one role here tells another need not wait for the next turn.
+  for (int pass = 0; parts.roles; ++pass) {
+    parts.roles->work();
+    context.chores = false;
+    parts.loopback.clear();
+    parts.peers.take_loopback(parts.loopback);
+    Bytes frames = parts.loopback.view();
+    if (frames.empty()) break;
+    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
+      parts.roles->on_peer_frame(parts.peers.self(), frame);
+    if (pass == 3) {
+      context.wake_at(context.now);
+      break;
+    }
+  }
+  context.chores = false;
+  if (parts.roles) parts.roles->edge.end_turn();
+  // Until this broker has enrolled, the folder may yet turn out to be another cluster's.
+  if (parts.roles) parts.journal.probe_idle_disk();
+  parts.journal.work();
+  return std::min(context.next_turn, parts.next_chores);
+}
+
+bool Broker::holds_a_stream() const {
+  if (!parts_->roles) return false;
+  const auto& replicas = parts_->roles->logs.replicas();
+  return !replicas.empty() && parts_->context.roster.is_stream(replicas.begin()->first);
+}
+
+bool Broker::awaits_the_disk() const { return parts_->journal.is_hurrying(); }
+
+std::optional<Suspect> Broker::suspect() const { return parts_->roles ? parts_->roles->edge.suspect() : std::nullopt; }
+
+std::uint64_t Broker::filter_progress() const { return parts_->roles ? parts_->roles->edge.filter_progress() : 0; }
+
+void Broker::on_accepted(ConnectionId connection, Port port) {
+  if (parts_->roles)
+    port == Port::peer ? parts_->peers.on_accepted(connection) : parts_->roles->door.on_accepted(connection);
+  else if (port == Port::peer)
+    parts_->network.close(connection);
+  else
+    parts_->too_early.insert(connection);
+}
+
+void Broker::on_frame(ConnectionId connection, Bytes frame) {
+  if (!parts_->too_early.empty() && parts_->too_early.erase(connection)) {
+    wire::write(parts_->network.output(connection), wire::Ended{0, kNotEnrolled.code, kNotEnrolled.message});
+    return parts_->network.close(connection);
+  }
+  if (!parts_->roles || parts_->directory.must_restart()) return;
+  if (!parts_->peers.owns(connection)) return parts_->roles->door.on_frame(connection, frame);
+  if (const Link link = parts_->peers.on_frame(connection, frame)) parts_->roles->on_peer_frame(link, frame);
+}
+
+void Broker::on_closed(ConnectionId connection) {
+  if (parts_->too_early.erase(connection) || !parts_->roles) return;
+  parts_->peers.owns(connection) ? parts_->peers.on_closed(connection) : parts_->roles->door.on_closed(connection);
+}
+
+void Broker::on_flushed(std::uint64_t token) { parts_->journal.on_flushed(token); }
+
+void Broker::ask(std::string_view json, std::function<void(std::string)> reply) {
+  answer_operator(json, parts_->directory, parts_->membership, parts_->roles ? &*parts_->roles : nullptr,
+                  parts_->add_to_report, std::move(reply));
+}
+
+void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> verdict) {
+  if (parts_->context.operator_hash.empty()) return verdict(Rights{true, true, true, true});
+  if (!parts_->roles) return verdict(kNotEnrolled);
+  parts_->roles->door.firms()->check(std::move(credential), [verdict = std::move(verdict)](Result<Account*> account) {
+    account ? verdict((*account)->firm.rights) : verdict(account.error());
+  });
+}
+
+}  // namespace weir

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <boost/json/fwd.hpp>
+#include <functional>
+#include <memory>
+
+#include "core/cluster/crash_report.h"
+#include "core/cluster/priority.h"
+#include "core/directory/guard.h"
+#include "core/tenant/firm.h"
+#include "core/tenant/load_shedder.h"
+#include "ports/directory_health.h"
+#include "ports/disk.h"
+#include "ports/network.h"
+#include "ports/store.h"
+#include "weir/error.h"
+
+namespace weir {
+
+struct BrokerOptions {
+  Member self;
+  /// Becomes the cluster's roster if the directory has none yet. A broker that is not in the roster joins it.
+  Roster founders;
+  Settings settings;
+  std::uint64_t seed = 0;  ///< Different for every start of a process.
+  /// Hears of everything rare, such as a takeover or a repaired gap: `what` is a stable snake_case name.
+  std::function<void(std::string_view what, std::string_view detail)> notice;
+  /// Of the first operator's credential (core/tenant/credential.h). If it is empty, clients need none and may do
+  /// anything.
+  std::string operator_hash;
+  /// Adds what only the shell knows, such as processor time, to each report.
+  std::function<void(boost::json::object& report)> add_to_report;
+  directory::Shell shell;
+  InspectDirectory inspect_directory;  ///< May be null.
+  /// How many bytes the process is using. It is called once in each heartbeat, if there is a `memory_limit`.
+  std::function<std::uint64_t()> read_memory;
+  double least_share_to_shed = LoadShedder::kLeastShare;  ///< Only the simulator changes it.
+};
+
+enum class Port { peer, client };
+
+/// One broker, with every role it holds. It has no sockets, clock or threads: a shell tells it what happened, and it
+/// acts through the three ports. One thread calls it, in turns:
+///
+///     begin_turn(now);  any number of on_...() calls and Store callbacks;  end_turn();  send all output
+class Broker {
+ public:
+  /// Reads what the disk holds.
+  Broker(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now);
+  ~Broker();
+
+  void begin_turn(Instant now, Pressure pressure = {});
+  /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
+  Instant end_turn();
+  /// If not, events that arrive only wait for a beat, so it can do with fewer turns.
+  bool holds_a_stream() const;
+  /// Whether events are waiting for a flush, whose end should then cut any rest short.
+  bool awaits_the_disk() const;
+
+  void on_accepted(ConnectionId connection, Port port);
+  /// One frame without its length (protocol/frame.h). The bytes need only last for the call.
+  void on_frame(ConnectionId connection, Bytes frame);
+  void on_closed(ConnectionId connection);
+  void on_flushed(std::uint64_t token);
+
+  /// Answers an operator's question as wire::Ask would, perhaps in a later turn. Call it within a turn.
+  void ask(std::string_view json, std::function<void(std::string json)> reply);
+
+  /// Tells, perhaps in a later turn, what the holder of a credential may do. It is for ports that do not speak the
+  /// client protocol. Call it within a turn.
+  void authenticate(std::string credential, std::function<void(Result<Rights>)> verdict);
+
+  /// The session in one of whose filters the broker is just now, if any. A signal handler on its thread may call this.
+  std::optional<Suspect> suspect() const;
+  /// Rises whenever it begins or finishes a filter. Such a handler may call this too, and once there has been a
+  /// suspect, so may any thread.
+  std::uint64_t filter_progress() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace weir

@@ -1,0 +1,170 @@
+#include "core/broker/explain.h"
+
+#include <boost/json.hpp>
+
+#include "core/broker/report.h"
+#include "matching/filter/nearest.h"
+
+namespace weir {
+namespace {
+
+namespace json = boost::json;
+
+/// Events wait while a broker explains, so each question gets only a little reading.
+constexpr std::size_t kMostSelectorBytesRead = 32 << 10;
+constexpr Summary::EntryId kEntriesReadAtOnce = 1024;
+constexpr std::size_t kMostMatchesShown = 20, kMostSelectorBytesShown = 1000;
+
+struct Found {
+  const Registry::Session* record = nullptr;
+  const Session* attached = nullptr;
+};
+
+Found find_session(Roles& roles, std::string_view name) {
+  for (const auto& [log, group] : roles.edge.groups())
+    if (const Registry::Session* record = group.registry().find(name)) return {record, group.attached(record->number)};
+  return {};
+}
+
+bool advertises(const Ledger& ledger, EventView event) {
+  Term term;
+  for (Reader in(ledger.advertisement()); !in.empty() && decode_term(in, term);)
+    if (term.accepts(event)) return true;
+  return false;
+}
+
+const Ledger& ledger_of(Roles& roles, LogId stream) {
+  return static_cast<const Ledger&>(roles.logs.replica(stream)->machine());
+}
+
+/// Of one slice of the summary, the entry that admits the event, or else the one that comes nearest.
+json::object judge_summary(const Summary& summary, const Probe& probe) {
+  Nearest nearest(probe.event);
+  json::object verdict{{"entries", summary.entries()}};
+  const Summary::EntryId end = probe.first_entry + kEntriesReadAtOnce;
+  const bool has_more = summary.inspect(probe.first_entry, end, [&](Summary::EntryId id, const Term& term) {
+    if (!nearest.accepts() && nearest.consider(term)) verdict["entry"] = id;
+  });
+  verdict["admits"] = nearest.accepts();
+  if (has_more && !nearest.accepts()) verdict["next"] = end;
+  if (!nearest.term()) return verdict;
+  const auto [sets, ranges, gap] = nearest.distance();
+  verdict["distance"] = json::array{sets, ranges, gap};
+  verdict["text"] = to_text(*nearest.term());
+  if (!nearest.accepts()) verdict["unmet"] = to_text(nearest.unmet());
+  return verdict;
+}
+
+void add_upstream(json::object& hop, const Context& context, const Intake& intake, const Probe& probe) {
+  hop["summary"] = judge_summary(intake.summary(), probe);
+  intake.uplinks().for_each([&](const Uplink& uplink) {
+    if (uplink.carries(probe.stream) && uplink.is_attached())
+      hop["parent"] = json::object{{"broker", context.name_of(uplink.link().peer)}, {"flow", uplink.id()}};
+  });
+}
+
+json::object describe_subscription(const Registry::Session& record, wire::SubscriptionId id) {
+  const std::string_view selector = record.selectors.find(id).value_or(Bytes());
+  const std::string_view cut = selector.size() > kMostSelectorBytesShown ? "..." : "";
+  return {{"id", id}, {"filter", std::string(selector.substr(0, kMostSelectorBytesShown)).append(cut)}};
+}
+
+/// Reads the session's logged selectors: for the nearest miss and, as a session that is away is not in the index, for
+/// those that will accept the event when it is replayed.
+std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Registry::Session& record,
+                                                 const Account* account, EventView event) {
+  std::vector<wire::SubscriptionId> accepting;
+  Nearest nearest(event);
+  std::size_t bytes = 0, examined = 0;
+  for (const auto& [id, selector] : record.selectors) {
+    if (std::exchange(bytes, bytes + selector.size()) > kMostSelectorBytesRead) break;
+    ++examined;
+    const auto filter = account ? account->entitlement.confine(selector) : Filter::parse(selector);
+    if (!filter) continue;
+    if (filter->accepts(event)) accepting.push_back(id);
+    for (const Term& term : filter->terms())
+      if (nearest.consider(term)) hop["nearest"] = describe_subscription(record, id);
+  }
+  if (nearest.term() && !nearest.accepts()) hop["nearest"].as_object()["unmet"] = to_text(nearest.unmet());
+  hop["examined"] = examined;
+  return accepting;
+}
+
+/// An operator may give a publisher as FIRM/NAME, or as it appears in event IDs.
+std::string known_name(Accounts& accounts, std::string_view publisher) {
+  const std::size_t slash = publisher.find('/');
+  const Account* account = slash == publisher.npos ? nullptr : accounts.named(publisher.substr(0, slash));
+  if (!account) return std::string(publisher);
+  const auto name = account->publisher_name(publisher.substr(slash + 1));
+  return name ? *name : "";
+}
+
+const Child* find_child(Audience& audience, BrokerId broker, flow::Id flow) {
+  for (const auto& child : audience.children())
+    if (child && child->link.peer == broker && child->flow == flow) return child.get();
+  return nullptr;
+}
+
+}  // namespace
+
+json::object locate(Roles& roles, EventView event, std::string_view session, std::string_view publisher) {
+  const std::string known_as = known_name(roles.host.context.accounts, publisher);
+  json::array streams;
+  for (const auto& [log, stream] : roles.logs.streams()) {
+    streams.push_back({{"stream", raw(log)},
+                       {"advertises", advertises(ledger_of(roles, log), event)},
+                       {"has_publisher", stream.inlet.knows(known_as)}});
+  }
+  return {{"has_session", find_session(roles, session).record != nullptr}, {"streams", std::move(streams)}};
+}
+
+Result<json::object> explain_at_edge(Roles& roles, const Probe& probe, std::string_view session) {
+  const EventView event = probe.event;
+  if (probe.first_entry > 0) return json::object{{"summary", judge_summary(roles.edge.intake().summary(), probe)}};
+  const auto [record, attached] = find_session(roles, session);
+  if (!record) return Error{Code::unavailable, "the session has just moved"};
+  json::object hop{{"role", "edge"},
+                   {"state", record->ended == Code::ok ? state_of(attached) : name_of(record->ended)},
+                   {"subscriptions", record->selectors.size()}};
+  const Account* account = roles.host.context.accounts.owner_of(session);
+  std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, event);
+  if (attached && attached->is_active() && attached->state > Session::State::joining)
+    accepting = roles.edge.dispatcher().accepting(*attached, event.bytes());
+  std::ranges::sort(accepting);
+  json::array matches;
+  for (const wire::SubscriptionId id : accepting)
+    if (matches.size() < kMostMatchesShown) matches.push_back(describe_subscription(*record, id));
+  if (!accepting.empty()) hop.erase("nearest");
+  hop["passes"] = !accepting.empty();
+  hop["accepting"] = accepting.size();
+  hop["matches"] = std::move(matches);
+  add_upstream(hop, roles.host.context, roles.edge.intake(), probe);
+  return hop;
+}
+
+Result<json::object> explain_at_parent(Roles& roles, const Probe& probe, std::string_view child_name, flow::Id flow) {
+  const EventView event = probe.event;
+  const Context& context = roles.host.context;
+  const BrokerId broker = context.roster.find(child_name);
+  for (auto& [tier, relay] : roles.relays) {
+    const Child* child = find_child(relay.audience(), broker, flow);
+    if (!child) continue;
+    json::object hop{{"role", "relay"},
+                     {"lane", probe.stream % context.roster.shape.lanes},
+                     {"passes", relay.audience().wants(*child, event)}};
+    add_upstream(hop, context, relay.intake(), probe);
+    return hop;
+  }
+  for (auto& [log, led] : roles.logs.streams()) {
+    const Child* child = find_child(led.outlet.audience(), broker, flow);
+    if (!child) continue;
+    const bool is_filtered = led.outlet.is_filtered(*child);
+    return json::object{{"role", "stream"},
+                        {"advertises", advertises(ledger_of(roles, log), event)},
+                        {"filtered", is_filtered},
+                        {"passes", !is_filtered || led.outlet.audience().wants(*child, event)}};
+  }
+  return Error{Code::unavailable, "the flow to " + std::string(child_name) + " has just moved"};
+}
+
+}  // namespace weir

@@ -1,0 +1,28 @@
+#pragma once
+
+// One broker's part in `weir explain` (admin/status/explain.h puts the parts together). All of it is read from the
+// indexes and summaries that route real events, and nothing is recorded for it beforehand.
+
+#include <boost/json/object.hpp>
+
+#include "core/broker/roles.h"
+
+namespace weir {
+
+struct Probe {
+  EventView event;
+  flow::Stream stream = 0;
+  Summary::EntryId first_entry = 0;  ///< A summary is read a slice at a time. Each answer says where the next begins.
+};
+
+/// Whether this broker is the session's edge, and for each stream that it leads, whether the event could come from it.
+boost::json::object locate(Roles& roles, EventView event, std::string_view session, std::string_view publisher);
+
+/// What the session's filters and this edge's summary make of the event, and where the stream comes from.
+Result<boost::json::object> explain_at_edge(Roles& roles, const Probe& probe, std::string_view session);
+
+/// Whether the relay or stream that serves this flow would forward the event on it. A relay adds its own summary's
+/// verdict, and where the stream comes from.
+Result<boost::json::object> explain_at_parent(Roles& roles, const Probe& probe, std::string_view child, flow::Id flow);
+
+}  // namespace weir

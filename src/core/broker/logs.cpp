@@ -1,0 +1,76 @@
+#include "core/broker/logs.h"
+
+#include "base/check.h"
+
+namespace weir {
+
+Logs::Logs(Host& host, Network& network, Membership& membership, Edge& edge, Found found)
+    : host_(host), network_(network), membership_(membership), edge_(edge), found_(std::move(found)) {}
+
+Replica* Logs::replica(LogId log) {
+  const Roster& roster = host_.context.roster;
+  if (raw(log) >= roster.log_count()) return nullptr;
+  std::unique_ptr<Replica>& replica = replicas_[log];
+  if (replica) return replica.get();
+  std::unique_ptr<Machine> machine;
+  if (roster.is_stream(log))
+    machine = std::make_unique<Ledger>();
+  else
+    machine = std::make_unique<Registry>();
+  auto chain = found_.extract(log);
+  replica = std::make_unique<Replica>(host_, log, chain ? std::move(chain.mapped()) : nullptr, std::move(machine),
+                                      [this, log](bool leading) { on_leading(log, leading); });
+  return replica.get();
+}
+
+/// Those on our disk, and those that we may have to found. Any other that involves us, its holders tell us of.
+void Logs::take_up_ours() {
+  const Context& context = host_.context;
+  for (; logs_considered_ < context.roster.log_count(); ++logs_considered_) {
+    const LogId log{logs_considered_};
+    std::vector<BrokerId> founders = context.layout.holders(log);
+    founders.resize(std::min(founders.size(), kPossibleFounders));
+    if (found_.contains(log) || std::ranges::count(founders, context.self)) replica(log);
+  }
+}
+
+/// For when the directory does not answer. Whoever hears old news replies with newer.
+void Logs::ask_holders(LogId log) {
+  constexpr std::size_t kAsked = 3;
+  if (raw(log) >= host_.context.roster.log_count()) return;
+  std::size_t asked = 0;
+  for (const BrokerId holder : host_.context.layout.holders(log)) {
+    if (holder == host_.context.self) continue;
+    if (const Link link = host_.peers.reach(holder))
+      host_.peers.send(link, replication::News{log, host_.placements.of(log)});
+    if (!host_.peers.is_down(holder) && ++asked == kAsked) return;
+  }
+}
+
+void Logs::on_leading(LogId log, bool leading) {
+  Replica& replica = *replicas_.at(log);
+  WEIR_CHECK(leading != (streams_.contains(log) || edge_.groups().contains(log)));
+  if (leading) host_.context.accounts.in_doubt_until = host_.context.now + 2 * host_.context.settings.silence;
+  if (!host_.context.roster.is_stream(log)) return leading ? edge_.lead(replica) : edge_.stop_leading(log);
+  if (leading)
+    streams_.try_emplace(log, host_, network_, membership_, replica);
+  else
+    streams_.erase(log);
+}
+
+void Logs::work() {
+  take_up_ours();
+  for (auto& [log, stream] : streams_) stream.inlet.work();
+  for (const auto& [log, replica] : replicas_) replica->work();
+  for (auto& [log, stream] : streams_) stream.outlet.work();
+  if (!host_.context.chores) return;
+  for (const LogId log : host_.placements.take_unanswered()) ask_holders(log);
+  std::erase_if(replicas_, [this](const auto& held) {
+    if (!held.second->is_finished()) return false;
+    WEIR_CHECK(!streams_.contains(held.first) && !edge_.groups().contains(held.first));  // They refer to the replica.
+    held.second->chain().discard();  // A damaged disk can leave entries that lead to no head.
+    return true;
+  });
+}
+
+}  // namespace weir

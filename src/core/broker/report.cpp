@@ -1,0 +1,343 @@
+#include "core/broker/report.h"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+
+#include "core/cluster/findings.h"
+
+namespace weir {
+namespace {
+
+namespace json = boost::json;
+
+json::array logs_of(Roles& roles) {
+  const Context& context = roles.host.context;
+  json::array logs;
+  for (const auto& [log, replica] : roles.logs.replicas()) {
+    if (replica->is_finished()) continue;
+    const Replica::Standing standing = replica->standing();
+    const Chain& chain = replica->chain();
+    logs.push_back({{"log", context.roster.name_of(log)},
+                    {"role", standing.role},
+                    {"epoch", replica->placement().epoch},
+                    {"partner", context.name_of(standing.partner)},
+                    {"recruit", context.name_of(replica->recruit())},
+                    {"complete", standing.complete},
+                    {"settled", standing.settled},
+                    {"state", standing.state},
+                    {"head", chain.head()},
+                    {"trimmed", chain.trimmed()},
+                    {"snapshot_bytes", chain.snapshot_bytes()},
+                    {"entries_kept", chain.end() - chain.after(chain.trimmed())}});
+  }
+  return logs;
+}
+
+json::array links_of(Roles& roles) {
+  const Context& context = roles.host.context;
+  json::array links;
+  const auto add = [&](Audience& audience, std::string_view role, auto lane_of) {
+    for (const auto& child : audience.children()) {
+      if (!child) continue;
+      links.push_back({{"peer", context.name_of(child->link.peer)},
+                       {"role", role},
+                       {"lane", lane_of(*child)},
+                       {"flow", child->flow},
+                       {"forwarded", child->forwarded},
+                       {"withheld", child->offered - child->forwarded},
+                       {"entries", child->entry_count}});
+    }
+  };
+  for (auto& [log, stream] : roles.logs.streams())
+    add(stream.outlet.audience(), "stream",
+        [&, log = log](const Child&) { return raw(log) % context.roster.shape.lanes; });
+  for (auto& [tier, relay] : roles.relays)  // A flow that carries several lanes is listed under the first.
+    add(relay.audience(), "relay", [&, &relay = relay](const Child& child) {
+      return std::countr_zero(relay.strands_of(child)) % context.roster.shape.lanes;
+    });
+  return links;
+}
+
+json::object counters_of(const Context& context) {
+  const Counters& counters = context.counters;
+  json::object all{{"events_published", counters.events_published},
+                   {"events_refused", counters.events_refused},
+                   {"publishers_slowed", counters.publishers_slowed},
+                   {"events_forwarded", counters.events_forwarded},
+                   {"events_withheld", counters.events_withheld},
+                   {"events_pulled", counters.events_pulled},
+                   {"events_wanted", counters.events_wanted},
+                   {"events_replayed", counters.events_replayed},
+                   {"replay_events_scanned", counters.replay_events_scanned},
+                   {"replay_events_sent", counters.replay_events_sent},
+                   {"replay_entries_sent", counters.replay_entries_sent},
+                   {"replay_bytes_fetched", counters.replay_bytes_fetched},
+                   {"deliveries", counters.deliveries},
+                   {"deliveries_held", counters.deliveries_held},
+                   {"changes", counters.changes},
+                   {"fences", counters.fences},
+                   {"bytes_rewritten", counters.bytes_rewritten},
+                   {"events_first_us", counters.events_first_us},
+                   {"edge_summary_updates", counters.edge_summary_updates},
+                   {"relay_summary_updates", counters.relay_summary_updates},
+                   {"bytes_between_sites", counters.bytes_between_sites}};
+  for (const auto& [what, kind] : context.notices.kinds()) all[what] = kind.count;
+  return all;
+}
+
+std::set<std::string> quarantined_at(Roles& roles) {
+  std::set<std::string> names;
+  for (const auto& [log, group] : roles.edge.groups())
+    for (const auto& [number, record] : group.registry().sessions())
+      if (record.is_reported && record.ended == Code::ok) names.insert(record.name);
+  for (const auto& [name, end] : roles.edge.quarantine().sessions())
+    if (roles.host.context.now < end) names.insert(name);
+  return names;
+}
+
+json::object gauges_of(Roles& roles) {
+  const LoadShedder& shedder = roles.host.context.shedder;
+  std::size_t sessions = 0, publishers = 0, awaiting_room = 0, entries = roles.edge.intake().summary().entries();
+  for (const auto& [log, group] : roles.edge.groups()) sessions += group.registry().sessions().size();
+  for (const auto& [log, stream] : roles.logs.streams()) {
+    publishers += stream.inlet.publishers();
+    awaiting_room += stream.inlet.publishers_awaiting_room();
+  }
+  for (const auto& [place, relay] : roles.relays) entries += relay.intake().summary().entries();
+  return {{"sessions", sessions},
+          {"publishers", publishers},
+          {"publishers_awaiting_room", awaiting_room},
+          {"subscriptions", roles.edge.filters()},
+          {"summary_entries", entries},
+          {"edge_summary_entries", roles.edge.intake().summary().entries()},
+          {"relays", roles.relays.size()},
+          {"client_connections", roles.door.connections()},
+          {"forwarded_clients", roles.door.proxy().connections()},
+          {"lookups_waiting", roles.door.lookups_waiting()},
+          {"client_backlog_bytes", roles.edge.backlog_bytes()},
+          {"recording_bytes", roles.edge.recorded_bytes()},
+          {"memory_used_bytes", shedder.reading().used},
+          {"memory_limit_bytes", roles.host.context.settings.memory_limit},
+          {"firms_shed", shedder.shed().size()},
+          {"sessions_quarantined", quarantined_at(roles).size()},
+          {"etcd_generation", roles.directory.generation()},
+          {"etcd_rebuilding", roles.directory.rebuild() ? 1 : 0},
+          {"directory_copy_bytes", roles.directory.local_copy().snapshot_bytes()},
+          {"peer_links", roles.host.peers.count()},
+          {"detours", roles.host.peers.detours()},
+          {"journal_segments", roles.host.journal.segment_count()},
+          {"disk_slow", roles.host.journal.disk_health().is_slow() ? 1 : 0},
+          {"disk_recovering", roles.host.journal.disk_health().state == DiskHealth::State::recovering ? 1 : 0},
+          {"disk_latency_ms", roles.host.journal.disk_health().latency_ms},
+          {"disk_unflushed_bytes", roles.host.journal.unflushed_bytes()},
+          {"retention_used_percent", roles.host.journal.space().used_percent},
+          {"sessions_at_risk", roles.edge.retention().sessions_at_risk()},
+          {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
+}
+
+json::array slowest_of(const Edge& edge) {
+  constexpr std::size_t kShown = 5;
+  std::vector<std::tuple<Duration, std::string_view, std::string_view>> lagging;
+  for (const auto& [log, group] : edge.groups())
+    for (const auto& [number, record] : group.registry().sessions())
+      if (const Duration lag = edge.retention().lag_of(Retention::held_by(group, record)); lag > Duration{})
+        lagging.emplace_back(lag, record.name, state_of(group.attached(number)));
+  std::ranges::sort(lagging, std::greater<>{});
+  json::array slowest;
+  for (const auto& [lag, name, state] : lagging)
+    if (slowest.size() < kShown) slowest.push_back({{"session", name}, {"lag_ms", lag / 1ms}, {"state", state}});
+  return slowest;
+}
+
+/// Only the buckets from the first that is used to the last.
+json::object histogram_of(const Durations& durations) {
+  const auto& buckets = durations.buckets;
+  const auto first = std::ranges::find_if(buckets, std::identity{});
+  const auto last = std::max(first, std::find_if(buckets.rbegin(), buckets.rend(), std::identity{}).base());
+  return {{"first", first - buckets.begin()}, {"counts", json::array(first, last)}, {"sum_us", durations.total / 1us}};
+}
+
+json::object timings_of(const Timings& timings) {
+  return {{"publish", histogram_of(timings.publish)},
+          {"change", histogram_of(timings.change)},
+          {"fence", histogram_of(timings.fence)},
+          {"flush", histogram_of(timings.flush)}};
+}
+
+json::object notices_of(const Notices& notices) {
+  json::object counts;
+  for (const auto& [what, kind] : notices.kinds()) counts[what] = kind.count;
+  return counts;
+}
+
+json::array news_of(const Context& context) {
+  constexpr Duration kFresh = 60s;
+  json::array news;
+  for (const auto& [what, kind] : context.notices.kinds())
+    for (const auto& [number, when, detail] : kind.latest)
+      if (const Duration age = context.now - when; age < kFresh)
+        news.push_back({{"number", number}, {"age_ms", age / 1ms}, {"what", what}, {"detail", detail}});
+  return news;
+}
+
+/// A firm that is unloaded gets no deliveries, which is a problem even if it has only itself to blame.
+void add_shedding(Findings& findings, Roles& roles) {
+  const LoadShedder& shedder = roles.host.context.shedder;
+  const LoadShedder::Reading reading = shedder.reading();
+  if (reading.is_near_limit())
+    findings.warnings.push_back("it uses " + std::to_string(reading.used >> 20) + " MiB of its memory_limit of " +
+                                std::to_string(reading.limit >> 20) + " MiB");
+  for (const auto& [firm, shed] : shedder.shed()) {
+    const std::string who = firm.empty() ? "all clients" : "the firm " + firm;
+    const std::string why = shed.cause == LoadShedder::Cause::memory
+                                ? " to keep within its memory_limit"
+                                : ", whose filters took more than its share of the time for matching";
+    if (shed.stage == LoadShedder::Stage::unloaded)
+      findings.problems.push_back("it has disconnected the sessions of " + who + why);
+    else
+      findings.warnings.push_back("it refuses new filters and sessions from " + who + why);
+  }
+  for (const std::string& name : quarantined_at(roles))
+    findings.problems.push_back("the session " + name + " is in quarantine, since it has brought a broker down");
+}
+
+/// The peers that this broker wants and cannot reach. It cannot tell whether they are dead, so `weir status` names a
+/// broken link only if the peer has answered it too.
+json::array unreachable_of(Roles& roles) {
+  const Context& context = roles.host.context;
+  const Peers& peers = roles.host.peers;
+  const bool holds_a_log = std::ranges::any_of(
+      roles.logs.replicas(), [&](const auto& held) { return held.second->placement().names(context.self); });
+  json::array list;
+  for (const auto& [peer, is_needed, via] : peers.unreachable()) {
+    std::string harm;
+    const bool holds_up_work = is_needed && via == kNoBroker;
+    if (holds_up_work)
+      harm = "no other broker forwards for it, so what needs that broker waits";
+    else if (holds_a_log && peers.linked_peers() < 2)
+      harm = "it reaches too few other brokers to replace a log's partner";
+    list.push_back({{"peer", context.name_of(peer)},
+                    {"via", context.name_of(via)},
+                    {"harm", harm},
+                    {"only_a_risk", !holds_up_work}});
+  }
+  return list;
+}
+
+void add_refusing_streams(Roles& roles, Findings& findings) {
+  const Context& context = roles.host.context;
+  for (const auto& [log, replica] : roles.logs.replicas()) {
+    if (!context.roster.is_stream(log) || !replica->is_leading() || !replica->is_disk_nearly_full()) continue;
+    const BrokerId full = roles.host.journal.is_nearly_full() ? context.self : replica->placement().backup;
+    findings.problems.push_back(fmt::format("{} refuses publishes, because the disk of {} is nearly full",
+                                            context.roster.name_of(log), context.name_of(full)));
+  }
+}
+
+/// Copies that share a machine are a risk where that could be otherwise. Where it could not, the operator has chosen
+/// so, and one broker gives a warning for all.
+void note_shared_machines(Roles& roles, Findings& findings) {
+  const Context& context = roles.host.context;
+  const std::string& machine = context.roster[context.self].machine;
+  if (!context.layout.can_keep_copies_apart()) {
+    const auto first = std::ranges::find(context.roster.members, false, &Member::draining);
+    if (first - context.roster.members.begin() == raw(context.self)) {
+      findings.warnings.push_back("every broker in service is on the host " + machine +
+                                  ", so copies cannot be kept apart, and losing that host would be unsafe");
+    }
+    return;
+  }
+  std::string logs;
+  for (const auto& [log, replica] : roles.logs.replicas()) {
+    const Placement& placement = replica->placement();
+    if (placement.primary == context.self && context.layout.share_a_machine(placement.primary, placement.backup))
+      logs += (logs.empty() ? "" : ", ") + context.roster.name_of(log);
+  }
+  if (!logs.empty())
+    findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
+}
+
+/// The harm of staying is reported for itself. This tells the operator why it does not pass.
+void note_logs_without_room(Roles& roles, Findings& findings) {
+  for (const auto& [log, replica] : roles.logs.replicas())
+    if (const auto bytes = replica->room_that_nobody_has())
+      findings.warnings.push_back(
+          fmt::format("a copy of {} ought to move, but no broker has room for it: it needs {} KiB",
+                      roles.host.context.roster.name_of(log), *bytes / 1024 + 1));
+}
+
+Findings findings_of(Roles& roles) {
+  Findings findings;
+  note_shared_machines(roles, findings);
+  note_logs_without_room(roles, findings);
+  if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  // A disk counts as slow for some seconds after it has become quick again, and nothing waits for it then.
+  const DiskHealth disk = roles.host.journal.disk_health();
+  if (disk.is_slow() && disk.latency() >= roles.host.context.settings.slow_disk)
+    findings.problems.push_back("its disk hangs or is very slow: the latest read or flush waited " +
+                                std::to_string(disk.latency_ms) + " ms");
+  else if (!disk.is_healthy())
+    findings.warnings.push_back("its disk was very slow a short while ago, so it is given no logs for now");
+  if (std::string trouble = roles.directory.trouble(); !trouble.empty())
+    findings.problems.push_back(std::move(trouble));
+  if (std::string risk = roles.directory.risk(); !risk.empty()) findings.risks.push_back(std::move(risk));
+  if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)
+    findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
+                                "% of its room in memory; more disk will not help, but raising log_index_bytes will");
+  for (const auto& [target, count] : roles.door.proxy().by_target())
+    findings.warnings.push_back(fmt::format("it forwards connections for clients that cannot reach {}: {} in all",
+                                            roles.host.context.name_of(target), count));
+  roles.edge.retention().add_to(findings);
+  add_shedding(findings, roles);
+  return findings;
+}
+
+}  // namespace
+
+std::string_view state_of(const Session* session) {
+  static constexpr std::array kNames{"opening", "joining", "behind", "catching up", "live", "ending", "gone"};
+  return session ? kNames[raw(session->state)] : "away";
+}
+
+json::object empty_report() {
+  return {{"ready", false},
+          {"logs", json::array()},
+          {"links", json::array()},
+          {"counters", json::object()},
+          {"gauges", json::object()}};
+}
+
+json::object report_of(Roles& roles, HealthCheck::Number check) {
+  const Context& context = roles.host.context;
+  const Member& self = context.roster[context.self];
+  const bool logs_are_settled = std::ranges::all_of(roles.logs.replicas(), [](const auto& held) {
+    const Replica::Standing standing = held.second->standing();
+    return standing.settled || (standing.role == "spare" && held.second->placement().revision != 0);
+  });
+  Findings findings = findings_of(roles);
+  add_refusing_streams(roles, findings);
+  roles.health_check.add_findings(check, findings);
+  return {{"broker", self.name},
+          {"site", self.site},
+          {"ready", logs_are_settled && roles.edge.intake().is_attached()},
+          {"draining", self.draining},
+          {"incarnation", std::to_string(roles.host.peers.incarnation())},
+          {"check_unfinished", !roles.health_check.has_finished(check)},
+          {"roster_revision", context.roster_revision},
+          {"uptime_ms", (context.now - context.started) / 1ms},
+          {"problems", json::value_from(findings.problems)},
+          {"risks", json::value_from(findings.risks)},
+          {"warnings", json::value_from(findings.warnings)},
+          {"logs", logs_of(roles)},
+          {"links", links_of(roles)},
+          {"unreachable", unreachable_of(roles)},
+          {"counters", counters_of(context)},
+          {"gauges", gauges_of(roles)},
+          {"timings", timings_of(context.timings)},
+          {"notices", notices_of(context.notices)},
+          {"news", news_of(context)},
+          {"slowest", slowest_of(roles.edge)}};
+}
+
+}  // namespace weir

@@ -1,0 +1,1 @@
+weir_library(cluster USES weir_tenant weir_protocol weir_ports)

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "protocol/peer_type.h"
+
+namespace weir {
+
+/// Tells the broker that would take a session over that the sender is failing because of one of that session's filters.
+/// The sender's main thread can do no more, so this is the only frame on a connection of its own. The receiver closes
+/// that once it has the report.
+struct CrashReport {
+  enum class Kind : std::uint8_t {
+    crashed,
+    hung,
+    stalled,    ///< It is too early to tell a hang from a starved machine. This is repeated until that is known.
+    recovered,  ///< Takes back `hung` or `stalled`: the filter was only slow.
+  };
+
+  static constexpr auto kType = wire::PeerType::crash_report;
+  std::uint64_t cluster = 0;  ///< The roster's identity.
+  BrokerId from = kNoBroker;
+  Kind kind = Kind::crashed;
+  Bytes session;
+};
+
+/// The session for which a broker is compiling, indexing or running a filter. The views are good during that step.
+struct Suspect {
+  CrashReport report;
+  Bytes successor_address;  ///< The peer address of the backup of the session's group.
+};
+
+}  // namespace weir

@@ -1,0 +1,91 @@
+#include "core/cluster/forwarder.h"
+
+#include "base/check.h"
+#include "protocol/frame.h"
+
+namespace weir {
+namespace {
+
+/// The two ends hang up long before this. It matters only when both have vanished without a word, or when a client has
+/// stopped reading. That client connects again once it reads, and loses nothing.
+constexpr Duration kMostIdleTime = 12 * kLongestRoundTrip, kBetweenIdleChecks = 1s;
+constexpr std::uint64_t kMostClientBacklogBytes = 256 << 10;
+constexpr std::size_t kMostForwarders = 24;
+
+}  // namespace
+
+void Forwarder::open(ConnectionId caller, std::string_view address, Bytes first_frame) {
+  const ConnectionId onward = callers_ == Callers::peers ? network_.dial(address) : network_.dial_for_client(address);
+  WEIR_CHECK(!owns(caller) && !owns(onward));
+  sides_[caller] = {onward, context_.now, /*is_caller=*/true};
+  sides_[onward] = {caller, context_.now};
+  on_frame(caller, first_frame);
+}
+
+bool Forwarder::is_backed_up(ConnectionId connection) const {
+  const std::uint64_t most = context_.settings.link_backlog_bytes / 4;
+  return network_.backlog(connection) > (callers_ == Callers::peers ? most : std::min(most, kMostClientBacklogBytes));
+}
+
+void Forwarder::on_frame(ConnectionId connection, Bytes frame) {
+  Side& side = sides_.at(connection);
+  side.heard_at = context_.now;
+  Buffer& output = network_.output(side.other);
+  output.append_fixed(static_cast<std::uint32_t>(frame.size()));
+  output.append(frame);
+  if (!is_backed_up(side.other)) return;
+  paused_.insert(connection);
+  network_.pause_input(connection, true);
+}
+
+void Forwarder::on_closed(ConnectionId connection) {
+  const Side side = sides_.at(connection);
+  for (const ConnectionId each : {connection, side.other}) {
+    network_.close(each);
+    paused_.erase(each);
+    const bool was_one_of_a_pair = sides_.erase(each) == 1;
+    WEIR_CHECK(was_one_of_a_pair);
+  }
+  if (on_closed_) on_closed_(side.is_caller ? connection : side.other);
+}
+
+void Forwarder::work() {
+  if (sides_.empty()) return;
+  std::erase_if(paused_, [this](ConnectionId connection) {
+    if (is_backed_up(other_side(connection))) return false;
+    network_.pause_input(connection, false);
+    return true;
+  });
+  // No event tells us when a backlog has drained, so poll.
+  if (!paused_.empty()) context_.wake_at(context_.now + context_.settings.heartbeat / 32);
+  if (context_.now >= next_idle_check_) close_idle_pairs();
+}
+
+void Forwarder::close_idle_pairs() {
+  next_idle_check_ = context_.now + kBetweenIdleChecks;
+  std::vector<ConnectionId> idle;
+  for (const auto& [connection, side] : sides_) {
+    const Instant heard_at = std::max(side.heard_at, sides_.at(side.other).heard_at);
+    if (side.is_caller && context_.now - heard_at > kMostIdleTime + context_.settings.silence)
+      idle.push_back(connection);
+  }
+  for (const ConnectionId connection : idle) on_closed(connection);
+}
+
+std::vector<BrokerId> possible_forwarders(const Context& context, BrokerId peer) {
+  std::vector<BrokerId> list;
+  const auto add = [&](BrokerId broker) {
+    const bool is_third = broker != context.self && broker != peer && !context.roster[broker].retired;
+    if (is_third && list.size() < kMostForwarders && !std::ranges::count(list, broker)) list.push_back(broker);
+  };
+  const std::vector<BrokerId> ours = context.layout.neighbours(context.self), theirs = context.layout.neighbours(peer);
+  for (std::size_t rank = 0; rank < std::max(ours.size(), theirs.size()); ++rank) {
+    if (rank < ours.size()) add(ours[rank]);
+    if (rank < theirs.size()) add(theirs[rank]);
+  }
+  // A small cluster may have nobody else but a broker that is draining, which is nobody's neighbour.
+  for (std::uint32_t id = 0; id < context.roster.members.size(); ++id) add(BrokerId{id});
+  return list;
+}
+
+}  // namespace weir

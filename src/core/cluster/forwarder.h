@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "core/cluster/context.h"
+#include "ports/network.h"
+
+namespace weir {
+
+/// Acts as a proxy for a broker or a client that cannot reach another broker. Each connection that it takes on is
+/// joined to a new one of its own, and frames are copied between the two without being read. The two ends do their own
+/// greeting and heartbeats, just as on a direct connection.
+///
+/// Peers owns one, and so does ClientProxy. Connections come and go in pairs: when one closes, so does the other. Its
+/// memory is bounded, because it stops reading from one side while the other has a backlog.
+class Forwarder {
+ public:
+  enum class Callers { peers, clients };
+  /// Tells the owner of a pair that has been closed, for whatever reason.
+  using OnClosed = std::function<void(ConnectionId caller)>;
+
+  Forwarder(Context& context, Network& network, Callers callers = Callers::peers, OnClosed on_closed = {})
+      : context_(context), network_(network), callers_(callers), on_closed_(std::move(on_closed)) {}
+
+  /// Takes on `caller`, dials `address`, and sends `first_frame` there.
+  void open(ConnectionId caller, std::string_view address, Bytes first_frame);
+  bool owns(ConnectionId connection) const { return sides_.contains(connection); }
+  std::size_t connections() const { return sides_.size(); }
+  ConnectionId other_side(ConnectionId connection) const { return sides_.at(connection).other; }
+
+  void on_frame(ConnectionId connection, Bytes frame);
+  void on_closed(ConnectionId connection);
+  /// Call once a turn. Resumes reading where a backlog has drained, and closes pairs on which nothing moves.
+  void work();
+
+ private:
+  struct Side {
+    ConnectionId other;
+    Instant heard_at;
+    bool is_caller = false;
+  };
+
+  bool is_backed_up(ConnectionId connection) const;
+  void close_idle_pairs();
+
+  Context& context_;
+  Network& network_;
+  const Callers callers_;
+  const OnClosed on_closed_;
+  std::map<ConnectionId, Side> sides_;
+  std::set<ConnectionId> paused_;  ///< Those of `sides_` that are not being read.
+  Instant next_idle_check_;
+};
+
+/// The brokers that this one may ask to forward to `peer`, best first. They are in turn near this broker and near the
+/// peer, so that the path gets hardly longer, and so that it does not matter at which end the fault lies.
+std::vector<BrokerId> possible_forwarders(const Context& context, BrokerId peer);
+
+}  // namespace weir

@@ -1,0 +1,79 @@
+#include "core/cluster/forwarder.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr ConnectionId kCaller{1}, kOnward{2};
+
+class Forwarding : public testing::Test, protected Network {
+ protected:
+  Forwarding() {
+    context.settings.link_backlog_bytes = 400;
+    forwarder.open(kCaller, "far:1", "hi");
+  }
+
+  ConnectionId dial(std::string_view) override { return kOnward; }
+  Buffer& output(ConnectionId connection) override { return unsent[connection]; }
+  std::size_t backlog(ConnectionId connection) const override { return unsent.at(connection).size(); }
+  void pause_input(ConnectionId connection, bool is_paused) override { paused[connection] = is_paused; }
+  void close(ConnectionId connection) override { closed.insert(connection); }
+
+  std::map<ConnectionId, Buffer> unsent;
+  std::map<ConnectionId, bool> paused;
+  std::set<ConnectionId> closed;
+  Context context;
+  Forwarder forwarder{context, *this};
+};
+
+TEST_F(Forwarding, CopiesFramesBothWays) {
+  forwarder.on_frame(kOnward, "yes");
+  EXPECT_EQ(unsent[kOnward].view(), Bytes("\2\0\0\0hi", 6));
+  EXPECT_EQ(unsent[kCaller].view(), Bytes("\3\0\0\0yes", 7));
+}
+
+TEST_F(Forwarding, StopsReadingOneSideUntilTheOtherHasDrained) {
+  forwarder.on_frame(kCaller, std::string(200, 'x'));
+  forwarder.work();
+  EXPECT_TRUE(paused[kCaller]);
+  EXPECT_FALSE(paused[kOnward]);
+  unsent[kOnward].clear();
+  forwarder.work();
+  EXPECT_FALSE(paused[kCaller]);
+}
+
+TEST_F(Forwarding, ClosesBothSidesWhenOneCloses) {
+  forwarder.on_closed(kOnward);
+  EXPECT_THAT(closed, ElementsAre(kCaller, kOnward));
+  EXPECT_EQ(forwarder.connections(), 0u);
+}
+
+TEST_F(Forwarding, ClosesBothSidesWhenNeitherHasSpokenForLong) {
+  context.now += 10s;
+  forwarder.on_frame(kOnward, "still here");
+  context.now += 10s;
+  forwarder.work();
+  EXPECT_THAT(closed, ElementsAre());
+  context.now += 10s;
+  forwarder.work();
+  EXPECT_THAT(closed, ElementsAre(kCaller, kOnward));
+}
+
+TEST(PossibleForwarders, AreNearEachEndInTurnAndThenAnyThatHasNotRetired) {
+  Context context;
+  context.self = BrokerId{0};
+  context.roster.shape = {.sites = 2, .streams = 2};
+  for (const std::uint32_t site : {0, 0, 0, 1, 1, 1}) context.roster.members.push_back({.site = site});
+  context.roster.members[1].draining = true;
+  context.roster.members[5].retired = true;
+  context.layout = Layout(context.roster, 40);
+  EXPECT_THAT(possible_forwarders(context, BrokerId{3}), ElementsAre(BrokerId{2}, BrokerId{4}, BrokerId{1}));
+}
+
+}  // namespace
+}  // namespace weir

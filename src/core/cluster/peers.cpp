@@ -1,0 +1,471 @@
+#include "core/cluster/peers.h"
+
+#include "base/check.h"
+#include "protocol/peer_type.h"
+
+namespace weir {
+namespace {
+
+constexpr Bytes kMagic = "weir-peer";
+constexpr Duration kLinger = 5s, kFirstRedial = 10ms, kLastRedial = 320ms, kBetweenForeignerNotices = 60s;
+/// A call takes a round trip each for TCP, TLS and the greetings. This leaves room for a lost packet.
+constexpr Duration kCallPatience = 5 * kLongestRoundTrip;
+
+struct Heartbeat {
+  static constexpr auto kType = wire::PeerType::heartbeat;
+  RoundTrip::Stamps stamps;
+  bool wanted = false, is_answer = false;
+  std::uint64_t spare_bytes = 0;
+  DiskHealth disk;
+};
+
+struct NewKnownWrite {
+  static constexpr auto kType = wire::PeerType::known_write;
+  KnownWrite write;
+  Store::Revision confirmed = 0;
+};
+
+}  // namespace
+
+struct Peers::Greeting {
+  static constexpr auto kType = wire::PeerType::greeting;
+  Bytes magic;
+  std::uint32_t version = 0;
+  BrokerId from = kNoBroker, to = kNoBroker;
+  BrokerId via = kNoBroker;   ///< The broker that is to forward this connection, if it is a detour.
+  bool is_forwarded = false;  ///< Set by that broker.
+  /// How many links the sender has had on this path. That tells a call made before the present link from one after it.
+  std::uint64_t links_made = 0;
+  std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
+  DiskHealth disk;
+  NewKnownWrite known;
+};
+
+Peers::Peers(Context& context, Network& network)
+    : context_(context), network_(network), incarnation_(context.random()) {}
+
+Peers::Slot& Peers::slot(BrokerId peer) {
+  if (slots_.size() < context_.roster.members.size()) {
+    slots_.resize(context_.roster.members.size());
+    detours_.resize(slots_.size());
+    slots_[raw(context_.self)].established = kLoopback;
+  }
+  return slots_[raw(peer)];
+}
+
+Peers::Slot& Peers::slot(Path path) {
+  Slot& direct = slot(path.peer);
+  return path.is_detour ? detours_[raw(path.peer)] : direct;
+}
+
+Link Peers::reach(BrokerId peer) { return context_.roster.has(peer) ? reach(Path{peer}) : Link{}; }
+
+Link Peers::reach(Path path) {
+  Slot& state = slot(path);
+  state.wanted_at = context_.now;
+  if (raw(state.established)) return {path.peer, state.established};
+  if (!raw(state.dialling) && context_.due(state.redial_at)) dial(path);
+  return {};
+}
+
+Link Peers::reach_by_any_path(BrokerId peer) {
+  const Link link = reach(peer);
+  if (!context_.roster.has(peer) || is_steady(peer)) return link;
+  const Slot &direct = slots_[raw(peer)], &detour = detours_[raw(peer)];
+  // A direct link that has only just come back may not last. If both have only just come up, the first will do.
+  if (raw(detour.established) && (!link || detour.since < direct.since)) return reach(Path{peer, true});
+  // Most failures are of the peer itself, and by the end of this wait its roles have moved.
+  if (link || direct.troubled_since == kNever || !context_.due(direct.troubled_since + context_.settings.silence / 2))
+    return link;
+  return reach(Path{peer, true});
+}
+
+void Peers::keep(Link link) {
+  if (is_alive(link))
+    slot(Path{link.peer, link.connection != slots_[raw(link.peer)].established}).wanted_at = context_.now;
+}
+
+std::vector<Peers::Unreachable> Peers::unreachable() const {
+  std::vector<Unreachable> list;
+  for (std::uint32_t id = 0; id < slots_.size(); ++id) {
+    const Slot &direct = slots_[id], &detour = detours_[id];
+    if (!direct.down || context_.now - direct.troubled_since < context_.settings.silence) continue;
+    if (context_.now - direct.wanted_at > kLinger / 2) continue;
+    const bool is_needed = context_.now - detour.wanted_at < context_.settings.silence;
+    list.push_back({BrokerId{id}, is_needed, raw(detour.established) ? detour.via : kNoBroker});
+  }
+  return list;
+}
+
+std::size_t Peers::linked_peers() const {
+  return std::ranges::count_if(
+      slots_, [](const Slot& state) { return raw(state.established) && state.established != kLoopback; });
+}
+
+std::size_t Peers::detours() const {
+  return std::ranges::count_if(detours_, [](const Slot& state) { return raw(state.established) != 0; });
+}
+
+bool Peers::is_down(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].down; }
+
+bool Peers::is_silent(BrokerId peer) const {
+  return peer != context_.self && raw(peer) < slots_.size() &&
+         context_.now - slots_[raw(peer)].heard_at >= context_.settings.silence;
+}
+
+bool Peers::is_steady(BrokerId peer) const {
+  if (peer == context_.self) return true;
+  if (raw(peer) >= slots_.size()) return false;
+  const Slot& state = slots_[raw(peer)];
+  return raw(state.established) && context_.now - state.since >= context_.settings.settle;
+}
+
+bool Peers::is_full(BrokerId peer) const {
+  if (raw(peer) >= slots_.size()) return false;
+  const Slot& state = slots_[raw(peer)];
+  return raw(state.established) && (state.spare_bytes == 0 || context_.now < state.full_until);
+}
+
+void Peers::note_spare_bytes(Slot& state, std::uint64_t bytes) {
+  state.spare_bytes = bytes;
+  if (bytes == 0) state.full_until = context_.now + context_.settings.settle;
+}
+
+Duration Peers::round_trip(Link link) const {
+  if (!is_alive(link)) return {};
+  const Slot& direct = slots_[raw(link.peer)];
+  return (link.connection == direct.established ? direct : detours_[raw(link.peer)]).round_trip.recent();
+}
+
+std::size_t Peers::count() const { return connections_.size() + forwarder_.connections(); }
+
+Buffer& Peers::output(Link link) {
+  if (!is_alive(link)) return discarded_.clear(), discarded_;
+  if (link.connection == kLoopback) return loopback_;
+  Slot& direct = slots_[raw(link.peer)];
+  return output(link.connection == direct.established ? direct : detours_[raw(link.peer)]);
+}
+
+Buffer& Peers::output(Slot& state) {
+  Buffer& out = network_.output(state.established);
+  if (state.known_write_told != known_write_changes_) {
+    state.known_write_told = known_write_changes_;
+    wire::write(out, NewKnownWrite{known_write_, confirmed_});
+  }
+  return out;
+}
+
+void Peers::set_known_write(const KnownWrite& write, Store::Revision confirmed) {
+  known_write_ = write;
+  confirmed_ = confirmed;
+  ++known_write_changes_;
+}
+
+void Peers::expedite(Link link) {
+  if (is_alive(link) && link.connection != kLoopback) network_.expedite(link.connection);
+}
+
+std::size_t Peers::backlog(Link link) const {
+  return is_alive(link) && link.connection != kLoopback ? network_.backlog(link.connection) : 0;
+}
+
+void Peers::cut(Link link, std::string_view why) {
+  if (is_alive(link) && link.connection != kLoopback) fail(link.connection, why);
+}
+
+/// Each call tries the next broker, since one that is asked may be dead, or unable to reach the peer either.
+BrokerId Peers::next_forwarder(BrokerId peer) {
+  std::vector<BrokerId> choices = possible_forwarders(context_, peer);
+  std::erase_if(choices, [this](BrokerId broker) { return is_down(broker); });
+  return choices.empty() ? kNoBroker : choices[detours_[raw(peer)].failures % choices.size()];
+}
+
+void Peers::dial(Path path) {
+  Slot& state = slot(path);
+  WEIR_CHECK(path.peer != context_.self && !raw(state.established) && !raw(state.dialling));
+  const BrokerId via = path.is_detour ? next_forwarder(path.peer) : kNoBroker;
+  if (path.is_detour && via == kNoBroker) return note_failure(state);
+  state.dialling = network_.dial(context_.roster[path.is_detour ? via : path.peer].peer_address);
+  state.dialled_at = context_.now;
+  state.calls.push_back({state.dialling, context_.now});
+  connections_[state.dialling] = path;
+  greet(state.dialling, path, via);
+}
+
+void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
+  const std::uint64_t links_made = context_.roster.has(path.peer) ? slot(path).links_made : 0;
+  wire::write(network_.output(connection), Greeting{kMagic,
+                                                    wire::kVersion,
+                                                    context_.self,
+                                                    path.peer,
+                                                    via,
+                                                    /*is_forwarded=*/false,
+                                                    links_made,
+                                                    incarnation_,
+                                                    slot(context_.self).spare_bytes,
+                                                    context_.roster.identity,
+                                                    disk_of(context_.self),
+                                                    {known_write_, confirmed_}});
+}
+
+void Peers::on_accepted(ConnectionId connection) { connections_[connection] = {}; }
+
+Link Peers::on_frame(ConnectionId connection, Bytes frame) {
+  const auto found = connections_.find(connection);
+  if (found == connections_.end()) {
+    forwarder_.on_frame(connection, frame);
+    return {};
+  }
+  const Path path = found->second;
+  const BrokerId peer = path.peer;
+  const auto take_report = [&](const CrashReport& report) {
+    if (report.cluster == context_.roster.identity && report.kind <= CrashReport::Kind::recovered)
+      on_crash_report(report);
+    hang_up(connection);
+  };
+  if (peer == kNoBroker && wire::dispatch<CrashReport>(frame, take_report)) return {};
+  if (peer == kNoBroker || slot(path).established != connection) {
+    if (!wire::dispatch<Greeting>(frame, [&](const Greeting& greeting) { on_greeting(connection, greeting); }))
+      fail(connection, "it did not greet us");
+    return {};
+  }
+  Slot& state = slot(path);
+  hear(state);
+  if (context_.roster[peer].site != context_.roster[context_.self].site)
+    context_.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
+  if (wire::dispatch<NewKnownWrite>(frame,
+                                    [this](const NewKnownWrite& news) { on_known_write(news.write, news.confirmed); }))
+    return {};
+  const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
+    state.round_trip.on_received(heartbeat.stamps, context_.now);
+    note_spare_bytes(state, heartbeat.spare_bytes);
+    state.disk = heartbeat.disk;
+    if (heartbeat.wanted) state.wanted_by_peer_at = context_.now;
+    if (!heartbeat.is_answer) beat(state, /*is_answer=*/true);
+  });
+  frames_since_chores_ += !was_heartbeat;
+  return was_heartbeat ? Link{} : Link{peer, connection};
+}
+
+/// The caller greets, and the other answers with a greeting. The broker with the lower id then says that it has chosen
+/// this connection: by its answer if it was called, and otherwise by greeting a second time.
+void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
+  const Path expected = connections_.at(connection), path{greeting.from, greeting.via != kNoBroker};
+  const BrokerId peer = path.peer;
+  const bool is_new_caller = expected.peer == kNoBroker;
+  const bool can_talk =
+      greeting.magic == kMagic && greeting.version == wire::kVersion && context_.roster.has(context_.self);
+  if (can_talk && greeting.cluster != context_.roster.identity) return refuse_foreigner(connection, greeting);
+  if (can_talk && is_new_caller && greeting.via == context_.self && greeting.to != context_.self &&
+      context_.roster.has(greeting.to))
+    return forward(connection, greeting);
+  // A broker that joined after our roster was written is refused below, but what it knows of etcd counts.
+  if (can_talk && is_new_caller && greeting.to == context_.self && !context_.roster.has(peer))
+    on_known_write(greeting.known.write, greeting.known.confirmed);
+  if (!can_talk || greeting.to != context_.self || !context_.roster.has(peer) || peer == context_.self ||
+      (!is_new_caller && (peer != expected.peer || path.is_detour != expected.is_detour)))
+    return fail(connection, "it is not who we expected");
+
+  Slot& state = slot(path);
+  if (context_.self < peer) {
+    const bool is_superfluous = raw(state.established) && greeting.incarnation == state.incarnation &&
+                                greeting.links_made <= state.links_made_by_peer;
+    if (is_superfluous) return hang_up(connection);
+    greet(connection, path, greeting.via);
+  } else if (is_new_caller) {
+    connections_[connection] = path;
+    state.calls.push_back({connection, context_.now});
+    return greet(connection, path, greeting.via);
+  }
+  establish(connection, path, greeting);
+}
+
+void Peers::forward(ConnectionId connection, Greeting greeting) {
+  // We may have taken over the address of the broker that is wanted, and would then call ourselves without end.
+  if (greeting.is_forwarded) return hang_up(connection);
+  greeting.is_forwarded = true;
+  Buffer frame;
+  wire::write(frame, greeting);
+  connections_.erase(connection);
+  forwarder_.open(connection, context_.roster[greeting.to].peer_address, frame.view().substr(wire::kLengthBytes));
+}
+
+void Peers::establish(ConnectionId connection, Path path, const Greeting& greeting) {
+  Slot& state = slot(path);
+  WEIR_CHECK(connection != state.established);
+  // Until heartbeats have measured the round trip, we know only that it is no longer than the call took.
+  Duration round_trip = kLongestRoundTrip * (path.is_detour ? 2 : 1);
+  for (const Call& call : std::exchange(state.calls, {})) {
+    if (call.connection == connection)
+      round_trip = std::min(round_trip, context_.now - call.began);
+    else
+      hang_up(call.connection);
+  }
+  hang_up(state.established);
+  connections_[connection] = path;
+  if (path.is_detour)
+    context_.notice("detour_made", context_.name_of(path.peer) + " through " + context_.name_of(greeting.via));
+  else if (state.down)
+    context_.notice("peer_up", context_.name_of(path.peer));
+  state = {.established = connection,
+           .links_made = state.links_made + 1,
+           .links_made_by_peer = greeting.links_made,
+           .via = greeting.via,
+           .round_trip = RoundTrip(round_trip),
+           .troubled_since = state.troubled_since,
+           .incarnation = greeting.incarnation,
+           .since = context_.now,
+           .heard_at = context_.now,
+           .wanted_at = state.wanted_at,
+           .wanted_by_peer_at = context_.now};
+  note_spare_bytes(state, greeting.spare_bytes);
+  state.disk = greeting.disk;
+  on_known_write(greeting.known.write, greeting.known.confirmed);
+  beat(state, /*is_answer=*/true);
+}
+
+void Peers::refuse_foreigner(ConnectionId connection, const Greeting& greeting) {
+  const BrokerId expected = connections_.at(connection).peer;
+  if (context_.now >= next_foreigner_notice_) {
+    next_foreigner_notice_ = context_.now + kBetweenForeignerNotices;
+    const std::string name = context_.name_of(greeting.from);
+    context_.notice("foreign_peer",
+                    "refused a broker of another cluster" + (name.empty() ? "" : ", in the place of " + name));
+  }
+  if (expected == kNoBroker) greet(connection, Path{greeting.from}, kNoBroker);  // So that the caller can say why, too.
+  fail(connection, "it belongs to another cluster");
+}
+
+void Peers::on_closed(ConnectionId connection) {
+  if (forwarder_.owns(connection)) return forwarder_.on_closed(connection);
+  const BrokerId peer = connections_.at(connection).peer;
+  if (peer == kNoBroker || context_.now >= suspect_until_ || slot(peer).established != connection)
+    return fail(connection, "connection closed");
+  // If it is dead after all, the call is refused at once.
+  context_.notice("peer_recalled", context_.name_of(peer) + " hung up while this broker was held up");
+  hang_up(connection);
+  slot(peer).recalled = true;
+  dial(Path{peer});
+}
+
+void Peers::fail(ConnectionId connection, std::string_view why) {
+  const Path path = connections_.at(connection);
+  if (path.peer == kNoBroker) return hang_up(connection);
+  Slot& state = slot(path);
+  const bool was_established = connection == state.established, was_dialling = connection == state.dialling;
+  hang_up(connection);
+  if (was_established && !path.is_detour && context_.now - state.wanted_at <= kLinger / 2)
+    context_.notice("peer_down", context_.name_of(path.peer) + ": " + std::string(why));
+  // When two brokers call each other at once, one call is turned down. That is no failure while the other is open.
+  const bool may_have_crossed =
+      !state.down && !state.calls.empty() && context_.now - state.calls.back().began < context_.settings.silence;
+  if (was_established || (!may_have_crossed && !raw(state.established) && (was_dialling || state.recalled)))
+    note_failure(state);
+}
+
+void Peers::note_failure(Slot& state) {
+  WEIR_CHECK(!raw(state.established));
+  state.recalled = false;
+  if (context_.now - state.wanted_at > kLinger / 2) return;  // Nobody here was relying on it.
+  state.down = true;
+  state.troubled_since = std::min(state.troubled_since, context_.now);
+  state.redial_at = context_.now + std::min(kLastRedial, kFirstRedial * (1 << std::min(state.failures++, 8)));
+}
+
+void Peers::hang_up(ConnectionId connection) {
+  if (!raw(connection)) return;
+  const auto found = connections_.find(connection);
+  WEIR_CHECK(found != connections_.end());
+  const Path path = found->second;
+  connections_.erase(found);
+  network_.close(connection);
+  if (path.peer == kNoBroker) return;
+  Slot& state = slot(path);
+  std::erase_if(state.calls, [&](const Call& call) { return call.connection == connection; });
+  if (state.established == connection) state.established = {};
+  if (state.dialling == connection) state.dialling = {};
+}
+
+void Peers::hear(Slot& state) {
+  state.heard_at = context_.now;
+  state.excused = {};
+  state.given_fresh_start = false;
+}
+
+void Peers::excuse(Duration lateness) {
+  const bool was_stall = lateness > context_.settings.heartbeat;
+  if (was_stall) suspect_until_ = context_.now + context_.settings.silence;
+  const auto excuse_path = [&](Slot& state) {
+    state.dialled_at = std::min(state.dialled_at + lateness, context_.now);
+    state.excused += lateness;
+    // Whatever stalled us may have stalled them. Only once, or a broker that is always late would never miss anyone.
+    if (was_stall && !std::exchange(state.given_fresh_start, true)) state.excused = context_.now - state.heard_at;
+  };
+  std::ranges::for_each(slots_, excuse_path);
+  std::ranges::for_each(detours_, excuse_path);
+}
+
+void Peers::work() {
+  forwarder_.work();
+  if (!context_.chores && !context_.due(next_verdict_)) return;
+  if (context_.chores) is_busy_ = std::exchange(frames_since_chores_, 0) > connections_.size();
+  next_verdict_ = kNever;
+  for (std::uint32_t id = 0; id < slots_.size(); ++id) {
+    if (BrokerId{id} == context_.self) continue;
+    tend(Path{BrokerId{id}}, slots_[id]);
+    tend(Path{BrokerId{id}, true}, detours_[id]);
+  }
+  context_.wake_at(next_verdict_);
+}
+
+void Peers::tend_calls(Path path, Slot& state) {
+  const Instant now = context_.now;
+  WEIR_CHECK(!raw(state.dialling) || std::ranges::count(state.calls, state.dialling, &Call::connection) == 1);
+  if (raw(state.dialling) && now - state.dialled_at > context_.settings.silence) {
+    state.dialling = {};
+    note_failure(state);
+  }
+  const Duration patience = std::max(kCallPatience * (path.is_detour ? 2 : 1), context_.settings.silence);
+  while (!state.calls.empty() && state.calls[0].connection != state.dialling && now - state.calls[0].began > patience)
+    fail(state.calls[0].connection, "no answer");
+}
+
+void Peers::tend(Path path, Slot& state) {
+  const Instant now = context_.now;
+  tend_calls(path, state);
+  if (!raw(state.established)) {
+    if (now - state.wanted_at <= kLinger) return;
+    // What we knew is too old to act on.
+    state.down = false;
+    state.troubled_since = kNever;
+    state.failures = 0;
+    return;
+  }
+  WEIR_CHECK(!state.down && !state.recalled && !raw(state.dialling));
+  if (now - state.since >= context_.settings.settle) state.troubled_since = kNever;
+  const std::size_t partial_bytes = network_.partial_bytes(state.established);
+  if (std::exchange(state.partial_bytes, partial_bytes) < partial_bytes) hear(state);
+  const Instant verdict =
+      state.heard_at + state.excused + allowed_silence(context_.settings.silence, state.round_trip.least());
+  if (now >= verdict) return fail(state.established, "silent");
+  next_verdict_ = std::min(next_verdict_, verdict);
+  if (now - std::max(state.wanted_at, state.wanted_by_peer_at) > kLinger) return hang_up(state.established);
+  beat(state, /*is_answer=*/false);
+}
+
+/// Heartbeats are all that an idle broker spends. It has no long turns to allow for, so it sends half as many. And it
+/// answers one at once, while it is awake anyway, in place of its own next: the answers to a round arrive together.
+void Peers::beat(Slot& state, bool is_answer) {
+  const Duration period =
+      context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
+  if (context_.now - state.beat_at < (is_answer ? period / 2 : period)) return;
+  state.beat_at = context_.now;
+  // A heartbeat that has to queue measures nothing. Otherwise a replay on a narrow link would take its own queue for a
+  // longer path, widen its window, and so lengthen the queue.
+  const bool must_queue = network_.backlog(state.established) > context_.settings.chunk_bytes;
+  const RoundTrip::Stamps stamps = must_queue ? RoundTrip::Stamps{} : state.round_trip.stamps_to_send(context_.now);
+  wire::write(output(state), Heartbeat{stamps, context_.now - state.wanted_at < kLinger / 2, is_answer,
+                                       spare_bytes(context_.self), disk_of(context_.self)});
+}
+
+}  // namespace weir

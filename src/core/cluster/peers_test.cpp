@@ -1,0 +1,79 @@
+#include "core/cluster/peers.h"
+
+#include <gmock/gmock.h>
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+
+/// One of three brokers, on a network that only notes what is dialled and written.
+struct OneBroker : Network {
+  explicit OneBroker(std::uint32_t id) {
+    context.now = Instant{1h};
+    context.self = BrokerId{id};
+    context.roster.shape = {.sites = 1, .streams = 1};
+    for (const char* address : {"zero", "one", "two"}) context.roster.members.emplace_back().peer_address = address;
+    context.layout = Layout(context.roster, 40);
+  }
+
+  ConnectionId dial(std::string_view address) override {
+    dialled.emplace_back(address);
+    return latest_call = ConnectionId{++connections};
+  }
+  Buffer& output(ConnectionId connection) override { return written[connection]; }
+  std::size_t backlog(ConnectionId) const override { return 0; }
+  void pause_input(ConnectionId, bool) override {}
+  void close(ConnectionId) override {}
+
+  /// Accepts the latest call that `caller` has made, and reads its greeting.
+  void accept_from(OneBroker& caller) {
+    const std::string greeting(caller.written[caller.latest_call].view().substr(wire::kLengthBytes));
+    const ConnectionId connection{++connections};
+    peers.on_accepted(connection);
+    peers.on_frame(connection, greeting);
+  }
+
+  std::uint64_t connections = 0;
+  ConnectionId latest_call{};
+  std::vector<std::string> dialled;
+  std::map<ConnectionId, Buffer> written;
+  Context context;
+  Peers peers{context, *this};
+};
+
+/// Broker 0 cannot reach broker 2, and has just asked broker 1 to forward.
+class Detour : public testing::Test {
+ protected:
+  static constexpr BrokerId kTarget{2};
+
+  void SetUp() override {
+    caller.peers.reach_by_any_path(kTarget);
+    caller.peers.on_closed(caller.latest_call);
+    caller.context.now += caller.context.settings.silence;
+    caller.peers.reach_by_any_path(kTarget);
+    ASSERT_EQ(caller.dialled.back(), "one");
+    middle.accept_from(caller);
+  }
+
+  OneBroker caller{0}, middle{1};
+};
+
+TEST_F(Detour, IsNotForwardedTwiceByABrokerThatNowHasTheTargetsAddress) {
+  middle.accept_from(middle);
+  EXPECT_THAT(middle.dialled, ElementsAre("two"));
+}
+
+TEST_F(Detour, NeverMakesItsPeerCountAsUp) {
+  OneBroker target{2};
+  target.accept_from(middle);
+  const Bytes answer = target.written.begin()->second.view().substr(wire::kLengthBytes);
+  caller.peers.on_frame(caller.latest_call, answer);
+  ASSERT_TRUE(caller.peers.reach_by_any_path(kTarget));
+  EXPECT_FALSE(caller.peers.reach(kTarget));
+  EXPECT_TRUE(caller.peers.is_down(kTarget));
+  EXPECT_TRUE(caller.peers.is_silent(kTarget));
+}
+
+}  // namespace
+}  // namespace weir

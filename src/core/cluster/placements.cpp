@@ -1,0 +1,75 @@
+#include "core/cluster/placements.h"
+
+#include <charconv>
+
+#include "base/codec.h"
+
+namespace weir {
+namespace {
+constexpr std::string_view kStreams = "streams/", kGroups = "groups/";
+constexpr Duration kLeastSpacing = 10ms, kMostSpacing = 200ms;
+}  // namespace
+
+std::string Placements::key_of(const Roster& roster, LogId log) {
+  return std::string(roster.is_stream(log) ? kStreams : kGroups) + std::to_string(raw(log));
+}
+
+void Placements::watch_streams() {
+  directory_.watch(std::string(kStreams), [this](const std::string& key, const Directory::Value& value) {
+    std::uint32_t number = 0;
+    if (std::from_chars(key.data() + kStreams.size(), key.data() + key.size(), number).ec == std::errc{})
+      learn(LogId{number}, value);
+  });
+}
+
+void Placements::learn(LogId log, const Placement& placement) {
+  Known& known = known_[log];
+  if (placement.revision <= known.placement.revision || !is_plausible_epoch(placement.epoch)) return;
+  known.placement = placement;
+  directory_.remember(key_of(log), {encoded(placement), placement.revision});
+  known.spacing = {};
+  known.next_read = known.next_swap = {};
+}
+
+void Placements::learn(LogId log, const Directory::Value& value) {
+  if (auto placement = decoded<Placement>(value.bytes)) {
+    placement->revision = value.revision;
+    learn(log, *placement);
+  }
+}
+
+void Placements::refresh(LogId log) {
+  Known& known = known_[log];
+  if (known.reading || !context_.due(known.next_read)) return;
+  if (context_.now - known.next_read > kMostSpacing) known.spacing = {};
+  known.reading = true;
+  directory_.get(key_of(log), [this, log, &known, began = context_.now](const Directory::Answer& answer) {
+    known.reading = false;
+    known.spacing = std::clamp(known.spacing * 5 / 4, kLeastSpacing, kMostSpacing);
+    known.next_read = context_.now + known.spacing;
+    if (!answer.reached) return void(unanswered_.insert(log));
+    known.read_at = began;
+    known.read_took = context_.now - began;
+    learn(log, answer.value);
+  });
+}
+
+void Placements::read(LogId log, std::function<void(bool)> done) {
+  directory_.get(key_of(log), [this, log, done = std::move(done)](const Directory::Answer& answer) {
+    if (answer.reached) learn(log, answer.value);
+    done(answer.reached);
+  });
+}
+
+void Placements::propose(LogId log, const Placement& next) {
+  Known& known = known_[log];
+  if (known.swapping || !context_.due(known.next_swap)) return;
+  known.swapping = true;
+  directory_.swap(key_of(log), next.revision, encoded(next), [this, log, &known](const Directory::Answer& answer) {
+    known.swapping = false;
+    known.next_swap = context_.now + 2 * kLeastSpacing;
+    if (answer.reached) learn(log, answer.value);
+  });
+}
+
+}  // namespace weir

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/position.h"
+#include "core/cluster/context.h"
+#include "ports/directory.h"
+
+namespace weir {
+
+/// The directory's word on who holds a log.
+struct Placement {
+  Directory::Revision revision = 0;  ///< Zero: the log has never been placed, as far as we know.
+  Epoch epoch = 0;
+  BrokerId primary = kNoBroker, backup = kNoBroker;
+  BrokerId former = kNoBroker;  ///< Held the log before, and keeps its copy until the backup's is complete.
+  std::uint64_t ticket = 0;     ///< Names the pairing in which the two were brought into step for this epoch.
+  Position saved = 0;           ///< A copy that ends before this has lost acknowledged entries.
+  std::uint32_t era = 0;        ///< How many times an operator has restarted the log from nothing.
+
+  bool names(BrokerId broker) const { return broker == primary || broker == backup; }
+  BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }
+};
+
+/// What this broker knows of placements. Everything here was once true, and may be out of date: only swap() decides.
+/// The streams' are watched. The session groups', of which there are thousands, are read when needed or heard from
+/// peers.
+class Placements {
+ public:
+  Placements(Context& context, Directory& directory) : context_(context), directory_(directory) {}
+
+  /// Where the directory keeps the log's placement.
+  static std::string key_of(const Roster& roster, LogId log);
+
+  void watch_streams();
+  /// The reference stays good, and shows whatever is learnt later.
+  const Placement& of(LogId log) { return known_[log].placement; }
+  void learn(LogId log, const Placement& placement);
+
+  /// Reads the placement again soon. Call it as often as you like: reads are spaced out while nothing changes.
+  void refresh(LogId log);
+  /// Whether refresh() would read it now.
+  bool is_refresh_due(LogId log) { return !known_[log].reading && known_[log].next_read <= context_.now; }
+  /// The logs whose refresh has failed since the last call. Their holders may know more than we do.
+  std::set<LogId> take_unanswered() { return std::exchange(unanswered_, {}); }
+  /// Reads it now, and says whether the directory answered.
+  void read(LogId log, std::function<void(bool reached)> done);
+  /// When the latest successful read began.
+  Instant read_at(LogId log) { return known_[log].read_at; }
+  /// How long that read took.
+  Duration read_took(LogId log) { return known_[log].read_took; }
+
+  /// A hint that some placement is about to change, and that this broker will be waiting for it.
+  void expect_change() { directory_.expect_change(); }
+  /// Tries to replace the placement of revision `next.revision` with `next`. Call it until of(log) has moved on.
+  void propose(LogId log, const Placement& next);
+
+ private:
+  struct Known {
+    Placement placement;
+    Instant read_at, next_read, next_swap;
+    Duration spacing{}, read_took{};
+    bool reading = false, swapping = false;
+  };
+
+  std::string key_of(LogId log) const { return key_of(context_.roster, log); }
+  void learn(LogId log, const Directory::Value& value);
+
+  Context& context_;
+  Directory& directory_;
+  std::map<LogId, Known> known_;
+  std::set<LogId> unanswered_;
+};
+
+}  // namespace weir

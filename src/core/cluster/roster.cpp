@@ -1,0 +1,28 @@
+#include "core/cluster/roster.h"
+
+#include <algorithm>
+
+namespace weir {
+
+Shape Shape::suggested(std::uint32_t brokers, std::uint32_t sites) {
+  const std::uint32_t per_site = std::max(1u, brokers / sites);
+  // Every lane costs each edge a link, and every stream costs each fence a message, so both stay few.
+  const std::uint32_t lanes_per_site = per_site < 40 ? 1 : per_site < 100 ? 2 : 4;
+  const std::uint32_t streams_per_lane = std::clamp(per_site / lanes_per_site, 1u, 4u);
+  return {sites, sites * lanes_per_site * streams_per_lane, std::min(sites * lanes_per_site, 64u),
+          per_site < 12 ? 4u : 2u};
+}
+
+BrokerId Roster::find(std::string_view name) const {
+  const auto found = std::ranges::find(members, name, &Member::name);
+  return found == members.end() ? kNoBroker : BrokerId(found - members.begin());
+}
+
+std::string Roster::name_of(LogId log) const {
+  if (is_stream(log)) return "stream-" + std::to_string(raw(log));
+  const std::uint32_t group = raw(log) - shape.streams;
+  const BrokerId home{group / shape.groups_per_broker};
+  return "sessions-" + (has(home) ? (*this)[home].name : "?") + "-" + std::to_string(group % shape.groups_per_broker);
+}
+
+}  // namespace weir

@@ -1,0 +1,188 @@
+// The guard's operations: how a get, a swap or a watch passes through it.
+
+#include "core/directory/guard.h"
+
+#include "base/check.h"
+
+namespace weir::directory {
+
+Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Shell shell, Names names)
+    : context_(context),
+      store_(store),
+      peers_(peers),
+      name_(std::move(name)),
+      shell_(std::move(shell)),
+      names_(std::move(names)),
+      local_(journal),
+      poll_(context, peers, local_),
+      keeper_(context, peers) {
+  peers_.on_known_write = [this](const KnownWrite& theirs, Store::Revision confirmed) { hear(theirs, confirmed); };
+}
+
+void Guard::work() {
+  if (must_restart_) return;
+  if (!has_started_) start();
+  for (const auto& callback : std::exchange(next_turn_, {})) callback();
+  if (context_.chores) {
+    unchecked_.expire(context_.now);
+    unconfirmed_.expire(context_.now);
+    local_.compact(context_.settings.segment_bytes);
+  }
+  poll_.send_replies();
+  if (state_ == State::rebuilding) return rebuild_->work();
+  keep_polling();
+  if (state_ != State::starting) fetch_watched_keys();
+}
+
+/// If no operation can be sent now, this arranges for it to fail.
+bool Guard::refuses(Done& done) {
+  if (state_ == State::checking || state_ == State::in_use) return false;
+  next_turn_.push_back([done = std::move(done)] { done({}); });
+  context_.wake_at(context_.now);
+  return true;
+}
+
+void Guard::get(std::string key, Done done) {
+  if (refuses(done)) return;
+  store_.get(prefix_of(generation()) + key, required(), answering(key, std::move(done)));
+}
+
+void Guard::swap(std::string key, Revision expected, std::string bytes, Done done) {
+  if (refuses(done)) return;
+  expect_change();
+  const std::string stored_key = prefix_of(generation()) + key;
+  if (const auto revision = store_revision_of(generation(), expected))
+    return store_.swap(stored_key, *revision, stored_as_new(bytes), required(), answering(key, std::move(done)));
+
+  // The caller expects a value that a rebuild put back, and etcd compares only its own revisions.
+  const Store::Done finish = answering(key, std::move(done));
+  store_.get(stored_key, required(), screened([=, this](const Store::Answer& answer) {
+               if (!answer.reached || value_from(generation(), answer.value).revision != expected)
+                 return finish(answer);
+               store_.swap(stored_key, answer.value.revision, stored_as_new(bytes), required(), finish);
+             }));
+}
+
+/// Acts on the evidence that an answer carries. If the answer is then of no use, `then` is told that etcd was not
+/// reached.
+Store::Done Guard::screened(Then then) {
+  return [this, rebuilds = rebuilds_, then = std::move(then)](const Store::Answer& answer) {
+    if (!answer.reached || rebuilds != rebuilds_ || answer.interruptions < interruptions_) return then({});
+    if (answer.lacks_required) {
+      begin_rebuilding();
+      return then({});
+    }
+    if (answer.interruptions > interruptions_) {
+      interruptions_ = answer.interruptions;
+      if (state_ != State::starting) begin_checking();
+    }
+    then(answer);
+  };
+}
+
+/// Turns the store's answer into the directory's, and gives that to `done` as soon as it may be acted on.
+Store::Done Guard::answering(const std::string& key, Done done) {
+  return screened([=, this, known = local_.revision_of(key), confirmed = confirmed_](const Store::Answer& stored) {
+    if (!stored.reached) return done({});
+    const Answer answer{true, stored.swapped, value_from(generation(), stored.value)};
+    // etcd can lose one value and keep later writes, for example if somebody deletes a key by hand.
+    if (answer.value.revision < known) {
+      begin_rebuilding();
+      return done({});
+    }
+    // A broker cannot poll its peers until it has the roster, and the roster is all that it asks for until then.
+    if (!is_enrolled()) return done(answer);
+
+    const auto deliver = [=, this](bool is_valid) {
+      // An answer that was released just before this one may have begun a rebuild.
+      if (!is_valid || state_ != State::in_use) return done({});
+      if (answer.value.revision != 0 && is_watched(key)) local_.remember(key, answer.value);
+      done(answer);
+    };
+    const auto on_checked = [=, this, newest = stored.newest](bool is_valid) {
+      if (!is_valid || state_ != State::in_use) return done({});
+      note_write(newest);
+      // A value that a rebuild put back was confirmed in an earlier generation, and a deletion leaves no value.
+      const Store::Revision written = store_revision_of(generation(), answer.value.revision).value_or(0);
+      deliver_when_confirmed(answer.swapped ? newest.revision : std::min(written, newest.revision), confirmed, deliver);
+    };
+    if (state_ == State::in_use) return on_checked(true);
+    unchecked_.add(context_.now, 0, on_checked);
+  });
+}
+
+/// `confirmed` must be from before the request was sent. News that came later may be of an etcd that has since lost
+/// this write and used its revision again, and only a further answer without an interruption rules that out.
+void Guard::deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver) {
+  WEIR_CHECK(state_ == State::in_use && revision <= required().revision);
+  if (revision <= std::max(confirmed, confirmed_at_root_)) return deliver(true);
+  unconfirmed_.add(context_.now, revision, std::move(deliver));
+  want_confirmed(revision);
+}
+
+void Guard::remember(const std::string& key, const Value& value) {
+  if (local_.remember(key, value) && rebuild_) rebuild_->add(key, value);
+}
+
+void Guard::watch(std::string prefix, Changed changed) {
+  const Watch& watch = watches_.emplace_back(Watch{std::move(prefix), std::move(changed)});
+  if (watched_generation_) start_watch(watch);
+  if (!rebuild_ || !rebuild_->has_joined()) return;
+  next_turn_.push_back([this] { tell_watchers_of_local_values(); });
+  context_.wake_at(context_.now);
+}
+
+/// What etcd's watch reports carries no evidence, so it counts only as a sign that the key should be read.
+void Guard::start_watch(const Watch& watch) {
+  const std::string prefix = prefix_of(*watched_generation_);
+  store_.watch(prefix + watch.prefix, [this, prefix, watched = *watched_generation_](const std::string& stored_key,
+                                                                                     const Store::Value& stored) {
+    if (watched != generation()) return;
+    const std::string key = stored_key.substr(prefix.size());
+    const Revision revision = value_from(watched, stored).revision;
+    if (revision == told_[key]) return;
+    // Every broker hears of this change, and they must not all poll the witnesses. So the others wait to hear that the
+    // writer or a witness has confirmed it. Whoever cannot wait reads the key itself.
+    const bool can_wait = state_ == State::in_use && !witnesses_.includes(context_.self);
+    const Instant deadline = context_.now + (can_wait ? context_.settings.silence : Duration{});
+    unfetched_.try_emplace(key, Unfetched{store_revision_of(watched, revision).value_or(0), deadline});
+    context_.wake_at(context_.now);
+  });
+}
+
+void Guard::fetch_watched_keys() {
+  std::erase_if(unfetched_, [this](const auto& entry) {
+    const auto& [key, unfetched] = entry;
+    if (unfetched.revision > confirmed_ && context_.now < unfetched.deadline) return false;
+    fetch_watched(key);
+    return true;
+  });
+}
+
+void Guard::fetch_watched(const std::string& key) {
+  get(key, [this, key](const Answer& answer) {
+    if (!answer.reached)
+      unfetched_[key] = {.revision = ~Store::Revision{0}, .deadline = context_.now + context_.settings.heartbeat};
+    else if (answer.value.revision != 0)
+      tell_watchers(key, answer.value);
+  });
+}
+
+void Guard::tell_watchers(const std::string& key, const Value& value) {
+  told_[key] = value.revision;
+  for (const Watch& watch : watches_)
+    if (key.starts_with(watch.prefix)) watch.changed(key, value);
+}
+
+/// This is how a broker that starts during a rebuild gets the roster, and the firms with which to let an operator in.
+void Guard::tell_watchers_of_local_values() {
+  const LocalCopy::Values values = local_.values();  // A watcher may add to them.
+  for (const auto& [key, value] : values)
+    if (is_watched(key)) tell_watchers(key, value);
+}
+
+bool Guard::is_watched(std::string_view key) const {
+  return std::ranges::any_of(watches_, [key](const Watch& watch) { return key.starts_with(watch.prefix); });
+}
+
+}  // namespace weir::directory

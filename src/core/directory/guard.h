@@ -1,0 +1,183 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "core/directory/held_answers.h"
+#include "core/directory/peer_poll.h"
+#include "core/directory/rebuild.h"
+#include "core/directory/witness_keeper.h"
+
+namespace weir::directory {
+
+/// What the guard needs from whoever runs the broker.
+struct Shell {
+  std::optional<std::uint64_t> cluster;  ///< The identity of the cluster that the disk has served, if any.
+  /// Hears the cluster's identity before the broker writes any log for it.
+  std::function<void(std::uint64_t cluster)> on_joined = [](std::uint64_t) {};
+  /// etcd holds another cluster than the one that the disk has served. The broker will not start.
+  std::function<void()> on_foreign_etcd = [] {};
+  /// The broker holds values in memory that the cluster does not share. It does nothing more, and must be made anew.
+  std::function<void()> on_must_restart = [] {};
+};
+
+/// Makes a Directory, which never goes back in time, from etcd, which may. docs/architecture.md explains the scheme.
+///
+/// Every operation requires etcd to have the newest write that this broker knows of. After any interruption of contact
+/// with etcd, answers are held back until it has been *checked*: the witnesses have said what they know, and etcd has
+/// shown that it has that too. If etcd lacks a write, the directory is unreachable to its users until the brokers have
+/// rebuilt it.
+///
+/// For that to work, the witnesses must know of a write before anyone relies on it. So no value is passed on, to its
+/// writer or to any reader, until its write has been *confirmed*: the witnesses have been told of it, and etcd has
+/// answered once more without an interruption. That confirms all earlier writes too. Brokers tell each other how far
+/// writes are confirmed, so a reader seldom has to poll.
+///
+///     starting --> checking <--> in use
+///        ^  \         |            |
+///        |   +--------+------------+--> rebuilding
+///        +----------------------------------+
+class Guard final : public Directory, private Rebuild::Owner {
+ public:
+  using Names = std::function<std::optional<Entries>()>;
+
+  /// `name` is this broker's. `names` is as Rebuild::Owner::names().
+  Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Shell shell, Names names);
+
+  void get(std::string key, Done done) override;
+  void swap(std::string key, Revision expected, std::string bytes, Done done) override;
+  void watch(std::string prefix, Changed changed) override;
+  void remember(const std::string& key, const Value& value) override;
+  void expect_change() override;
+
+  /// The journal's records must be restored into it before the first turn.
+  LocalCopy& local_copy() { return local_; }
+  /// Returns false if the frame is not for the guard.
+  bool on_peer_frame(Link from, Bytes frame) { return poll_.on_frame(from, frame); }
+  void work();
+  /// Once this is true, the broker must neither send nor take any frame.
+  bool must_restart() const { return must_restart_; }
+
+  // ---- For operators ----
+
+  std::uint64_t generation() const { return local_.header().newest.generation; }
+  /// Null unless the directory is being rebuilt.
+  const Rebuild* rebuild() const { return rebuild_.get(); }
+  /// Rebuilds the directory even if nothing is known to be wrong with it, and retires those brokers if they are not
+  /// done when all others are.
+  void order_rebuild(std::set<std::string> without);
+  /// Why the directory cannot be used although etcd answers. Empty if there is no such reason.
+  std::string trouble() const;
+  /// Why the witnesses can bear less than they should. Empty if they can, and at all brokers but the one in charge.
+  std::string risk() const;
+
+ private:
+  enum class State {
+    starting,    ///< The root has not yet shown that etcd holds this broker's generation.
+    checking,    ///< Contact with etcd has been interrupted, and the witnesses are being polled.
+    in_use,      ///< etcd has all that the witnesses knew of, and contact has been unbroken since.
+    rebuilding,  ///< etcd lacks something, or its root is not what this broker expects.
+  };
+  struct Watch {
+    std::string prefix;
+    Changed changed;
+  };
+  /// How things stood when a read of the root was sent.
+  struct RootCheck {
+    bool knew_cluster = false;
+    std::uint64_t finished_poll = 0;  ///< The number of the poll that had enough replies, or zero.
+    Store::Revision confirmed = 0;
+  };
+  /// A watched key that has changed. It is read once that write is known to be confirmed, or at the deadline.
+  struct Unfetched {
+    Store::Revision revision;
+    Instant deadline;
+  };
+  using Then = std::function<void(const Store::Answer&)>;
+
+  // Operations (guard.cpp).
+  bool is_enrolled() const { return context_.self != kNoBroker; }
+  bool refuses(Done& done);
+  const Store::WriteId& required() const { return local_.header().newest.write; }
+  Store::Done screened(Then then);
+  Store::Done answering(const std::string& key, Done done);
+  void deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver);
+  void start_watch(const Watch& watch);
+  void fetch_watched_keys();
+  void fetch_watched(const std::string& key);
+  void tell_watchers(const std::string& key, const Value& value);
+  void tell_watchers_of_local_values();
+  bool is_watched(std::string_view key) const;
+
+  // Changes of state (guard_checks.cpp).
+  void start();
+  void note_write(const Store::WriteId& write);
+  void tell_peers() { peers_.set_known_write(local_.header().newest, confirmed_); }
+  void hear(const KnownWrite& theirs, Store::Revision confirmed);
+  void begin_checking();
+  Store::Done expect_root(const RootCheck& check);
+  void on_root(const Store::Answer& answer, const RootCheck& check);
+  void begin_using();
+  void begin_rebuilding();
+  void enter(State state);
+  void restart_broker(std::string_view why);
+
+  // Polls and witnesses (guard_polls.cpp).
+  bool is_polling() const { return is_enrolled() && (state_ == State::checking || announced_); }
+  void want_confirmed(Store::Revision revision);
+  void note_confirmed(Store::Revision revision);
+  void start_or_stop_confirming();
+  void keep_polling();
+  void read_root_if_due();
+  void read_roster_if_it_lacks_a_witness();
+  void keep_witnesses();
+  void swap_witnesses(const Witnesses& next);
+  std::vector<std::string> names_of(const std::vector<BrokerId>& brokers) const;
+  std::string trouble_with_poll() const;
+
+  std::optional<Entries> names() override { return names_(); }
+  void on_foreign_root() override;
+  void on_generation(std::uint64_t generation) override;
+  void on_rebuild_joined() override;
+  void on_roster(const Value& roster) override;
+
+  Context& context_;
+  Store& store_;
+  Peers& peers_;
+  const std::string name_;
+  const Shell shell_;
+  const Names names_;
+  LocalCopy local_;
+  PeerPoll poll_;
+  WitnessKeeper keeper_;
+  std::unique_ptr<Rebuild> rebuild_;
+
+  State state_ = State::starting;
+  bool has_started_ = false, has_been_in_use_ = false, is_etcd_foreign_ = false, must_restart_ = false;
+  std::uint64_t interruptions_ = 0;  ///< The highest count in any answer so far.
+  std::uint64_t rebuilds_ = 0;       ///< Rises when one begins or ends, which voids all operations in flight.
+
+  bool is_reading_root_ = false;  ///< Or swapping it. There is one such request at a time.
+  RootCheck last_root_check_;
+  Instant next_root_check_, next_root_swap_;
+  Witnesses witnesses_;                ///< As the root last named them.
+  Store::Revision root_revision_ = 0;  ///< Of that root.
+  bool is_keeper_ = false;             ///< This broker is in charge of replacing witnesses.
+  bool is_review_due_ = false;         ///< It has not looked for a replacement since it last found itself in charge.
+
+  // These are etcd's own revisions, within the present generation.
+  Store::Revision confirmed_ = 0;             ///< Some broker has confirmed all writes up to here.
+  Store::Revision confirmed_at_root_ = 0;     ///< The same, but etcd has answered a read of the root since.
+  Store::Revision wanted_ = 0;                ///< This broker polls until `confirmed_` has reached it.
+  std::optional<Store::Revision> announced_;  ///< What the poll under way will confirm.
+
+  HeldAnswers unchecked_;    ///< They came after an interruption.
+  HeldAnswers unconfirmed_;  ///< They depend on a write that was not known to be confirmed when they were asked for.
+  std::vector<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
+  std::deque<Watch> watches_;
+  std::optional<std::uint64_t> watched_generation_;
+  std::map<std::string, Revision> told_;  ///< The revision of each watched key that the watchers have.
+  std::map<std::string, Unfetched> unfetched_;
+};
+
+}  // namespace weir::directory

@@ -1,0 +1,186 @@
+// The guard's changes of state: when etcd may be used, and when it must be rebuilt.
+
+#include <fmt/format.h>
+
+#include "base/codec.h"
+#include "core/directory/guard.h"
+
+namespace weir::directory {
+namespace {
+
+constexpr std::string_view kMistakenRoster = "it got its roster from an etcd that had lost writes";
+
+std::string listed(const std::vector<std::string>& names) {
+  constexpr std::size_t kMostListed = 10;
+  if (names.size() <= kMostListed) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kMostListed, ", "),
+                     names.size() - kMostListed);
+}
+
+}  // namespace
+
+/// The journal has been loaded by the first turn.
+void Guard::start() {
+  has_started_ = true;
+  if (shell_.cluster && !local_.header().has_cluster) local_.set_cluster(*shell_.cluster);
+  tell_peers();
+}
+
+void Guard::note_write(const Store::WriteId& write) {
+  if (write.revision <= required().revision) return;
+  local_.set_newest({generation(), write});
+  tell_peers();
+}
+
+/// A broker passes on only writes that it has checked, so a peer that knows of any belongs to a real cluster.
+void Guard::hear(const KnownWrite& theirs, Store::Revision confirmed) {
+  if (must_restart_ || theirs == KnownWrite{} || theirs.generation < generation()) return;
+  if (local_.header().has_cluster && local_.header().identity != context_.roster.identity)
+    return restart_broker(kMistakenRoster);
+  local_.set_cluster(context_.roster.identity);
+  if (theirs.generation > generation()) on_generation(theirs.generation);
+  note_write(theirs.write);
+  note_confirmed(confirmed);
+}
+
+void Guard::enter(State state) {
+  if (state == State::rebuilding || state == State::starting) ++rebuilds_;
+  state_ = state;
+  next_root_check_ = {};
+  context_.wake_at(context_.now);
+  wanted_ = 0;
+  announced_.reset();
+  unconfirmed_.release_all(false);
+  unchecked_.release_all(state == State::in_use);
+}
+
+void Guard::begin_checking() {
+  poll_.begin(PeerPoll::Purpose::check);
+  enter(State::checking);
+}
+
+Store::Done Guard::expect_root(const RootCheck& check) {
+  is_reading_root_ = true;
+  return screened([this, check](const Store::Answer& answer) {
+    is_reading_root_ = false;
+    if (answer.reached) on_root(answer, check);
+  });
+}
+
+void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
+  // An interruption begins a new poll, so there has been none since the poll that this ends began.
+  bool ends_poll = check.finished_poll == poll_.number();
+  if (answer.value.revision == 0) {
+    if (check.knew_cluster) return begin_rebuilding();
+    // The cluster is being founded. It gets a root once enough of its founders have found each other.
+    if (ends_poll && state_ == State::checking) {
+      const Root root{context_.roster.identity, 0, true, ideal_witnesses(context_.roster)};
+      return store_.swap(Root::kKey, 0, encoded(root), required(), expect_root(check));
+    }
+  } else {
+    const std::optional<Root> root = decoded<Root>(answer.value.bytes);
+    if (!local_.header().has_cluster) {
+      if (!root) return on_foreign_root();
+      if (is_enrolled() && root->cluster != context_.roster.identity) return restart_broker(kMistakenRoster);
+      local_.set_cluster(root->cluster);
+    }
+    // If this broker took part in a rebuild that the root does not show, others may have finished it and gone on.
+    const LocalCopy::Header& header = local_.header();
+    const bool is_expected = root && root->cluster == header.identity && root->generation == generation() &&
+                             root->is_complete && header.contributed_to <= generation();
+    if (!is_expected) return begin_rebuilding();
+    root_revision_ = answer.value.revision;
+    // A poll counts only if it was of the witnesses that the root still names afterwards. If not, it goes on.
+    if (std::exchange(witnesses_, root->witnesses) != root->witnesses) {
+      ends_poll = false;
+      last_root_check_ = {};
+      is_review_due_ = false;  // That review was of other witnesses.
+    }
+  }
+
+  if (state_ == State::starting) {
+    if (std::exchange(watched_generation_, generation()) != generation())
+      for (const Watch& watch : watches_) start_watch(watch);
+    begin_checking();
+  } else if (ends_poll && state_ == State::checking) {
+    begin_using();
+  } else if (ends_poll && announced_) {
+    note_confirmed(*announced_);
+    // The witnesses pass this on to any broker that is polling for the same writes.
+    for (const BrokerId witness : witnesses_.all()) peers_.tell_known_write(peers_.reach(witness));
+    confirmed_at_root_ = std::max(confirmed_at_root_, *announced_);
+  }
+  if (state_ != State::in_use) return;
+  note_write(answer.newest);
+  confirmed_at_root_ = std::max(confirmed_at_root_, check.confirmed);
+  unconfirmed_.release_through(confirmed_at_root_);
+}
+
+void Guard::begin_using() {
+  if (!std::exchange(has_been_in_use_, true)) shell_.on_joined(local_.header().identity);
+  // The roster with which this broker enrolled was read before any check, and so was not remembered then.
+  local_.remember(Roster::kKey, {encoded(context_.roster), context_.roster_revision});
+  enter(State::in_use);
+}
+
+void Guard::begin_rebuilding() {
+  // A cluster that is still being founded has nothing to rebuild.
+  if (state_ == State::rebuilding || !local_.header().has_cluster) return;
+  rebuild_ = std::make_unique<Rebuild>(context_, store_, local_, name_, static_cast<Rebuild::Owner&>(*this));
+  enter(State::rebuilding);
+}
+
+void Guard::order_rebuild(std::set<std::string> without) {
+  begin_rebuilding();
+  if (rebuild_) rebuild_->go_without(std::move(without));
+}
+
+void Guard::on_foreign_root() {
+  if (!is_enrolled()) return shell_.on_foreign_etcd();
+  if (!std::exchange(is_etcd_foreign_, true)) context_.notice("foreign_roster", "etcd now holds another cluster");
+}
+
+void Guard::on_rebuild_joined() {
+  is_etcd_foreign_ = false;
+  context_.notice("etcd_rebuilding", "failover and new names wait until every broker has written what it knows");
+  if (!has_been_in_use_ && context_.roster_revision > local_.revision_of(Roster::kKey))
+    return restart_broker(kMistakenRoster);
+  tell_watchers_of_local_values();
+}
+
+void Guard::on_roster(const Value& roster) {
+  local_.remember(Roster::kKey, roster);
+  tell_watchers(Roster::kKey, roster);
+}
+
+/// A broker that was left out of a rebuild may know of a placement that no other broker did. The cluster has gone on
+/// without that placement, so it must never be acted on, nor written into a later generation.
+void Guard::on_generation(std::uint64_t generation) {
+  const bool was_left_out = local_.header().contributed_to != generation;
+  if (was_left_out) local_.forget_values();
+  local_.set_newest({generation});
+  confirmed_ = confirmed_at_root_ = 0;
+  tell_peers();
+  if (rebuild_ && rebuild_->has_joined()) context_.notice("etcd_rebuilt", fmt::format("generation {}", generation));
+  rebuild_.reset();
+  enter(State::starting);
+  if (was_left_out && is_enrolled()) restart_broker("etcd was rebuilt without it");
+}
+
+void Guard::restart_broker(std::string_view why) {
+  if (std::exchange(must_restart_, true)) return;
+  context_.notice("broker_restarting", why);
+  shell_.on_must_restart();
+}
+
+std::string Guard::trouble() const {
+  if (is_etcd_foreign_) return "etcd holds another cluster";
+  if (rebuild_) {
+    std::string text = "etcd has lost writes, or an operator asked for a rebuild, and the brokers are rebuilding it";
+    if (rebuild_->waiting_for().empty()) return text;
+    return fmt::format("{}; they are waiting for {} (see weir rebuild-etcd)", text, listed(rebuild_->waiting_for()));
+  }
+  return trouble_with_poll();
+}
+
+}  // namespace weir::directory

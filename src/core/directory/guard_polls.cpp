@@ -1,0 +1,142 @@
+// How the guard uses the witnesses: to check etcd after an interruption, and to confirm writes. Either is a poll that
+// ends with a read of the root. The witnesses are replaced from here too.
+
+#include <fmt/format.h>
+
+#include "base/codec.h"
+#include "core/directory/guard.h"
+#include "core/directory/routine_interval.h"
+
+namespace weir::directory {
+namespace {
+/// Even an idle broker reads the root this often, so that it soon notices a loss, or a rebuild that others have begun.
+constexpr Duration kBetweenRootChecks = 1s;
+}  // namespace
+
+void Guard::expect_change() {
+  if (!is_enrolled()) return;
+  for (const BrokerId witness : witnesses_.all()) peers_.reach(witness);
+}
+
+void Guard::want_confirmed(Store::Revision revision) {
+  wanted_ = std::max(wanted_, revision);
+  context_.wake_at(context_.now);
+}
+
+void Guard::note_confirmed(Store::Revision revision) {
+  if (revision <= confirmed_) return;
+  confirmed_ = revision;
+  tell_peers();
+}
+
+/// Writes that arrive during a poll share the next.
+void Guard::start_or_stop_confirming() {
+  if (wanted_ <= confirmed_) {
+    announced_.reset();  // Another broker's poll may have been quicker than ours.
+  } else if (!announced_ || *announced_ <= confirmed_) {
+    announced_ = required().revision;
+    poll_.begin(PeerPoll::Purpose::confirm);
+    const Duration while_polling = routine_interval(context_.roster, context_.settings.heartbeat);
+    next_root_check_ = std::min(next_root_check_, context_.now + while_polling);
+  }
+}
+
+void Guard::keep_polling() {
+  // Until the cluster has a root, its founders poll the witnesses that the root will name, all as one group.
+  if (is_enrolled() && witnesses_.current.empty()) witnesses_.current = {{ideal_witnesses(context_.roster).all()}};
+  if (state_ == State::in_use) start_or_stop_confirming();
+  if (is_polling()) poll_.ask(witnesses_);
+  // This is how a broker soon learns that it has been made a witness.
+  if (poll_.take_was_asked() && !witnesses_.includes(context_.self)) next_root_check_ = {};
+  if (is_enrolled() && keeper_.is_review_due(witnesses_))
+    is_review_due_ = is_keeper_ = keeper_.is_in_charge(witnesses_);
+  if (is_keeper_ && state_ == State::in_use && !is_reading_root_) keep_witnesses();
+  if (!is_reading_root_) read_root_if_due();
+}
+
+void Guard::read_root_if_due() {
+  const std::uint64_t finished_poll = is_polling() && poll_.has_enough_replies(witnesses_) ? poll_.number() : 0;
+  const bool is_awaited = finished_poll != 0 || unconfirmed_.has_any_through(confirmed_);
+  const bool has_news = finished_poll > last_root_check_.finished_poll || confirmed_ > last_root_check_.confirmed;
+  if (!(is_awaited && has_news) && context_.now < next_root_check_) return;
+
+  const Duration heartbeat = context_.settings.heartbeat;
+  // If nothing waits but for this read, it is soon tried again.
+  if (state_ == State::starting || is_awaited)
+    next_root_check_ = context_.now + heartbeat;
+  else
+    next_root_check_ = context_.now + routine_interval(context_.roster, is_polling() ? heartbeat : kBetweenRootChecks);
+  // The read requires the newest write that this broker knows of. After a poll, that includes what the witnesses knew.
+  last_root_check_ = {local_.header().has_cluster, finished_poll, confirmed_};
+  store_.get(Root::kKey, required(), expect_root(last_root_check_));
+  if (is_polling() && !finished_poll) read_roster_if_it_lacks_a_witness();
+}
+
+/// A broker cannot poll a witness that joined while it was away. So it takes the roster unchecked, as at its start.
+void Guard::read_roster_if_it_lacks_a_witness() {
+  if (std::ranges::all_of(witnesses_.all(), [this](BrokerId witness) { return context_.roster.has(witness); })) return;
+  store_.get(prefix_of(generation()) + Roster::kKey, required(), screened([this](const Store::Answer& answer) {
+               if (answer.value.revision != 0) tell_watchers(Roster::kKey, value_from(generation(), answer.value));
+             }));
+}
+
+/// A replacement takes two writes. The first names both sets, and the second drops the old set once the first has been
+/// confirmed. So if etcd goes back to a root that names only the old set, a check by that set still notices.
+void Guard::keep_witnesses() {
+  if (!witnesses_.former.empty()) {
+    if (confirmed_ >= root_revision_) return swap_witnesses({.current = witnesses_.current});
+    if (wanted_ < root_revision_ && root_revision_ <= required().revision) want_confirmed(root_revision_);
+  } else if (std::exchange(is_review_due_, false)) {
+    if (const auto replacement = keeper_.find_replacement(witnesses_.current))
+      swap_witnesses({.current = *replacement, .former = witnesses_.current});
+  }
+}
+
+void Guard::swap_witnesses(const Witnesses& next) {
+  if (context_.now < next_root_swap_) return;
+  const Root root{local_.header().identity, generation(), true, next};
+  const Store::Done finish = expect_root({.knew_cluster = true, .confirmed = confirmed_});
+  store_.swap(Root::kKey, root_revision_, encoded(root), required(), [=, this](const Store::Answer& answer) {
+    if (!answer.reached) next_root_swap_ = context_.now + context_.settings.heartbeat;
+    if (answer.swapped && next.former.empty())
+      context_.notice("witnesses_replaced", fmt::format("they are now {}", fmt::join(names_of(next.all()), ", ")));
+    finish(answer);
+  });
+}
+
+/// An id that the roster does not have yet is left out.
+std::vector<std::string> Guard::names_of(const std::vector<BrokerId>& brokers) const {
+  std::vector<std::string> names;
+  for (const BrokerId broker : brokers)
+    if (context_.roster.has(broker)) names.push_back(context_.name_of(broker));
+  return names;
+}
+
+std::string Guard::trouble_with_poll() const {
+  if (!is_polling() || !poll_.is_overdue() || poll_.has_enough_replies(witnesses_)) return {};
+  std::vector<BrokerId> silent = witnesses_.all();
+  std::erase_if(silent, [this](BrokerId witness) { return poll_.has_replied(witness); });
+  const std::vector<std::string> names = names_of(silent);
+  const std::string text = fmt::format(
+      "too few brokers answer to confirm that etcd is up to date, so failover and new names wait; there is no reply "
+      "from the witnesses {}",
+      fmt::join(names, ", "));
+  if (!local_.header().has_cluster || names.empty()) return text;
+  return fmt::format("{} (start them, or if they are gone for good, run weir rebuild-etcd --without {})", text,
+                     fmt::join(names, " --without "));
+}
+
+std::string Guard::risk() const {
+  const Roster& roster = context_.roster;
+  const auto is_known = [&roster](BrokerId witness) { return roster.has(witness); };
+  if (!is_keeper_ || state_ != State::in_use || !std::ranges::all_of(witnesses_.all(), is_known)) return {};
+  const Tolerance ideal = tolerance_of(roster, ideal_witnesses(roster).current);
+  for (const WitnessSet& set : {witnesses_.current, witnesses_.former}) {
+    if (set.empty() || tolerance_of(roster, set) >= ideal) continue;
+    return fmt::format("the only witnesses of etcd are {}, so one more failure could stop failover",
+                       fmt::join(names_of(set.members()), ", "));
+  }
+  return {};
+}
+
+}  // namespace weir::directory

@@ -1,0 +1,50 @@
+#include "core/directory/keys.h"
+
+#include <fmt/core.h>
+
+#include "base/buffer.h"
+#include "ports/name_keys.h"
+
+namespace weir::directory {
+namespace {
+
+/// A directory revision has the generation in its high bits and etcd's revision in these low ones.
+constexpr int kStoreRevisionBits = 48;
+
+/// A stored value begins with the revision that it was restored with, or with zero.
+std::string stored(Directory::Revision restored_revision, std::string_view bytes) {
+  Buffer out;
+  out.append_varint(restored_revision);
+  out.append(bytes);
+  return std::string(out.view());
+}
+
+}  // namespace
+
+std::string prefix_of(std::uint64_t generation) {
+  return generation == 0 ? "" : fmt::format("{}{}/", kGenerationKeys, generation);
+}
+
+std::string done_key(std::uint64_t generation, std::string_view broker) {
+  return fmt::format("{}done/{}", prefix_of(generation), broker);
+}
+
+std::string stored_as_new(std::string_view bytes) { return bytes.empty() ? "" : stored(0, bytes); }
+
+std::string stored_as_restored(const Directory::Value& value) { return stored(value.revision, value.bytes); }
+
+Directory::Value value_from(std::uint64_t generation, const Store::Value& stored) {
+  if (stored.revision == 0) return {};
+  Reader in(stored.bytes);
+  const Directory::Revision restored_revision = in.varint();
+  return {std::string(in.rest()),
+          restored_revision ? restored_revision : generation << kStoreRevisionBits | stored.revision};
+}
+
+std::optional<Store::Revision> store_revision_of(std::uint64_t generation, Directory::Revision revision) {
+  if (revision == 0) return 0;
+  if (revision >> kStoreRevisionBits != generation) return std::nullopt;
+  return revision & ((Store::Revision{1} << kStoreRevisionBits) - 1);
+}
+
+}  // namespace weir::directory

@@ -1,0 +1,45 @@
+#pragma once
+
+// How the directory is laid out in etcd. docs/disk.md describes the same for operators.
+
+#include <optional>
+
+#include "core/directory/witnesses.h"
+#include "ports/directory.h"
+#include "ports/store.h"
+
+namespace weir::directory {
+
+/// The one key that belongs to no generation. It says whose directory this is, which generation is the newest, and
+/// which brokers are its witnesses.
+struct Root {
+  static constexpr const char* kKey = "root";
+
+  std::uint64_t cluster = 0;  ///< Roster::identity
+  std::uint64_t generation = 0;
+  bool is_complete = false;  ///< False while the brokers are still writing that generation.
+  Witnesses witnesses;       ///< None until it is complete.
+};
+
+/// Each rebuild writes its keys under a new prefix. So nothing has to be deleted first, and a late write that was meant
+/// for an earlier generation does no harm.
+std::string prefix_of(std::uint64_t generation);
+
+/// The key that a broker writes when it has put all that it knows into a generation.
+std::string done_key(std::uint64_t generation, std::string_view broker);
+
+/// What to store for an ordinary write. Empty bytes stay empty, since they delete the key.
+std::string stored_as_new(std::string_view bytes);
+
+/// What to store for a value that a rebuild puts back. It keeps its revision, so brokers that hold the value see no
+/// change.
+std::string stored_as_restored(const Directory::Value& value);
+
+/// The value that the directory's users see. An ordinary write's revision is above all of earlier generations, whatever
+/// etcd's own revisions have done.
+Directory::Value value_from(std::uint64_t generation, const Store::Value& stored);
+
+/// etcd's own revision for a value of this generation, or for an absent one. A restored value's has to be read.
+std::optional<Store::Revision> store_revision_of(std::uint64_t generation, Directory::Revision revision);
+
+}  // namespace weir::directory

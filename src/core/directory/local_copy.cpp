@@ -1,0 +1,105 @@
+#include "core/directory/local_copy.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace weir::directory {
+namespace {
+
+constexpr std::size_t kMostUpdates = 4096;
+/// A snapshot is written to free at least this many times its own size, as a log's is. Less will do
+/// once the journal has outgrown its room.
+constexpr std::uint64_t kLeastGain = 64, kLeastGainWhenFull = 2;
+
+}  // namespace
+
+/// The body of one record.
+struct LocalCopy::Update {
+  struct Entry {
+    std::string key;
+    Directory::Value value;
+  };
+  bool is_snapshot = false;  ///< It replaces all earlier records.
+  Header header;
+  std::vector<Entry> entries;
+};
+
+void LocalCopy::restore(const Record& record, Location location) {
+  auto update = decoded<Update>(record.body);
+  if (!update) return journal_.release(location);  // It is like any other damage: the other brokers know the rest.
+  if (update->is_snapshot) values_.clear();
+  header_ = update->header;
+  for (Update::Entry& entry : update->entries) values_[entry.key] = std::move(entry.value);
+  note_record(*update, location);
+}
+
+Directory::Revision LocalCopy::revision_of(std::string_view key) const {
+  const auto found = values_.find(key);
+  return found == values_.end() ? 0 : found->second.revision;
+}
+
+void LocalCopy::set_cluster(std::uint64_t identity) {
+  WEIR_CHECK(!header_.has_cluster || header_.identity == identity);
+  if (header_.has_cluster) return;
+  header_.has_cluster = true;
+  header_.identity = identity;
+  write({.header = header_});
+}
+
+void LocalCopy::set_newest(const KnownWrite& newest) {
+  const KnownWrite& before = header_.newest;
+  WEIR_CHECK(std::pair(newest.generation, newest.write.revision) > std::pair(before.generation, before.write.revision));
+  header_.newest = newest;
+  write({.header = header_});
+  newest_write_mark_ = journal_.written();
+}
+
+void LocalCopy::set_contributed_to(std::uint64_t generation) {
+  if (std::exchange(header_.contributed_to, generation) == generation) return;
+  write({.header = header_});
+  contribution_mark_ = journal_.written();
+}
+
+bool LocalCopy::remember(const std::string& key, const Directory::Value& value) {
+  const auto [kept, is_new] = values_.try_emplace(key);
+  if (!is_new && kept->second.revision >= value.revision) return false;
+  kept->second = value;
+  write({.header = header_, .entries = {{key, value}}});
+  return true;
+}
+
+void LocalCopy::forget_values() {
+  values_.clear();
+  write_snapshot();
+}
+
+void LocalCopy::compact(std::uint64_t segment_bytes) {
+  if (records_.empty()) return;
+  const std::uint64_t bytes_held = journal_.segments_since(records_.front()) * segment_bytes;
+  const bool is_in_the_way = records_.front().segment <= journal_.space().remove_now;
+  const std::uint64_t gain = is_in_the_way ? kLeastGainWhenFull : kLeastGain;
+  const bool holds_a_sparse_segment = journal_.space().is_up_to_a_sparse_one(records_.front().segment);
+  if (records_.size() > kMostUpdates || holds_a_sparse_segment || bytes_held > gain * snapshot_bytes_) write_snapshot();
+}
+
+void LocalCopy::write_snapshot() {
+  Update snapshot{.is_snapshot = true, .header = header_};
+  for (const auto& [key, value] : values_) snapshot.entries.push_back({key, value});
+  write(snapshot);
+}
+
+void LocalCopy::write(const Update& update) {
+  const std::string body = encoded(update);
+  note_record(update, journal_.write({.log = kLog, .body = body}));
+}
+
+void LocalCopy::note_record(const Update& update, Location location) {
+  if (update.is_snapshot) {
+    for (const Location replaced : records_) journal_.release(replaced);
+    records_.clear();
+    snapshot_bytes_ = location.length;
+  }
+  records_.push_back(location);
+}
+
+}  // namespace weir::directory

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+
+#include "core/cluster/known_write.h"
+#include "core/log/journal.h"
+#include "ports/directory.h"
+
+namespace weir::directory {
+
+/// What this broker knows of the directory, kept in its journal so that a restart does not lose it. It serves only to
+/// notice that etcd has gone back, and to rebuild etcd then.
+///
+/// Every change is written to the journal at once. So whatever a log writes afterwards is never on disk without it.
+class LocalCopy {
+ public:
+  /// Marks this class's records in the journal. No real log has this number.
+  static constexpr LogId kLog{raw(kNoLog) - 1};
+
+  struct Header {
+    bool has_cluster = false;
+    std::uint64_t identity = 0;
+    KnownWrite newest;
+    std::uint64_t contributed_to = 0;  ///< The last generation into which this broker put all that it knew.
+  };
+  using Values = std::map<std::string, Directory::Value, std::less<>>;
+
+  explicit LocalCopy(Journal& journal) : journal_(journal) {}
+
+  /// Takes a record that the journal found at start.
+  void restore(const Record& record, Location location);
+
+  const Header& header() const { return header_; }
+  const Values& values() const { return values_; }
+  Directory::Revision revision_of(std::string_view key) const;
+  /// The size of the whole copy when it was last written out.
+  std::size_t snapshot_bytes() const { return snapshot_bytes_; }
+
+  void set_cluster(std::uint64_t identity);
+  void set_newest(const KnownWrite& newest);
+  /// Once the journal is on disk up to this mark, a restart would find the present newest write, or a newer.
+  Journal::Mark newest_write_mark() const { return newest_write_mark_; }
+  bool is_on_disk(Journal::Mark mark) const { return mark <= journal_.flushed(); }
+  void set_contributed_to(std::uint64_t generation);
+  /// Whether a restart would find the present value of `contributed_to`.
+  bool is_contribution_on_disk() const { return is_on_disk(contribution_mark_); }
+  /// Keeps the value unless one at least as new is here already. Returns whether it did.
+  bool remember(const std::string& key, const Directory::Value& value);
+  void forget_values();
+
+  /// Writes the whole copy again if that lets the journal drop enough to pay for it.
+  void compact(std::uint64_t segment_bytes);
+
+ private:
+  struct Update;
+
+  void write(const Update& update);
+  void write_snapshot();
+  void note_record(const Update& update, Location location);
+
+  Journal& journal_;
+  Header header_;
+  Values values_;
+  std::vector<Location> records_;  ///< The last snapshot, if any, and the updates since.
+  std::size_t snapshot_bytes_ = 0;
+  Journal::Mark contribution_mark_ = 0, newest_write_mark_ = 0;
+};
+
+}  // namespace weir::directory

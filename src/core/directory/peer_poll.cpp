@@ -1,0 +1,61 @@
+#include "core/directory/peer_poll.h"
+
+namespace weir::directory {
+
+void PeerPoll::begin(Purpose purpose) {
+  ++number_;
+  purpose_ = purpose;
+  began_ = context_.now;
+  asked_.clear();
+}
+
+/// If this broker is a witness, it asks itself like any other.
+void PeerPoll::ask(const Witnesses& witnesses) {
+  for (const BrokerId broker : witnesses.all()) {
+    if (has_replied(broker)) continue;
+    // Usually enough reply without the few that cannot be reached, so detours are a last resort.
+    const bool is_late = context_.due(began_ + context_.settings.heartbeat);
+    const Link link = is_late ? peers_.reach_by_any_path(broker) : peers_.reach(broker);
+    if (!link || asked_[broker].link == link) continue;
+    asked_[broker].link = link;
+    peers_.send(link, Query{number_, purpose_});
+  }
+}
+
+bool PeerPoll::on_frame(Link from, Bytes frame) {
+  const auto on_query = [&](const Query& query) {
+    owed_[from.peer] = {from, query.number, query.purpose == Purpose::confirm ? local_.newest_write_mark() : 0};
+    was_asked_ = true;
+    send_replies();
+  };
+  const auto on_reply = [&](const Reply& reply) {
+    // A reply on another link may be meant for an earlier process of this broker, which used the same numbers.
+    if (reply.number != number_ || asked_[from.peer].link != from) return;
+    asked_[from.peer].has_replied = true;
+    context_.wake_at(context_.now);
+  };
+  return wire::dispatch<Query>(frame, on_query) || wire::dispatch<Reply>(frame, on_reply);
+}
+
+void PeerPoll::send_replies() {
+  std::erase_if(owed_, [this](const auto& entry) {
+    const OwedReply& owed = entry.second;
+    if (!local_.is_on_disk(owed.after)) return false;
+    peers_.send(owed.link, Reply{owed.number});
+    return true;
+  });
+}
+
+bool PeerPoll::has_replied(BrokerId broker) const {
+  const auto found = asked_.find(broker);
+  return found != asked_.end() && found->second.has_replied;
+}
+
+bool PeerPoll::has_enough_replies(const Witnesses& witnesses) const {
+  const PlantedBugs& planted = context_.settings.planted;
+  const auto replied = [this](BrokerId broker) { return has_replied(broker); };
+  if (purpose_ == Purpose::confirm) return planted.confirm_writes_alone || witnesses.can_confirm(replied);
+  return planted.use_etcd_without_polling || witnesses.can_check(replied);
+}
+
+}  // namespace weir::directory

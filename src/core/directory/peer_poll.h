@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "core/cluster/peers.h"
+#include "core/directory/local_copy.h"
+#include "core/directory/witnesses.h"
+#include "protocol/peer_type.h"
+
+namespace weir::directory {
+
+/// Exchanges what this broker knows of etcd with the witnesses, by getting a fresh reply from enough of them. It also
+/// replies to other brokers' polls. The Guard owns it.
+///
+/// Queries and replies need not name any write, because Peers sends a broker's newest known write ahead of anything
+/// else on a link.
+class PeerPoll {
+ public:
+  enum class Purpose : std::uint8_t {
+    check,    ///< To hear of any write that etcd must have.
+    confirm,  ///< To tell of a write. A witness replies once that is on its disk.
+  };
+  struct Query {
+    static constexpr auto kType = wire::PeerType::poll_query;
+    std::uint64_t number;
+    Purpose purpose;
+  };
+  struct Reply {
+    static constexpr auto kType = wire::PeerType::poll_reply;
+    std::uint64_t number;
+  };
+
+  PeerPoll(Context& context, Peers& peers, const LocalCopy& local) : context_(context), peers_(peers), local_(local) {}
+
+  /// Begins a new poll, and forgets all replies so far.
+  void begin(Purpose purpose);
+  /// Rises with every poll, and is never zero.
+  std::uint64_t number() const { return number_; }
+  /// Asks whoever has not been asked on its present link. Call it in every turn until has_enough_replies().
+  void ask(const Witnesses& witnesses);
+  bool has_enough_replies(const Witnesses& witnesses) const;
+  /// Whether it has taken so long that an operator should be told.
+  bool is_overdue() const { return context_.now - began_ >= context_.settings.settle; }
+  bool has_replied(BrokerId broker) const;
+
+  /// Returns false if the frame is not part of a poll.
+  bool on_frame(Link from, Bytes frame);
+  /// Sends the replies that were waiting for this broker's disk. Call it in every turn.
+  void send_replies();
+  /// Whether some broker has polled this one since the last call.
+  bool take_was_asked() { return std::exchange(was_asked_, false); }
+
+ private:
+  struct Asked {
+    Link link;
+    bool has_replied = false;
+  };
+  struct OwedReply {
+    Link link;
+    std::uint64_t number;
+    Journal::Mark after;
+  };
+
+  Context& context_;
+  Peers& peers_;
+  const LocalCopy& local_;
+  std::uint64_t number_ = 1;
+  Purpose purpose_ = Purpose::check;
+  Instant began_;
+  bool was_asked_ = false;
+  std::map<BrokerId, Asked> asked_;
+  std::map<BrokerId, OwedReply> owed_;  ///< Only a peer's latest poll matters.
+};
+
+}  // namespace weir::directory

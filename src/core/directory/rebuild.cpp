@@ -1,0 +1,162 @@
+#include "core/directory/rebuild.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "core/directory/routine_interval.h"
+
+namespace weir::directory {
+namespace {
+/// Enough to fill the transactions that the etcd client keeps in flight.
+constexpr std::size_t kMostInFlight = 240;
+}  // namespace
+
+Rebuild::Rebuild(Context& context, Store& store, LocalCopy& local, std::string name, Owner& owner)
+    : context_(context), store_(store), local_(local), name_(std::move(name)), owner_(owner) {
+  WEIR_CHECK(local_.header().has_cluster);
+}
+
+void Rebuild::work() {
+  if (!context_.due(next_look_)) return;
+  Attempt& attempt = *attempt_;
+  for (; !attempt.unwritten.empty() && attempt.in_flight < kMostInFlight; attempt.unwritten.pop_front())
+    write_entry(std::move(attempt.unwritten.front()));
+  // Each look at the root leads to one further step, so a step that fails is simply tried again by the next look.
+  if (attempt.in_flight > 0) return;
+  const Duration heartbeat = context_.settings.heartbeat;
+  next_look_ = context_.now + (attempt.is_done ? routine_interval(context_.roster, heartbeat) : heartbeat);
+  get(Root::kKey, [this](const Store::Answer& answer) { on_root(answer.value); });
+}
+
+void Rebuild::add(const std::string& key, const Directory::Value& value) {
+  if (has_joined() && value.revision != 0) attempt_->unwritten.emplace_back(key, value);
+}
+
+Store::Done Rebuild::expect_answer(Then then, std::function<void()> if_unreached) {
+  ++attempt_->in_flight;
+  return [=, this, weak = std::weak_ptr(attempt_)](const Store::Answer& answer) {
+    const std::shared_ptr<Attempt> attempt = weak.lock();
+    if (!attempt) return;
+    --attempt->in_flight;
+    if (!answer.reached) {
+      next_look_ = context_.now + context_.settings.heartbeat;
+      if (if_unreached) if_unreached();
+      return;
+    }
+    if (answer.lacks_required || attempt->interruptions.value_or(answer.interruptions) != answer.interruptions) {
+      attempt_ = std::make_shared<Attempt>();
+      return;
+    }
+    attempt->interruptions = answer.interruptions;
+    if (answer.newest.revision > attempt->newest.revision) attempt->newest = answer.newest;
+    then(answer);
+  };
+}
+
+void Rebuild::get(std::string key, Then then) {
+  store_.get(std::move(key), attempt_->newest, expect_answer(std::move(then)));
+}
+
+void Rebuild::swap(std::string key, Store::Revision expected, std::string bytes, Then then) {
+  store_.swap(std::move(key), expected, std::move(bytes), attempt_->newest, expect_answer(std::move(then)));
+}
+
+void Rebuild::on_root(const Store::Value& stored) {
+  const std::uint64_t cluster = local_.header().identity, next = local_.header().newest.generation + 1;
+  const std::optional<Root> root = stored.revision ? decoded<Root>(stored.bytes) : Root{cluster};
+  if (!root || root->cluster != cluster) return owner_.on_foreign_root();
+  if (root->generation < next) {
+    return swap(Root::kKey, stored.revision, encoded(Root{cluster, next, false}),
+                [this](const Store::Answer& answer) { on_root(answer.value); });
+  }
+  if (root->is_complete) return owner_.on_generation(root->generation);
+  if (root->generation > next) return owner_.on_generation(root->generation - 1);
+  if (!has_joined()) return join(next);
+  get(prefix_of(next) + Roster::kKey,
+      [this, stored](const Store::Answer& answer) { on_roster(answer.value, stored.revision); });
+}
+
+void Rebuild::join(std::uint64_t generation) {
+  attempt_->generation = generation;
+  for (const auto& [key, value] : local_.values()) add(key, value);
+  next_look_ = {};
+  owner_.on_rebuild_joined();
+}
+
+/// Most values are known to many brokers, so it reads first: in etcd a read costs far less than a swap that fails.
+void Rebuild::write_entry(Entries::value_type entry) {
+  const std::string key = prefix_of(attempt_->generation) + entry.first;
+  const auto try_again = [this, entry] { attempt_->unwritten.push_back(entry); };
+  const auto on_swapped = [try_again](const Store::Answer& answer) {
+    if (!answer.swapped) try_again();
+  };
+  const auto on_read = [=, this](const Store::Answer& answer) {
+    if (value_from(attempt_->generation, answer.value).revision >= entry.second.revision) return;
+    store_.swap(key, answer.value.revision, stored_as_restored(entry.second), attempt_->newest,
+                expect_answer(on_swapped, try_again));
+  };
+  store_.get(key, attempt_->newest, expect_answer(on_read, try_again));
+}
+
+void Rebuild::on_roster(const Store::Value& stored, Store::Revision root_revision) {
+  const Directory::Value value = value_from(attempt_->generation, stored);
+  auto roster = decoded<Roster>(value.bytes);
+  if (!roster) return;  // This broker's disk is empty, and no other broker has got this far.
+  if (attempt_->is_done)
+    wait_for_others(std::move(*roster), stored, root_revision);
+  else
+    finish_own_part();
+  owner_.on_roster(value);
+}
+
+/// A broker needs the roster to read its logs, so the names may have to wait for a later look.
+void Rebuild::finish_own_part() {
+  Attempt& attempt = *attempt_;
+  if (!attempt.has_queued_names) {
+    std::optional<Entries> names = owner_.names();
+    if (!names) return;
+    attempt.has_queued_names = true;
+    for (const auto& [key, value] : *names) add(key, value);
+  }
+  if (!attempt.unwritten.empty() || attempt.in_flight > 0) {
+    next_look_ = {};
+    return;
+  }
+  // A broker that restarts without this record believes that it was left out, and forgets what it knew. If its disk
+  // hangs, that is still better than holding up every failover in the cluster.
+  local_.set_contributed_to(attempt.generation);
+  attempt.disk_deadline = std::min(attempt.disk_deadline, context_.now + context_.settings.settle);
+  if (!local_.is_contribution_on_disk() && context_.now < attempt.disk_deadline) return;
+  next_look_ = {};
+  swap(done_key(attempt.generation, name_), 0, "done", [this](const Store::Answer&) { attempt_->is_done = true; });
+}
+
+/// The "done" keys that count here were read before this roster was. So no broker can still add a member to it.
+void Rebuild::wait_for_others(Roster roster, const Store::Value& stored, Store::Revision root_revision) {
+  Attempt& attempt = *attempt_;
+  attempt.waiting_for.clear();
+  for (const Member& member : roster.members)
+    if (!member.retired && !attempt.done.contains(member.name)) attempt.waiting_for.push_back(member.name);
+
+  if (attempt.waiting_for.empty()) {
+    // The old witnesses have no say in this, because every broker knows of the rebuild.
+    const Root complete{local_.header().identity, attempt.generation, true, ideal_witnesses(roster)};
+    return swap(Root::kKey, root_revision, encoded(complete),
+                [this](const Store::Answer& answer) { on_root(answer.value); });
+  }
+  const auto is_given_up = [this](const std::string& name) { return given_up_.contains(name); };
+  if (std::ranges::all_of(attempt.waiting_for, is_given_up)) {
+    for (Member& member : roster.members)
+      if (std::ranges::count(attempt.waiting_for, member.name)) member.draining = member.retired = true;
+    // Its revision stays in the old generation. If etcd loses this too, the brokers put it back like any other value.
+    const Directory::Value next{encoded(roster), value_from(attempt.generation, stored).revision + 1};
+    return swap(prefix_of(attempt.generation) + Roster::kKey, stored.revision, stored_as_restored(next),
+                [](const Store::Answer&) {});
+  }
+  for (const std::string& name : attempt.waiting_for) {
+    get(done_key(attempt.generation, name), [this, name](const Store::Answer& answer) {
+      if (answer.value.revision != 0) attempt_->done.insert(name);
+    });
+  }
+}
+
+}  // namespace weir::directory

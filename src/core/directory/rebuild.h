@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <set>
+
+#include "core/cluster/context.h"
+#include "core/directory/keys.h"
+#include "core/directory/local_copy.h"
+
+namespace weir::directory {
+
+using Entries = std::vector<std::pair<std::string, Directory::Value>>;
+
+/// One broker's part in writing a new generation of etcd's contents. There is no coordinator. Every broker does this:
+///
+///  1. It marks the root as incomplete at the next generation, unless another has. That stops all other brokers too.
+///  2. It writes every value that it knows, unless etcd has a newer one for that key by then.
+///  3. It writes its "done" key.
+///  4. When every broker on the new roster is done or retired, it marks the root as complete.
+///
+/// No broker uses the directory between its steps 1 and 4, so the new generation has all that any of them acted on.
+/// Every step may be repeated. If etcd may have gone back again meanwhile, the broker begins again at step 1.
+class Rebuild {
+ public:
+  /// What a rebuild needs from the rest of the broker. Any of these calls but names() may destroy the Rebuild.
+  class Owner {
+   public:
+    /// The entries for the publishers and sessions in this broker's logs, or nothing if they cannot be read yet.
+    virtual std::optional<Entries> names() = 0;
+    virtual void on_foreign_root() = 0;
+    /// A later generation than this broker's has been completed.
+    virtual void on_generation(std::uint64_t generation) = 0;
+    /// The root now stops every broker that reads it.
+    virtual void on_rebuild_joined() = 0;
+    /// The newest roster that any broker has written into the new generation so far.
+    virtual void on_roster(const Directory::Value& roster) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  /// The local copy must know its cluster. `name` is this broker's.
+  Rebuild(Context& context, Store& store, LocalCopy& local, std::string name, Owner& owner);
+
+  void work();
+  /// For a value that this broker learns from a peer after the rebuild has begun.
+  void add(const std::string& key, const Directory::Value& value);
+  /// Takes an operator's word that these brokers are gone. They are retired once all others are done.
+  void go_without(std::set<std::string> brokers) { given_up_ = std::move(brokers); }
+
+  bool has_joined() const { return attempt_->generation != 0; }
+  /// The brokers that were not done when this one last looked.
+  const std::vector<std::string>& waiting_for() const { return attempt_->waiting_for; }
+
+ private:
+  /// All progress since step 1. Answers hold a weak pointer to it, so they are ignored once it has been replaced.
+  struct Attempt {
+    std::uint64_t generation = 0;  ///< Zero until step 1 is done.
+    std::optional<std::uint64_t> interruptions;
+    Store::WriteId newest;
+    std::deque<Entries::value_type> unwritten;
+    std::size_t in_flight = 0;
+    bool has_queued_names = false, is_done = false;
+    Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
+    std::set<std::string> done;      ///< The brokers whose "done" keys have been seen.
+    std::vector<std::string> waiting_for;
+  };
+  using Then = std::function<void(const Store::Answer&)>;
+
+  Store::Done expect_answer(Then then, std::function<void()> if_unreached = {});
+  void get(std::string key, Then then);
+  void swap(std::string key, Store::Revision expected, std::string bytes, Then then);
+
+  void on_root(const Store::Value& stored);
+  void join(std::uint64_t generation);
+  void write_entry(Entries::value_type entry);
+  void on_roster(const Store::Value& stored, Store::Revision root_revision);
+  void finish_own_part();
+  void wait_for_others(Roster roster, const Store::Value& stored, Store::Revision root_revision);
+
+  Context& context_;
+  Store& store_;
+  LocalCopy& local_;
+  const std::string name_;
+  Owner& owner_;
+  std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
+  std::set<std::string> given_up_;
+  Instant next_look_;
+};
+
+}  // namespace weir::directory

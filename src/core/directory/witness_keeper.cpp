@@ -1,0 +1,98 @@
+#include "core/directory/witness_keeper.h"
+
+namespace weir::directory {
+namespace {
+/// A large cluster is searched a few brokers at a time, and each few get long enough to be linked across a long path.
+constexpr std::size_t kTriedAtOnce = 12;
+constexpr Duration kTriedFor = 6 * kLongestRoundTrip;
+}  // namespace
+
+bool WitnessKeeper::is_review_due(const Witnesses& witnesses) {
+  const Duration heartbeat = context_.settings.heartbeat;
+  const auto has_one_down = [this](const std::vector<BrokerId>& group) {
+    return std::ranges::any_of(group, [this](BrokerId broker) { return peers_.is_down(broker); });
+  };
+  // It is urgent only at first, since a witness that cannot be replaced may stay down for ever.
+  const bool is_fresh = lost_since_ == kNever || context_.now - lost_since_ < heartbeat;
+  const bool is_urgent = is_fresh && std::ranges::any_of(witnesses.current.groups, has_one_down);
+  if (!context_.chores && !(is_urgent && context_.now - reviewed_at_ >= heartbeat / 16)) return false;
+  reviewed_at_ = context_.now;
+  return true;
+}
+
+/// A witness confirms only what it has flushed. A disk is still called slow for a while after it has become quick.
+bool WitnessKeeper::has_slow_disk(BrokerId broker) const {
+  const DiskHealth disk = peers_.disk_of(broker);
+  return disk.is_slow() && disk.latency() >= context_.settings.slow_disk;
+}
+
+/// A broken link is no reason to do without a witness, so a detour will do. But none is made if it is replaced at once.
+bool WitnessKeeper::is_fit(BrokerId broker) {
+  if (peers_.reach(broker)) {
+    unlinked_since_.erase(broker);
+    return !has_slow_disk(broker);
+  }
+  const Instant since = unlinked_since_.try_emplace(broker, context_.now).first->second;
+  return context_.now - since >= context_.settings.heartbeat && peers_.reach_by_any_path(broker);
+}
+
+/// One that is still being dialled is neither fit nor lost.
+bool WitnessKeeper::is_lost(BrokerId broker) {
+  if (context_.roster[broker].retired) return true;
+  return !is_fit(broker) && (peers_.is_down(broker) || has_slow_disk(broker));
+}
+
+bool WitnessKeeper::is_in_charge(const Witnesses& witnesses) {
+  const std::vector<BrokerId> all = witnesses.all();
+  // One that is missing from this broker's roster cannot be judged until a newer roster has come.
+  const auto is_known = [this](BrokerId broker) { return context_.roster.has(broker); };
+  if (witnesses.includes(context_.self) && std::ranges::all_of(all, is_known)) {
+    const auto first = std::ranges::find_if(all, [this](BrokerId broker) { return !is_lost(broker); });
+    // If all are lost, as when all have been retired, any of them may hand the task on.
+    if (first == all.end() || *first == context_.self) return true;
+  }
+  searching_since_ = lost_since_ = kNever;
+  return false;
+}
+
+std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& current) {
+  const Roster& roster = context_.roster;
+  std::vector<BrokerId> kept = current.members();
+  const bool has_lost_any = std::erase_if(kept, [this](BrokerId broker) { return is_lost(broker); }) > 0;
+  lost_since_ = has_lost_any ? std::min(lost_since_, context_.now) : kNever;
+  if (!has_lost_any && !is_better(roster, ideal_witnesses(roster).current, current)) {
+    searching_since_ = kNever;
+    return std::nullopt;
+  }
+  const WitnessSet choice = choose_witnesses(roster, find_candidates(kept));
+  if (!(has_lost_any ? is_worth_it(current, choice) : is_better(roster, choice, current))) return std::nullopt;
+  const auto would_reply = [this](BrokerId broker) { return is_fit(broker); };
+  if (!Witnesses{choice, current}.can_confirm(would_reply)) return std::nullopt;
+  searching_since_ = kNever;
+  return choice;
+}
+
+/// A lost witness may soon be back. Without it the set may bear less, and another broker may then be the one to die.
+bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& choice) {
+  const Roster& roster = context_.roster;
+  const Tolerance tolerance = tolerance_of(roster, choice);
+  if (tolerance >= tolerance_of(roster, current)) return true;
+  if (context_.now - lost_since_ < context_.settings.settle) return false;
+  // Two of three are no better off on their own than with a third that may yet return.
+  const bool has_retired = std::ranges::any_of(current.members(), [&](BrokerId one) { return roster[one].retired; });
+  return tolerance.checks_without_any_broker || has_retired ||
+         !current.can_check([this](BrokerId broker) { return !is_lost(broker); });
+}
+
+/// Returns the witnesses that are kept, followed by other brokers that are up.
+std::vector<BrokerId> WitnessKeeper::find_candidates(std::vector<BrokerId> kept) {
+  std::vector<BrokerId> others = spread_out(context_.roster, possible_witnesses(context_.roster));
+  std::erase_if(others, [&](BrokerId broker) { return std::ranges::count(kept, broker) > 0; });
+  searching_since_ = std::min(searching_since_, context_.now);
+  const std::size_t tried_before = (context_.now - searching_since_) / kTriedFor * kTriedAtOnce;
+  for (std::size_t n = 0; n < std::min(kTriedAtOnce, others.size()); ++n)
+    if (const BrokerId broker = others[(tried_before + n) % others.size()]; is_fit(broker)) kept.push_back(broker);
+  return kept;
+}
+
+}  // namespace weir::directory

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/cluster/peers.h"
+#include "core/directory/witnesses.h"
+
+namespace weir::directory {
+
+/// Decides when witnesses should be replaced, so that brokers may die one after another without stopping the rest.
+/// Every broker's Guard owns one, but only the first witness that is up acts, and only if it reaches enough of the
+/// others to have the change confirmed. Safety does not depend on this class: the Guard makes any change safely.
+class WitnessKeeper {
+ public:
+  WitnessKeeper(Context& context, Peers& peers) : context_(context), peers_(peers) {}
+
+  /// Whether it is time to call the two functions below. That is once in each heartbeat, which keeps the links by which
+  /// witnesses watch each other, and more often while a witness is down.
+  bool is_review_due(const Witnesses& witnesses);
+  /// Whether this broker is the first of the witnesses that is not lost.
+  bool is_in_charge(const Witnesses& witnesses);
+  /// For the broker in charge: a set without the witnesses that are lost, or a better one, if there is any.
+  std::optional<WitnessSet> find_replacement(const WitnessSet& current);
+
+ private:
+  bool has_slow_disk(BrokerId broker) const;
+  bool is_fit(BrokerId broker);
+  bool is_lost(BrokerId broker);
+  std::vector<BrokerId> find_candidates(std::vector<BrokerId> kept);
+  bool is_worth_it(const WitnessSet& current, const WitnessSet& choice);
+
+  Context& context_;
+  Peers& peers_;
+  std::map<BrokerId, Instant> unlinked_since_;
+  Instant reviewed_at_;
+  Instant searching_since_ = kNever;
+  Instant lost_since_ = kNever;  ///< Since when some witness has been lost at every review.
+};
+
+}  // namespace weir::directory

@@ -1,0 +1,126 @@
+#include "core/directory/witnesses.h"
+
+#include <map>
+#include <tuple>
+
+namespace weir::directory {
+namespace {
+
+/// Five bear the loss of any two brokers, or of one site of three. More would only add connections.
+constexpr std::size_t kMostInOneGroup = 5, kMostInEachOfTwoGroups = 3;
+
+bool is_at_least_half(std::size_t part, std::size_t whole) { return whole > 0 && 2 * part >= whole; }
+bool is_more_than_half(std::size_t part, std::size_t whole) { return 2 * part > whole; }
+
+bool has_quorum(const WitnessSet& set, const BrokerTest& has_replied, bool (*is_enough)(std::size_t, std::size_t)) {
+  const auto group_has_quorum = [&](const std::vector<BrokerId>& group) {
+    return is_enough(std::ranges::count_if(group, std::cref(has_replied)), group.size());
+  };
+  return is_enough(std::ranges::count_if(set.groups, group_has_quorum), set.groups.size());
+}
+
+std::size_t most_in_one_site(const Roster& roster, const std::vector<BrokerId>& brokers) {
+  std::map<std::uint32_t, std::size_t> in_site;
+  std::size_t most = 0;
+  for (const BrokerId broker : brokers) most = std::max(most, ++in_site[roster[broker].site]);
+  return most;
+}
+
+}  // namespace
+
+std::vector<BrokerId> WitnessSet::members() const {
+  std::vector<BrokerId> members;
+  for (const std::vector<BrokerId>& group : groups) members.insert(members.end(), group.begin(), group.end());
+  return members;
+}
+
+bool WitnessSet::can_confirm(const BrokerTest& has_replied) const {
+  return has_quorum(*this, has_replied, is_at_least_half);
+}
+
+bool WitnessSet::can_check(const BrokerTest& has_replied) const {
+  return has_quorum(*this, has_replied, is_more_than_half);
+}
+
+bool Witnesses::can_confirm(const BrokerTest& has_replied) const {
+  return current.can_confirm(has_replied) && (former.empty() || former.can_confirm(has_replied));
+}
+
+bool Witnesses::can_check(const BrokerTest& has_replied) const {
+  return current.can_check(has_replied) && (former.empty() || former.can_check(has_replied));
+}
+
+std::vector<BrokerId> Witnesses::all() const {
+  std::vector<BrokerId> all = former.members();
+  for (const BrokerId broker : current.members())
+    if (std::ranges::count(all, broker) == 0) all.push_back(broker);
+  return all;
+}
+
+Tolerance tolerance_of(const Roster& roster, const WitnessSet& set) {
+  if (set.empty()) return {};
+  Tolerance tolerance{true, true, true, true, true};
+  for (const BrokerId lost : set.members()) {
+    const auto is_another = [&](BrokerId broker) { return broker != lost; };
+    const auto is_on_another_host = [&](BrokerId broker) {
+      return broker != lost && (roster[lost].machine.empty() || roster[broker].machine != roster[lost].machine);
+    };
+    const auto is_in_another_site = [&](BrokerId broker) { return roster[broker].site != roster[lost].site; };
+    tolerance.checks_without_any_broker &= set.can_check(is_another);
+    tolerance.confirms_without_any_host &= set.can_confirm(is_on_another_host);
+    tolerance.checks_without_any_host &= set.can_check(is_on_another_host);
+    tolerance.checks_without_any_site &= set.can_check(is_in_another_site);
+    tolerance.confirms_without_any_site &= set.can_confirm(is_in_another_site);
+  }
+  return tolerance;
+}
+
+bool is_better(const Roster& roster, const WitnessSet& one, const WitnessSet& other) {
+  const auto merit_of = [&](const WitnessSet& set) {
+    const std::vector<BrokerId> members = set.members();
+    return std::tuple(tolerance_of(roster, set), members.size(), members.size() - most_in_one_site(roster, members));
+  };
+  return merit_of(one) > merit_of(other);
+}
+
+std::vector<BrokerId> possible_witnesses(const Roster& roster) {
+  std::vector<BrokerId> brokers;
+  for (std::uint32_t id = 0; id < roster.members.size(); ++id)
+    if (!roster.members[id].retired) brokers.push_back(BrokerId{id});
+  return brokers;
+}
+
+std::vector<BrokerId> spread_out(const Roster& roster, const std::vector<BrokerId>& candidates) {
+  std::map<std::string_view, int> turns_of_host;
+  std::map<std::pair<std::uint32_t, int>, int> turns_of_site;  // Counted afresh for each turn of the hosts.
+  std::map<std::tuple<int, int, std::uint32_t>, BrokerId> ranked;
+  for (const BrokerId broker : candidates) {
+    const Member& member = roster[broker];
+    const int host_turn = member.machine.empty() ? 0 : turns_of_host[member.machine]++;
+    const int site_turn = turns_of_site[{member.site, host_turn}]++;
+    ranked[{host_turn, site_turn, member.site}] = broker;
+  }
+  std::vector<BrokerId> order;
+  for (const auto& [rank, broker] : ranked) order.push_back(broker);
+  return order;
+}
+
+WitnessSet choose_witnesses(const Roster& roster, const std::vector<BrokerId>& candidates) {
+  WitnessSet best;
+  const auto consider = [&](const WitnessSet& set) {
+    if (is_better(roster, set, best)) best = set;
+  };
+  std::vector<BrokerId> first_few;
+  std::map<std::uint32_t, std::vector<BrokerId>> first_in_site;
+  for (const BrokerId broker : spread_out(roster, candidates)) {
+    if (auto& group = first_in_site[roster[broker].site]; group.size() < kMostInEachOfTwoGroups)
+      group.push_back(broker);
+    if (first_few.size() == kMostInOneGroup) continue;
+    first_few.push_back(broker);
+    consider({{first_few}});
+  }
+  if (first_in_site.size() == 2) consider({{first_in_site.begin()->second, first_in_site.rbegin()->second}});
+  return best;
+}
+
+}  // namespace weir::directory

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "core/cluster/roster.h"
+
+namespace weir::directory {
+
+using BrokerTest = std::function<bool(BrokerId)>;
+
+/// A few brokers, and the rule for how many of them must reply to a poll. At least half *confirm* a write, and more
+/// than half *check* etcd, so every check meets every confirmation in some broker.
+///
+/// Usually they are one group. If there are several, the same rule applies first within each group and then to the
+/// groups, and so the two still meet. That lets each of two sites confirm without waiting for the other.
+struct WitnessSet {
+  std::vector<std::vector<BrokerId>> groups;
+
+  bool empty() const { return groups.empty(); }
+  std::vector<BrokerId> members() const;
+  bool can_confirm(const BrokerTest& has_replied) const;
+  bool can_check(const BrokerTest& has_replied) const;
+
+  friend bool operator==(const WitnessSet&, const WitnessSet&) = default;
+};
+
+/// The brokers that remember how far etcd has got, so that no broker can overlook its going back. They are named in
+/// etcd's root, and so are the same for every broker. While they are being replaced, a poll needs both sets.
+struct Witnesses {
+  WitnessSet current;
+  WitnessSet former;  ///< Empty unless `current` is just replacing them.
+
+  bool can_confirm(const BrokerTest& has_replied) const;
+  bool can_check(const BrokerTest& has_replied) const;
+  /// Those of both sets, each once, the former first.
+  std::vector<BrokerId> all() const;
+  bool includes(BrokerId broker) const { return std::ranges::count(all(), broker) > 0; }
+
+  friend bool operator==(const Witnesses&, const Witnesses&) = default;
+};
+
+/// Which failures a set of witnesses can bear. The members are in order of importance, and greater is better.
+struct Tolerance {
+  bool checks_without_any_broker = false;
+  bool confirms_without_any_host = false;
+  bool checks_without_any_host = false;
+  bool checks_without_any_site = false;
+  bool confirms_without_any_site = false;
+
+  friend auto operator<=>(const Tolerance&, const Tolerance&) = default;
+};
+
+Tolerance tolerance_of(const Roster& roster, const WitnessSet& set);
+
+/// Whether `one` bears more than `other`, or else is larger, or else is spread more evenly over the sites.
+bool is_better(const Roster& roster, const WitnessSet& one, const WitnessSet& other);
+
+/// Every broker that is not retired.
+std::vector<BrokerId> possible_witnesses(const Roster& roster);
+
+/// Orders the candidates so that the sites take turns, and no host has a second turn before all have had one. Otherwise
+/// their order is kept.
+std::vector<BrokerId> spread_out(const Roster& roster, const std::vector<BrokerId>& candidates);
+
+/// The best of these sets: the first one to five of spread_out(), or the first three in each site if there are two.
+WitnessSet choose_witnesses(const Roster& roster, const std::vector<BrokerId>& candidates);
+
+/// The best set if every broker is up.
+inline Witnesses ideal_witnesses(const Roster& roster) {
+  return {.current = choose_witnesses(roster, possible_witnesses(roster))};
+}
+
+}  // namespace weir::directory

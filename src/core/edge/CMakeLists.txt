@@ -1,0 +1,1 @@
+weir_library(edge USES weir_flow)

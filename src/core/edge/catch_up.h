@@ -1,0 +1,118 @@
+#pragma once
+
+#include <list>
+
+#include "core/edge/dispatcher.h"
+#include "core/edge/recording.h"
+#include "core/edge/replay_turns.h"
+#include "core/flow/intake.h"
+
+namespace weir {
+
+/// Brings sessions that are behind back to the live path. Those that are waiting set out together, as a cohort. It is
+/// replayed the logs as far as the edge's own recording reaches back, and then that, until it is level with the edge.
+class CatchUp {
+ public:
+  struct Listener {
+    virtual ~Listener() = default;
+    virtual void on_caught_up(Session& session) = 0;
+    virtual void on_events_lost(Session& session) = 0;
+    /// The session has had the whole of a batch that took several turns, so a window could open where it is now.
+    virtual void on_batch_finished(Session& session) = 0;
+    /// The session cannot be sent the rest of the batch that it is in.
+    virtual void on_overflowed(Session& session) = 0;
+    virtual bool has_room(const Line& line) const = 0;
+    /// Whether it has more unread than a connection may.
+    virtual bool is_full(const Line& line) const = 0;
+  };
+
+  CatchUp(Switchboard& board, Dispatcher& dispatcher, const Intake& intake, Listener& listener);
+
+  /// The session will be behind once it has been through its fence.
+  void expect(const Session& session);
+  /// The session has everything up to `sent`, and nothing after it until it has been replayed. Its filters must have
+  /// been through a fence.
+  void fall_behind(Session& session, Cut sent);
+  /// For a connection that is full. Returns true if its sessions keep their replay, which waits for the client to read.
+  bool pause_for(const Line& line);
+  /// Takes each of the edge's live batches.
+  void record(const flow::Batch& batch);
+  /// Whether start() would do anything.
+  bool has_waiting() const { return !waiting_.empty(); }
+  bool is_replaying() const { return std::ranges::count(cohorts_, false, &Cohort::is_paused) > 0; }
+  bool has_cohorts() const { return !cohorts_.empty(); }
+  std::size_t recorded_bytes() const { return recording_.bytes(); }
+  /// The replays that have been waiting for a batch ever since then. A slow client is never the cause of that.
+  std::vector<const Replay*> replays_waiting_since(Instant then) const;
+  /// Sends off whoever can go. `now` is the edge's cut.
+  void start(const Cut& now);
+  /// Every live batch so far must have been delivered.
+  void work();
+
+ private:
+  struct Cohort {
+    bool is_far = false;
+    Positions cursor;
+    /// Up to here the recording may lack what some member is owed.
+    Positions joined;
+    std::vector<SessionRef> members;
+    std::unique_ptr<Summary> summary;
+    std::optional<Description> description;        ///< Only if it is lone.
+    std::vector<std::unique_ptr<Replay>> replays;  ///< By stream. Null while it is not reading that log.
+    /// The first landmark that a member's change or close is waiting for. No stream goes beyond it until all are there,
+    /// or else the streams that are quickest to hand could fill a slow reader for ever.
+    Cut landmark;
+    Instant last_delivery;
+    bool is_paused = false;  ///< It waits for some member's client to read.
+
+    /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
+    struct Batch {
+      flow::Stream stream = 0;
+      Position to = 0;
+      flow::EventList events = flow::EventList::for_clients();
+      std::size_t next = 0;
+      LongSearchResults long_searches;
+    } batch;
+    flow::Stream first_stream = 0;  ///< Which it reads first in a turn.
+    bool is_within_batch = false;
+
+    std::size_t filters() const;
+    bool has_several_firms() const;
+    std::unique_ptr<Summary> summarise(const Settings& settings, LoadMarker& marker) const;
+    bool waits_on(flow::Stream stream) const { return landmark && cursor[stream] >= (*landmark)[stream]; }
+    bool has(const SessionRef& session) const { return session->replayed == &cursor; }
+  };
+
+  void start(const Cut& now, bool far);
+  bool is_ready(const Session& session, const Positions& now, bool far) const;
+  void find_landmark(Cohort& cohort) const;
+  bool has_reader_with_room(const Cohort& cohort) const;
+  /// Returns false if the cohort is paused and must stay so.
+  bool resume(Cohort& cohort);
+  bool is_orphan(const Session& session) const;
+  bool is_lone(const Cohort& cohort, const Positions& now) const;
+  const Summary& summary_of(Cohort& cohort);
+  std::unique_ptr<Replay> replay_for(Cohort& cohort, flow::Stream stream, Position until);
+  /// Returns true when the cohort is finished with.
+  bool advance(Cohort& cohort);
+  /// Returns true if it has no more to read of that log, for now.
+  bool read_log(Cohort& cohort, flow::Stream stream);
+  void read_recording(Cohort& cohort, flow::Stream stream, std::ptrdiff_t& budget);
+  void deliver(Cohort& cohort, const flow::Batch& batch);
+  void deliver_slice(Cohort& cohort);
+  void resume_batch(Cohort& cohort);
+  void trim_recording();
+
+  Switchboard& board_;
+  Dispatcher& dispatcher_;
+  const Intake& intake_;
+  Listener& listener_;
+  std::vector<SessionRef> waiting_;
+  std::list<Cohort> cohorts_;
+  Instant next_start_;
+  std::array<ReplayTurns, 2> turns_;  ///< For near cohorts, and for far ones.
+  Recording recording_;
+  std::size_t newly_recorded_bytes_ = 0;
+};
+
+}  // namespace weir

@@ -1,0 +1,135 @@
+// The edge: events coming in, and the order of work in a beat.
+
+#include "core/edge/edge.h"
+
+#include "base/check.h"
+
+namespace weir {
+namespace {
+
+/// Filters parsed or indexed in one beat. It keeps turns short when a whole firm arrives at once.
+constexpr int kFiltersPerTurn = 600;
+constexpr std::size_t kArrivalsWorthTaking = 32;
+
+}  // namespace
+
+Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
+    : context_(board.context),
+      network_(network),
+      on_erased_(std::move(on_erased)),
+      intake_(board, *this),
+      dispatcher_(context_, network, intake_.summary()),
+      catch_up_(board, dispatcher_, intake_, *this),
+      retention_(board, intake_, *this) {}
+
+void Edge::lead(Replica& replica) {
+  WEIR_CHECK(!groups_.contains(replica.id()));
+  groups_.try_emplace(replica.id(), replica, [this](const auto& sessions) {
+    to_close_.insert(to_close_.end(), sessions.begin(), sessions.end());
+  });
+  count_usage();
+}
+
+void Edge::stop_leading(LogId group) {
+  send_elsewhere(groups_.at(group));
+  WEIR_CHECK(groups_.at(group).attached_count() == 0);
+  groups_.erase(group);
+  usage_may_have_fallen_ = true;
+  retention_.forget(group);
+}
+
+Session* Edge::find(Seat seat) const {
+  const auto found = seats_.find(seat);
+  return found == seats_.end() ? nullptr : found->second;
+}
+
+const Cut& Edge::cut() {
+  if (cut_) return cut_;
+  Positions positions(context_.roster.shape.streams);
+  for (flow::Stream stream = 0; stream < positions.size(); ++stream) positions[stream] = intake_.cursor(stream);
+  return cut_ = cut_at(std::move(positions));
+}
+
+/// The cut up to which the session has been sent all that it is owed.
+Cut Edge::reached(const Session& session) {
+  if (session.state == State::live && !session.is_holding) return cut();
+  if (!session.replayed) return session.sent;
+  WEIR_CHECK(session.state == State::catching_up && session.sent);
+  Positions positions = *session.sent;
+  raise(positions, *session.replayed);
+  return cut_at(std::move(positions));
+}
+
+void Edge::consume(const flow::Batch& batch) {
+  if (batch.lost) {
+    for (auto& [connection, line] : lines_)
+      for (auto& [channel, session] : line.sessions)
+        if ((session->state == State::live && session->sent) || session->replayed) on_events_lost(*session);
+  }
+  if (cut_ && (*cut_)[batch.stream] != batch.to) cut_ = nullptr;
+  catch_up_.record(batch);
+  dispatcher_.gather_live(batch);
+  if (dispatcher_.gathered_bytes() <= 2 * context_.settings.chunk_bytes) return;
+  deliver();
+  next_beat_ = context_.now;  // It must see what has been written.
+}
+
+/// Until this has been called, cut() is ahead of what sessions have been sent.
+void Edge::deliver() {
+  const bool is_complete = dispatcher_.deliver_live();
+  for (const SessionRef& session : dispatcher_.take_overflowed()) {
+    context_.notice(session->is_holding ? "hold_overflowed" : "output_overflowed", session->record().name);
+    fall_behind_partly_sent(*session, session->is_holding ? session->sent : delivered_);
+  }
+  if (!is_complete) leave_all_to_catch_up();
+  delivered_ = cut();
+}
+
+bool Edge::has_much_to_deliver() const {
+  return context_.now >= next_beat_ && dispatcher_.gathered_bytes() > context_.settings.chunk_bytes / 16;
+}
+
+/// All that makes a packet is done together, so that each client, relay and backup gets one for each beat. An edge that
+/// has delivered nothing lately does not wait.
+void Edge::work() {
+  intake_.pull();
+  release_paced();
+  if (context_.chores || context_.due(next_beat_))
+    beat();
+  else if (int budget = kFiltersPerTurn; !to_admit_.empty())
+    admit_changes(budget);
+  context_.wake_at(std::min(pacer_.next_release(), window_pacer_.next_release()));
+}
+
+void Edge::beat() {
+  close_windows(to_close_);
+  to_close_.clear();
+  deliver();
+  catch_up_.work();
+  dispatcher_.charge_firms();
+  int budget = kFiltersPerTurn;
+  open_windows(budget);
+  // Sessions that have failed over are already late, but the changes of the others must not starve meanwhile.
+  budget = kFiltersPerTurn;
+  join(budget);
+  // A change can go nowhere before the next fence, and a few together cost far less than each alone.
+  if (!arrivals_.empty() && !context_.puts_off() && (arrivals_.size() >= kArrivalsWorthTaking || intake_.may_fence()))
+    take_arrivals();
+  budget = std::max(budget, kFiltersPerTurn / 2);
+  admit_changes(budget);
+  const bool has_more = !to_install_.empty() || !to_wake_.empty();
+  if (has_more) context_.wake_at(context_.now);
+  const bool rests = !has_more && !catch_up_.is_replaying() && !dispatcher_.written().empty();
+  next_beat_ = context_.now + (rests ? context_.priority.stretched(context_.settings.edge_tick) : 0s);
+
+  for (Line* line : dispatcher_.written()) check_backlog(*line);
+  if (catch_up_.has_waiting() && !crowd_) catch_up_.start(cut());
+  if (context_.chores) do_chores();
+  if (context_.chores) tidy_quarantine();
+  if (!context_.puts_off()) checkpoint_lines();
+  send_checkpoints();
+  for (auto& [id, group] : groups_) group.flush();
+  intake_.push(context_.counters.events_pulled, context_.counters.events_wanted);
+}
+
+}  // namespace weir

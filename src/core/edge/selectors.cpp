@@ -1,0 +1,142 @@
+// A record is the id, then zero for a removal or one more than the selector's length, and then the selector.
+
+#include "core/edge/selectors.h"
+
+namespace weir {
+namespace {
+
+/// A block is made with room for a third more than it holds, and kept while it has room for an eighth. A change so pays
+/// for moving a few records, and a session whose filters only change stays where it is.
+constexpr std::size_t kSpareShare = 3, kLeastSpareShare = 8;
+/// A block that is full and holds more is split.
+constexpr std::size_t kLargeBlockBytes = 1 << 20;
+
+struct Record {
+  wire::SubscriptionId id;
+  Bytes whole;
+  std::optional<Bytes> selector;
+
+  static Record read(Reader& in) {
+    const char* start = in.rest().data();
+    Record record{unzigzag(in.varint())};
+    if (const std::uint64_t length = in.varint()) record.selector = in.bytes(length - 1);
+    record.whole = Bytes(start, in.rest().data() - start);
+    return record;
+  }
+};
+
+/// The last word on each subscription, by ascending id.
+std::vector<Record> latest_of(Bytes records) {
+  std::vector<Record> all;
+  all.reserve(records.size() / 32);
+  for (Reader in(records); !in.empty();) all.push_back(Record::read(in));
+  std::ranges::sort(all, [](const Record& a, const Record& b) {
+    return a.id != b.id ? a.id < b.id : a.whole.data() > b.whole.data();
+  });
+  all.erase(std::unique(all.begin(), all.end(), [](const Record& a, const Record& b) { return a.id == b.id; }),
+            all.end());
+  return all;
+}
+
+}  // namespace
+
+Selectors::Iterator& Selectors::Iterator::operator++() {
+  for (; rest_.empty() && !later_.empty(); later_ = later_.subspan(1)) rest_ = Reader(later_.front().records());
+  if ((is_done_ = rest_.empty())) return *this;
+  const Record record = Record::read(rest_);
+  item_ = {record.id, *record.selector};
+  return *this;
+}
+
+void Selectors::append(wire::SubscriptionId id, std::optional<Bytes> selector) {
+  const Bytes text = selector.value_or(Bytes{});
+  const std::size_t most = 2 * kMaxVarintBytes + text.size();
+  Block* block = &block_for(id);
+  if (block->capacity - block->used < most) {
+    block->rewrite(most);
+    if (block->used > kLargeBlockBytes && block->count > 1) {
+      split(*block);
+      block = &block_for(id);
+      block->rewrite(most);
+    }
+  }
+  char* to = store_varint(store_varint(block->bytes.get() + block->used, zigzag(id)), selector ? text.size() + 1 : 0);
+  block->used = std::copy(text.begin(), text.end(), to) - block->bytes.get();
+}
+
+Selectors::Block& Selectors::block_for(wire::SubscriptionId id) {
+  if (blocks_.size() == 1) return blocks_.front();
+  return *std::prev(std::ranges::upper_bound(blocks_, id, {}, &Block::first_id));
+}
+
+void Selectors::split(Block& block) {
+  Reader in(block.records());
+  Record::read(in);
+  for (std::size_t left = block.count - 1; left > 1 && in.rest().size() > block.used / 2; --left) Record::read(in);
+  const Bytes moving = in.rest();
+
+  Block upper{.bytes = std::make_unique_for_overwrite<char[]>(moving.size()), .first_id = Record::read(in).id};
+  upper.used = upper.capacity = upper.sorted = moving.size();
+  store_bytes(upper.bytes.get(), moving);
+  block.used = block.sorted = block.used - moving.size();
+  // This counts what each has.
+  block.rewrite(0);
+  upper.rewrite(0);
+  blocks_.insert(blocks_.begin() + (&block - blocks_.data()) + 1, std::move(upper));
+}
+
+std::size_t Selectors::size() const {
+  std::size_t count = 0;
+  for (const Block& block : tidy()) count += block.count;
+  return count;
+}
+
+std::size_t Selectors::text_bytes() const {
+  std::size_t bytes = 0;
+  for (const Block& block : tidy()) bytes += block.text_bytes;
+  return bytes;
+}
+
+std::optional<Bytes> Selectors::find(wire::SubscriptionId id) const {
+  for (const Item& item : *this)
+    if (item.id == id) return item.selector;
+  return std::nullopt;
+}
+
+std::span<const Selectors::Block> Selectors::tidy() const {
+  for (Block& block : blocks_)
+    if (block.sorted < block.used) block.rewrite(0);
+  const auto is_empty = [](const Block& block) { return block.used == 0; };
+  blocks_.erase(std::remove_if(blocks_.begin() + 1, blocks_.end(), is_empty), blocks_.end());
+  return {blocks_.data(), blocks_.size()};
+}
+
+void Selectors::Block::rewrite(std::size_t room) {
+  weir::prefetch(bytes.get(), std::min<std::size_t>(used, 16 << 10));
+  const std::vector<Record> news = latest_of(records().substr(sorted));
+  Buffer kept;
+  kept.room(used);
+  count = text_bytes = 0;
+  const auto keep = [&](const Record& record) {
+    if (!record.selector) return;
+    kept.append(record.whole);
+    ++count, text_bytes += record.selector->size();
+  };
+  auto next = news.begin();
+  for (Reader in(records().substr(0, sorted)); !in.empty();) {
+    const Record old = Record::read(in);
+    for (; next != news.end() && next->id < old.id; ++next) keep(*next);
+    if (next == news.end() || next->id != old.id) keep(old);
+  }
+  std::for_each(next, news.end(), keep);
+
+  const std::size_t size = used = sorted = kept.size();
+  const std::size_t least = room ? size + size / kLeastSpareShare + room : size;
+  if (capacity < least || capacity > 2 * least) {
+    capacity = size + size / kSpareShare + room;
+    bytes = std::make_unique_for_overwrite<char[]>(capacity);
+  }
+  store_bytes(bytes.get(), kept.view());
+}
+
+}  // namespace weir

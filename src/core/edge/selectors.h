@@ -1,0 +1,76 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <limits>
+#include <optional>
+#include <span>
+
+#include "base/prefetch.h"
+#include "protocol/client_messages.h"
+
+namespace weir {
+
+/// The text of one session's filters, by subscription. It is written at every change and hardly ever read, so a change
+/// is only added to the end of one block of memory. What it made obsolete goes when the block is full, or is read.
+/// That moves the whole block, so a large session has several, each for a range of ids.
+class Selectors {
+  struct Block;
+
+ public:
+  struct Item {
+    wire::SubscriptionId id = 0;
+    Bytes selector;  ///< Good until the next change.
+  };
+
+  /// Goes by ascending id.
+  class Iterator {
+   public:
+    explicit Iterator(std::span<const Block> blocks) : later_(blocks), rest_(Bytes{}) { ++*this; }
+    const Item& operator*() const { return item_; }
+    const Item* operator->() const { return &item_; }
+    Iterator& operator++();
+    bool operator==(std::default_sentinel_t) const { return is_done_; }
+
+   private:
+    std::span<const Block> later_;
+    Reader rest_;
+    Item item_;
+    bool is_done_ = false;
+  };
+
+  void put(wire::SubscriptionId id, Bytes selector) { append(id, selector); }
+  void remove(wire::SubscriptionId id) { append(id, std::nullopt); }
+  /// Starts to load what the next change will touch.
+  void prefetch() const { weir::prefetch(blocks_.front().bytes.get() + blocks_.front().used, 128); }
+
+  std::size_t size() const;
+  std::size_t text_bytes() const;
+  bool empty() const { return size() == 0; }
+  /// Takes time in proportion to size().
+  std::optional<Bytes> find(wire::SubscriptionId id) const;
+  Iterator begin() const { return Iterator(tidy()); }
+  std::default_sentinel_t end() const { return {}; }
+
+ private:
+  /// The first `sorted` bytes hold `count` records by ascending id. Later ones override them.
+  struct Block {
+    std::unique_ptr<char[]> bytes;
+    std::size_t used = 0, capacity = 0, sorted = 0, count = 0, text_bytes = 0;
+    wire::SubscriptionId first_id = std::numeric_limits<wire::SubscriptionId>::min();
+
+    Bytes records() const { return {bytes.get(), used}; }
+    /// Leaves only the records that count, and at least that much room.
+    void rewrite(std::size_t room);
+  };
+
+  void append(wire::SubscriptionId id, std::optional<Bytes> selector);
+  Block& block_for(wire::SubscriptionId id);
+  /// Divides a block that has just been rewritten into two of about equal size.
+  void split(Block& block);
+  std::span<const Block> tidy() const;
+
+  /// By `first_id`. There is always one, and the first begins at the lowest id.
+  mutable boost::container::small_vector<Block, 1> blocks_ = boost::container::small_vector<Block, 1>(1);
+};
+
+}  // namespace weir

@@ -1,0 +1,54 @@
+#include "core/edge/selectors.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+namespace weir {
+namespace {
+
+TEST(Selectors, ReadAsAMapWouldWheneverTheyAreRead) {
+  std::mt19937 random(1);
+  for (const unsigned changes_between_reads : {1, 7, 500}) {
+    Selectors selectors;
+    std::map<wire::SubscriptionId, std::string> expected;
+    for (unsigned step = 0; step < 5000; ++step) {
+      const wire::SubscriptionId id = static_cast<int>(random() % 60) - 30;
+      if (random() % 3 == 0)
+        selectors.remove(id), expected.erase(id);
+      else
+        selectors.put(id, expected[id] = std::string(random() % 200, 'a' + step % 26));
+      if (step % changes_between_reads) continue;
+      std::vector<std::pair<const wire::SubscriptionId, std::string>> read;
+      for (const auto& [held, selector] : selectors) read.emplace_back(held, selector);
+      ASSERT_TRUE(std::ranges::equal(read, expected));
+      ASSERT_EQ(selectors.size(), expected.size());
+      ASSERT_EQ(selectors.find(id).has_value(), expected.contains(id));
+    }
+  }
+}
+
+TEST(Selectors, SoDoThoseOfASessionThatNeedsManyBlocks) {
+  std::mt19937 random(1);
+  Selectors selectors;
+  std::map<wire::SubscriptionId, std::string> expected;
+  for (int step = 0; step < 6000; ++step) {
+    // The ids drift upwards, and the lowest are removed, so blocks are both split and emptied.
+    const wire::SubscriptionId id = step / 4 + static_cast<int>(random() % 400) - 800;
+    const std::size_t length = random() % 100 ? random() % 30'000 : 500'000;
+    selectors.put(id, expected[id] = std::string(length, 'a' + step % 26));
+    while (expected.size() > (step % 2000 < 1500 ? 400u : 50u)) {
+      selectors.remove(expected.begin()->first);
+      expected.erase(expected.begin());
+    }
+    if (step % 97) continue;
+    std::vector<std::pair<const wire::SubscriptionId, std::string>> read;
+    for (const auto& [held, selector] : selectors) read.emplace_back(held, selector);
+    ASSERT_TRUE(std::ranges::equal(read, expected));
+    ASSERT_EQ(selectors.size(), expected.size());
+  }
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,155 @@
+#pragma once
+
+// A flow carries events from a parent (a stream's primary, or a relay) to a child (a relay, or an edge).
+
+#include "base/shortage.h"
+#include "core/cluster/placements.h"
+#include "protocol/frame.h"
+#include "protocol/peer_type.h"
+
+namespace weir::flow {
+
+using wire::PeerType;
+
+/// Chosen by the child's broker, and never reused by it.
+using Id = std::uint64_t;
+using Stream = std::uint32_t;
+/// A child numbers its fences 1, 2, 3... A later one stands for all before it.
+using FenceNumber = std::uint64_t;
+
+/// A bit for each strand (see Shape).
+using StrandSet = std::uint64_t;
+inline constexpr std::uint32_t kMostStrands = 64;
+inline StrandSet strand_of(Stream stream, std::uint32_t strands) { return StrandSet{1} << stream % strands; }
+
+/// How many batches of a replay may be on their way at once, unless the child allows more.
+inline constexpr std::uint32_t kReplayWindow = 8;
+
+// ---- From the child ----
+
+struct Attach {
+  static constexpr auto kType = PeerType::attach;
+  Id flow;
+  std::uint32_t tier;  ///< Zero for a stream's primary, otherwise the tier of relay.
+  // The rest is for a primary only. A relay has no log, and is told what to carry by Strands.
+  Stream stream;
+  Position from;   ///< Zero: from the first fence's marker.
+  Position until;  ///< If not zero this is a replay, which ends there.
+};
+
+/// Asks a relay for a replay, chosen by the summary of the standing flow `under` as that has been sent so far.
+struct Rerun {
+  static constexpr auto kType = PeerType::rerun;
+  Id flow, under;
+  std::uint32_t tier;
+  Stream stream;
+  Position from, until;
+};
+
+/// From a relay whose children cannot keep up, to a primary: the log is a better place to wait than their links.
+struct Pause {
+  static constexpr auto kType = PeerType::pause;
+  Id flow;
+  bool is_paused;
+};
+
+/// What a relay is to carry from now on. A strand that is new starts at the next fence's marker.
+struct Strands {
+  static constexpr auto kType = PeerType::strands;
+  Id flow;
+  StrandSet strands;
+};
+
+/// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put the term.
+struct Entries {
+  static constexpr auto kType = PeerType::entries;
+  Id flow;
+  Bytes changes;
+};
+
+/// "You now have every entry that overlaps that advertisement." Until then a primary sends everything.
+struct Steered {
+  static constexpr auto kType = PeerType::steered;
+  Id flow;
+  std::uint64_t advertisement;
+};
+
+struct Fence {
+  static constexpr auto kType = PeerType::fence;
+  Id flow;
+  FenceNumber number;
+  std::uint32_t roster_size;  ///< So that no primary trims in ignorance of a new broker's sessions.
+};
+
+/// One more batch of a replay may be sent.
+struct More {
+  static constexpr auto kType = PeerType::more;
+  Id flow;
+};
+
+/// No session of the group is owed anything at or before the position, or ever will be.
+struct Floor {
+  LogId group;
+  Stream stream;
+  Position position;
+  Position after_ending;  ///< What it would be if the group ended the sessions that are away or not keeping up.
+};
+
+struct Floors {
+  static constexpr auto kType = PeerType::floors;
+  Id flow;
+  std::vector<Floor> floors;
+};
+
+struct Detach {
+  static constexpr auto kType = PeerType::detach;
+  Id flow;
+};
+
+// ---- From the parent ----
+
+/// "Of this stream's positions (from, to], these are the events you wanted."
+struct Batch {
+  static constexpr auto kType = PeerType::batch;
+  Id flow;
+  Stream stream;
+  Position from, to;
+  FenceNumber marker;  ///< The latest fence whose marker lies at or before `to`.
+  bool lost;           ///< The range is no longer in the log.
+  Bytes events;        ///< core/flow/events.h
+};
+
+/// Every event that the stream has ever taken satisfies one of these terms. It only grows.
+struct Advertisement {
+  static constexpr auto kType = PeerType::advertisement;
+  Id flow;
+  std::uint64_t version;
+  Bytes terms;
+};
+
+/// Sent once in each `floor_tick` while a stream's holders are short of room. Relays pass it on to every edge.
+struct ShortOfRoom {
+  static constexpr auto kType = PeerType::short_of_room;
+  Id flow;
+  Stream stream;
+  Shortage shortage;
+};
+
+/// The parent is not, or is no longer, what the child took it for.
+struct Dismiss {
+  static constexpr auto kType = PeerType::dismiss;
+  Id flow;
+  LogId stream = kNoLog;
+  Placement placement;  ///< The stream's, so that the child can find the new primary even without the directory.
+};
+
+/// A batch that has outlived its frame.
+struct KeptBatch {
+  explicit KeptBatch(const Batch& batch) : head(batch), events(batch.events) {}
+  Batch get() const { return {head.flow, head.stream, head.from, head.to, head.marker, head.lost, events}; }
+
+  Batch head;
+  std::string events;
+};
+
+}  // namespace weir::flow

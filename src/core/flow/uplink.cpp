@@ -1,0 +1,154 @@
+#include "core/flow/uplink.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "core/flow/entries.h"
+
+namespace weir {
+
+void Uplink::on(const flow::Batch& batch) {
+  if (batch.stream >= taps_.size()) return board_.peers.cut(link(), "it sent a foreign batch");
+  board_.replay_allowance.on_live(batch.events.size());
+  if (carries(batch.stream) && taps_[batch.stream]) taps_[batch.stream]->on(batch, covered_by(batch));
+}
+
+void Uplink::on(const flow::ShortOfRoom& message) {
+  if (message.stream < taps_.size() && taps_[message.stream]) taps_[message.stream]->on(message.shortage);
+}
+
+void Uplink::send_entry(Summary::EntryId entry, const Term& term) {
+  encoded_.clear();
+  flow::write_put(encoded_, entry, term);
+  change(entry, &term, encoded_.view());
+}
+
+void Uplink::forget_summary() {
+  regions_.clear();
+  sent_.clear();
+  changes_.clear();
+}
+
+void Uplink::change(Summary::EntryId entry, const Term* term, Bytes encoded) {
+  const auto is_wanted = [&](const Term& region) { return region.constraints.empty() || overlaps(region, *term); };
+  if (entry >= sent_.size()) sent_.resize(2 * entry + 1);
+  if (term && std::ranges::any_of(regions_, is_wanted)) {
+    changes_.append(encoded);
+    sent_[entry] = true;
+  } else if (sent_[entry]) {
+    flow::write_drop(changes_, entry);
+    sent_[entry] = false;
+  }
+  if (changes_.size() >= flow::kEntriesFrameBytes) flush();
+}
+
+void Uplink::flush() {
+  if (!changes_.empty()) send_entries(changes_.view());
+  changes_.clear();
+}
+
+void Uplink::fence(flow::FenceNumber number, std::uint32_t roster_size) {
+  WEIR_CHECK(changes_.empty());  // A fence must follow every change that it stands for.
+  send(flow::Fence{id(), number, roster_size});
+}
+
+void Uplink::send_floors(const std::vector<flow::Floor>& floors) {
+  flow::Floors message{id()};
+  for (const flow::Floor& floor : floors)
+    if (carries(floor.stream)) message.floors.push_back(floor);
+  if (!message.floors.empty()) send(message);
+}
+
+bool StreamUplink::tend() {
+  if (is_attached() && !board_.context.chores) return false;
+  board_.peers.keep(link());
+  const Link primary = find_primary(stream_);
+  if (!primary || primary == link()) return false;
+  if (link() && link().peer != primary.peer)
+    board_.context.notice("primary_changed", board_.context.name_of(primary.peer));
+  attach(primary, 0, stream_, taps_[stream_]->cursor(), 0);
+  forget_summary();
+  describing_.reset();
+  attached_at_ = board_.context.now;
+  is_paused_ = false;
+  return true;
+}
+
+void StreamUplink::pause(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) != is_paused) send(flow::Pause{id(), is_paused});
+}
+
+void StreamUplink::on(const flow::Advertisement& advertisement) {
+  std::vector<Term> regions;
+  for (Reader in(advertisement.terms); !in.empty();)
+    if (!decode_term(in, regions.emplace_back())) return board_.peers.cut(link(), "its advertisement is malformed");
+  describe_within(std::move(regions));
+  describing_ = Describing{advertisement.version};
+}
+
+void StreamUplink::describe_slice() {
+  if (!describing_) return;
+  const Summary::EntryId first = describing_->next;
+  // A new flow means that something has failed, and both ends have replays to give. A large summary can wait for those.
+  if (first > 0 && board_.context.now - attached_at_ < board_.context.settings.silence) return;
+  describing_->next += board_.context.settings.chunk_bytes / 128 + 1;
+  const bool has_more = summary_.inspect(first, describing_->next, std::bind_front(&StreamUplink::send_entry, this));
+  flush();
+  if (!has_more) send(flow::Steered{id(), std::exchange(describing_, std::nullopt)->advertisement});
+}
+
+RelayUplink::RelayUplink(Switchboard& board, const Summary& summary, const Taps& taps, Link relay, std::uint32_t tier,
+                         bool gently)
+    : Uplink(board, summary, taps), is_gentle_(gently) {
+  attach(relay, tier, 0, 0, 0);
+  describe_within({Term{}});
+  summary_.for_each_entry(std::bind_front(&RelayUplink::send_entry, this));
+  flush();
+  is_gentle_ = false;
+  newly_unsent_bytes_ = 0;
+}
+
+bool RelayUplink::carries(flow::Stream stream) const {
+  return (strands_ | leaving_ | left_) & flow::strand_of(stream, board_.context.roster.shape.strands());
+}
+
+void RelayUplink::fence(flow::FenceNumber number, std::uint32_t roster_size) {
+  if (!is_unused()) Uplink::fence(number, roster_size);
+}
+
+void RelayUplink::on(const flow::Batch& batch) {
+  has_delivered_ = true;
+  Uplink::on(batch);
+}
+
+void RelayUplink::take(flow::StrandSet strands) {
+  WEIR_CHECK(is_ready());  // Or the relay would choose events by part of the summary.
+  WEIR_CHECK(!(strands_ & strands));
+  strands_ |= strands;
+  send_strands();
+}
+
+void RelayUplink::hand_on(flow::StrandSet strands) {
+  leaving_ |= strands_ & strands;
+  strands_ &= ~strands;
+}
+
+void RelayUplink::send_entries(Bytes changes) {
+  if (!is_gentle_ && is_ready()) return Uplink::send_entries(changes);
+  WEIR_CHECK(is_unused());  // A fence would overtake these changes.
+  unsent_.emplace_back(changes);
+  newly_unsent_bytes_ += changes.size();
+}
+
+void RelayUplink::do_chores() {
+  board_.peers.reach(link().peer);
+  if (std::exchange(left_, std::exchange(leaving_, 0))) send_strands();
+  // A fixed amount more than has been added, so that it ends however fast the summary changes.
+  std::ptrdiff_t quota = std::exchange(newly_unsent_bytes_, 0) + board_.context.settings.chunk_bytes / 4;
+  for (; quota > 0 && !unsent_.empty(); unsent_.pop_front()) {
+    Uplink::send_entries(unsent_.front());
+    quota -= unsent_.front().size();
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/shortage.h"
+#include "core/cluster/peers.h"
+#include "core/cluster/placements.h"
+#include "core/log/chain.h"
+#include "core/log/machine.h"
+#include "core/log/segment_cleaner.h"
+#include "core/log/shrink_detector.h"
+
+namespace weir {
+
+/// What a log needs from the broker that holds it.
+struct Host {
+  Context& context;
+  Peers& peers;
+  Placements& placements;
+  Journal& journal;
+};
+
+/// A chain and its machine, kept in step with each other.
+class Copy {
+ public:
+  Copy(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine);
+
+  Host& host() const { return host_; }
+  LogId id() const { return id_; }
+  Chain& chain() const { return *chain_; }
+  /// A snapshot from another holder replaces the machine, so only a primary's roles may keep this.
+  Machine& machine() const { return *machine_; }
+
+  void append(Position position, Bytes body);
+  /// Takes the next whole parts of another holder's snapshot. The copy stays as it is until that is installed.
+  void receive_snapshot(Bytes parts);
+  /// Jumps to `position`, with the state that has been received. If none has been, that is the state of a new log.
+  void install_snapshot(Position position);
+  void abandon_incoming_snapshot();
+  void discard();
+  /// The newest entry that is on this disk.
+  Position flushed() const { return flushed_; }
+  /// Whether a restart would find no hole below the head.
+  bool is_complete_on_disk() const { return complete_at_ && *complete_at_ <= host_.journal.flushed(); }
+  /// How far this broker needs the log trimmed. Only a stream has one, since a session group keeps no history.
+  const Shortage& shortage() const { return shortage_; }
+  void work();
+
+ private:
+  bool wants_snapshot();
+  void compact();
+  void add_to_draft(Bytes parts);
+  void assess_shortage();
+
+  Host& host_;
+  const LogId id_;
+  const std::unique_ptr<Chain> chain_;
+  std::unique_ptr<Machine> machine_;
+  /// A snapshot in the making. A large state cannot be written out in one turn.
+  struct Draft {
+    Buffer bytes;  ///< Not yet in the journal.
+    Machine::Cursor cursor;
+    Instant next_part;
+    bool is_whole = false;  ///< It lacks only its end.
+  };
+  /// The chain has room for one draft, so at most one of these two is there.
+  std::optional<Draft> draft_;
+  std::unique_ptr<Machine> incoming_;  ///< What has been received so far of another holder's snapshot.
+  Position flushed_;
+  std::optional<Journal::Mark> complete_at_;
+  std::deque<std::pair<Position, Journal::Mark>> unflushed_;
+  Shortage shortage_;
+  std::uint64_t assessed_ = 0;  ///< The number of the assessment that it was worked out from.
+  SegmentCleaner cleaner_{host_.context, host_.journal, *chain_};
+  ShrinkDetector shrink_detector_{host_.context.settings.floor_tick};
+};
+
+}  // namespace weir

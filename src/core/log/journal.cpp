@@ -1,0 +1,204 @@
+#include "core/log/journal.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <limits>
+
+#include "base/check.h"
+#include "base/codec.h"
+
+namespace weir {
+namespace {
+
+// On disk: a 32-bit length, a 64-bit checksum, and that many bytes of Record.
+constexpr std::size_t kHeaderBytes = 12;
+/// No record can end beyond this, since places within a segment are 32 bits.
+constexpr std::uint64_t kLastOffset = std::numeric_limits<std::uint32_t>::max();
+constexpr std::size_t kBytesLoadedAtOnce = 4 << 20;
+
+/// Seeded with the place, so that what a recycled file held before can never pass for a record.
+std::uint64_t checksum(Bytes bytes, Location at) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), at.segment << 32 ^ at.offset);
+}
+
+/// Reads the record at the start of `bytes`, and completes `at` with its length.
+std::optional<Record> parse(Bytes bytes, Location& at) {
+  Reader in(bytes);
+  const auto length = in.fixed<std::uint32_t>();
+  const auto expected = in.fixed<std::uint64_t>();
+  const Bytes record = in.bytes(length);
+  if (record.empty() || checksum(record, at) != expected) return std::nullopt;
+  at.length = kHeaderBytes + length;
+  return decoded<Record>(record);
+}
+
+}  // namespace
+
+void Journal::load(const std::function<void(const Record&, Location)>& found) {
+  WEIR_CHECK(written_ == 0);
+  for (const std::uint64_t segment : disk_.segments()) {
+    segment_ = segment;
+    live_records_[segment] = 0;
+    load_segment(found);
+    start_segment();
+  }
+  if (segment_ == 0) start_segment();
+  written_ = requested_ = flushed_ = end_of({segment_});
+}
+
+/// It reads a piece at a time, since a segment may be far larger than the memory that a broker should use.
+void Journal::load_segment(const std::function<void(const Record&, Location)>& found) {
+  Location at{segment_};
+  for (std::uint64_t wanted = kBytesLoadedAtOnce;;) {
+    const std::string piece = disk_.read(segment_, at.offset, std::min(wanted, kLastOffset - at.offset));
+    Bytes rest = piece;
+    for (; const auto record = parse(rest, at); at.offset += at.length) {
+      rest.remove_prefix(at.length);
+      ++live_records_[segment_];
+      budget_.add_record(segment_, at.length, /*is_growth=*/false);
+      if (record->kind == Record::Kind::probe)
+        release(at);
+      else
+        found(*record, at);
+    }
+    // Go on only if the next record was cut short by the end of the piece, and not by the segment's end or by damage.
+    const std::uint64_t needed = kHeaderBytes + Reader(rest).fixed<std::uint32_t>();
+    if (piece.size() < wanted || needed <= rest.size()) return;
+    wanted = std::max<std::uint64_t>(needed, kBytesLoadedAtOnce);
+  }
+}
+
+void Journal::start_segment() {
+  hand_over();
+  offset_ = 0;
+  retire_if_unused(segment_++);
+}
+
+Location Journal::write(const Record& record) {
+  if (offset_ > 0 && offset_ + record.body.size() > context_.settings.segment_bytes) start_segment();
+  const std::size_t start = unsent_.size();
+  unsent_.room(kHeaderBytes + 7 * kMaxVarintBytes + record.body.size());
+  unsent_.commit(kHeaderBytes);
+  encode(unsent_, record);
+  const Bytes bytes = unsent_.view().substr(start + kHeaderBytes);
+  WEIR_CHECK(segment_ != 0);  // The journal has been loaded.
+  WEIR_CHECK(offset_ + kHeaderBytes + bytes.size() <= kLastOffset);
+  const Location at{segment_, static_cast<std::uint32_t>(offset_),
+                    static_cast<std::uint32_t>(kHeaderBytes + bytes.size())};
+  store(unsent_.data() + start, static_cast<std::uint32_t>(bytes.size()));
+  store(unsent_.data() + start + sizeof(std::uint32_t), checksum(bytes, at));
+  offset_ += at.length;
+  written_ = end_of(at);
+  bytes_written_ += at.length;
+  ++live_records_[segment_];
+  const bool is_growth = record.kind != Record::Kind::older_entry;
+  budget_.add_record(segment_, at.length, is_growth);
+  if (is_growth) budget_.charge_growth(record.log, at.length);
+  return at;
+}
+
+bool Journal::could_overtake(Mark mark) const {
+  constexpr std::uint64_t kSmallRecordBytes = 256;
+  const bool shares_its_segment =
+      mark > end_of({segment_}) && offset_ + kSmallRecordBytes <= context_.settings.segment_bytes;
+  return mark > flushed_ && !shares_its_segment;
+}
+
+Journal::Mark Journal::write_probe() {
+  release(write({.kind = Record::Kind::probe}));
+  return written_;
+}
+
+Bytes Journal::read(Location location, std::string& scratch) {
+  WEIR_CHECK(is_flushed(location));
+  scratch = disk_.read(location.segment, location.offset, location.length);
+  const auto record = parse(scratch, location);
+  // If not, stopping hands our logs to their other copies, and the next start repairs this one.
+  const bool disk_returned_what_was_written = record.has_value();
+  WEIR_CHECK(disk_returned_what_was_written);
+  return record->body;
+}
+
+bool Journal::fetch(Location location) {
+  const bool at_hand = disk_.fetch(location.segment, location.offset, location.length);
+  if (!at_hand) context_.wake_at(context_.now + 1ms);
+  return at_hand;
+}
+
+void Journal::release(Location location) {
+  if (location.segment != 0) release(location.segment, 1);
+}
+
+void Journal::release(std::uint64_t segment, std::uint64_t count) {
+  std::uint64_t& live_records = live_records_.at(segment);
+  WEIR_CHECK(live_records >= count);  // Or a segment that is still needed could be removed.
+  live_records -= count;
+  budget_.release_records(count);
+  if (segment != segment_) retire_if_unused(segment);
+}
+
+void Journal::retire_if_unused(std::uint64_t segment) {
+  const auto found = live_records_.find(segment);
+  if (found == live_records_.end() || found->second > 0) return;
+  live_records_.erase(found);
+  doomed_.emplace_back(segment, written_);
+}
+
+void Journal::hand_over() {
+  if (unsent_.empty()) return;
+  const std::size_t likely = std::min<std::size_t>(2 * unsent_.size(), 256 << 10);
+  disk_.append(segment_, std::exchange(unsent_, {}));
+  unsent_.room(likely);  // Growing by steps would copy every record again.
+}
+
+void Journal::on_flushed(Mark mark) {
+  WEIR_CHECK(mark == requested_ && mark > flushed_);  // One flush is under way at a time.
+  flushed_ = mark;
+  bytes_flushed_ = bytes_requested_;
+  context_.timings.flush.record(context_.now - flush_began_);
+}
+
+void Journal::probe_idle_disk() {
+  if (written_ == flushed_ && monitor_.wants_probe()) write_probe();
+}
+
+void Journal::work() {
+  WEIR_CHECK(flushed_ <= requested_ && requested_ <= written_);
+  for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front()) {
+    disk_.remove(doomed_.front().first);
+    budget_.remove_segment(doomed_.front().first);
+  }
+  if (context_.now >= next_assessment_) {
+    next_assessment_ = context_.now + context_.settings.floor_tick;
+    budget_.assess(disk_.free_bytes(), live_records_);
+  }
+  // One flush at a time: whatever is written meanwhile shares the next.
+  if (requested_ < written_ && flushed_ == requested_) begin_flush();
+  watch_disk();
+}
+
+void Journal::begin_flush() {
+  const Duration tick = context_.settings.flush_tick;
+  // A stream's entries are made only once a turn, and turns are paced already.
+  if (!context_.due(flush_began_ + (is_awaited_ ? tick / 4 : context_.priority.stretched(tick)))) return;
+  is_flush_awaited_ = std::exchange(is_awaited_, false);
+  hand_over();
+  disk_.flush(requested_ = written_);
+  bytes_requested_ = bytes_written_;
+  flush_began_ = context_.now;
+}
+
+void Journal::watch_disk() {
+  const DiskMonitor::Request flush = flushed_ < requested_ ? requested_ : 0, read = disk_.read_in_progress();
+  const DiskHealth before = monitor_.health();
+  monitor_.observe(context_.now, flush, read);
+  const DiskHealth after = monitor_.health();
+  if (flush || read || after.is_slow()) context_.wake_at(context_.now + context_.settings.slow_disk / 2);
+  if (after.state == before.state) return;
+  if (after.is_slow())
+    context_.notice("disk_became_slow", fmt::format("a read or a flush has waited {} ms", after.latency_ms));
+  if (after.is_healthy()) context_.notice("disk_became_healthy", "this broker takes logs again");
+}
+
+}  // namespace weir

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "base/ids.h"
+#include "base/position.h"
+#include "core/cluster/context.h"
+#include "core/log/disk_monitor.h"
+#include "core/log/space_budget.h"
+#include "ports/disk.h"
+
+namespace weir {
+
+struct Record {
+  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, probe, trimmed };
+  Kind kind = Kind::entry;
+  LogId log = kNoLog;
+  /// For a snapshot, a draft's end or `trimmed`: how far the log is trimmed. For a part of a draft: its index.
+  Position previous = 0;
+  Position position = 0;
+  Position saved = 0;  ///< What was known to be on both disks when this was written.
+  Bytes body;
+};
+
+/// The most that the setting `segment_bytes` may be. Places within a segment are 32 bits, and the record that ends a
+/// segment may run past that size.
+inline constexpr std::uint64_t kLargestSegmentBytes = 1 << 30;
+
+struct Location {
+  std::uint64_t segment = 0;  ///< Zero: nowhere.
+  std::uint32_t offset = 0, length = 0;
+};
+
+/// The one sequence of checksummed records that all of a broker's logs are written to, so that they share each flush.
+/// A segment is removed when every record in it has been released.
+class Journal {
+ public:
+  /// A point in the journal. All before it is on disk once flushed() has reached it.
+  using Mark = std::uint64_t;
+
+  Journal(Context& context, Disk& disk)
+      : context_(context), disk_(disk), monitor_(context.settings.slow_disk, context.settings.settle) {}
+
+  /// Call once, first. Passes every intact record, oldest first. Damage hides the rest of its segment.
+  void load(const std::function<void(const Record&, Location)>& found);
+
+  Location write(const Record& record);
+  /// Writes a record that belongs to no log and is never read, to see whether the disk works. Returns where it ends.
+  Mark write_probe();
+  /// The body of a record that has been flushed. It points into `scratch`.
+  Bytes read(Location location, std::string& scratch);
+  /// Whether read() would not have to wait. If it would, the record is sent for, and there will soon be another turn.
+  bool fetch(Location location);
+  /// The record is no longer needed, once all that has been written so far is on disk.
+  void release(Location location);
+  /// The same, for so many records of one segment.
+  void release(std::uint64_t segment, std::uint64_t count);
+  /// So many bytes of that segment are being released, while their log still needs an earlier segment.
+  void note_gap(std::uint64_t segment, std::uint64_t bytes) { budget_.add_gap(segment, bytes); }
+
+  Mark written() const { return written_; }
+  Mark flushed() const { return flushed_; }
+  bool is_flushed(Location location) const { return end_of(location) <= flushed_; }
+  /// Whether a power cut could keep a small record that is written now, and yet lose the one that ends at `mark`.
+  /// Within a segment it cannot, because reading stops at the first record that is missing.
+  bool could_overtake(Mark mark) const;
+  std::uint64_t unflushed_bytes() const { return bytes_written_ - bytes_flushed_; }
+  std::uint64_t segments_since(Location location) const { return segment_ - location.segment; }
+  bool is_in_use(std::uint64_t segment) const { return live_records_.contains(segment); }
+  std::size_t segment_count() const { return live_records_.size(); }
+  /// How much more may be written before publishes are refused.
+  std::uint64_t spare_bytes() const { return budget_.spare_bytes(disk_.free_bytes()); }
+  /// Which segments would have to go, to keep well clear of that.
+  const SpaceBudget::Assessment& space() const { return budget_.assessment(); }
+  /// It rises each time that space() has been worked out afresh.
+  std::uint64_t assessments() const { return budget_.assessments(); }
+  std::uint64_t recent_growth() const { return budget_.recent_growth(); }
+  std::uint64_t recent_growth_of(LogId log) const { return budget_.recent_growth_of(log); }
+  std::uint64_t index_bytes() const { return budget_.index_bytes(); }
+  std::uint64_t index_percent() const { return budget_.index_percent(); }
+  bool is_nearly_full() const { return spare_bytes() == 0; }
+  DiskHealth disk_health() const { return monitor_.health(); }
+  /// Writes a record that means nothing if none has been written for a while, so that a disk that hangs is noticed
+  /// before a log needs it, and one that has lost its logs can show that it is well again.
+  void probe_idle_disk();
+
+  /// Subscribers are waiting for what has been written, so the next flush should come sooner.
+  void hurry() { is_awaited_ = true; }
+  void on_flushed(Mark mark);
+  /// Whether events are waiting for the flush that is under way, or for the next.
+  bool is_hurrying() const { return flushed_ < requested_ && (is_flush_awaited_ || is_awaited_); }
+  void work();
+
+ private:
+  static Mark end_of(Location location) { return location.segment << 32 | (location.offset + location.length); }
+  void load_segment(const std::function<void(const Record&, Location)>& found);
+  void begin_flush();
+  void watch_disk();
+  void hand_over();
+  void start_segment();
+  void retire_if_unused(std::uint64_t segment);
+
+  Context& context_;
+  Disk& disk_;
+  DiskMonitor monitor_;
+  std::uint64_t segment_ = 0, offset_ = 0;
+  Buffer unsent_;
+  Mark written_ = 0, requested_ = 0, flushed_ = 0;
+  std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0;
+  Instant flush_began_;
+  bool is_flush_awaited_ = false;
+  bool is_awaited_ = false;
+  std::map<std::uint64_t, std::uint64_t> live_records_;  ///< By segment.
+  std::deque<std::pair<std::uint64_t, Mark>> doomed_;
+  SpaceBudget budget_{context_.settings};
+  Instant next_assessment_;
+};
+
+}  // namespace weir

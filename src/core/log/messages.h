@@ -1,0 +1,157 @@
+#pragma once
+
+// Replication. A source (the primary, or a backup that is taking over) pairs with a follower under a random ticket:
+//
+//     Invite ->   <- Accept   [SnapshotPart ->   <- SnapshotAck ...]   Begin ->   Append, Probe ->   <- Progress
+//
+// until either says Part, or their link dies.
+
+#include "base/shortage.h"
+#include "core/cluster/placements.h"
+#include "protocol/frame.h"
+#include "protocol/peer_type.h"
+
+namespace weir::replication {
+
+using wire::PeerType;
+using Ticket = std::uint64_t;
+
+struct Invite {
+  static constexpr auto kType = PeerType::invite;
+  LogId log;
+  Ticket ticket;
+  /// What a placement would call this pairing: its ticket, unless it stands in for one already proposed.
+  Ticket title;
+  Placement placement;
+  bool forced;  ///< An operator has declared the source's copy to be the log.
+};
+
+struct Accept {
+  static constexpr auto kType = PeerType::accept;
+  LogId log;
+  Ticket ticket;
+  Position head;
+  bool is_party;  ///< This very process was one of the two that the inviter's placement was made for.
+};
+
+struct SnapshotPart {
+  static constexpr auto kType = PeerType::snapshot_part;
+  LogId log;
+  Ticket ticket;
+  Bytes bytes;
+  bool is_whole;         ///< With those before it, it makes something that a machine can read (core/log/machine.h).
+  std::uint64_t slices;  ///< How many slices of the state the source has sent, counting the one that this belongs to.
+};
+
+/// The follower has read so many slices, and has room for more.
+struct SnapshotAck {
+  static constexpr auto kType = PeerType::snapshot_ack;
+  LogId log;
+  Ticket ticket;
+  std::uint64_t slices;
+};
+
+/// The follower is in step once it holds the entries (saved, head]: those that may be on no other disk.
+struct Begin {
+  static constexpr auto kType = PeerType::begin;
+  LogId log;
+  Ticket ticket;
+  bool from_snapshot;
+  Position trimmed, saved, head;
+};
+
+struct Append {
+  static constexpr auto kType = PeerType::append;
+  LogId log;
+  Ticket ticket;
+  Position previous, position, saved;
+  Bytes body;
+};
+
+/// Asks "do you still follow me?", and passes on what has been saved and trimmed.
+struct Probe {
+  static constexpr auto kType = PeerType::probe;
+  LogId log;
+  Ticket ticket;
+  std::uint64_t round;
+  Position trimmed, saved;
+};
+
+/// What a backup would do next if the log were handed over to it, as far as that matters to the primary.
+enum class Intent : std::uint8_t {
+  none,
+  part_copies,  ///< Both copies are on one machine, and it knows a fit broker on another.
+  keep_log,     ///< The copies are apart, and it would not hand the log back.
+};
+
+/// Sent only by a follower that is in step.
+struct Progress {
+  static constexpr auto kType = PeerType::progress;
+  LogId log;
+  Ticket ticket;
+  Position head, flushed;
+  std::uint64_t round;
+  bool complete, disk_nearly_full;
+  Shortage shortage;
+  Intent intent;
+
+  friend bool operator==(const Progress&, const Progress&) = default;
+};
+
+/// Ends a pairing, or declines one.
+struct Part {
+  static constexpr auto kType = PeerType::part;
+  LogId log;
+  Ticket ticket;
+  Placement placement;
+};
+
+/// "This is the placement, as far as I know." One who knows a later one replies.
+struct News {
+  static constexpr auto kType = PeerType::news;
+  LogId log;
+  Placement placement;
+};
+
+/// "This is what my disk holds, and I cannot vouch for it."
+struct Offer {
+  static constexpr auto kType = PeerType::offer;
+  LogId log;
+  Placement placement;
+  Position head, saved;
+  bool complete;
+};
+
+/// "The log has two complete copies without yours."
+struct Release {
+  static constexpr auto kType = PeerType::release;
+  LogId log;
+  Placement placement;
+};
+
+/// Asks any holder for the entry at `position` and those before it, back to `trimmed`.
+struct Fetch {
+  static constexpr auto kType = PeerType::fetch;
+  LogId log;
+  Position position, trimmed;
+};
+
+struct Fetched {
+  static constexpr auto kType = PeerType::fetched;
+  struct Entry {
+    Position previous, position;
+    std::string body;
+  };
+  LogId log;
+  Position trimmed;
+  std::vector<Entry> entries;  ///< Newest first. Empty if the holder does not have them, or is still reading them.
+  bool is_still_reading;       ///< It has them, but its disk has not delivered the first yet. Ask again.
+};
+
+template <class Handler>
+bool dispatch(Bytes frame, Handler&& handle) {
+  return wire::dispatch<Append, Progress, Probe, Invite, Accept, SnapshotPart, Begin, Part, News, Offer, Release, Fetch,
+                        Fetched, SnapshotAck>(frame, handle);
+}
+
+}  // namespace weir::replication

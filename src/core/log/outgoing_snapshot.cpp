@@ -1,0 +1,47 @@
+#include "core/log/outgoing_snapshot.h"
+
+#include "base/check.h"
+
+namespace weir {
+
+bool OutgoingSnapshot::work() {
+  Context& context = copy_.host().context;
+  for (std::uint64_t slices = 0; sent_ - acknowledged_ < kMostUnacknowledged; ++slices) {
+    if (slices == kSlicesInATurn) {
+      context.wake_at(context.now);
+      break;
+    }
+    Buffer slice;
+    bool is_last = false;
+    while (!is_last && slice.size() < context.settings.chunk_bytes)
+      is_last = copy_.machine().write_snapshot_part(slice, cursor_);
+    ++sent_;
+    send(slice.view());
+    if (is_last) return true;
+  }
+  return false;
+}
+
+void OutgoingSnapshot::add_entry(Position position, Bytes body) {
+  WEIR_CHECK(sent_ > 0);
+  Buffer entry;
+  copy_.machine().write_snapshot_entry(entry, position, body);
+  send(entry.view());
+}
+
+void OutgoingSnapshot::send(Bytes parts) {
+  const Host& host = copy_.host();
+  const std::size_t chunk = host.context.settings.chunk_bytes;
+  while (!parts.empty()) {
+    Bytes whole = parts.substr(0, copy_.machine().divide_snapshot(parts, chunk));
+    parts.remove_prefix(whole.size());
+    // What cannot be divided may still be larger than a frame can be.
+    while (!whole.empty()) {
+      const Bytes piece = whole.substr(0, 2 * chunk);
+      whole.remove_prefix(piece.size());
+      host.peers.send(link_, replication::SnapshotPart{copy_.id(), ticket_, piece, whole.empty(), sent_});
+    }
+  }
+}
+
+}  // namespace weir

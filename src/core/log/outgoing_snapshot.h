@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/log/copy.h"
+#include "core/log/messages.h"
+
+namespace weir {
+
+/// Sends a copy's state to a follower, a little in each turn, while the log goes on. The Follower owns it.
+///
+/// The state goes in slices of about `chunk_bytes`, and only a few may be unacknowledged. So however large it is, it
+/// makes no long turn at either end, takes little memory, and does not crowd other traffic off the link.
+class OutgoingSnapshot {
+ public:
+  static constexpr std::uint64_t kSlicesInATurn = 2, kMostUnacknowledged = 16;
+
+  OutgoingSnapshot(Copy& copy, Link link, replication::Ticket ticket) : copy_(copy), link_(link), ticket_(ticket) {}
+
+  /// Sends what it may. Returns true once the follower has been sent the state as of the copy's head.
+  /// Call it before the first add_entry().
+  bool work();
+  /// Call it for every entry that is appended to the copy until then.
+  void add_entry(Position position, Bytes body);
+  void on(const replication::SnapshotAck& ack) { acknowledged_ = std::min(ack.slices, sent_); }
+
+ private:
+  void send(Bytes parts);
+
+  Copy& copy_;
+  const Link link_;
+  const replication::Ticket ticket_;
+  Machine::Cursor cursor_;
+  std::uint64_t sent_ = 0, acknowledged_ = 0;  ///< Slices.
+};
+
+}  // namespace weir

@@ -1,0 +1,32 @@
+#include "core/log/segment_cleaner.h"
+
+namespace weir {
+
+constexpr Duration kPauseBetweenChunks = 2ms;
+
+void SegmentCleaner::work() {
+  if (journal_.space().sparse.empty() || context_.now < next_chunk_) return;
+  // The copies must not crowd new entries out of the disk. The end of the flush brings another turn.
+  const std::uint64_t chunk_bytes = context_.settings.chunk_bytes;
+  if (journal_.unflushed_bytes() > 8 * chunk_bytes) return;
+  next_chunk_ = context_.now + kPauseBetweenChunks;
+
+  std::vector<std::uint64_t> segments;
+  for (const std::uint64_t segment : journal_.space().sparse)
+    if (segments.size() < SpaceBudget::kSegmentsCleanedAtOnce && journal_.is_in_use(segment))
+      segments.push_back(segment);
+
+  Position passed = 0;
+  for (std::uint64_t bytes = 0; bytes < chunk_bytes;) {
+    const std::optional<Chain::Entry> entry = chain_.next_to_rewrite(passed, segments);
+    if (!entry) return;
+    context_.wake_at(next_chunk_);
+    if (!chain_.fetch(*entry)) return;
+    chain_.rewrite(*entry);
+    passed = entry->position;
+    bytes += entry->location.length;
+    context_.counters.bytes_rewritten += entry->location.length;
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "base/time.h"
+#include "core/log/machine.h"
+
+namespace weir {
+
+/// Finds out whether a log's state has shrunk to less than half of its stored snapshot. A Copy owns it. It does no I/O.
+///
+/// The size of the stored snapshot decides when a new one would pay, and how much room a move asks for. If that size
+/// is out of date and little is being written, the broker stays full and the log stays where it is. So the state is
+/// measured, by making a snapshot's parts and only counting their bytes. That stops as soon as it passes the half.
+class ShrinkDetector {
+ public:
+  explicit ShrinkDetector(Duration rest) : rest_(rest) {}
+
+  /// Measures one more part, unless it is resting or the log's head is where the last measurement began. Returns true
+  /// when a measurement ends and has found the state to be that small.
+  bool has_shrunk(Instant now, const Machine& machine, Position head, std::size_t snapshot_bytes) {
+    if (!is_measuring_) {
+      if (now < rests_until_ || head == measured_head_) return false;
+      measured_head_ = head;
+      cursor_ = {};
+      bytes_ = 0;
+    }
+    Buffer part;
+    const bool is_whole = machine.write_snapshot_part(part, cursor_);
+    bytes_ += part.size();
+    const bool is_small = 2 * bytes_ < snapshot_bytes;
+    is_measuring_ = is_small && !is_whole;
+    rests_until_ = now + rest_;
+    return is_small && is_whole;
+  }
+
+ private:
+  const Duration rest_;  ///< Between two measurements.
+  Instant rests_until_;
+  Position measured_head_ = 0;
+  bool is_measuring_ = false;
+  Machine::Cursor cursor_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace weir

@@ -1,0 +1,112 @@
+#include "core/log/space_budget.h"
+
+#include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
+
+namespace weir {
+namespace {
+
+/// The margin holds the growth of this many ticks. Ending a session takes under half of that, even after a failover.
+constexpr std::size_t kTicksOfMargin = 60;
+/// Within this many ticks the disk reports the space of a removed segment, and logs begin to move off a full disk.
+constexpr std::size_t kTicksOfDoubt = 3;
+/// A segment is sparse once one part in so many is gaps. So at most three bytes are copied for each that is freed.
+constexpr std::uint64_t kPartsForOneGap = 4;
+/// Some file systems report no limit at all, and the sums here must not overflow.
+constexpr std::uint64_t kLargestDisk = std::uint64_t{1} << 56;
+
+std::uint64_t less_or_zero(std::uint64_t amount, std::uint64_t taken) { return amount - std::min(amount, taken); }
+
+}  // namespace
+
+void SpaceBudget::add_record(std::uint64_t segment, std::uint64_t bytes, bool is_growth) {
+  segments_.try_emplace(segments_.end(), segment)->second.bytes += bytes;
+  bytes_ += bytes;
+  ++records_;
+  if (is_growth) grown_ += bytes;
+}
+
+void SpaceBudget::charge_growth(LogId log, std::uint64_t bytes) {
+  if (!readings_.empty()) readings_.front().growth_until_next[log] += bytes;
+}
+
+std::uint64_t SpaceBudget::recent_growth_of(LogId log) const {
+  std::uint64_t bytes = 0;
+  for (const Reading& reading : readings_)
+    if (const auto found = reading.growth_until_next.find(log); found != reading.growth_until_next.end())
+      bytes += found->second;
+  return bytes;
+}
+
+void SpaceBudget::remove_segment(std::uint64_t segment) {
+  const auto removed = segments_.extract(segment);
+  if (!removed) return;
+  bytes_ -= removed.mapped().bytes;
+  removed_ += removed.mapped().bytes;
+}
+
+std::uint64_t SpaceBudget::most_index_bytes() const {
+  if (settings_.log_index_bytes != 0) return settings_.log_index_bytes;
+  return settings_.memory_limit != 0 ? settings_.memory_limit / 6 : kLargestDisk;
+}
+
+std::uint64_t SpaceBudget::most_records() const {
+  return std::max<std::uint64_t>(most_index_bytes() / kIndexBytesPerRecord * 9 / 10, 1);
+}
+
+std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
+  free_bytes = std::min(free_bytes, kLargestDisk);
+  return std::min(less_or_zero(bytes_ + free_bytes, settings_.disk_reserve_bytes), settings_.retention_bytes);
+}
+
+std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
+  if (index_bytes() >= most_index_bytes()) return 0;
+  return less_or_zero(room(free_bytes), bytes_);
+}
+
+std::uint64_t SpaceBudget::room_to_plan_for() const {
+  const auto recent_end = readings_.begin() + std::min<std::size_t>(kTicksOfDoubt + 1, readings_.size());
+  const std::uint64_t latest = readings_.front().room;
+  const std::uint64_t best = std::ranges::max_element(readings_.begin(), recent_end, {}, &Reading::room)->room;
+  // Publishes are refused already, so it is worth a moment to see whether the logs move away at no session's cost.
+  if (latest <= bytes_) return best;
+  return std::min(best, latest + removed_ - std::prev(recent_end)->removed);
+}
+
+void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records) {
+  ++assessments_;
+  readings_.push_front({room(free_bytes), grown_, removed_});
+  if (readings_.size() > kTicksOfMargin + 1) readings_.pop_back();
+  const std::uint64_t room = room_to_plan_for();
+
+  assessment_ = {};
+  // Something else has filled the disk, and no trimming would make it fit for use.
+  if (room < 2 * settings_.segment_bytes) return;
+  const std::uint64_t margin = std::clamp(recent_growth(), room / 10, room / 2);
+  const std::uint64_t most_bytes = room - margin;
+  const auto percent_of_budget = [&](std::uint64_t bytes, std::uint64_t records) {
+    return std::max(100 * bytes / most_bytes, 100 * records / most_records());
+  };
+  assessment_.used_percent = std::min<std::uint64_t>(percent_of_budget(bytes_, records_), 1000);
+  if (assessment_.used_percent < 50) return;
+
+  std::uint64_t bytes = 0, records = 0;
+  for (const auto& [number, segment] : boost::adaptors::reverse(segments_)) {
+    const auto live = live_records.find(number);
+    if (live == live_records.end()) continue;  // It is about to be removed.
+    const bool is_being_written = number == segments_.rbegin()->first;
+    // The copies may take half of what is free. On a disk that they filled, nothing could be flushed, and so none
+    // removed.
+    const bool can_be_copied = segment.bytes - segment.gap_bytes <= free_bytes / (2 * kSegmentsCleanedAtOnce);
+    const bool is_sparse = !is_being_written && can_be_copied && segment.gap_bytes * kPartsForOneGap >= segment.bytes;
+    if (is_sparse) assessment_.sparse.push_back(number);
+    bytes += segment.bytes - (is_sparse ? segment.gap_bytes : 0);
+    records += live->second;
+    const std::uint64_t percent = is_being_written ? 0 : percent_of_budget(bytes, records);
+    if (percent >= 50 && !assessment_.remove_soon) assessment_.remove_soon = number;
+    if (percent >= 100 && !assessment_.remove_now) assessment_.remove_now = number;
+  }
+  std::ranges::reverse(assessment_.sparse);
+}
+
+}  // namespace weir

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/ids.h"
+#include "core/cluster/settings.h"
+
+namespace weir {
+
+/// Works out how much of its journal a broker can afford to keep, and so which segments have to go. The Journal owns
+/// it, and tells it of every record and segment. It does no I/O.
+///
+/// Two things run out: the disk, or `retention_bytes` of it, and the memory that indexes the records. The budget stops
+/// short of either by a margin, so that there is time to end sessions and trim before publishes are refused.
+class SpaceBudget {
+ public:
+  /// The memory that a live record takes in the index of its log: eight bytes, and their share of the containers'.
+  static constexpr std::uint64_t kIndexBytesPerRecord = 9;
+
+  /// Copies take room until their segment is empty, so all logs work on this many sparse segments, and finish those
+  /// first.
+  static constexpr std::size_t kSegmentsCleanedAtOnce = 2;
+
+  /// Segments are named rather than amounts, so that asking again before a trim has taken effect asks for no more.
+  struct Assessment {
+    std::uint64_t remove_soon = 0;  ///< The newest segment that lies beyond half of the budget, or zero.
+    std::uint64_t remove_now = 0;   ///< The newest that lies beyond all of it, or zero.
+    std::uint32_t used_percent = 0;
+    /// The segments, in rising order, whose live records are to be written again elsewhere, since that frees enough.
+    /// The two segments above are chosen as if that had been done. There are none below half of the budget.
+    std::vector<std::uint64_t> sparse = {};
+
+    bool is_up_to_a_sparse_one(std::uint64_t segment) const { return !sparse.empty() && segment <= sparse.back(); }
+
+    friend bool operator==(const Assessment&, const Assessment&) = default;
+  };
+
+  explicit SpaceBudget(const Settings& settings) : settings_(settings) {}
+
+  /// `is_growth` is false for history that is only being read at start, or copied from another broker.
+  void add_record(std::uint64_t segment, std::uint64_t bytes, bool is_growth);
+  /// Says which log a record that is growth belongs to.
+  void charge_growth(LogId log, std::uint64_t bytes);
+  void release_records(std::uint64_t count) { records_ -= count; }
+  /// So many bytes of that segment were released out of order: it will not be the next to go, if left to itself.
+  void add_gap(std::uint64_t segment, std::uint64_t bytes) { segments_.at(segment).gap_bytes += bytes; }
+  void remove_segment(std::uint64_t segment);
+
+  /// How much more may be written before publishes are refused, if the disk has that much free.
+  std::uint64_t spare_bytes(std::uint64_t free_bytes) const;
+
+  /// What the journal has grown by in the last sixty ticks, which is a minute by default.
+  std::uint64_t recent_growth() const { return readings_.empty() ? 0 : grown_ - readings_.back().grown; }
+  /// One log's share of that.
+  std::uint64_t recent_growth_of(LogId log) const;
+
+  std::uint64_t index_bytes() const { return records_ * kIndexBytesPerRecord; }
+  /// How much of the budget for the index is in use. The assessment has the larger of this and the disk's share.
+  std::uint64_t index_percent() const { return 100 * records_ / most_records(); }
+
+  /// Call it once in each `floor_tick`. `live_records` has the count for each segment.
+  void assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records);
+  const Assessment& assessment() const { return assessment_; }
+  std::uint64_t assessments() const { return assessments_; }
+
+ private:
+  struct Segment {
+    std::uint64_t bytes = 0, gap_bytes = 0;
+  };
+  struct Reading {
+    std::uint64_t room;     ///< How large the journal could become.
+    std::uint64_t grown;    ///< What `grown_` was.
+    std::uint64_t removed;  ///< What `removed_` was.
+    std::map<LogId, std::uint64_t> growth_until_next = {};
+  };
+
+  std::uint64_t most_index_bytes() const;
+  std::uint64_t most_records() const;
+  std::uint64_t room(std::uint64_t free_bytes) const;
+  /// The latest reading of room, or more if that may be too low, or may soon cease to matter.
+  std::uint64_t room_to_plan_for() const;
+
+  const Settings& settings_;
+  std::map<std::uint64_t, Segment> segments_;
+  std::uint64_t bytes_ = 0, records_ = 0, grown_ = 0, removed_ = 0, assessments_ = 0;
+  std::deque<Reading> readings_;  ///< Newest first.
+  Assessment assessment_;
+};
+
+}  // namespace weir

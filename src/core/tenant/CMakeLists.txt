@@ -1,0 +1,1 @@
+weir_library(tenant USES weir_filter weir_ports OpenSSL::Crypto)

@@ -1,0 +1,142 @@
+#include "core/tenant/directory_limiter.h"
+
+#include "base/check.h"
+
+namespace weir {
+namespace {
+
+/// Operations in a second. Zero is no limit.
+std::uint64_t quota_of(const Account* account) { return account ? account->firm.quotas.lookups_per_second : 0; }
+
+}  // namespace
+
+Error DirectoryLimiter::check_backlog(Account* account) const {
+  const std::uint64_t quota = quota_of(account);
+  const auto queue = queues_.find(account);
+  if (quota == 0 || queue == queues_.end() || queue->second.requests.size() < quota * (kLongestBacklog / 1s)) return {};
+  return {Code::quota_exceeded, account->name + " may look up, create or delete at most " + std::to_string(quota) +
+                                    " names a second, and has too many waiting already"};
+}
+
+DirectoryLimiter::Queue& DirectoryLimiter::queue_of(Account* account) {
+  Queue& queue = queues_[account];
+  queue.account = account;
+  return queue;
+}
+
+void DirectoryLimiter::join_rotation(Queue& queue) {
+  if (!std::exchange(queue.is_in_rotation, true)) rotation_.push_back(&queue);
+}
+
+void DirectoryLimiter::submit(Account* account, Operation operation) {
+  Queue& queue = queue_of(account);
+  const bool is_first = queue.empty();
+  queue.requests.push_back({std::move(operation), now_});
+  ++waiting_;
+  if (!is_first || !send_next(queue)) join_rotation(queue);
+}
+
+void DirectoryLimiter::erase(Account* account, std::string key, Directory::Revision revision) {
+  WEIR_CHECK(revision != 0);
+  Queue& queue = queue_of(account);
+  const bool is_first = queue.empty();
+  queue.erasures.push_back({.key = std::move(key), .expected = revision});
+  ++waiting_;
+  if (!is_first || !send_next(queue)) join_rotation(queue);
+}
+
+bool DirectoryLimiter::allow_placement_read(Account* account) {
+  if (quota_of(account) == 0) return true;
+  if (account->placement_reads.solvent_at(kBurst) > now_) return false;
+  charge(account, &Account::placement_reads);
+  return true;
+}
+
+bool DirectoryLimiter::allow_credential_check() {
+  if (credential_checks_.solvent_at(kBurst) > now_) return false;
+  credential_checks_.owe(Meter::price_of(1, kCredentialChecksPerSecond), now_);
+  return true;
+}
+
+bool DirectoryLimiter::has_slot(const Queue& queue) const {
+  return in_flight_ < kMostInFlight && (quota_of(queue.account) == 0 || queue.in_flight < kMostInFlightForAFirm);
+}
+
+Instant DirectoryLimiter::allowed_at(const Queue& queue) const {
+  return quota_of(queue.account) == 0 ? now_ : queue.account->lookups.solvent_at(kBurst);
+}
+
+void DirectoryLimiter::charge(Account* account, Meter Account::*meter) {
+  if (quota_of(account) == 0) return;
+  (account->*meter).spend(Meter::price_of(1, quota_of(account)), now_);
+  accounts_.have_news = true;
+}
+
+void DirectoryLimiter::drop_hopeless(Queue& queue, bool directory_has_failed) {
+  while (!queue.requests.empty()) {
+    Waiting& first = queue.requests.front();
+    const bool is_overdue = directory_has_failed && now_ - first.since >= kPatience;
+    if (!is_overdue && first.operation.is_wanted()) return;
+    const Directory::Done done = std::move(first.operation.done);
+    queue.requests.pop_front();
+    --waiting_;
+    done({});
+  }
+}
+
+bool DirectoryLimiter::send_next(Queue& queue) {
+  if (!has_slot(queue)) return false;
+  if (!queue.erasures.empty()) {
+    send(queue, std::move(queue.erasures.front()));
+    queue.erasures.pop_front();
+    return true;
+  }
+  if (queue.requests.empty() || allowed_at(queue) > now_) return false;
+  charge(queue.account, &Account::lookups);
+  send(queue, std::move(queue.requests.front().operation));
+  queue.requests.pop_front();
+  return true;
+}
+
+void DirectoryLimiter::send(Queue& queue, Operation operation) {
+  WEIR_CHECK(waiting_ > 0 && in_flight_ < kMostInFlight);
+  --waiting_;
+  ++in_flight_;
+  ++queue.in_flight;
+  auto on_answer = [this, &queue, done = std::move(operation.done)](const Directory::Answer& answer) {
+    WEIR_CHECK(queue.in_flight > 0 && in_flight_ >= queue.in_flight);
+    --in_flight_;
+    --queue.in_flight;
+    directory_has_failed_ |= !answer.reached;
+    if (done) done(answer);
+  };
+  if (operation.expected)
+    directory_.swap(std::move(operation.key), *operation.expected, std::move(operation.bytes), std::move(on_answer));
+  else
+    directory_.get(std::move(operation.key), std::move(on_answer));
+}
+
+Instant DirectoryLimiter::work() {
+  if (std::exchange(directory_has_failed_, false))
+    for (auto& [account, queue] : queues_) drop_hopeless(queue, /*directory_has_failed=*/true);
+
+  // Each firm sends one in its turn, until a whole round has sent nothing.
+  for (std::size_t idle = 0; idle < rotation_.size() && in_flight_ < kMostInFlight;) {
+    Queue& queue = *rotation_.front();
+    drop_hopeless(queue, /*directory_has_failed=*/false);
+    const bool has_sent = send_next(queue);
+    rotation_.pop_front();
+    queue.is_in_rotation = false;
+    if (queue.empty()) continue;
+    join_rotation(queue);
+    idle = has_sent ? 0 : idle + 1;
+  }
+  WEIR_CHECK(!rotation_.empty() || waiting_ == 0);
+
+  Instant due = kNever;
+  for (const Queue* queue : rotation_)
+    if (has_slot(*queue)) due = std::min(due, allowed_at(*queue));
+  return due;
+}
+
+}  // namespace weir

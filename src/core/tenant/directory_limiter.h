@@ -1,0 +1,100 @@
+#pragma once
+
+#include <deque>
+
+#include "core/tenant/account.h"
+#include "ports/directory.h"
+
+namespace weir {
+
+/// Stands between clients and the directory (etcd), which failover needs and which all firms share. Every operation
+/// that a client can cause is either sent through here, or asks here first. The Door owns it.
+///
+/// - A firm's operations are sent no faster than its quota allows. The rest wait, so a firm that is in a hurry is
+/// slowed.
+/// - Firms take turns, so one firm's backlog does not delay another's first operation.
+/// - Only a few are in flight at once, so the queue inside etcd stays short for the brokers' own operations.
+///
+/// Wherever it takes an account, null stands for all the clients of a cluster without security, who have no quota.
+class DirectoryLimiter {
+ public:
+  /// Enough to keep the etcd client's transactions full.
+  static constexpr std::size_t kMostInFlight = 480;
+  /// For each firm that has a quota.
+  static constexpr std::size_t kMostInFlightForAFirm = 32;
+  /// A firm may use this much of its quota at once, which lets it open all its sessions together.
+  static constexpr Duration kBurst = 20s;
+  /// A firm that has more waiting than its quota allows in this time is refused.
+  static constexpr Duration kLongestBacklog = 60s;
+  /// Once the directory has failed to answer, operations that have waited this long fail too, without being sent.
+  static constexpr Duration kPatience = 5s;
+  /// Reads for credentials that this broker does not know. Anybody can put any firm's name into one, so no firm pays.
+  static constexpr std::uint64_t kCredentialChecksPerSecond = 10;
+
+  struct Operation {
+    std::string key;
+    /// With a revision it is a swap that writes `bytes`, and otherwise a read.
+    std::optional<Directory::Revision> expected;
+    std::string bytes;
+    /// False once the client has gone. An operation that is still waiting then fails without being sent.
+    std::function<bool()> is_wanted;
+    /// Called exactly once, and never from inside submit().
+    Directory::Done done;
+  };
+
+  /// `now` is the broker's clock.
+  DirectoryLimiter(Directory& directory, Accounts& accounts, const Instant& now)
+      : directory_(directory), accounts_(accounts), now_(now) {}
+
+  /// Whether the firm may ask for more, and if not, why.
+  Error check_backlog(Account* account) const;
+  void submit(Account* account, Operation operation);
+  /// Deletes a key of the firm's if it still has that revision. This is free and goes ahead of the firm's other
+  /// operations, so that a firm cannot write keys faster than they are deleted.
+  void erase(Account* account, std::string key, Directory::Revision revision);
+
+  /// These two are for reads that others make, and that can be left out. If they return true, they have charged for
+  /// one.
+  bool allow_placement_read(Account* account);
+  bool allow_credential_check();
+
+  /// Sends whatever may go now. Returns when it next has something to send, unless an answer comes first.
+  Instant work();
+  std::size_t waiting() const { return waiting_; }
+
+ private:
+  struct Waiting {
+    Operation operation;
+    Instant since;
+  };
+  struct Queue {
+    Account* account = nullptr;
+    std::deque<Operation> erasures;
+    std::deque<Waiting> requests;
+    std::size_t in_flight = 0;
+    bool is_in_rotation = false;
+
+    bool empty() const { return erasures.empty() && requests.empty(); }
+  };
+
+  Queue& queue_of(Account* account);
+  void join_rotation(Queue& queue);
+  bool has_slot(const Queue& queue) const;
+  /// When the firm's quota allows its next request.
+  Instant allowed_at(const Queue& queue) const;
+  void charge(Account* account, Meter Account::*meter);
+  void drop_hopeless(Queue& queue, bool directory_has_failed);
+  bool send_next(Queue& queue);
+  void send(Queue& queue, Operation operation);
+
+  Directory& directory_;
+  Accounts& accounts_;
+  const Instant& now_;
+  std::map<const Account*, Queue> queues_;
+  std::deque<Queue*> rotation_;  ///< Those with something waiting. The first is served next.
+  std::size_t in_flight_ = 0, waiting_ = 0;
+  bool directory_has_failed_ = false;  ///< Since the last call of work().
+  Meter credential_checks_;
+};
+
+}  // namespace weir

@@ -1,0 +1,73 @@
+#include "core/tenant/load_shedder.h"
+
+#include <algorithm>
+
+namespace weir {
+namespace {
+
+constexpr Duration kShortestPause = 1s, kLongestPause = 1min;
+/// A firm that has been back for this long starts again with the shortest pause.
+constexpr Duration kForgottenAfter = 1min;
+
+}  // namespace
+
+std::string LoadShedder::Shed::reason() const {
+  const std::string why = cause == Cause::memory
+                              ? "the broker is short of memory, and this firm holds the most there"
+                              : "matching this firm's filters takes more than its share of the broker's time";
+  if (stage == Stage::refused) return why + ", so it may add nothing for now";
+  return why + ", so its sessions are disconnected for a while; they will lose nothing";
+}
+
+const LoadShedder::Shed* LoadShedder::find(std::string_view firm) const {
+  const auto found = shed_.find(firm);
+  return found == shed_.end() ? nullptr : &found->second;
+}
+
+bool LoadShedder::is_unloaded(std::string_view firm) const {
+  const Shed* shed = find(firm);
+  return shed && shed->stage == Stage::unloaded;
+}
+
+void LoadShedder::on_reading(Reading reading, const Weights& weights, Instant now) {
+  reading_ = reading;
+  // Refusals end a little below where they begin, so that they do not come and go with every reading.
+  const bool has_room = !Reading{reading.used + reading.limit / 20, reading.limit}.is_near_limit();
+  std::erase_if(shed_, [&](const auto& entry) {
+    return entry.second.stage == Stage::refused ? has_room : now >= entry.second.until;
+  });
+  if (!reading.is_near_limit()) return;
+  // The next firm must not pay for memory that the last one is still giving back.
+  if (now < settled_at_ && reading.used <= used_at_last_unloading_ + reading.limit / 20) return;
+
+  const Weights::value_type* heaviest = nullptr;
+  std::uint64_t total = 0;
+  for (const auto& weight : weights) {
+    if (is_unloaded(weight.first)) continue;
+    total += weight.second;
+    if (weight.second > (heaviest ? heaviest->second : 0)) heaviest = &weight;
+  }
+  if (!heaviest || total < least_share_ * reading.limit) return;
+  if (reading.is_over_limit()) {
+    unload(heaviest->first, Cause::memory, now);
+    used_at_last_unloading_ = reading.used;
+    settled_at_ = now + settle_;
+  } else if (shed_.try_emplace(heaviest->first).second) {
+    news_.push_back(heaviest->first);
+  }
+}
+
+void LoadShedder::on_overwork(const std::string& firm, Instant now) {
+  if (!is_unloaded(firm)) unload(firm, Cause::matching, now);
+}
+
+void LoadShedder::unload(const std::string& firm, Cause cause, Instant now) {
+  History& history = histories_[firm];
+  if (now > history.returned + kForgottenAfter) history.pause = {};
+  history.pause = std::min(std::max({2 * history.pause, settle_, kShortestPause}), kLongestPause);
+  history.returned = now + history.pause;
+  shed_[firm] = {Stage::unloaded, cause, history.returned};
+  news_.push_back(firm);
+}
+
+}  // namespace weir

@@ -1,0 +1,74 @@
+#include "core/tenant/load_shedder.h"
+
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+using Stage = LoadShedder::Stage;
+using Names = std::vector<std::string>;
+
+struct Shedding : testing::Test {
+  void read(std::uint64_t used, const LoadShedder::Weights& weights = {{"heavy", 500}, {"light", 100}}) {
+    shedder.on_reading({used, 1000}, weights, now += 100ms);
+  }
+
+  LoadShedder shedder{3s, 0.1};
+  Instant now = Instant() + 1h;
+};
+
+TEST_F(Shedding, RefusesOnlyTheHeaviestNearTheLimitAndUntilThereIsRoom) {
+  read(840);
+  EXPECT_TRUE(shedder.shed().empty());
+  read(860);
+  read(990);
+  read(840);
+  EXPECT_EQ(shedder.take_news(), Names{"heavy"});
+  EXPECT_EQ(shedder.find("heavy")->stage, Stage::refused);
+  read(790);
+  EXPECT_TRUE(shedder.shed().empty());
+}
+
+TEST_F(Shedding, WaitsForMemoryToComeBackBeforeItUnloadsAnother) {
+  for (int reading = 0; reading < 20; ++reading) read(1010);
+  EXPECT_EQ(shedder.take_news(), Names{"heavy"});
+  EXPECT_EQ(shedder.find("heavy")->stage, Stage::unloaded);
+  read(1100);
+  EXPECT_EQ(shedder.take_news(), Names{"light"});
+}
+
+TEST_F(Shedding, ShedsNobodyWhoHoldsNothing) {
+  read(2000, {{"idle", 0}});
+  EXPECT_TRUE(shedder.shed().empty());
+}
+
+TEST_F(Shedding, SparesLightFirmsWhileAnotherFirmsMemoryLingers) {
+  read(1100, {{"heavy", 900}, {"light", 10}, {"lighter", 5}});
+  EXPECT_EQ(shedder.take_news(), Names{"heavy"});
+  for (int reading = 0; reading < 1000; ++reading) read(900 + reading, {{"light", 10}, {"lighter", 5}});
+  EXPECT_EQ(shedder.take_news(), Names{});
+}
+
+TEST_F(Shedding, ShedsTheHeaviestOfManyLightFirmsThatFillTheBroker) {
+  LoadShedder::Weights weights{{"heaviest", 6}};
+  for (int firm = 0; firm < 200; ++firm) weights[std::to_string(firm)] = 5;
+  read(1010, weights);
+  EXPECT_EQ(shedder.take_news(), Names{"heaviest"});
+}
+
+TEST_F(Shedding, ThePauseDoublesUntilTheFirmHasBehavedForAWhile) {
+  const auto pause = [&] {
+    shedder.on_overwork("busy", now);
+    const Duration length = shedder.find("busy")->until - now;
+    now += length;
+    read(0);
+    EXPECT_FALSE(shedder.find("busy"));
+    return length;
+  };
+  for (const Duration expected : {3s, 6s, 12s, 24s, 48s, 60s, 60s}) EXPECT_EQ(pause(), expected);
+  now += 2min;
+  EXPECT_EQ(pause(), 3s);
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,1 @@
+weir_library(relay USES weir_flow)

@@ -1,0 +1,77 @@
+// A simulated broker indexes entries in no time, so only here can anything happen while they are deferred.
+
+#include "core/flow/parent.h"
+
+#include <gmock/gmock.h>
+
+#include "core/transit/relay/reruns.h"
+#include "tests/support/test_broker.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class DeferredEntries : public testing::Test, protected TestBroker, protected Parent {
+ protected:
+  static constexpr flow::Id kStanding = 100, kRerun = 101;
+
+  DeferredEntries() : Parent(context, peers) {
+    Buffer changes;
+    flow::write_put(changes, 0, Term{});
+    receive(self, flow::Entries{kStanding, changes.view()});
+  }
+
+  Audience& audience() override { return children; }
+  void on(Link, const flow::Attach&) override {}
+  void on(Child&, const flow::Fence& fence) override { fences.push_back(fence.number); }
+  void on(Child&, const flow::Floors&) override {}
+  bool is_flooded(const Child&) const override { return floods; }
+
+  /// Answers as the stream's primary would, with one event at the end of the range.
+  void answer_fetches() {
+    read_sent<flow::Attach>([&](const flow::Attach& fetch) {
+      const Event event = Event().set("room", "lab");
+      const wire::Publication publication{"feed", 1, event.bytes()};
+      flow::EventWriter events;
+      events.add({fetch.until, publication, wire::Kinship().of(publication)});
+      board.receive(self, flow::Batch{fetch.flow, 0, fetch.from, fetch.until, 0, false, events.view()});
+    });
+  }
+
+  Audience children{context, peers, nullptr};
+  Child& child = children.add(std::make_unique<Child>(), self, kStanding);
+  std::vector<flow::FenceNumber> fences;
+  bool floods = false;
+};
+
+TEST_F(DeferredEntries, HoldBackTheFenceOfAChildThatIsFiltered) {
+  receive(self, flow::Fence{kStanding, 1});
+  EXPECT_THAT(fences, IsEmpty());
+  handle_deferred();
+  EXPECT_THAT(fences, ElementsAre(1));
+}
+
+TEST_F(DeferredEntries, AreOvertakenByTheFenceOfAChildThatIsFloodedUntilTheyAreIn) {
+  floods = true;
+  receive(self, flow::Fence{kStanding, 1});
+  EXPECT_THAT(fences, ElementsAre(1));
+  EXPECT_FALSE(child.has_reached(child.overtaken));
+  handle_deferred();
+  EXPECT_TRUE(child.has_reached(child.overtaken));
+}
+
+TEST_F(DeferredEntries, HoldBackARerunThatMayNeedThem) {
+  placements.learn(LogId{0}, {.revision = 1, .primary = context.self});
+  Reruns reruns(board, children);
+  reruns.on(self, {kRerun, kStanding, 1, 0, 10, 20});
+  const auto run = [&] { reruns.work(), answer_fetches(), reruns.work(); };
+  run();
+  handle_deferred();
+  run();
+  EXPECT_EQ(context.counters.replay_events_sent, 1u);
+}
+
+}  // namespace
+}  // namespace weir

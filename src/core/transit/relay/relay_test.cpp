@@ -1,0 +1,54 @@
+#include "core/transit/relay/relay.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/support/test_broker.h"
+
+namespace weir {
+namespace {
+
+using Range = std::pair<Position, Position>;
+
+class RelayTest : public testing::Test, protected TestBroker {
+ protected:
+  static constexpr flow::Id kChild = 100;
+
+  RelayTest() {
+    placements.learn(LogId{0}, {.revision = 1, .primary = context.self});
+    relay.on(self, flow::Attach{kChild, 1});
+  }
+
+  void carry(flow::StrandSet strands) { relay.receive(self, flow::Strands{kChild, strands}); }
+  void take_turn() { context.now += 10ms, relay.work(); }
+
+  /// As the primary would, for the relay's latest flow, and for every fence.
+  void place_marker_at(Position position) {
+    board.receive(self, flow::Batch{.flow = board.last_flow, .from = position, .to = position, .marker = 1000});
+  }
+
+  std::vector<Range> vouched_for() {
+    std::vector<Range> ranges;
+    read_sent<flow::Batch>([&](const flow::Batch& batch) { ranges.emplace_back(batch.from, batch.to); });
+    return ranges;
+  }
+
+  Relay relay{board, 1};
+};
+
+/// Found by the simulator. Whatever was published between the two markers never came to this relay.
+TEST_F(RelayTest, DoesNotVouchForTheTimeWhenItHadDroppedALane) {
+  carry(1);
+  relay.receive(self, flow::Fence{kChild, 1});
+  take_turn();
+  place_marker_at(10);
+  carry(0);
+  carry(1);
+  take_turn();
+  place_marker_at(20);
+  context.chores = true;
+  take_turn();
+  EXPECT_THAT(vouched_for(), testing::ElementsAre(Range{20, 20}));
+}
+
+}  // namespace
+}  // namespace weir

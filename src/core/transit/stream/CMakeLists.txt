@@ -1,0 +1,1 @@
+weir_library(stream USES weir_flow)

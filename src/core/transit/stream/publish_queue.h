@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+
+#include "core/tenant/account.h"
+#include "protocol/seat.h"
+
+namespace weir {
+
+/// Keeps the Publish frames that a stream cannot take yet, because it is congested or because their firm is over its
+/// rate. Keeping them lets the broker go on reading their connection, which may carry confirmations and changes too.
+/// An Inlet owns it, and bounds it by what it does when pressure() rises.
+///
+/// A channel's frames leave in the order in which they came. Firms take turns, and so do the channels of a firm.
+/// Wherever it takes an account, null stands for all the clients of a cluster without security, who have no rate.
+class PublishQueue {
+ public:
+  enum class Pressure {
+    low,
+    high,       ///< The client is ignoring its window, or its firm has used its share: stop reading the connection.
+    excessive,  ///< The firm has twice its share, which takes many connections: discard the channel's frames.
+  };
+
+  /// A firm's share is `bytes_for_a_firm`, for all the streams of this broker together.
+  PublishQueue(Accounts& accounts, std::uint64_t bytes_for_a_firm)
+      : accounts_(accounts), bytes_for_a_firm_(bytes_for_a_firm) {}
+
+  bool empty() const { return channels_.empty(); }
+  bool has_frames(Seat seat) const { return channels_.contains(seat); }
+  /// Low for a channel that has no frames here.
+  Pressure pressure(Seat seat) const;
+
+  void push(Seat seat, Account* account, const wire::Publish& publish);
+  /// Discards the channel's frames, if it has any.
+  void erase(Seat seat);
+
+  /// When pop() will next have a frame to give.
+  Instant next_due() const;
+  /// Gives `take` the next frame whose firm is within its rate, and returns false if there is none. `take` must charge
+  /// the firm for the frame, and may erase channels.
+  bool pop(Instant now, const std::function<void(Seat, const wire::Publish&)>& take);
+
+ private:
+  struct Channel {
+    Account* account = nullptr;
+    Buffer frames;
+    Loan loan;
+    std::list<Seat>::iterator turn;
+  };
+  struct Firm {
+    std::list<Seat> turns;  ///< Its channels that have frames. The first is served next.
+    /// When the firm was going to be within its rate, as of its last frame here. It may send one more then, whatever
+    /// it has spent on other streams meanwhile, or the stream that is served first in each turn would get everything.
+    Instant reserved;
+    std::list<Account*>::iterator turn;
+  };
+
+  Instant due_for(Account* account) const;
+
+  Accounts& accounts_;
+  const std::uint64_t bytes_for_a_firm_;
+  std::map<Seat, Channel> channels_;
+  std::map<const Account*, Firm> firms_;
+  std::list<Account*> turns_;  ///< The firms that have frames. The first that is within its rate is served next.
+};
+
+}  // namespace weir

@@ -1,1 +1,0 @@
-weir_library(deploy USES weir_server weir_launcher)

@@ -1,1 +1,0 @@
-weir_library(firm USES weir_filter weir_ports OpenSSL::Crypto)

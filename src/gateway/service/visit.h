@@ -1,0 +1,73 @@
+#pragma once
+
+#include "gateway/service/commons.h"
+#include "gateway/stomp/conversation.h"
+#include "runtime/tls/stream.h"
+
+namespace weir::gateway {
+
+/// Joins one conversation to its socket and to real native clients, and charges its firm for what it uses.
+class Visit final : public client::Reactor::Actor,
+                    private client::Reactor::Supervisor,
+                    private stomp::Host,
+                    private Holder {
+ public:
+  struct Owner {
+    /// Must see to it that on_verdict() is called, unless the visit has gone by then.
+    std::function<void(const std::string& credential)> authenticate;
+    /// Must see to it that the visit is destroyed.
+    std::function<void()> on_over;
+  };
+
+  Visit(Commons& commons, accept::BySource::Id id, accept::Arrival& arrival, Instant now, Owner owner);
+  ~Visit() override;
+
+  void on_verdict(const Error& verdict);
+
+ private:
+  Instant turn(Instant now, int readable_fd) override;
+  void read(Instant now);
+  ssize_t receive(Buffer& into);
+  ssize_t send(Buffer& from);
+  bool write();
+  bool has_to_write();
+  bool linger(Instant now);
+  void watch(std::uint32_t events);
+
+  TimeShare& time_share() { return firm_ ? firm_->time : commons_.strangers_time; }
+  // These are for its native clients' turns as well as its own.
+  bool may_run(Actor& actor) override { return time_share().may_run(actor); }
+  void on_ran(Duration taken) override;
+  Error join_firm();
+  Error check_room(std::size_t descriptors, std::size_t kept_bytes);
+  void charge();
+
+  void authenticate(const std::string& credential, std::function<void(const Error&)> verdict) override;
+  Result<std::unique_ptr<stomp::Native>> dial(ClientOptions options) override;
+  void wake() override { commons_.reactor->wake(*this); }
+  Error check_room_to_keep(std::size_t bytes) override { return check_room(0, bytes); }
+  bool are_buffers_full() const override { return firm_ && firm_->are_buffers_full(); }
+  void shed(const Error& why) override;
+  std::string borrow_name() override;
+  void return_name(std::string name) override { firm_->spare_names.push_back(std::move(name)); }
+  void count(stomp::Happening happening) override;
+
+  Commons& commons_;
+  const accept::BySource::Id id_;
+  const accept::Source source_;
+  os::Descriptor socket_;
+  std::unique_ptr<tls::Stream> tls_;
+  const Owner owner_;
+
+  FirmUse* firm_ = nullptr;   ///< Null while it is a stranger.
+  std::string claimed_firm_;  ///< Empty without security.
+  std::function<void(const Error&)> on_verdict_;
+  std::uint64_t bytes_from_stranger_ = 0, native_clients_ = 0;
+
+  std::uint32_t watched_ = 0;
+  bool is_drained_ = false, is_shut_ = false, is_shed_ = false;
+  Instant due_ = kNever, leave_at_ = kNever;
+  stomp::Conversation conversation_;
+};
+
+}  // namespace weir::gateway

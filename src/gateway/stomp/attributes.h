@@ -1,0 +1,18 @@
+#pragma once
+
+// Headers are text and attributes are typed. These go between the two without losing a character either way.
+
+#include "gateway/stomp/frame.h"
+#include "weir/event.h"
+
+namespace weir::stomp {
+
+inline constexpr Bytes kDestination = "destination";
+
+/// Fills `event` from a SEND frame. Its headers are untyped text (matching/filter/untyped.h).
+void make_event(const Frame& send, Event& event);
+
+/// Appends the event's attributes as headers, but for those that would clash with a MESSAGE frame's own.
+void write_attributes(std::string& out, Version version, EventView event);
+
+}  // namespace weir::stomp

@@ -1,0 +1,38 @@
+#include "gateway/stomp/attributes.h"
+
+#include <gtest/gtest.h>
+
+namespace weir::stomp {
+namespace {
+
+std::string headers_of(const Event& event) {
+  std::string out;
+  write_attributes(out, Version::v1_2, event.view());
+  return out;
+}
+
+TEST(Attributes, EverySpellingComesBackAsItWasSent) {
+  Frame send{"SEND"};
+  std::string expected;
+  for (const char* text : {"1.50", "007", "1.5", "-0", "1e3", "100.0", "true", "0.1000000000000000001", "1e+16", "x"}) {
+    send.headers.push_back({"h" + std::to_string(send.headers.size()), text});
+    expected += send.headers.back().name + ":" + text + "\n";
+  }
+  Event event;
+  make_event(send, event);
+  EXPECT_EQ(headers_of(event), expected);
+}
+
+TEST(Attributes, TheFramesOwnHeadersAddNothingToTheEvent) {
+  Event event;
+  make_event({"SEND", {{"destination", "12"}, {"receipt", "r"}, {"content-length", "2"}, {"x", "a"}}, "hi"}, event);
+  EXPECT_EQ(event.bytes(), Event().set("destination", "12").set("x", "a").set_payload("hi").bytes());
+}
+
+TEST(Attributes, TypedValuesAreSpelledOutAndCannotForgeTheFramesOwnHeaders) {
+  EXPECT_EQ(headers_of(Event().set("x", 1.5).set("y", 2.0).set("n", -2).set("b", true).set("message-id", "forged")),
+            "x:1.5\ny:2.0\nn:-2\nb:true\n");
+}
+
+}  // namespace
+}  // namespace weir::stomp

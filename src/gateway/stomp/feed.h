@@ -1,0 +1,110 @@
+#pragma once
+
+#include <map>
+
+#include "gateway/stomp/caller.h"
+#include "gateway/stomp/delivery_queue.h"
+#include "gateway/stomp/progress.h"
+
+namespace weir::stomp {
+
+/// A SUBSCRIBE frame, once it has been checked.
+struct Subscription {
+  std::string id, destination;
+  AckMode ack = AckMode::automatic;
+
+  /// Roughly the memory that a connection needs to keep it, under its number and under its id.
+  std::size_t bytes() const { return 256 + 2 * id.size() + destination.size(); }
+};
+
+/// One native session, whose deliveries become MESSAGE frames. A connection has one temporary feed for all its plain
+/// subscriptions, and one for each durable subscription. Each is a native client of its own, since checkpoints and
+/// pauses belong to a client, and one subscription's missing ACKs must not hold up the others.
+///
+/// Frames are made only as the client takes them. Until then deliveries wait in a queue, the session's other news waits
+/// in its place among them, and the session is not read, so that the brokers keep the rest.
+class Feed {
+ public:
+  /// With an empty name it is temporary. Fails if the host has no room.
+  static Result<std::unique_ptr<Feed>> open(Caller& caller, std::string name, AckMode ack);
+
+  // ---- Changes. Each needs has_room(). ----
+
+  bool has_room() const { return session_->room() == Queued::yes; }
+  SubscriptionId subscribe(Subscription subscription, Bytes filter, Receipt receipt);
+  void replace(SubscriptionId number, std::string destination, Bytes filter, Receipt receipt);
+  void unsubscribe(SubscriptionId number, Receipt receipt);
+  const Subscription& subscription(SubscriptionId number) const { return subscriptions_.at(number).subscription; }
+
+  void acknowledge(const std::string& message_id) { progress_.on_acknowledged(message_id); }
+
+  // ---- The end. A temporary session is deleted either way. ----
+
+  /// A client that `is_listening` until the receipt gets all up to the point from which it will resume.
+  void leave(Receipt receipt, bool is_listening);
+  void erase(Receipt receipt);
+
+  /// Returns when it is next due.
+  Instant advance(Instant now);
+
+  /// The memory that will be free again once the client has caught up and the cluster has answered.
+  std::size_t buffered_bytes() const;
+
+  const std::string& name() const { return name_; }
+  bool is_durable() const { return !name_.empty(); }
+  bool is_leaving() const { return is_leaving_; }
+  bool is_over() const { return is_over_; }
+  /// Whether a change is under way that will finish with no word from the client.
+  bool is_changing() const { return !is_leaving_ && !changes_.empty() && progress_.outstanding() == 0; }
+
+ private:
+  struct Change {
+    OwedReceipt owed;
+    bool may_exist = false;
+  };
+  struct Kept {
+    Subscription subscription;
+    Loan loan;
+  };
+  /// Something that the session said, to be acted on once so many copies have left the queue.
+  struct News {
+    std::uint64_t after_copies;
+    std::function<void()> act;
+  };
+
+  Feed(Caller& caller, std::string name, AckMode ack) : caller_(caller), name_(std::move(name)), progress_(ack) {}
+
+  client::SessionChannel& session() { return native_->wake(), *session_; }
+  void change(ChangeOp op, SubscriptionId number, Bytes filter, Change change);
+  void keep(SubscriptionId number, Subscription subscription);
+  bool is_large_frame_arriving() const;
+  void pause_if_need_be();
+  void pause(bool is_paused);
+  void in_turn(std::function<void()> act);
+  void work_through_queue();
+  bool is_client_behind() const;
+  void on_checkpoint(Checkpoint checkpoint);
+  void on_event(const Delivery& delivery);
+  void on_answer(ChangeOp op, SubscriptionId number, const Error& outcome);
+  void on_ended(const Ending& ending);
+  void forward(const DeliveryQueue::Copy& copy);
+  bool can_forward() const { return is_forwarding_ && !caller_.failure() && !caller_.line.is_closed(); }
+
+  Caller& caller_;
+  const std::string name_;
+  std::unique_ptr<Native> native_;
+  client::SessionChannel* session_ = nullptr;
+  std::map<SubscriptionId, Kept> subscriptions_;
+  SubscriptionId last_number_ = 0;
+  std::deque<Change> changes_;  ///< Unanswered, in order.
+  Loan repeats_loan_;           ///< For the native client's table of what it has had from each publisher.
+  DeliveryQueue queue_;
+  std::deque<News> news_;
+  std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.
+  Progress progress_;
+  Receipt last_receipt_;
+  bool is_forwarding_ = true, is_paused_ = false, is_leaving_ = false, is_erasing_ = false, is_over_ = false;
+  Instant abandon_at_ = kNever;
+};
+
+}  // namespace weir::stomp

@@ -1,0 +1,40 @@
+#pragma once
+
+// All that one connection can make the gateway hold or wait for. docs/stomp.md lists these for users.
+// The gateway also adds up what each firm's connections hold (gateway/service/firms.h).
+
+#include "base/time.h"
+#include "gateway/stomp/frame.h"
+#include "matching/filter/filter.h"
+
+namespace weir::stomp {
+
+/// Until a credential has been accepted, and after.
+inline constexpr FrameLimits kStrangerLimits{.headers = 64, .head_bytes = 16 << 10, .body_bytes = 1 << 10};
+inline constexpr FrameLimits kFrameLimits{kMaxAttributes + 8, kMaxSelectorBytes + (64 << 10), kMaxEventBytes};
+
+/// Of the headers that are kept: receipts, ids and destinations.
+inline constexpr std::size_t kMostLabelBytes = 512;
+inline constexpr std::size_t kMostSubscriptions = 65'536, kMostDurables = 64;
+
+// Beyond these the connection is not read until the cluster has answered.
+inline constexpr std::size_t kMostUnanswered = 16'384, kMostUnansweredBytes = 4 << 20;
+
+// Beyond these no more MESSAGE frames are made, and the cluster is not read, until the client has caught up. The
+// brokers keep what it is owed.
+inline constexpr std::size_t kPauseAtBacklog = 64 << 10, kPauseAtUnacknowledged = 10'000;
+
+/// Messages alone never come to this, but receipts can. Beyond it the connection is not read.
+inline constexpr std::size_t kMostBacklog = 8 << 20;
+
+/// A frame that has grown beyond this is counted as if it had the greatest size, so that it can always be finished.
+inline constexpr std::size_t kSmallFrameBytes = 64 << 10;
+inline constexpr std::size_t kLargeFrameBytes = kFrameLimits.head_bytes + kFrameLimits.body_bytes;
+
+/// An empty buffer keeps no more memory than this once its connection is idle.
+inline constexpr std::size_t kSpareBytes = 16 << 10;
+
+inline constexpr Duration kConnectPatience = 10s, kFarewellPatience = 20s;
+inline constexpr std::chrono::milliseconds kShortestBeat = 100ms, kLongestBeat = 24h;
+
+}  // namespace weir::stomp

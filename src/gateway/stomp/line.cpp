@@ -1,0 +1,74 @@
+#include "gateway/stomp/line.h"
+
+#include "gateway/stomp/limits.h"
+
+namespace weir::stomp {
+
+template <class Writer>
+void Line::write(const Writer& writer) {
+  if (is_closed_) return;
+  const std::size_t before = output_.size();
+  writer();
+  written_ += output_.size() - before;
+}
+
+void Line::on_received(Bytes bytes) {
+  if (has_hung_up_ || bytes.empty()) return;
+  if (kind_ == Kind::unknown) kind_ = bytes.front() == 'G' ? Kind::upgrading : Kind::bare;
+  (kind_ == Kind::bare ? input_ : framed_).append(bytes);
+  if (kind_ == Kind::upgrading) upgrade();
+  if (kind_ == Kind::websocket) unframe();
+}
+
+void Line::upgrade() {
+  constexpr Bytes kBlankLine = "\r\n\r\n";
+  const Bytes head = framed_.view().substr(0, kStrangerLimits.head_bytes);
+  const std::size_t end = head.find(kBlankLine);
+  if (end == Bytes::npos && head.size() < kStrangerLimits.head_bytes) return;
+  const Bytes request = end == Bytes::npos ? head : head.substr(0, end + kBlankLine.size());
+  const websocket::Handshake handshake = websocket::shake_hands(request);
+  framed_.consume(request.size());
+  write([&] { output_.append(handshake.response); });
+  if (handshake.accepted) {
+    kind_ = Kind::websocket;
+  } else {
+    has_hung_up_ = is_closed_ = true;
+  }
+}
+
+void Line::unframe() {
+  const websocket::Unframer::Outcome outcome = unframer_.read(framed_, input_);
+  if (outcome.ping && backlog() < kMostBacklog)
+    write([&] { websocket::write(output_, websocket::Opcode::pong, *outcome.ping); });
+  if (!outcome.end) return;
+  status_ = *outcome.end;
+  has_hung_up_ = true;
+  close();
+}
+
+void Line::on_deaf() {
+  is_closed_ = true;
+  output_.release();
+}
+
+void Line::shed() {
+  framed_.release();
+  input_.release();
+  if (backlog() > 2 * kPauseAtBacklog) on_deaf();
+}
+
+void Line::trim() {
+  for (Buffer* buffer : {&framed_, &input_, &output_})
+    if (buffer->empty() && buffer->capacity() > kSpareBytes) buffer->release();
+}
+
+void Line::send(Bytes frame) {
+  write([&] { kind_ == Kind::websocket ? websocket::write_message(output_, frame) : output_.append(frame); });
+}
+
+void Line::close() {
+  if (kind_ == Kind::websocket) write([&] { websocket::write_close(output_, status_); });
+  is_closed_ = true;
+}
+
+}  // namespace weir::stomp

@@ -1,0 +1,76 @@
+#include "gateway/stomp/line.h"
+
+#include <gmock/gmock.h>
+
+namespace weir::stomp {
+namespace {
+
+using namespace std::string_literals;
+using testing::HasSubstr;
+
+/// With the key of the example in RFC 6455.
+const std::string kUpgrade =
+    "GET /any HTTP/1.1\r\nHost: h\r\nUpgrade: websocket\r\nConnection: keep-alive, Upgrade\r\nSec-WebSocket-Version: "
+    "13\r\n"
+    "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Protocol: v10.stomp, v12.stomp\r\n\r\n";
+
+std::string masked(std::uint8_t first, Bytes payload) {
+  std::string frame(1, first);
+  frame += payload.size() < 126 ? std::string(1, 0x80 | payload.size())
+                                : std::string{'\xfe', char(payload.size() >> 8), char(payload.size())};
+  frame += "mask";
+  for (std::size_t at = 0; at < payload.size(); ++at) frame += payload[at] ^ "mask"[at % 4];
+  return frame;
+}
+
+Line upgraded() {
+  Line line;
+  line.on_received(kUpgrade);
+  line.output().clear();
+  return line;
+}
+
+TEST(Line, ProvesThatItReadTheKeyAndPicksTheNewestProtocol) {
+  Line line;
+  for (const char letter : kUpgrade) line.on_received({&letter, 1});
+  EXPECT_THAT(line.output().view(),
+              HasSubstr("Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\nSec-WebSocket-Protocol: v12.stomp\r\n"));
+}
+
+TEST(Line, JoinsFragmentsAroundAPingHoweverTheyAreCut) {
+  const std::string tail(300, 'x'),
+      stream = masked(0x01, "SEN") + masked(0x89, "hi") + masked(0x00, "") + masked(0x80, tail);
+  for (const std::size_t piece : {1, 3, 7, 1000}) {
+    Line line = upgraded();
+    for (std::size_t at = 0; at < stream.size(); at += piece) line.on_received(Bytes(stream).substr(at, piece));
+    EXPECT_EQ(line.input().view(), "SEN" + tail);
+    EXPECT_EQ(line.output().view(), "\x8a\x02hi");
+  }
+}
+
+TEST(Line, SendsAsBinaryWhatIsNotText) {
+  Line line = upgraded();
+  line.send("é");
+  line.send("\xff");
+  EXPECT_EQ(line.output().view(), "\x81\x02é\x82\x01\xff");
+}
+
+TEST(Line, ClosesOnAFrameThatBreaksTheRules) {
+  for (const std::string& frame :
+       {"\x81\x01x"s, masked(0xc1, "reserved"), masked(0x83, "opcode"), masked(0x80, "no start"),
+        masked(0x09, "split ping"), masked(0x89, std::string(126, 'p'))}) {
+    Line line = upgraded();
+    line.on_received(frame);
+    EXPECT_TRUE(line.has_hung_up() && line.input().empty());
+    EXPECT_EQ(line.output().view(), "\x88\x02\x03\xea");
+  }
+}
+
+TEST(Line, TurnsAwayARequestThatNeverEnds) {
+  Line line;
+  line.on_received("GET /" + std::string(20'000, 'x'));
+  EXPECT_TRUE(line.is_closed());
+}
+
+}  // namespace
+}  // namespace weir::stomp

@@ -1,0 +1,184 @@
+#include "gateway/stomp/subscriptions.h"
+
+#include <fmt/format.h>
+
+#include "gateway/stomp/attributes.h"
+#include "gateway/stomp/limits.h"
+#include "gateway/stomp/selector.h"
+
+namespace weir::stomp {
+namespace {
+
+Error refusal(std::string why) { return {Code::invalid_request, std::move(why)}; }
+
+Result<AckMode> ack_mode(const Frame& frame) {
+  const Bytes mode = frame.find("ack").value_or("auto");
+  if (mode == "auto") return AckMode::automatic;
+  if (mode == "client") return AckMode::cumulative;
+  if (mode == "client-individual") return AckMode::individual;
+  return refusal("ack must be auto, client or client-individual");
+}
+
+/// In version 1.0 the id may be left out, and the destination then serves as one.
+std::optional<Bytes> id_in(const Frame& frame, Version version) {
+  return frame.find("id") || version != Version::v1_0 ? frame.find("id") : frame.find(kDestination);
+}
+
+}  // namespace
+
+std::string name_part(Bytes text) {
+  std::string part;
+  for (const unsigned char letter : text) {
+    const bool is_plain = letter > ' ' && letter < '~' && letter != '%' && letter != ':' && letter != '/';
+    part += is_plain ? std::string(1, letter) : fmt::format("%{:02X}", letter);
+  }
+  return part;
+}
+
+Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt) {
+  const auto id = id_in(frame, caller_.version);
+  if (!id) return refusal("SUBSCRIBE needs an id header");
+  for (const Bytes option : {"activemq.noLocal", "activemq.exclusive", "activemq.retroactive", "browser"})
+    if (frame.find(option) == "true") return refusal(fmt::format("{} is not supported", option));
+  if (caller_.host.are_buffers_full() && are_changing()) return Step::wait;
+  if (const auto found = live_.find(*id); found != live_.end()) return replace(found->second, frame, receipt);
+  if (live_.size() == kMostSubscriptions)
+    return Error{Code::quota_exceeded, fmt::format("a connection may have {} subscriptions", kMostSubscriptions)};
+
+  const auto name = durable_name(frame);
+  if (!name) return name.error();
+  Feed* feed = find(*name);
+  if (feed && (feed->is_leaving() || !feed->has_room())) return Step::wait;
+  if (feed && feed->is_durable())
+    return Error{Code::duplicate_subscription, "that durable subscription is already in use on this connection"};
+
+  const auto ack = ack_mode(frame);
+  if (!ack) return ack.error();
+  const Bytes destination = frame.find(kDestination).value_or("");
+  const auto filter = filter_for(destination, frame.find("selector").value_or(""));
+  if (!filter) return filter.error();
+  const Subscription subscription{std::string(*id), std::string(destination), *ack};
+  if (Error error = caller_.host.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
+  if (!feed) {
+    const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack);
+    if (!opened) return opened.error();
+    feed = *opened;
+  }
+  live_.emplace(*id, Place{feed, feed->subscribe(subscription, *filter, receipt)});
+  return Step::done;
+}
+
+Result<Step> Subscriptions::replace(Place place, const Frame& frame, const Receipt& receipt) {
+  if (frame.find("replace") != "true")
+    return Error{Code::duplicate_subscription, "that id is in use; to change its subscription add replace:true"};
+  const Subscription& current = place.feed->subscription(place.number);
+  const auto name = durable_name(frame);
+  const auto ack = ack_mode(frame);
+  if (!name || !ack || (!name->empty() && *name != place.feed->name()) || (frame.find("ack") && *ack != current.ack))
+    return refusal("replace:true can change only the destination and the selector");
+  if (!place.feed->has_room()) return Step::wait;
+  const Bytes destination = frame.find(kDestination).value_or(current.destination);
+  const auto filter = filter_for(destination, frame.find("selector").value_or(""));
+  if (!filter) return filter.error();
+  if (destination.size() > current.destination.size()) {
+    const Error error = caller_.host.check_room_to_keep(destination.size() - current.destination.size());
+    if (error.code != Code::ok) return error;
+  }
+  place.feed->replace(place.number, std::string(destination), *filter, receipt);
+  return Step::done;
+}
+
+Result<Step> Subscriptions::unsubscribe(const Frame& frame, const Receipt& receipt) {
+  const auto name = durable_name(frame);
+  if (!name) return name.error();
+  if (!name->empty()) return erase(*name, receipt);
+
+  const auto id = id_in(frame, caller_.version);
+  const auto found = id ? live_.find(*id) : live_.end();
+  if (found == live_.end()) return Error{Code::unknown_subscription, "no subscription on this connection has that id"};
+  const auto [feed, number] = found->second;
+  if (!feed->is_durable() && !feed->has_room()) return Step::wait;
+  feed->is_durable() ? feed->leave(receipt, receipt.has_value()) : feed->unsubscribe(number, receipt);
+  live_.erase(found);
+  return Step::done;
+}
+
+Result<Step> Subscriptions::erase(const std::string& name, const Receipt& receipt) {
+  Feed* const present = find(name);
+  if (present && present->is_leaving()) return Step::wait;
+  const Result<Feed*> feed = present ? present : open(name, AckMode::automatic);
+  if (!feed) return feed.error();
+  forget(**feed);
+  (*feed)->erase(receipt);
+  return Step::done;
+}
+
+Result<Step> Subscriptions::acknowledge(const Frame& frame, const Receipt& receipt) {
+  // Version 1.2 repeats our `ack` header, which is the two headers of 1.1 joined by a space.
+  std::optional<Bytes> message_id = frame.find("message-id"), id = frame.find("subscription");
+  if (const auto joined = frame.find("id")) {
+    const std::size_t space = joined->find(' ');
+    message_id = joined->substr(0, space);
+    if (space != Bytes::npos) id = joined->substr(space + 1);
+  }
+  if (!message_id) return refusal("ACK needs an id header, with the value of a message's ack header");
+  if (!id) {
+    for (const auto& feed : feeds_) feed->acknowledge(std::string(*message_id));
+  } else if (const auto found = live_.find(*id); found != live_.end()) {
+    found->second.feed->acknowledge(std::string(*message_id));
+  }
+  caller_.answer(receipt);
+  return Step::done;
+}
+
+void Subscriptions::leave_all(bool is_listening) {
+  live_.clear();
+  for (const auto& feed : feeds_) feed->leave({}, is_listening);
+}
+
+Instant Subscriptions::advance(Instant now) {
+  Instant due = kNever;
+  const std::uint64_t written = caller_.line.written();
+  feeds_.remove_if([&](const auto& feed) {
+    const Instant wanted = feed->advance(now);
+    feed->is_over() ? forget(*feed) : void(due = std::min(due, wanted));
+    return feed->is_over();
+  });
+  // The feeds share the room in the connection's output, so they take turns to go first.
+  if (caller_.line.written() != written && !feeds_.empty()) feeds_.splice(feeds_.end(), feeds_, feeds_.begin());
+  return due;
+}
+
+std::size_t Subscriptions::buffered_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& feed : feeds_) bytes += feed->buffered_bytes();
+  return bytes;
+}
+
+bool Subscriptions::are_changing() const { return std::ranges::any_of(feeds_, &Feed::is_changing); }
+
+Result<std::string> Subscriptions::durable_name(const Frame& frame) const {
+  const auto name = frame.find("activemq.subscriptionName");
+  if (!name) return std::string();
+  if (caller_.client_id.empty()) return refusal("a durable subscription needs a client-id header in CONNECT");
+  return fmt::format("stomp:{}:{}", name_part(caller_.client_id), name_part(*name));
+}
+
+Result<Feed*> Subscriptions::open(const std::string& name, AckMode ack) {
+  if (!name.empty() && feeds_.size() - (find("") != nullptr) >= kMostDurables)
+    return Error{Code::quota_exceeded, fmt::format("a connection may have {} durable subscriptions", kMostDurables)};
+  auto feed = Feed::open(caller_, name, ack);
+  if (!feed) return feed.error();
+  return feeds_.emplace_back(std::move(*feed)).get();
+}
+
+Feed* Subscriptions::find(const std::string& name) const {
+  const auto found = std::ranges::find(feeds_, name, &Feed::name);
+  return found == feeds_.end() ? nullptr : found->get();
+}
+
+void Subscriptions::forget(const Feed& feed) {
+  std::erase_if(live_, [&](const auto& entry) { return entry.second.feed == &feed; });
+}
+
+}  // namespace weir::stomp

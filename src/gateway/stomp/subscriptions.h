@@ -1,0 +1,52 @@
+#pragma once
+
+#include <list>
+
+#include "gateway/stomp/feed.h"
+
+namespace weir::stomp {
+
+/// What became of a frame. One that must wait is offered again, and holds up all behind it.
+enum class Step : std::uint8_t { done, wait };
+
+/// One connection's subscriptions, by the ids that the client chose, and the feeds that serve them.
+class Subscriptions {
+ public:
+  explicit Subscriptions(Caller& caller) : caller_(caller) {}
+
+  Result<Step> subscribe(const Frame& frame, const Receipt& receipt);
+  Result<Step> unsubscribe(const Frame& frame, const Receipt& receipt);
+  Result<Step> acknowledge(const Frame& frame, const Receipt& receipt);
+  /// See Feed::leave().
+  void leave_all(bool is_listening);
+
+  /// Returns when it is next due.
+  Instant advance(Instant now);
+
+  std::size_t buffered_bytes() const;
+  bool are_changing() const;
+  bool are_over() const { return feeds_.empty(); }
+
+ private:
+  struct Place {
+    Feed* feed;
+    SubscriptionId number;
+  };
+
+  Result<Step> replace(Place place, const Frame& frame, const Receipt& receipt);
+  Result<Step> erase(const std::string& name, const Receipt& receipt);
+  /// Of the session for a durable subscription. Empty if the frame names none.
+  Result<std::string> durable_name(const Frame& frame) const;
+  Result<Feed*> open(const std::string& name, AckMode ack);
+  Feed* find(const std::string& name) const;
+  void forget(const Feed& feed);
+
+  Caller& caller_;
+  std::list<std::unique_ptr<Feed>> feeds_;
+  std::map<std::string, Place, std::less<>> live_;
+};
+
+/// Fits any text into the name of a publisher or session. Different texts stay different, and have no colon.
+std::string name_part(Bytes text);
+
+}  // namespace weir::stomp

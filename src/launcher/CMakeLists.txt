@@ -1,2 +1,0 @@
-find_package(Boost 1.81 REQUIRED COMPONENTS json)
-weir_library(launcher USES weir_http Boost::json)

@@ -1,0 +1,36 @@
+#include "matching/filter/bound.h"
+
+#include "matching/filter/parser.h"
+#include "matching/filter/program.h"
+
+namespace weir {
+
+Result<Bound> Bound::parse(Bytes selector) {
+  Bound bound;
+  if (selector.empty()) return bound;
+  Buffer program;
+  if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;
+  bound.program_ = program.view();
+  bound.filter_ = Filter::compile(program.view());
+  if (bound.filter_.terms_are_exact()) bound.exact_terms_ = bound.filter_.terms();
+  return bound;
+}
+
+Result<Filter> Bound::confine(Bytes selector) const {
+  auto alone = Filter::parse(selector);
+  if (!alone || program_.empty()) return alone;
+  // Most filters ask for nothing beyond the bound, and then need not carry a copy of it.
+  const auto is_within = [&](const Term& term) {
+    return std::ranges::any_of(exact_terms_, [&](const Term& allowed) { return covers(allowed, term); });
+  };
+  if (std::ranges::all_of(alone->terms(), is_within)) return alone;
+
+  Buffer both;
+  const std::size_t opened = Step{Op::all}.open(both);
+  if (Error error = parse_selector(selector, both); error.code != Code::ok) return error;
+  both.append(program_);
+  Step::close(both, opened);
+  return Filter::compile(both.view());
+}
+
+}  // namespace weir

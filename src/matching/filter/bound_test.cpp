@@ -1,0 +1,35 @@
+#include "matching/filter/bound.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/support/random_selectors.h"
+
+namespace weir {
+namespace {
+
+TEST(Bound, AConfinedFilterAcceptsWhatBothDo) {
+  RandomSelectors random(5);
+  std::vector<Event> events;
+  for (int i = 0; i < 100; ++i) events.push_back(random.event());
+  std::size_t accepted = 0, kept_out = 0;
+  for (int round = 0; round < 3000; ++round) {
+    const std::string outer = random.selector(random.below(3)).text, inner = random.selector(random.below(3)).text;
+    SCOPED_TRACE(inner + " within " + outer);
+    const Filter confined = *Bound::parse(outer)->confine(inner);
+    const Filter outer_filter = *Filter::parse(outer), inner_filter = *Filter::parse(inner);
+    for (const Event& event : events) {
+      const bool allowed = outer_filter.accepts(event.view()), wanted = inner_filter.accepts(event.view());
+      ASSERT_EQ(confined.accepts(event.view()), allowed && wanted);
+      accepted += allowed && wanted, kept_out += wanted && !allowed;
+    }
+  }
+  EXPECT_GT(accepted, 1000u);
+  EXPECT_GT(kept_out, 1000u);
+}
+
+TEST(Bound, NoSelectorBreaksOut) {
+  EXPECT_EQ(Bound::parse("room = 'lab'")->confine("TRUE) OR (TRUE").error().code, Code::invalid_filter);
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,150 @@
+#include "matching/filter/cost.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "matching/filter/constraint_view.h"
+#include "matching/filter/like.h"
+#include "matching/filter/program.h"
+
+namespace weir {
+namespace {
+
+/// A subscription's records in the session, the index and the summary.
+constexpr std::uint64_t kBytesOfASubscription = 192;
+/// The text is kept in memory and on disk, by a primary and by a backup.
+constexpr std::uint64_t kCopiesOfTheText = 4;
+/// The index and the summaries file a term under each value of one of its sets.
+constexpr std::uint64_t kBytesOfAKey = 160;
+/// The index also multiplies a term's small sets out, into at most kMostRows rows.
+constexpr std::uint64_t kBytesOfARow = 48, kMostRows = 32;
+constexpr std::uint64_t kBytesOfAConstraint = 32;
+/// Compiling takes a nanosecond or two for each thing that it handles. Beyond this many, each counts as a byte.
+constexpr std::size_t kOrdinarilyHandled = 2048;
+/// Sizes are rounded up to this, so that most modifies leave a session's total as it was, and it need not be logged.
+constexpr std::uint64_t kGrain = 64;
+
+/// Starting a check is mostly waiting for memory.
+constexpr Work kWorkToStartACheck = 80;
+constexpr Work kWorkOfAConstraint = 5, kWorkOfAStep = 15, kWorkToPrepareASearch = 200;
+
+/// Few events reach any one selective filter, so its quota counts only a fraction of an ordinary amount of work. If a
+/// firm's filters are not as selective as they look, the edge notices as it matches them.
+constexpr Work kOrdinaryWork = 1024, kSelectiveDiscount = 64;
+
+bool rules_events_out(const ConstraintView& constraint) {
+  if (constraint.facet == Facet::presence || constraint.facet == Facet::boolean) return false;
+  return !constraint.keys.empty() || constraint.interval != Interval{};
+}
+
+}  // namespace
+
+Cost& Cost::operator+=(const Cost& other) {
+  bytes += other.bytes;
+  work += other.work;
+  return *this;
+}
+
+Cost& Cost::operator-=(const Cost& other) {
+  bytes -= other.bytes;
+  work -= other.work;
+  return *this;
+}
+
+Cost cost_of_text(std::size_t text_bytes) { return {.bytes = kBytesOfASubscription + kCopiesOfTheText * text_bytes}; }
+
+Form form_of(Bytes encoded_terms) {
+  Form form;
+  for (Reader in(encoded_terms); !in.empty(); ++form.terms) {
+    for (std::uint64_t left = in.varint(); left > 0; --left) {
+      const ConstraintView constraint = ConstraintView::read(in);
+      const std::uint64_t kind = left << 24 | constraint.length << 16 | static_cast<int>(constraint.facet) << 8 |
+                                 constraint.keys.empty() << 2 | (constraint.interval.low == Interval{}.low) << 1 |
+                                 (constraint.interval.high == Interval{}.high);
+      form.hash = XXH3_64bits_withSeed(constraint.attribute.data(), constraint.attribute.size(), form.hash + kind);
+    }
+  }
+  return form;
+}
+
+Footprint::Footprint(Bytes encoded_terms, Bytes remainder, std::size_t handled)
+    : bytes_(encoded_terms.size() + remainder.size()), check_work_(kWorkToStartACheck), is_exact_(remainder.empty()) {
+  for (Reader in(encoded_terms); !in.empty();) add_term(in);
+  add_steps(remainder);
+  bytes_ += handled - std::min(handled, kOrdinarilyHandled);
+}
+
+void Footprint::add_term(Reader& in) {
+  std::uint64_t most_keys = 1, rows = 1;
+  bool is_selective = false;
+  for (std::uint64_t count = in.varint(); count > 0; --count) {
+    const ConstraintView constraint = ConstraintView::read(in);
+    const std::uint64_t keys = std::max<std::size_t>(constraint.keys.size() / sizeof(Key), 1);
+    most_keys = std::max(most_keys, keys);
+    rows = std::min(rows * keys, kMostRows);
+    is_selective |= rules_events_out(constraint);
+    bytes_ += kBytesOfAConstraint;
+    check_work_ += kWorkOfAConstraint * std::bit_width(keys);
+    if (constraint.facet == Facet::infix) scans_ += std::bit_width(keys);
+  }
+  bytes_ += kBytesOfAKey * most_keys + kBytesOfARow * (std::max(rows, most_keys) - most_keys);
+  is_selective_ &= is_selective;
+  ++terms_;
+}
+
+void Footprint::add_steps(Bytes steps) {
+  constexpr std::size_t kBytesComparedInANanosecond = 16;
+  while (!steps.empty()) {
+    const Step step = Step::take(steps);
+    if (step.op == Op::all || step.op == Op::any) {
+      check_work_ += kWorkOfAConstraint;
+      add_steps(step.operand);
+      continue;
+    }
+    check_work_ += kWorkOfAStep;
+    if (step.op == Op::like) {
+      add_pattern(step.operand);
+    } else if (step.op == Op::member) {
+      const std::size_t members = Members(step).size();
+      const Work to_compare = kWorkOfAConstraint + step.operand.size() / members / kBytesComparedInANanosecond;
+      check_work_ += to_compare * std::bit_width(members);
+    } else {
+      check_work_ += step.operand.size() / kBytesComparedInANanosecond;
+    }
+  }
+}
+
+/// Only the pieces between two % are searched for, and together they read the string once.
+void Footprint::add_pattern(Bytes pattern) {
+  check_work_ += pattern.size();
+  std::size_t scans = 0;
+  const std::size_t last = pattern.rfind(kAnyRun);
+  for (std::size_t at = pattern.find(kAnyRun); at < last;) {
+    const std::size_t next = pattern.find(kAnyRun, at + 1);
+    const Bytes piece = pattern.substr(at + 1, next - at - 1);
+    at = next;
+    check_work_ += kWorkOfAStep;
+    if (piece.find(kAnyCharacter) == Bytes::npos) {
+      scans = std::max<std::size_t>(scans, 1);
+    } else {
+      check_work_ += kWorkToPrepareASearch * search_words(piece);
+      scans = std::max(scans, 2 * search_words(piece));
+    }
+  }
+  scans_ += scans;
+}
+
+Cost Footprint::cost(std::size_t text_bytes) const {
+  Work work = kWorkOfAMatch * terms_;
+  if (!is_exact_) work += work_to_check(kAssumedStringBytes);
+  if (is_selective_) {
+    const Work ordinary = std::min(work, kOrdinaryWork);
+    work = work - ordinary + (ordinary + kSelectiveDiscount - 1) / kSelectiveDiscount;
+  }
+  const std::uint64_t bytes = cost_of_text(text_bytes).bytes + bytes_;
+  return {(bytes + kGrain - 1) / kGrain * kGrain, work};
+}
+
+}  // namespace weir

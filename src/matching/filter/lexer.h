@@ -1,0 +1,69 @@
+#pragma once
+
+#include <forward_list>
+#include <string>
+
+#include "base/buffer.h"
+#include "matching/filter/program.h"
+#include "weir/error.h"
+
+namespace weir {
+
+enum class Token : std::uint8_t {
+  end,
+  name,
+  literal,
+  open,
+  close,
+  comma,
+  equal,
+  unequal,
+  less,
+  at_most,
+  greater,
+  at_least,
+  and_,
+  or_,
+  not_,
+  between,
+  in,
+  like,
+  escape,
+  is,
+  null,
+};
+
+/// Splits a selector into tokens, and keeps its first error. After an error there is only Token::end, so a parser
+/// unwinds by itself and need check just once, at the finish.
+class Lexer {
+ public:
+  explicit Lexer(Bytes text) : text_(text) { advance(); }
+
+  Token token() const { return token_; }
+  std::size_t place() const { return start_; }
+  /// Of a literal, or in `text` of a name. Strings last as long as the lexer.
+  const Literal& value() const { return value_; }
+
+  void advance();
+  bool take(Token token) { return token_ == token && (advance(), true); }
+
+  void fail(std::size_t place, std::string_view problem, Code code = Code::invalid_filter);
+  const Error& error() const { return error_; }
+
+ private:
+  void read_word();
+  void read_number();
+  bool read_short_number();
+  void read_quoted(char quote);
+  void read_symbol();
+  char peek(std::size_t ahead = 0) const { return at_ + ahead < text_.size() ? text_[at_ + ahead] : '\0'; }
+
+  Bytes text_;
+  std::size_t start_ = 0, at_ = 0;
+  Token token_ = Token::end;
+  Literal value_;
+  std::forward_list<std::string> unescaped_;
+  Error error_;
+};
+
+}  // namespace weir

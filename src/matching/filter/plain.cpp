@@ -1,0 +1,125 @@
+#include "matching/filter/plain.h"
+
+#include <boost/container/static_vector.hpp>
+#include <cmath>
+
+#include "matching/filter/constraint_view.h"
+#include "matching/filter/lexer.h"
+
+namespace weir {
+namespace {
+
+constexpr std::size_t kMostBytes = 8 << 10, kMostConstraints = 12, kMostKeys = 128;
+constexpr double kInfinity = Interval::kInfinity;
+
+class PlainReader {
+ public:
+  PlainReader(Bytes selector, Buffer& remainder) : lexer_(selector), remainder_(remainder) {}
+
+  bool read() {
+    do {
+      if (!read_constraint()) return false;
+    } while (lexer_.take(Token::and_));
+    return lexer_.token() == Token::end && lexer_.error().code == Code::ok;
+  }
+
+  void encode(Buffer& out) const {
+    out.append_varint(constraints_.size());
+    for (const ConstraintView& constraint : constraints_) constraint.encode(out);
+  }
+
+ private:
+  bool read_constraint() {
+    ConstraintView constraint{lexer_.value().text};
+    if (constraint.attribute.empty() || constraint.attribute.size() > kMaxAttributeNameBytes) return false;
+    if (!lexer_.take(Token::name) || !read_test(constraint) || constraints_.size() == kMostConstraints) return false;
+    const auto place = std::ranges::lower_bound(constraints_, constraint.attribute, {}, &ConstraintView::attribute);
+    if (place != constraints_.end() && place->attribute == constraint.attribute) return false;
+    constraints_.insert(place, constraint);
+    return true;
+  }
+
+  bool read_test(ConstraintView& constraint) {
+    auto& [low, high] = constraint.interval;
+    const Token test = lexer_.token();
+    lexer_.advance();
+    switch (test) {
+      case Token::equal:
+      case Token::unequal:
+        return read_member() && finish_set(constraint, test == Token::unequal);
+      case Token::in:
+        return read_members() && finish_set(constraint, false);
+      case Token::not_:
+        return lexer_.take(Token::in) && read_members() && finish_set(constraint, true);
+      case Token::between:
+        return read_number(low) && lexer_.take(Token::and_) && read_number(high) && low <= high;
+      case Token::at_least:
+        return read_number(low);
+      case Token::at_most:
+        return read_number(high);
+      case Token::greater:
+        return read_number(low) && (low = std::nextafter(low, kInfinity), true);
+      case Token::less:
+        return read_number(high) && (high = std::nextafter(high, -kInfinity), true);
+      default:
+        return false;
+    }
+  }
+
+  bool read_number(double& number) {
+    number = lexer_.value().nearest;
+    return lexer_.value().type == Facet::number && lexer_.value().has_own_key() && lexer_.take(Token::literal);
+  }
+
+  bool read_member() {
+    if (keys_.size() + members_.size() == kMostKeys) return false;
+    members_.push_back(lexer_.value());
+    return members_.back().type == members_.front().type && lexer_.take(Token::literal);
+  }
+
+  bool read_members() {
+    if (!lexer_.take(Token::open)) return false;
+    do {
+      if (!read_member()) return false;
+    } while (lexer_.take(Token::comma));
+    return lexer_.take(Token::close);
+  }
+
+  bool finish_set(ConstraintView& constraint, bool negated) {
+    const Facet type = members_.front().type;
+    if (negated && type == Facet::boolean) return false;
+    constraint.facet = negated && type == Facet::text ? Facet::order : type;
+    if (!negated) constraint.keys = keys_of_members();
+    if (negated || !std::ranges::all_of(members_, &Literal::has_own_key)) {
+      const std::size_t opened = Step{Op::member, negated, type, constraint.attribute}.open(remainder_);
+      Members::write(remainder_, {members_.data(), members_.size()});
+      Step::close(remainder_, opened);
+    }
+    members_.clear();
+    return true;
+  }
+
+  Bytes keys_of_members() {
+    Key* const first = keys_.data() + keys_.size();
+    for (const Literal& member : members_) keys_.push_back(member.key());
+    Key* last = keys_.data() + keys_.size();
+    if (last - first > 1) std::sort(first, last), last = std::unique(first, last);
+    return {reinterpret_cast<const char*>(first), (last - first) * sizeof(Key)};
+  }
+
+  Lexer lexer_;
+  Buffer& remainder_;
+  boost::container::static_vector<Literal, kMostKeys> members_;                    ///< Of the set being read.
+  boost::container::static_vector<ConstraintView, kMostConstraints> constraints_;  ///< Ascending by attribute.
+  boost::container::static_vector<Key, kMostKeys> keys_;
+};
+
+}  // namespace
+
+bool encode_if_plain(Bytes selector, Buffer& term, Buffer& remainder) {
+  if (selector.size() > kMostBytes) return false;
+  PlainReader reader(selector, remainder);
+  return reader.read() && (reader.encode(term), true);
+}
+
+}  // namespace weir

@@ -1,0 +1,153 @@
+#include "matching/filter/program.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/same_bytes.h"
+#include "matching/filter/like.h"
+
+namespace weir {
+namespace {
+
+/// Followed by the attribute's name and the operand.
+struct StepHeader {
+  Op op;
+  bool negated;
+  Facet type;
+  std::uint8_t attribute_bytes;
+  std::uint32_t operand_bytes;
+};
+
+/// A literal takes this much in a table. The text of strings follows the table.
+constexpr std::size_t kSlotBytes = 12;
+/// These are quicker to try in turn than to search.
+constexpr std::size_t kFewTexts = 8;
+
+void write_table(Buffer& out, std::span<const Literal> literals) {
+  std::uint64_t text_at = literals.size() * kSlotBytes;
+  for (const Literal& literal : literals) {
+    const bool is_text = literal.type == Facet::text;
+    out.append_fixed(is_text ? text_at : std::bit_cast<std::uint64_t>(literal.nearest));
+    out.append_fixed(is_text ? static_cast<std::int32_t>(literal.text.size()) : literal.residual);
+    text_at += literal.text.size();
+  }
+  for (const Literal& literal : literals) out.append(literal.text);
+}
+
+Literal read_table(const char* table, Facet type, std::size_t index) {
+  const char* slot = table + index * kSlotBytes;
+  const auto small = load<std::int32_t>(slot + sizeof(double));
+  if (type == Facet::text) return {.text = Bytes(table + load<std::uint64_t>(slot), small)};
+  return {type, load<double>(slot), small};
+}
+
+bool holds(const Step& step, const Literal& value) {
+  if (step.op == Op::member) return Members(step).contains(value);
+  return step.op == Op::range ? Range::read(step).contains(value) : like(value.text, step.operand);
+}
+
+bool passes_test(const Step& step, const EventView& event) {
+  for (auto at = event.begin_values(); at != event.end(); ++at) {
+    if (!same_bytes(at.name(), step.attribute)) continue;
+    if (step.op == Op::present) return !step.negated;
+    const Literal value =
+        at.type() == Type::string ? Literal{.text = event.text(at.index())} : Literal::of((*at).value);
+    if (value.type == step.type) return holds(step, value) != step.negated;  // If not, a second value may be.
+  }
+  return step.op == Op::present && step.negated;
+}
+
+/// Whether all the steps pass or, if `any`, one of them. Flattened, as handing a Step or a Literal over in memory
+/// stalls.
+[[gnu::flatten]] bool pass(Bytes steps, bool any, const EventView& event) {
+  while (!steps.empty()) {
+    const Step step = Step::take(steps);
+    const bool is_test = step.op != Op::all && step.op != Op::any;
+    if ((is_test ? passes_test(step, event) : pass(step.operand, step.op == Op::any, event)) == any) return any;
+  }
+  return !any;
+}
+
+}  // namespace
+
+Step Step::take(Bytes& steps) {
+  const auto header = load<StepHeader>(steps.data());
+  const Bytes attribute(steps.data() + sizeof header, header.attribute_bytes);
+  const Bytes operand(attribute.data() + attribute.size(), header.operand_bytes);
+  steps.remove_prefix(sizeof header + attribute.size() + operand.size());
+  return {header.op, header.negated, header.type, attribute, operand};
+}
+
+std::size_t Step::open(Buffer& out) const {
+  const std::size_t opened = out.size();
+  out.append_fixed(StepHeader{op, negated, type, static_cast<std::uint8_t>(attribute.size()), 0});
+  out.append(attribute);
+  return opened;
+}
+
+void Step::close(Buffer& out, std::size_t opened) {
+  auto header = load<StepHeader>(out.data() + opened);
+  header.operand_bytes = out.size() - opened - sizeof header - header.attribute_bytes;
+  store(out.data() + opened, header);
+}
+
+Literal Literal::of(const Value& value) {
+  if (const auto* text = std::get_if<Bytes>(&value)) return {.text = *text};
+  if (const auto* real = std::get_if<double>(&value)) return {Facet::number, *real};
+  if (const auto* boolean = std::get_if<bool>(&value)) return {Facet::boolean, *boolean ? 1.0 : 0.0};
+  const auto integer = std::get<std::int64_t>(value);
+  const auto nearest = static_cast<double>(integer);
+  // The largest integers round up to 2^63, which is not one of them.
+  const std::int64_t residual =
+      nearest < 0x1p63 ? integer - static_cast<std::int64_t>(nearest) : integer - INT64_MAX - 1;
+  return {Facet::number, nearest, static_cast<std::int32_t>(residual)};
+}
+
+Key Literal::key() const {
+  return type == Facet::text ? text_key(text) : type == Facet::number ? number_key(nearest) : nearest != 0;
+}
+
+bool Literal::has_own_key() const { return text.size() <= kMaxPlainKeyBytes && std::abs(nearest) < 0x1p53; }
+
+void Members::write(Buffer& out, std::span<Literal> literals) {
+  std::sort(literals.begin(), literals.end());
+  out.append_fixed(static_cast<std::uint32_t>(literals.size()));
+  write_table(out, literals);
+}
+
+Literal Members::operator[](std::size_t index) const {
+  return read_table(bytes_.data() + sizeof(std::uint32_t), type_, index);
+}
+
+bool Members::contains(const Literal& value) const {
+  if (type_ == Facet::text && size() <= kFewTexts) {
+    for (std::size_t i = 0; i < size(); ++i)
+      if (same_bytes((*this)[i].text, value.text)) return value.type == type_;
+    return false;
+  }
+  std::size_t first = 0;
+  for (std::size_t count = size(); count > 1; count -= count / 2)
+    if ((*this)[first + count / 2] <= value) first += count / 2;
+  return (*this)[first] == value;
+}
+
+void Range::write(Buffer& out) const {
+  out.append_fixed(low_end);
+  out.append_fixed(high_end);
+  write_table(out, std::array{low, high});
+}
+
+Range Range::read(const Step& step) {
+  const char* bytes = step.operand.data();
+  return {load<End>(bytes), load<End>(bytes + 1), read_table(bytes + 2, step.type, 0),
+          read_table(bytes + 2, step.type, 1)};
+}
+
+bool Range::contains(const Literal& value) const {
+  return (low_end == End::none || (low_end == End::open ? value > low : value >= low)) &&
+         (high_end == End::none || (high_end == End::open ? value < high : value <= high));
+}
+
+bool run_program(Bytes program, EventView event) { return pass(program, false, event); }
+
+}  // namespace weir

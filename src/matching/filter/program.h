@@ -1,0 +1,81 @@
+#pragma once
+
+// A program is a selector as a flat run of steps, with every NOT pushed down into the tests. That disposes of
+// three-valued logic: a test, negated or not, fails when it is unknown, and AND and OR need only ask what is true.
+
+#include <compare>
+#include <span>
+
+#include "base/buffer.h"
+#include "matching/filter/dimension.h"
+#include "weir/event.h"
+
+namespace weir {
+
+enum class Op : std::uint8_t {
+  all,      ///< The operand is steps, all of which must pass.
+  any,      ///< The same, of which one must.
+  present,  ///< No operand.
+  member,   ///< The operand is Members.
+  range,    ///< The operand is a Range.
+  like,     ///< The operand is a compiled pattern.
+};
+
+struct Step {
+  Op op;
+  bool negated = false;
+  Facet type = Facet::text;  ///< What a test's literals are: number, text or boolean.
+  Bytes attribute;
+  Bytes operand;
+
+  /// Takes the first step off `steps`.
+  static Step take(Bytes& steps);
+  /// Writes all but the operand, which the caller appends before passing the result to close().
+  std::size_t open(Buffer& out) const;
+  static void close(Buffer& out, std::size_t opened);
+};
+
+/// A value in a form that compares exactly, even an integer with a double.
+struct Literal {
+  Facet type = Facet::text;
+  double nearest = 0;         ///< A number's nearest double, or 0 or 1 for a boolean.
+  std::int32_t residual = 0;  ///< What rounding took from an integer.
+  Bytes text;
+
+  static Literal of(const Value& value);
+  Key key() const;
+  /// Whether no other value has the same key.
+  bool has_own_key() const;
+
+  friend std::partial_ordering operator<=>(const Literal&, const Literal&) = default;
+};
+
+/// Literals of one type, sorted, read in place.
+class Members {
+ public:
+  /// Sorts `literals`.
+  static void write(Buffer& out, std::span<Literal> literals);
+  explicit Members(const Step& step) : type_(step.type), bytes_(step.operand) {}
+
+  std::size_t size() const { return load<std::uint32_t>(bytes_.data()); }
+  Literal operator[](std::size_t index) const;
+  bool contains(const Literal& value) const;
+
+ private:
+  Facet type_;
+  Bytes bytes_;
+};
+
+struct Range {
+  enum class End : std::uint8_t { none, open, closed };
+  End low_end = End::none, high_end = End::none;
+  Literal low, high;
+
+  void write(Buffer& out) const;
+  static Range read(const Step& step);
+  bool contains(const Literal& value) const;
+};
+
+bool run_program(Bytes program, EventView event);
+
+}  // namespace weir

@@ -1,0 +1,108 @@
+// A term is a varint count of constraints. Each has: a byte for the length of the attribute's name; the name; a byte
+// with the facet and the flags below; for facets from `prefix` on, a byte of length; and then either a varint count of
+// eight-byte keys, or those ends of the interval that are finite.
+
+#include <algorithm>
+#include <cmath>
+
+#include "matching/filter/constraint_view.h"
+#include "matching/filter/term.h"
+
+namespace weir {
+namespace {
+
+constexpr std::uint8_t kFacetMask = 7, kIsSet = 8, kHasLow = 16, kHasHigh = 32;
+
+/// More than any selector yields. Each costs the reader a hundred bytes, and the sender as few as three.
+constexpr std::size_t kMaxConstraints = 16'384;
+
+bool has_length(Facet facet) { return facet >= Facet::prefix; }
+
+/// The index places a short string by its bytes alone, so a key with anything after them would pass for that string.
+bool is_key_of_some_text(Key key) {
+  const auto text = text_of(key);
+  return !text || text_key(*text) == key;
+}
+
+bool is_sound(const Constraint& constraint) {
+  const auto& [attribute, facet, length] = constraint.dimension;
+  const Keys& keys = constraint.keys;
+  if (attribute.empty()) return false;
+  if (!constraint.is_set())
+    return (facet == Facet::number || facet == Facet::order) && constraint.interval.low <= constraint.interval.high;
+  if (std::adjacent_find(keys.begin(), keys.end(), std::greater_equal{}) != keys.end()) return false;
+  switch (facet) {
+    case Facet::number:
+      return std::none_of(keys.begin(), keys.end(),
+                          [](Key key) { return std::isnan(number_of(key)) || number_key(number_of(key)) != key; });
+    case Facet::boolean:
+    case Facet::presence:
+      return keys.back() <= 1;
+    default:
+      return facet != Facet::order && (facet == Facet::text || length > 0) &&
+             std::ranges::all_of(keys, is_key_of_some_text);
+  }
+}
+
+}  // namespace
+
+void ConstraintView::encode(Buffer& out) const {
+  const bool is_set = !keys.empty(), has_low = !is_set && interval.low != Interval{}.low,
+             has_high = !is_set && interval.high != Interval{}.high;
+  char* to = out.room(3 + attribute.size() + 2 * sizeof(double) + keys.size());
+  *to++ = static_cast<char>(attribute.size());
+  to = std::copy(attribute.begin(), attribute.end(), to);
+  *to++ = static_cast<char>(static_cast<int>(facet) | is_set * kIsSet | has_low * kHasLow | has_high * kHasHigh);
+  if (has_length(facet)) *to++ = static_cast<char>(length);
+  if (has_low) store(to, interval.low), to += sizeof(double);
+  if (has_high) store(to, interval.high), to += sizeof(double);
+  if (is_set) to = std::copy(keys.begin(), keys.end(), store_varint(to, keys.size() / sizeof(Key)));
+  out.commit_to(to);
+}
+
+void encode_term(Buffer& out, const Term& term) {
+  out.append_varint(term.constraints.size());
+  for (const Constraint& constraint : term.constraints) ConstraintView::of(constraint).encode(out);
+}
+
+ConstraintView ConstraintView::read(Reader& in) {
+  ConstraintView view{in.bytes(in.fixed<std::uint8_t>())};
+  const auto form = in.fixed<std::uint8_t>();
+  view.facet = static_cast<Facet>(form & kFacetMask);
+  if (has_length(view.facet)) view.length = in.fixed<std::uint8_t>();
+  if (form & kIsSet) {
+    const std::uint64_t count = in.varint();
+    if (count == 0 || count > in.rest().size()) in.fail();
+    view.keys = in.bytes(count * sizeof(Key));
+  } else {
+    if (form & kHasLow) view.interval.low = in.fixed<double>();
+    if (form & kHasHigh) view.interval.high = in.fixed<double>();
+  }
+  return view;
+}
+
+void read_term(Reader& in, Term& term) {
+  const std::uint64_t count = in.varint();
+  if (count > std::min(kMaxConstraints, in.rest().size())) return in.fail();
+  term.constraints.resize(count);
+  for (auto& [dimension, keys, interval] : term.constraints) {
+    const ConstraintView view = ConstraintView::read(in);
+    if (dimension.attribute != view.attribute) dimension.attribute = view.attribute;
+    dimension.facet = view.facet;
+    dimension.length = view.length;
+    interval = view.interval;
+    keys.resize(view.keys.size() / sizeof(Key), boost::container::default_init);
+    for (std::size_t i = 0; i < keys.size(); ++i) keys[i] = load<Key>(view.keys.data() + i * sizeof(Key));
+  }
+}
+
+bool decode_term(Reader& in, Term& term) {
+  read_term(in, term);
+  const auto& constraints = term.constraints;
+  if (!std::ranges::all_of(constraints, is_sound) ||
+      std::ranges::adjacent_find(constraints, std::greater_equal{}, &Constraint::dimension) != constraints.end())
+    in.fail();
+  return in.ok();
+}
+
+}  // namespace weir

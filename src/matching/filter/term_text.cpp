@@ -1,0 +1,80 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "matching/filter/term.h"
+
+namespace weir {
+namespace {
+
+constexpr std::size_t kMaxKeysShown = 20;
+
+std::string escaped(Bytes text) {
+  std::string shown;
+  for (const char c : text) {
+    if (c < ' ' || c > '~')
+      shown += fmt::format("\\x{:02x}", static_cast<std::uint8_t>(c));
+    else
+      shown.append(c == '\'' ? 2 : 1, c);
+  }
+  return shown;
+}
+
+std::string key_text(Facet facet, const Key& key) {
+  if (facet == Facet::number) return fmt::to_string(number_of(key));
+  if (facet == Facet::boolean) return key ? "TRUE" : "FALSE";
+  if (facet == Facet::presence) return key ? "NOT NULL" : "NULL";
+  const std::optional<Bytes> text = text_of(key);
+  const bool open_front = facet == Facet::suffix || facet == Facet::infix;
+  const bool open_back = facet == Facet::prefix || facet == Facet::infix;
+  return fmt::format("'{}{}{}'", open_front ? "%" : "", text ? escaped(*text) : fmt::format("#{:014x}", key << 8 >> 8),
+                     open_back ? "%" : "");
+}
+
+std::string set_text(const Constraint& constraint) {
+  const auto& [attribute, facet, length] = constraint.dimension;
+  const std::size_t count = constraint.keys.size();
+  std::vector<std::string> shown;
+  for (std::size_t i = 0; i < std::min(count, kMaxKeysShown); ++i) shown.push_back(key_text(facet, constraint.keys[i]));
+  if (count > kMaxKeysShown) shown.push_back(fmt::format("and {} more", count - kMaxKeysShown));
+  const char* verb = facet == Facet::presence ? "IS" : facet >= Facet::prefix ? "LIKE" : count == 1 ? "=" : "IN";
+  if (count == 1) return fmt::format("{} {} {}", attribute, verb, shown[0]);
+  return fmt::format("{} {} ({})", attribute, verb, fmt::join(shown, ", "));
+}
+
+/// Prefers `> 5` to `>= 5.000000000000001`.
+std::string bound_text(const Dimension& dimension, char sign, double bound) {
+  if (dimension.facet == Facet::order) {
+    const auto bytes = static_cast<std::uint64_t>(std::clamp(bound, 0.0, 0x1p48 - 1));
+    std::string text;
+    for (int shift = 8 * (kOrderBytes - 1); shift >= 0; shift -= 8) text += static_cast<char>(bytes >> shift);
+    text.erase(text.find_last_not_of('\0') + 1);
+    return fmt::format("{} {}= '{}{}...'", dimension.attribute, sign, std::string(dimension.length, '_'),
+                       escaped(text));
+  }
+  const std::string closed = fmt::to_string(bound);
+  const std::string open = fmt::to_string(std::nextafter(bound, sign == '>' ? -INFINITY : INFINITY) + 0.0);
+  return open.size() + 3 < closed.size() ? fmt::format("{} {} {}", dimension.attribute, sign, open)
+                                         : fmt::format("{} {}= {}", dimension.attribute, sign, closed);
+}
+
+}  // namespace
+
+std::string to_text(const Term& term) {
+  std::vector<std::string> parts;
+  for (const Constraint& constraint : term.constraints) {
+    const auto& [dimension, keys, interval] = constraint;
+    if (constraint.is_set()) {
+      parts.push_back(set_text(constraint));
+    } else if (interval == Interval{}) {
+      parts.push_back(dimension.attribute + (dimension.facet == Facet::number ? " IS NUMBER" : " IS STRING"));
+    } else {
+      if (interval.low != Interval{}.low) parts.push_back(bound_text(dimension, '>', interval.low));
+      if (interval.high != Interval{}.high) parts.push_back(bound_text(dimension, '<', interval.high));
+    }
+  }
+  return parts.empty() ? "TRUE" : fmt::format("{}", fmt::join(parts, " AND "));
+}
+
+}  // namespace weir

@@ -1,0 +1,4 @@
+weir_library(index USES weir_filter)
+
+# Fused multiply-adds round differently, which would give trees a different shape on each instruction set.
+target_compile_options(weir_index PRIVATE -ffp-contract=off)

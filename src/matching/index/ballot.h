@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+
+#include "matching/index/key_table.h"
+#include "matching/index/matches.h"
+
+namespace weir::match {
+
+/// A set of an axis's values, as bits. It fits a column, where it reads as a small float that every event passes.
+using Ticks = std::uint32_t;
+
+/// Gives each value of an axis that has few a bit, so that a set of them takes one column and not a row for each.
+/// Values that come too late for a bit of their own share a few.
+class Ballot {
+ public:
+  static constexpr std::size_t kOwnBits = 24, kSharedBits = 5;
+  static constexpr Ticks kAbsent = 1 << (kOwnBits + kSharedBits), kAnything = 2 * kAbsent - 1;
+
+  /// Whether no value passes these that was not ticked.
+  static bool is_exact(Ticks ticks) { return ticks >> kOwnBits == 0; }
+
+  Ticks tick_for(Key key) const {
+    const std::size_t at = std::ranges::find(listed_, key) - listed_.begin();
+    return Ticks{1} << (at < listed_.size() ? at : kOwnBits + scramble(key) % kSharedBits);
+  }
+
+  /// The same, but lists the key if there is room.
+  Ticks enter(Key key) {
+    if (listed_.size() < kOwnBits && !std::ranges::count(listed_, key)) listed_.push_back(key);
+    return tick_for(key);
+  }
+
+  std::array<Ticks, Matches::kMostEvents> of_events;
+  std::size_t layouts = 0;
+
+ private:
+  boost::container::static_vector<Key, kOwnBits> listed_;
+};
+
+}  // namespace weir::match

@@ -1,0 +1,189 @@
+#include "matching/index/catalog.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace weir::match {
+namespace {
+
+void assign_columns(Layout& layout, GateSlots& slots, std::span<const Use> uses) {
+  static constexpr const Positions *kSpare = &Positions::kZero, *kPassing = &Positions::kBeyondAll;
+  layout.positions.fill(&kSpare), layout.signs.fill(1), slots.fill(0);
+  Geometry& geometry = layout.geometry;
+  for (const Role role : {Role::band, Role::floor, Role::ceiling, Role::required}) {
+    for (std::size_t i = 0; i < uses.size(); ++i) {
+      if (uses[i].role != role) continue;
+      const auto add_column = [&](float sign) {
+        layout.positions[geometry.columns] = &layout.axes[i]->positions;
+        if (geometry.columns < slots.size()) slots[geometry.columns] = layout.axes[i]->slot + (sign < 0);
+        layout.signs[geometry.columns++] = sign;
+      };
+      layout.first_columns[i] = geometry.columns;
+      if (role != Role::ceiling) add_column(1);
+      if (role == Role::ceiling || role == Role::band) add_column(-1);
+      geometry.bands += role == Role::band;
+      geometry.thresholds += role == Role::floor || role == Role::ceiling;
+    }
+  }
+  for (std::size_t i = 0; i < uses.size(); ++i) {
+    if (uses[i].role != Role::ticked) continue;
+    layout.positions[layout.first_columns[i] = geometry.columns++] = &kPassing;
+    layout.ballots.push_back(layout.axes[i]->ballot.get());
+  }
+  // It is by their bounds that a search tells the lanes in use from the rest.
+  geometry.columns = std::max<std::uint8_t>(geometry.columns, 1);
+}
+
+void assign_anchor(Layout& layout, std::span<const Use> uses) {
+  auto anchor = std::ranges::find(uses, Role::key, &Use::role);
+  layout.keyed = anchor != uses.end();
+  if (!layout.keyed)
+    anchor = std::ranges::find_if(uses, [](Use use) { return use.dimension->facet != Facet::presence; });
+  if (anchor != uses.end()) layout.anchor = layout.axes[anchor - uses.begin()];
+  if (layout.keyed) layout.anchor->anchored.push_back(&layout);
+}
+
+bool is_placing(Role role) { return role != Role::key && role != Role::ticked; }
+
+bool serves(const Layout& layout, std::span<const Use> uses) {
+  if (uses.size() != layout.axes.size()) return false;
+  for (std::size_t i = 0; i < uses.size(); ++i) {
+    const Axis& axis = *layout.axes[i];
+    if (uses[i].role != layout.roles[i] || uses[i].origin != axis.origin || *uses[i].dimension != axis.dimension)
+      return false;
+  }
+  return true;
+}
+
+constexpr Positions all_at(float position) {
+  Positions positions;
+  positions.rounded.fill(position), positions.exact.fill(position);
+  return positions;
+}
+
+}  // namespace
+
+constinit const Positions Positions::kNowhere = all_at(kUnusedLane), Positions::kZero = all_at(0),
+                          Positions::kBeyondAll = all_at(kInfinity);
+
+void Variety::observe(Key key) {
+  ++shown_;
+  const std::uint64_t hash = scramble(key + 1);
+  std::uint32_t& least = least_[hash % least_.size()];
+  least = std::min<std::uint32_t>(least, hash >> 32);
+}
+
+double Variety::estimate() const {
+  const double slots = least_.size(), sum = std::accumulate(least_.begin(), least_.end(), std::uint64_t{1}) * 0x1p-32;
+  return 1 + slots * slots / sum - slots;
+}
+
+Catalog::Catalog(Pool& pool) : pool_(pool) {
+  for (std::size_t slot = kSlots - 2; slot > 0; slot -= 2) free_slots_.push_back(slot);
+}
+
+Layout& Catalog::layout(std::span<const Use> uses) {
+  if (!latest_ || !serves(*latest_, uses)) latest_ = &find_or_add_layout(uses);
+  return *latest_;
+}
+
+Layout& Catalog::find_or_add_layout(std::span<const Use> uses) {
+  signature_.clear();
+  for (const auto [dimension, role, origin] : uses) {
+    signature_.append_fixed(origin);
+    signature_.append_fixed(std::array<std::uint8_t, 4>{static_cast<std::uint8_t>(role),
+                                                        static_cast<std::uint8_t>(dimension->facet), dimension->length,
+                                                        static_cast<std::uint8_t>(dimension->attribute.size())});
+    signature_.append(dimension->attribute);
+  }
+  const auto found = by_signature_.find(signature_.view());
+  return found != by_signature_.end() ? *found->second : add_layout(uses);
+}
+
+Layout& Catalog::add_layout(std::span<const Use> uses) {
+  if (free_ids_.empty()) free_ids_.push_back(layouts_.size()), layouts_.emplace_back(), gate_slots_.emplace_back();
+  Layout& layout = *(layouts_[free_ids_.back()] = std::make_unique<Layout>());
+  layout.id = free_ids_.back();
+  free_ids_.pop_back();
+  layout.signature = signature_.view();
+  by_signature_.emplace(layout.signature, &layout);
+
+  for (const Use& use : uses) {
+    layout.axes.push_back(&acquire(use));
+    layout.roles.push_back(use.role);
+  }
+  layout.first_columns.resize(uses.size());
+  assign_columns(layout, gate_slots_[layout.id], uses);
+  assign_anchor(layout, uses);
+  return layout;
+}
+
+void Catalog::forget(Layout& layout) {
+  if (layout.keyed) std::erase(layout.anchor->anchored, &layout);
+  for (std::size_t i = 0; i < layout.axes.size(); ++i) release(*layout.axes[i], layout.roles[i]);
+  latest_ = nullptr;
+  by_signature_.erase(layout.signature);
+  layouts_[free_ids_.emplace_back(layout.id)].reset();
+}
+
+Attribute* Catalog::attribute(Bytes name) const {
+  const auto found = attributes_.find(name);
+  return found == attributes_.end() ? nullptr : found->second.get();
+}
+
+std::span<const std::unique_ptr<Axis>> Catalog::axes_of(Bytes name) const {
+  if (const Attribute* found = attribute(name)) return found->axes;
+  return {};
+}
+
+Axis* Catalog::find(const Dimension& dimension, double origin) const {
+  for (const auto& axis : axes_of(dimension.attribute))
+    if (axis->dimension.facet == dimension.facet && axis->dimension.length == dimension.length &&
+        axis->origin == origin)
+      return axis.get();
+  return nullptr;
+}
+
+// Subtracting is exact within a factor of two, and further off it still keeps numbers outside the band.
+double Catalog::origin_for(const Dimension& dimension, Interval band) const {
+  constexpr double kNarrow = 0x1p-18, kNear = 0x1p-6;
+  constexpr std::size_t kMostOrigins = 4;
+  const double width = band.high - band.low, size = std::abs(band.low);
+  if (dimension.facet != Facet::number || !(width > 0 && width < kNarrow * size)) return 0;
+  std::size_t origins = 0;
+  for (const auto& axis : axes_of(dimension.attribute)) {
+    if (std::abs(band.low - axis->origin) < kNear * size) return axis->origin;
+    origins += axis->origin != 0;
+  }
+  return origins < kMostOrigins ? band.low : 0;
+}
+
+Axis& Catalog::acquire(const Use& use) {
+  Axis* axis = find(*use.dimension, use.origin);
+  if (!axis) {
+    auto& attribute = attributes_[use.dimension->attribute];
+    if (!attribute) attribute = std::make_unique<Attribute>(), attribute->serial = ++version_;
+    axis = attribute->axes.emplace_back(std::make_unique<Axis>(*use.dimension, use.origin, pool_)).get();
+    if (!free_slots_.empty() && use.dimension->facet != Facet::presence)
+      axis->slot = free_slots_.back(), free_slots_.pop_back();
+  }
+  ++axis->layouts;
+  axis->placing_layouts += is_placing(use.role);
+  if (use.role == Role::ticked) {
+    if (!axis->ballot) axis->ballot = std::make_unique<Ballot>(), balloted_.push_back(axis);
+    ++axis->ballot->layouts;
+  }
+  return *axis;
+}
+
+void Catalog::release(Axis& axis, Role role) {
+  axis.placing_layouts -= is_placing(role);
+  if (role == Role::ticked && --axis.ballot->layouts == 0) axis.ballot.reset(), std::erase(balloted_, &axis);
+  if (--axis.layouts > 0) return;
+  if (axis.slot) free_slots_.push_back(axis.slot);
+  const auto attribute = attributes_.find(axis.dimension.attribute);
+  std::erase_if(attribute->second->axes, [gone = &axis](const auto& sibling) { return sibling.get() == gone; });
+  if (attribute->second->axes.empty()) attributes_.erase(attribute), ++version_;
+}
+
+}  // namespace weir::match

@@ -1,0 +1,75 @@
+#include "matching/index/index.h"
+
+#include "base/check.h"
+#include "matching/index/lookup.h"
+#include "matching/index/placer.h"
+
+namespace weir {
+
+using namespace match;
+
+struct Index::Parts {
+  explicit Parts(const Kernels& kernels)
+      : placer(pool, catalog, records, kernels), lookup(pool, catalog, records, kernels) {}
+
+  Handle add(const auto& filter_or_term, std::uint32_t tag, Placer::Like like) {
+    const Handle handle = records.acquire(tag);
+    placer.place(handle, filter_or_term, like);
+    return handle;
+  }
+
+  /// The old rows stay long enough to show the new ones where to go, and to hand on their tag.
+  void replace(Handle handle, const auto& filter_or_term) {
+    const Handle interim = add(filter_or_term, /*tag=*/0, Forest::Likeness{handle, true});
+    placer.displace(handle);
+    placer.transfer(interim, handle);
+    records.release(interim);
+  }
+
+  Pool pool;
+  Records records{pool};
+  Catalog catalog{pool};
+  Placer placer;
+  Lookup lookup;
+  Matches of_one_event;
+};
+
+Index::Index() : Index(usable_kernels().front()) {}
+Index::Index(const Kernels& kernels) : parts_(std::make_unique<Parts>(kernels)) {}
+Index::Index(Index&&) noexcept = default;
+Index& Index::operator=(Index&&) noexcept = default;
+Index::~Index() = default;
+
+Index::Handle Index::add(const Filter& filter, std::uint32_t tag) { return parts_->add(filter, tag, {}); }
+Index::Handle Index::add(const Term& term, std::uint32_t tag) { return parts_->add(term, tag, {}); }
+Index::Handle Index::add_beside(Handle like, const Filter& filter, std::uint32_t tag) {
+  return parts_->add(filter, tag, Forest::Likeness{like, false});
+}
+
+void Index::replace(Handle handle, const Filter& filter) { parts_->replace(handle, filter); }
+void Index::replace(Handle handle, const Term& term) { parts_->replace(handle, term); }
+
+void Index::prefetch(std::span<const Handle> handles) { parts_->placer.prefetch(handles); }
+
+void Index::remove(Handle handle) {
+  WEIR_CHECK(parts_->records.is_live(handle));
+  parts_->placer.displace(handle);
+  parts_->records.release(handle);
+}
+
+void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
+  match({&event, 1}, parts_->of_one_event);
+  const Matches::Tags found = parts_->of_one_event.all();
+  tags.insert(tags.end(), found.begin(), found.end());
+}
+
+void Index::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
+  WEIR_CHECK(events.size() <= Matches::kMostEvents);
+  parts_->lookup.match(events, matches, observer);
+}
+
+std::size_t Index::size() const { return parts_->records.size(); }
+std::size_t Index::memory_bytes() const { return parts_->pool.bytes_in_use(); }
+std::size_t Index::spare_bytes() const { return parts_->pool.bytes_spare(); }
+
+}  // namespace weir

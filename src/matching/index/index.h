@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/buffer.h"
+#include "matching/filter/filter.h"
+#include "matching/filter/term.h"
+#include "matching/index/matches.h"
+
+namespace weir {
+
+namespace match {
+struct Kernels;
+}
+
+/// Finds the filters that accept an event. Single-threaded. It keeps what it needs of all that it is given, so the
+/// caller need keep nothing alive. The same calls give the same handles, and the same matches in the same order.
+class Index {
+ public:
+  /// Small, and used again after remove().
+  using Handle = std::uint32_t;
+
+  Index();
+  /// For tests and benchmarks, which try every instruction set.
+  explicit Index(const match::Kernels& kernels);
+  Index(Index&&) noexcept;
+  Index& operator=(Index&&) noexcept;
+  ~Index();
+
+  Handle add(const Filter& filter, std::uint32_t tag);
+  Handle add(const Term& term, std::uint32_t tag);
+
+  /// As add(), but much quicker if the filter is that of `like` with its bounds moved a little.
+  Handle add_beside(Handle like, const Filter& filter, std::uint32_t tag);
+
+  /// Keeps the handle and its tag.
+  void replace(Handle handle, const Filter& filter);
+  void replace(Handle handle, const Term& term);
+
+  void remove(Handle handle);
+
+  /// Loads what it will take to add beside, replace or remove these handles. A change is mostly a chain of cache
+  /// misses, and this lets the chains of a dozen or two overlap. Numbers that are not handles are ignored.
+  void prefetch(std::span<const Handle> handles);
+
+  /// Appends the tag of each handle that accepts the event, once for each such handle. Safe on any bytes.
+  void match(Bytes event, std::vector<std::uint32_t>& tags);
+
+  /// The same for up to Matches::kMostEvents. Their cache misses overlap, so prefer this.
+  /// With an observer it may match only the first few (see Matches::events()): it stops when the observer says so, or
+  /// after at least one event if there are very many matches.
+  void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer = nullptr);
+
+  std::size_t size() const;
+  /// Of trees, tables and records. Filters themselves are not counted.
+  std::size_t memory_bytes() const;
+  /// What it has freed, and keeps for later filters.
+  std::size_t spare_bytes() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace weir

@@ -1,0 +1,343 @@
+#include "matching/index/index.h"
+
+#include <gmock/gmock.h>
+
+#include "matching/index/kernels.h"
+#include "tests/support/random_selectors.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Tags = std::vector<std::uint32_t>;
+
+Tags matches(Index& index, Bytes event) {
+  Tags tags;
+  index.match(event, tags);
+  return tags;
+}
+
+/// Puts an index for each instruction set, and a linear scan, through the same changes.
+class Twins {
+ public:
+  explicit Twins(std::uint64_t seed) : random(seed) {
+    for (const match::Kernels& kernels : match::usable_kernels()) indexes_.emplace_back(kernels);
+  }
+
+  /// Grows to `peak` filters, churns, and shrinks to nothing, matching events all the way.
+  void run(std::size_t peak, std::function<std::string()> next_selector, std::function<Event()> next_event) {
+    for (std::size_t step = 0; step < 4 * peak || !held_.empty(); ++step) {
+      const std::size_t adds_in_ten = step < peak ? 10 : step < 4 * peak ? 4 : 0, draw = random.below(10);
+      if (held_.empty() || draw < adds_in_ten)
+        put(std::nullopt, next_selector());
+      else if (draw < adds_in_ten + 2)
+        put(random.below(held_.size()), next_selector());
+      else
+        remove(random.below(held_.size()));
+      if (step % (1 + peak / 300) == 0) compare(next_event());
+      if (testing::Test::HasFailure()) return;
+    }
+    EXPECT_GT(matched_, 1000u);
+  }
+
+  RandomSelectors random;
+
+ private:
+  struct Held {
+    Index::Handle handle;
+    std::uint32_t tag;
+    Filter filter;
+  };
+
+  void put(std::optional<std::size_t> replaced, const std::string& selector) {
+    const Filter filter = *Filter::parse(selector);
+    const std::vector<Term> terms = filter.terms();
+    const bool as_term = !terms.empty() && random.below(4) == 0;
+    Held& held = replaced ? held_[*replaced] : held_.emplace_back(Held{.tag = next_tag_++});
+    held.filter = as_term ? Filter::of(terms[0]) : filter;
+    for (Index& index : indexes_) {
+      if (replaced)
+        as_term ? index.replace(held.handle, terms[0]) : index.replace(held.handle, filter);
+      else if (!as_term && held_.size() > 1 && held.tag % 2)
+        held.handle = index.add_beside(held_[held.tag % (held_.size() - 1)].handle, filter, held.tag);
+      else
+        held.handle = as_term ? index.add(terms[0], held.tag) : index.add(filter, held.tag);
+    }
+  }
+
+  void remove(std::size_t place) {
+    for (Index& index : indexes_) {
+      index.prefetch(std::array{held_[place].handle, next_tag_ % 500, UINT32_MAX});
+      index.remove(held_[place].handle);
+    }
+    held_[place] = held_.back();
+    held_.pop_back();
+  }
+
+  void compare(const Event& event) {
+    Tags expected;
+    for (const Held& held : held_)
+      if (held.filter.accepts(event.view())) expected.push_back(held.tag);
+    matched_ += expected.size();
+    Tags found = matches(indexes_[0], event.bytes());
+    for (Index& index : indexes_) {
+      ASSERT_EQ(index.size(), held_.size());
+      ASSERT_EQ(matches(index, event.bytes()), found) << "the order must not depend on the processor";
+    }
+    std::ranges::sort(found), std::ranges::sort(expected);
+    ASSERT_EQ(found, expected);
+  }
+
+  std::vector<Index> indexes_;
+  std::vector<Held> held_;
+  std::uint32_t next_tag_ = 0;
+  std::size_t matched_ = 0;
+};
+
+TEST(Index, AgreesWithALinearScanOnEveryShapeOfFilter) {
+  Twins twins(1);
+  auto& random = twins.random;
+  twins.run(
+      1500, [&] { return random.selector(random.below(4)).text; }, [&] { return random.event(); });
+}
+
+TEST(Index, AgreesWithALinearScanWhenTreesAreDeep) {
+  Twins twins(2);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
+  twins.run(
+      8000,
+      [&] {
+        const auto low = any(200) - 100;
+        return fmt::format("k IN ({}, {}) AND v IN ('{}', '{}') AND x BETWEEN {} AND {} AND y {} {}", any(2), any(3),
+                           any(2), any(2), low, low + any(10), any(8) ? ">" : "<=", any(50));
+      },
+      [&] {
+        return Event().set("k", any(3)).set("v", any(2) ? "0" : "1").set("x", any(400) / 2.0 - 100).set("y", any(50));
+      });
+}
+
+TEST(Index, AgreesWithALinearScanWhenKeysAreMany) {
+  Twins twins(3);
+  const auto key = [&] { return fmt::format("key-{}", twins.random.below(4000)); };
+  twins.run(
+      4000, [&] { return fmt::format("k IN ('{}', '{}'){}", key(), key(), twins.random.below(3) ? "" : " AND x > 0"); },
+      [&] { return Event().set("k", key()).set("x", 1); });
+}
+
+TEST(Index, AgreesWithALinearScanWhenOneKeyHasFiltersOfManyForms) {
+  Twins twins(5);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
+  constexpr int kAttributes = 150;  // More than a screen has room for.
+  const char* tests[] = {"> 5", "< 5", "BETWEEN 3 AND 6", "IS NULL", "IN (1, 2, 7)", "<> 4"};
+  twins.run(
+      1500,
+      [&] {
+        std::string selector = fmt::format("k = {}", any(3));
+        for (auto left = any(4); left > 0; --left)
+          selector += fmt::format(" AND x{} {}", any(any(2) ? 6 : kAttributes), tests[any(std::size(tests))]);
+        return selector;
+      },
+      [&] {
+        Event event;
+        for (int i = 0; i < kAttributes; ++i)
+          if (any(2)) event.set(fmt::format("x{}", i), any(10));
+        return event.set("k", any(3));
+      });
+}
+
+TEST(Index, AgreesWithALinearScanOnFiltersWithManySets) {
+  Twins twins(6);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
+  const std::size_t values[] = {2, 3, 5, 8, 30, 40, 100};  // Too many for ballots, and some too varied.
+  twins.run(
+      2500,
+      [&] {
+        std::string selector = fmt::format("x > {}", any(5));
+        for (std::size_t i = 0; i < std::size(values); ++i) {
+          if (any(2)) continue;
+          selector += fmt::format(" AND s{} IN (", i);
+          for (auto left = any(values[i] / 2 + 1); left >= 0; --left)
+            selector +=
+                fmt::format(fmt::runtime(i % 2 ? "{}{}" : "'a long one {}'{}"), any(values[i]), left ? "," : ")");
+        }
+        return selector;
+      },
+      [&] {
+        Event event;
+        for (std::size_t i = 0; i < std::size(values); ++i) {
+          const std::string name = fmt::format("s{}", i), text = fmt::format("a long one {}", any(values[i] + 1));
+          if (any(8)) event.set(name, i % 2 ? Value(any(values[i] + 1)) : Value(text));
+        }
+        return event.set("x", any(10));
+      });
+}
+
+TEST(Index, AgreesWithALinearScanOnHugeBoundsAndManyAttributes) {
+  Twins twins(4);
+  const double values[] = {-1.7e308, -1e39, -1e-320, 0, 1e-46, 16777217, 1e39, 1.7e308, INFINITY, -INFINITY};
+  twins.run(
+      1000,
+      [&] {
+        std::string selector = "TRUE";
+        for (std::size_t i = 0, count = twins.random.below(4) ? 2 : 20; i < count; ++i)
+          selector += fmt::format(" AND x{} >= {}", i, values[twins.random.below(i < 2 ? 8 : 1)]);
+        return selector + (twins.random.below(2) ? "" : " AND x0 <= 1.7e308");
+      },
+      [&] {
+        Event event;
+        for (int i = 0; i < 20; ++i) event.set(fmt::format("x{}", i), values[twins.random.below(10)]);
+        return event;
+      });
+}
+
+TEST(Index, AgreesWithALinearScanOnBoundsThatFloatsCannotTellApart) {
+  Twins twins(8);
+  const double places[] = {0, 0.1, -3, 16777216, 1.7e15, 1.71e15, -1.7e15, 4e9, 5e12, 1e-39, 3.4028235e38};
+  const auto near = [&](double place) {
+    const double step = twins.random.below(2) ? std::nextafter(place, INFINITY) - place : std::abs(place) * 0x1p-26;
+    return place + step * (twins.random.below(9) - 4.0);
+  };
+  const auto any_place = [&] { return places[twins.random.below(std::size(places))]; };
+  twins.run(
+      2000,
+      [&] {
+        const double place = any_place();
+        return fmt::format("x {} {:.17e} AND x {} {:.17e} AND y >= {:.17e}",
+                           twins.random.below(2) ? ">" : ">=", near(place),
+                           twins.random.below(2) ? "<" : "<=", near(place), near(any_place()));
+      },
+      [&] { return Event().set("x", near(any_place())).set("y", near(any_place())); });
+}
+
+TEST(Index, TellsTiesFromValuesThatOnlyRoundToTheBound) {
+  Index index;
+  index.add(*Filter::parse("x <= 5"), 1);
+  EXPECT_THAT(matches(index, Event().set("x", 5).bytes()), ElementsAre(1));
+  EXPECT_THAT(matches(index, Event().set("x", 5.0000000001).bytes()), IsEmpty());
+  index.add(*Filter::parse("x < 5"), 2);
+  EXPECT_THAT(matches(index, Event().set("x", 5).bytes()), ElementsAre(1));
+}
+
+TEST(Index, TellsShortStringsApartInASecondSet) {
+  using namespace std::string_literals;
+  const std::string texts[] = {"",  "\0"s,  "\0\0"s,   "\0\0\0"s,      "\0\0\0\0"s,
+                               "a", "a\0"s, "\0\0\1"s, "\xff\xff\xff", "abcdef"};
+  Index index;
+  // With so many keys, `a` is the anchor and `b` is held in columns.
+  for (std::uint32_t tag = 0; tag < std::size(texts); ++tag)
+    for (int a = 0; a < 100; ++a)
+      index.add(Term().set({{"a", Facet::number}, {number_key(a)}}).set({{"b", Facet::text}, {text_key(texts[tag])}}),
+                tag);
+  for (std::uint32_t tag = 0; tag < std::size(texts); ++tag)
+    EXPECT_THAT(matches(index, Event().set("a", 50).set("b", texts[tag]).bytes()), ElementsAre(tag));
+}
+
+TEST(Index, TakesAnyNumberAsATag) {
+  Index index;
+  const Index::Handle handle = index.add(*Filter::parse("x > 1"), UINT32_MAX);
+  index.replace(handle, *Filter::parse("x > 2"));
+  EXPECT_THAT(matches(index, Event().set("x", 3).bytes()), ElementsAre(UINT32_MAX));
+}
+
+TEST(Index, AgreesWithALinearScanWhenOnlyBoundsMove) {
+  Twins twins(7);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
+  twins.run(
+      3000,
+      [&] {
+        const auto low = any(10);
+        return fmt::format(
+            "k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9) AND (x BETWEEN {} AND {} OR x BETWEEN {} AND 30) AND y > {}", low,
+            low + 5 + any(5), 20 + any(5), any(5));
+      },
+      [&] { return Event().set("k", any(11)).set("x", any(32)).set("y", any(7)); });
+}
+
+TEST(Index, ReportsEachHandleOnceHoweverManyWaysItMatches) {
+  Index index;
+  index.add(*Filter::parse("x > 1 OR k = 'abab'"), 7);
+  index.add(*Filter::parse("k LIKE '%ab%' OR k LIKE '%ba%'"), 7);
+  EXPECT_THAT(matches(index, Event().set("x", 2).set("k", "abab").bytes()), ElementsAre(7, 7));
+}
+
+TEST(Index, HoldsFiltersThatAcceptEverythingOrNothing) {
+  Index index;
+  const Index::Handle all = index.add(Filter::everything(), 1), none = index.add(Filter(), 2);
+  EXPECT_THAT(matches(index, Event().bytes()), ElementsAre(1));
+  index.remove(all), index.remove(none);
+  EXPECT_THAT(matches(index, Event().bytes()), IsEmpty());
+}
+
+TEST(Index, HoldsSetsOfTenThousand) {
+  std::string selector = "x IN (0";
+  for (int member = 1; member < 10'000; ++member) selector += fmt::format(",{}", member);
+  Index index;
+  std::vector<Index::Handle> handles;
+  for (std::uint32_t tag = 0; tag < 20; ++tag) handles.push_back(index.add(*Filter::parse(selector + ")"), 100 + tag));
+  for (std::size_t i = 1; i < handles.size(); ++i) index.remove(handles[i]);
+  for (int x = 0; x < 10'000; ++x) ASSERT_THAT(matches(index, Event().set("x", x).bytes()), ElementsAre(100));
+  index.remove(handles[0]);
+  EXPECT_THAT(matches(index, Event().set("x", 5).bytes()), IsEmpty());
+}
+
+TEST(Index, ForgetsAttributesThatNoFilterUses) {
+  Index index;
+  index.remove(index.add(Filter::everything(), 0));
+  const std::size_t idle = index.memory_bytes();
+  for (int i = 0; i < 1000; ++i) index.remove(index.add(*Filter::parse(fmt::format("a{0} = 1 AND b{0} > 1", i)), 0));
+  EXPECT_EQ(index.memory_bytes(), idle);
+}
+
+TEST(Index, GivesBackTheMemoryOfFiltersThatHaveGone) {
+  Index index;
+  index.add(*Filter::parse("x = -1"), 7);
+  for (int round = 0; round < 3; ++round) {
+    std::vector<Index::Handle> handles;
+    for (int i = 0; i < 100'000; ++i)
+      handles.push_back(index.add(*Filter::parse(fmt::format("x = {} AND y > 1{}", i, i % 2 ? " AND z < 1" : "")), i));
+    const std::size_t most = index.memory_bytes();
+    std::vector<std::uint32_t> tags;
+    index.match(Event().set("x", 500).set("y", 2).view().bytes(), tags);
+    index.match(Event().set("x", -1).view().bytes(), tags);
+    EXPECT_EQ(tags, (std::vector<std::uint32_t>{500, 7}));
+    std::ranges::shuffle(handles, std::mt19937(round));
+    for (const Index::Handle handle : handles) index.remove(handle);
+    EXPECT_LT(index.spare_bytes(), most / 4);
+  }
+}
+
+TEST(Index, MatchesABatchAsItWouldEachEvent) {
+  RandomSelectors random(6);
+  Index index;
+  for (std::uint32_t tag = 0; tag < 1000; ++tag) index.add(*Filter::parse(random.selector(2).text), tag);
+  std::vector<std::string> events;
+  Matches together;
+  for (std::size_t count = 0; count <= Matches::kMostEvents; ++count) {
+    // Runs of one shape are read together.
+    events.resize(count);
+    for (std::size_t i = 0; i < count; ++i)
+      events[i] = i > 0 && random.below(3) ? events[i - 1] : random.event().bytes();
+    index.match(std::vector<Bytes>(events.begin(), events.end()), together);
+    for (std::size_t i = 0; i < count; ++i)
+      ASSERT_THAT(together[i], testing::ElementsAreArray(matches(index, events[i])));
+  }
+}
+
+TEST(Index, SurvivesDamagedEvents) {
+  RandomSelectors random(5);
+  Index index;
+  for (std::uint32_t tag = 0; tag < 300; ++tag) index.add(*Filter::parse(random.selector(2).text), tag);
+  const Event sound = random.event();
+  const Tags before = matches(index, sound.bytes());
+  for (int round = 0; round < 5000; ++round) {
+    std::string bytes(random.event().bytes());
+    bytes[random.below(bytes.size())] = static_cast<char>(random.below(256));
+    const std::vector<char> exact(bytes.begin(), bytes.end() - (round % 2 ? 0 : random.below(bytes.size() + 1)));
+    matches(index, Bytes(exact.data(), exact.size()));
+  }
+  EXPECT_EQ(matches(index, sound.bytes()), before);
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <vector>
+
+#include "matching/index/bucket.h"
+#include "matching/index/pool.h"
+
+namespace weir::match {
+
+inline std::uint64_t scramble(std::uint64_t bits) {
+  bits = (bits ^ bits >> 32) * 0x9e3779b97f4a7c15;
+  bits = (bits ^ bits >> 29) * 0xbf58476d1ce4e5b9;
+  return bits ^ bits >> 32;
+}
+
+/// Buckets by key. Extendible hashing: it grows by splitting one small segment, and never rehashes the whole.
+class KeyTable {
+ public:
+  explicit KeyTable(Pool& pool);
+  KeyTable(const KeyTable&) = delete;
+  ~KeyTable();
+
+  bool empty() const { return size_ == 0; }
+
+  /// A look for a key, in steps that each wait for one cache line at most. Valid until the table changes.
+  struct Cursor {
+    Key key;
+    Bucket* slots;
+    std::uint16_t home, mask, mark;
+
+    std::uint64_t& sieve_word() const { return reinterpret_cast<std::uint64_t*>(slots + mask + 1)[home / 8]; }
+    std::uint64_t sieve_bits() const { return 1ull << mark % 64 | 1ull << mark / 64 % 64; }
+    /// False for nearly every key that is not in the table.
+    bool passes_sieve() const { return (sieve_bits() & ~sieve_word()) == 0; }
+
+    /// The key's bucket or an empty one, if its first line has either. Otherwise starts to load the next line.
+    Bucket& guess() const {
+      Bucket* slot = slots + home;
+      slot += !ends_at(*slot);
+      prefetch_line(slots + ((home + 2 * !ends_at(*slot)) & mask));
+      return *slot;
+    }
+    Bucket& finish() const {
+      std::size_t at = home;
+      while (!ends_at(slots[at])) at = (at + 1) & mask;
+      return slots[at];
+    }
+    bool ends_at(const Bucket& slot) const { return slot.empty() + (slot.key() == key); }
+  };
+
+  /// Starts to load the key's first line.
+  Cursor start(Key key) const {
+    const Cursor cursor = cursor_for(key, hash_of(key));
+    prefetch_line(cursor.slots + cursor.home);
+    return cursor;
+  }
+
+  /// Starts to load the key's part of the sieve instead, which is far smaller than the slots.
+  Cursor start_sifting(Key key) const {
+    const Cursor cursor = cursor_for(key, hash_of(key));
+    prefetch_line(&cursor.sieve_word());
+    return cursor;
+  }
+
+  /// The key's bucket, or else an empty one.
+  Bucket& find(Key key) const { return start(key).finish(); }
+
+  /// A new bucket is empty, and must be filled before the next call.
+  Bucket& find_or_add(Key key);
+  /// Call at once for a bucket that has become empty.
+  void erase(Bucket& bucket);
+
+ private:
+  /// Followed in memory by its slots, which are probed linearly, and then by its *sieve*: a Bloom filter of its keys,
+  /// at a byte for each slot.
+  struct alignas(Pool::kLineBytes) Segment {
+    std::uint32_t depth = 0, size = 0;
+    std::uint32_t stale = 0;  ///< How many keys have gone that the sieve still passes.
+    Bucket* slots() { return reinterpret_cast<Bucket*>(this + 1); }
+  };
+
+  std::uint64_t hash_of(Key key) const { return scramble(key ^ seed_); }
+  /// The first of the two slots in a line.
+  std::uint16_t home_of(std::uint64_t hash) const { return hash & (mask_ - 1); }
+  std::size_t place_of(std::uint64_t hash) const { return hash >> 32 & (directory_.size() - 1); }
+  Segment* segment_of(std::uint64_t hash) const { return directory_[place_of(hash)]; }
+  Cursor cursor_for(Key key, std::uint64_t hash) const {
+    return {key, segment_of(hash)->slots(), home_of(hash), std::uint16_t(mask_), std::uint16_t(hash >> 16)};
+  }
+  std::uint64_t* sieve_of(Segment* segment) const {
+    return reinterpret_cast<std::uint64_t*>(segment->slots() + mask_ + 1);
+  }
+  void count_in(Key key);
+  void renew_sieve(Segment* segment);
+  Segment* make_segment(std::uint32_t depth);
+  void grow(std::uint64_t hash);
+
+  Pool& pool_;
+  std::vector<Segment*> directory_;
+  std::size_t mask_, size_ = 0;
+  std::uint64_t seed_;
+};
+
+}  // namespace weir::match

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "base/split_mix.h"
+#include "matching/index/catalog.h"
+#include "matching/index/kernels.h"
+#include "matching/index/matches.h"
+#include "matching/index/readout.h"
+#include "matching/index/records.h"
+#include "matching/index/screen.h"
+
+namespace weir::match {
+
+/// Matches events. A group goes through each stage together: the hash tables, the gates, the trees level by level,
+/// ticks, ties, and last the filters that must be checked. Each stage prefetches for the next, so their cache misses
+/// overlap.
+class Lookup {
+ public:
+  Lookup(const Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
+      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), readout_(catalog), screen_(catalog) {}
+
+  void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
+
+ private:
+  void probe_unkeyed(Bucket& bucket);
+  void probe_keyed();
+  void probe(const Tree& tree, std::size_t event);
+  void heed_ticks();
+  void break_ties();
+  void collect(Matches& matches);
+  void prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step);
+  bool may_check(std::uint32_t tag, Work work, std::size_t event);
+  /// Runs a filter, if the observer allows it. Returns accept, reject or stop.
+  CheckObserver::Verdict check(const Record& record, std::size_t event);
+  void settle_doubts(Matches& matches);
+
+  const Pool& pool_;
+  Catalog& catalog_;
+  Records& records_;
+  const Kernels& kernels_;
+  Readout readout_;
+  Screen screen_;
+  CheckObserver* observer_ = nullptr;
+  std::int64_t until_sample_ = 0;  ///< The work that is left before the observer is next told.
+  SplitMix sampling_{0};
+
+  // Working memory, kept to spare allocations.
+  std::size_t count_ = 0;
+  std::array<EventView, Matches::kMostEvents> events_;
+  Search search_;
+  Scratch<Bucket*> buckets_;
+  Scratch<Hit*> hits_;
+  Scratch<std::uint32_t> doubtful_;
+};
+
+}  // namespace weir::match

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/step_marker.h"
+#include "matching/filter/cost.h"
+#include "matching/index/scratch.h"
+
+namespace weir {
+
+namespace match {
+class Lookup;
+}
+
+/// Hears what it costs to run the filters that the index cannot decide by itself, and can cut matching short.
+class CheckObserver {
+ public:
+  /// Checks are sampled, as by a profiler, so that the figures are right on average and cost next to nothing.
+  /// `work` is to be put down to the filter with that tag, which is about to be run on the event with that index.
+  /// If it returns false, that event and the later ones are left unmatched.
+  virtual bool on_check(std::uint32_t tag, Work work, std::size_t event) = 0;
+
+  enum class Verdict { run, accept, reject, stop };
+  /// Comes after that for every check that searches a string longer than kAssumedStringBytes. The figures above leave
+  /// out the `extra` work of reading that string. The observer may answer for the filter, or stop matching as above.
+  virtual Verdict before_long_check(std::uint32_t tag, Work extra, std::size_t event) = 0;
+  virtual void after_long_check(std::uint32_t tag, std::size_t event, bool accepts) = 0;
+
+  /// While `wants_only_some` is set, this is asked before every check. A filter that is not wanted is not run, and does
+  /// not match. Asking counts as much work as a match.
+  virtual bool wants(std::uint32_t tag) const = 0;
+  bool wants_only_some = false;
+
+  /// Has the tag of the filter that is being run.
+  using Marker = StepMarker<std::uint32_t>;
+  Marker check_marker;
+
+ protected:
+  ~CheckObserver() = default;
+};
+
+/// The tags that each of a group of events matched.
+class Matches {
+ public:
+  static constexpr std::size_t kMostEvents = 128;
+  using Tags = std::span<const std::uint32_t>;
+
+  /// How many of the events were matched. It is all of them unless there was a CheckObserver.
+  std::size_t events() const { return events_; }
+  Tags operator[](std::size_t event) const {
+    return {tags_.begin() + starts_[event], tags_.begin() + starts_[event + 1]};
+  }
+  /// Those of one event after another.
+  Tags all() const { return {tags_.begin(), tags_.end()}; }
+
+ private:
+  friend class match::Lookup;
+
+  std::size_t events_ = 0;
+  match::Scratch<std::uint32_t> tags_;
+  std::array<std::uint32_t, kMostEvents + 1> starts_{};
+};
+
+}  // namespace weir

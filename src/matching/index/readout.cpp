@@ -1,0 +1,153 @@
+#include "matching/index/readout.h"
+
+#include <algorithm>
+
+#include "base/same_bytes.h"
+
+namespace weir::match {
+namespace {
+
+constexpr std::size_t kMostLayoutsTried = 24;
+
+}  // namespace
+
+void Readout::read(std::span<const EventView> events) {
+  events_ = events;
+  sight_attributes();
+  std::ranges::sort(attributes_, {}, &Attribute::serial);
+  for (const Axis* axis : catalog_.balloted())
+    std::fill_n(axis->ballot->of_events.begin(), events.size(), Ballot::kAbsent);
+  for (const Attribute* attribute : attributes_)
+    for (const auto& axis : attribute->axes) {
+      if (axis->placing_layouts > 0) place(*axis, *attribute);
+      if (axis->ballot) tick(*axis, *attribute);
+    }
+  for (Attribute* attribute : attributes_) {
+    for (const auto& axis : attribute->axes)
+      if (!axis->keyed.empty()) seek(*axis, *attribute);
+    attribute->sightings.clear();
+  }
+  attributes_.clear();
+}
+
+void Readout::clear() {
+  for (Axis* axis : axes_) axis->positions = axis->absent();
+  axes_.clear(), seeks_.clear();
+}
+
+// Names are read once for each run of events that have the same shape.
+void Readout::sight_attributes() {
+  for (std::size_t first = 0, end = 0; first < events_.size(); first = end) {
+    const Bytes shape = events_[first].shape();
+    for (++end; end < events_.size() && same_bytes(events_[end].shape(), shape);) ++end;
+    for (auto at = events_[first].begin_values(); at != events_[first].end(); ++at) {
+      Attribute* attribute = names_.find(at.name());
+      if (!attribute) continue;
+      if (attribute->sightings.empty()) attributes_.push_back(attribute);
+      attribute->sightings.push({std::uint8_t(first), std::uint8_t(end), at.type(), std::uint16_t(at.index())});
+    }
+  }
+}
+
+Positions& Readout::lend_positions(Axis& axis) {
+  if (positions_.size() == axes_.size()) positions_.push_back(std::make_unique<Positions>());
+  Positions& positions = *positions_[axes_.size()];
+  for (std::size_t first = 0; first < events_.size(); first += 4)
+    std::memcpy(&positions.rounded[first], axis.absent()->rounded.data(), 4 * sizeof(float));
+  if (axis.dimension.facet == Facet::presence) std::fill_n(positions.exact.begin(), events_.size(), 0);
+  axis.positions = &positions;
+  axes_.push_back(&axis);
+  return positions;
+}
+
+// Calls visit(event, facet, key). The commonest facets get loops of their own, in which the facet is a constant.
+template <class Visit>
+[[gnu::always_inline]] inline void Readout::for_each_key(const Axis& axis, const Attribute& attribute,
+                                                         const EventSet* among, Visit visit) {
+  const auto for_each_value = [&](Facet facet, auto read) __attribute__((always_inline)) {
+    for (const Sighting at : attribute.sightings) {
+      if (!can_have_value(at.type, facet)) continue;
+      for (std::uint8_t event = at.first; event < at.end; ++event)
+        if (Key key = 0; (!among || among->has(event)) && read(events_[event], at, key)) visit(event, facet, key);
+    }
+  };
+  const Dimension& dimension = axis.dimension;
+  if (dimension.facet == Facet::number) {
+    for_each_value(Facet::number, [](const EventView& event, Sighting at, Key& key) {
+      const std::uint64_t cell = event.cell(at.index);
+      return key = number_key(at.type == Type::real ? number_of(cell) : static_cast<std::int64_t>(cell)), true;
+    });
+  } else if (dimension.facet == Facet::text) {
+    for_each_value(Facet::text, [](const EventView& event, Sighting at, Key& key) {
+      key = event.cell(at.index);
+      if (key >> event_format::kTopByte >= event_format::kLongString) key = text_key(event.text(at.index));
+      return true;
+    });
+  } else {
+    for_each_value(dimension.facet, [&](const EventView& event, Sighting at, Key& key) {
+      // A string has many infixes, so this says only where it is. A column can but require that it is there.
+      if (dimension.facet == Facet::infix) return key = at.index, true;
+      const auto found = key_of(event.value(at.index, at.type), dimension.facet, dimension.length);
+      return key = found.value_or(0), found.has_value();
+    });
+  }
+}
+
+void Readout::place(Axis& axis, const Attribute& attribute) {
+  Positions& positions = lend_positions(axis);
+  const double origin = axis.origin;
+  for_each_key(axis, attribute, nullptr, [&](std::uint8_t event, Facet facet, Key key) {
+    positions.set(event, position_of(facet, key) - origin);
+  });
+}
+
+void Readout::tick(const Axis& axis, const Attribute& attribute) {
+  Ballot& ballot = *axis.ballot;
+  for_each_key(axis, attribute, nullptr,
+               [&](std::uint8_t event, Facet, Key key) { ballot.of_events[event] = ballot.tick_for(key); });
+}
+
+/// The events for which some key of the axis could have a row, if that is worth finding out. Alerts of one form tend to
+/// ask for something rare, whatever their keys.
+std::optional<EventSet> Readout::hopefuls(Axis& axis) {
+  if (axis.anchored.size() > kMostLayoutsTried || !axis.gates.is_up()) return std::nullopt;
+  EventSet open;
+  for (const Layout* layout : axis.anchored) open.admit(*layout, layout->gate, events_.size());
+  axis.gates.count(events_.size(), open.size());
+  return open;
+}
+
+void Readout::seek(Axis& axis, const Attribute& attribute) {
+  const std::optional<EventSet> open = hopefuls(axis);
+  const bool sifts = axis.dimension.facet != Facet::infix && axis.sieve.is_up();
+  const std::size_t earlier_seeks = seeks_.size();
+  for_each_key(axis, attribute, open ? &*open : nullptr, [&](std::uint8_t event, Facet facet, Key key) {
+    if (facet == Facet::infix) return read_infixes(axis, events_[event].text(key), event);
+    Seek* seek = seeks_.room(1);
+    *seek = {sifts ? axis.keyed.start_sifting(key) : axis.keyed.start(key), event};
+    seeks_.commit_to(seek + 1);
+  });
+  if (sifts) sift(axis, earlier_seeks);
+}
+
+void Readout::sift(Axis& axis, std::size_t earlier_seeks) {
+  const std::span<Seek> seeks(seeks_.begin() + earlier_seeks, seeks_.end());
+  std::size_t kept = 0;
+  for (const Seek seek : seeks) seeks[kept] = seek, kept += seek.cursor.passes_sieve();
+  for (const Seek& seek : seeks.first(kept)) prefetch_line_far(seek.cursor.slots + seek.cursor.home);
+  seeks_.commit_to(seeks.data() + kept);
+  axis.sieve.count(seeks.size(), kept);
+}
+
+// A run that recurs in the text is sought once, or a long and dull string would find the same rows without end.
+void Readout::read_infixes(const Axis& axis, Bytes text, std::size_t event) {
+  infixes_.clear();
+  for (std::size_t at = 0, length = axis.dimension.length; at + length <= text.size(); ++at)
+    if (const auto cursor = axis.keyed.start_sifting(text_key({&text[at], length})); cursor.passes_sieve())
+      infixes_.push_back(cursor.key);
+  std::ranges::sort(infixes_);
+  infixes_.erase(std::unique(infixes_.begin(), infixes_.end()), infixes_.end());
+  for (const Key key : infixes_) seeks_.push({axis.keyed.start(key), static_cast<std::uint8_t>(event)});
+}
+
+}  // namespace weir::match

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <emmintrin.h>
+
+#include <span>
+
+#include "matching/index/catalog.h"
+#include "matching/index/scratch.h"
+
+namespace weir::match {
+
+/// Tries the gates of a crowded bucket. Where filters test a few of many attributes, one key has hundreds of trees, and
+/// an event passes few. A probe would read each one's layout, and this reads four bytes of it.
+class Screen {
+ public:
+  /// With fewer trees, laying the event out costs more than it saves.
+  static constexpr std::size_t kFewestTrees = 6;
+
+  explicit Screen(const Catalog& catalog) : catalog_(catalog) {
+    values_.fill(kUnusedLane);
+    values_[0] = values_[1] = kInfinity;
+  }
+
+  /// Leaves out only trees that cannot accept the event. `axes` are all on which it may have a position.
+  std::span<const Tree* const> pass(std::span<const Tree> trees, std::span<Axis* const> axes, std::size_t event) {
+    for (const Axis* axis : axes) set(*axis, axis->positions->rounded[event]);
+    const Tree **first = passed_.room(trees.size()), **end = first;
+    for (const Tree& tree : trees) {
+      const GateSlots at = catalog_.gate_slots(tree.layout);
+      const __m128 values = _mm_setr_ps(values_[at[0]], values_[at[1]], values_[at[2]], values_[at[3]]);
+      *end = &tree;
+      end += _mm_movemask_ps(_mm_cmple_ps(_mm_load_ps(tree.gate.data()), values)) == 0xf;
+    }
+    for (const Axis* axis : axes) set(*axis, kUnusedLane);
+    return {first, end};
+  }
+
+ private:
+  void set(const Axis& axis, float value) {
+    if (axis.slot) values_[axis.slot] = value, values_[axis.slot + 1] = -value;
+  }
+
+  const Catalog& catalog_;
+  std::array<float, kSlots> values_;
+  Scratch<const Tree*> passed_;
+};
+
+}  // namespace weir::match

@@ -1,0 +1,63 @@
+// Each constraint is a byte of the flags below, its axis, and then either a varint count of keys and the keys, or those
+// ends of the interval that are finite. A zero ends the term.
+
+#include "matching/summary/packed_terms.h"
+
+#include "matching/filter/constraint_view.h"
+
+namespace weir::summary {
+namespace {
+
+constexpr char kEnd = 0, kPresent = 1, kIsSet = 2, kHasLow = 4, kHasHigh = 8;
+
+/// A constraint for which there is no axis is left out, which only widens the term.
+void pack(Buffer& out, const ConstraintView& view, Axes& axes) {
+  const AxisId axis = axes.intern(view.attribute, view.facet, view.length);
+  if (axis == kNoAxis) return;
+  const bool is_set = !view.keys.empty(), has_low = !is_set && view.interval.low != Interval{}.low,
+             has_high = !is_set && view.interval.high != Interval{}.high;
+  char* to = out.room(1 + sizeof axis + sizeof(Interval) + view.keys.size());
+  *to++ = kPresent | is_set * kIsSet | has_low * kHasLow | has_high * kHasHigh;
+  store(to, axis), to += sizeof axis;
+  if (has_low) store(to, view.interval.low), to += sizeof(double);
+  if (has_high) store(to, view.interval.high), to += sizeof(double);
+  if (is_set) to = std::copy(view.keys.begin(), view.keys.end(), store_varint(to, view.keys.size() / sizeof(Key)));
+  out.commit_to(to);
+}
+
+}  // namespace
+
+PackedTerms::PackedTerms(const Filter& filter, Axes& axes, Buffer& scratch) {
+  scratch.clear();
+  for (Reader in(filter.encoded_terms()); !in.empty(); scratch.append_fixed(kEnd))
+    for (std::uint64_t count = in.varint(); count > 0; --count) pack(scratch, ConstraintView::read(in), axes);
+  keep(scratch.view());
+}
+
+PackedTerms::PackedTerms(const Term& term, Axes& axes, Buffer& scratch) {
+  scratch.clear();
+  for (const Constraint& constraint : term.constraints) pack(scratch, ConstraintView::of(constraint), axes);
+  scratch.append_fixed(kEnd);
+  keep(scratch.view());
+}
+
+void PackedTerms::keep(Bytes bytes) {
+  size_ = bytes.size();
+  char* to = inline_.data();
+  if (!is_inline()) store(inline_.data(), to = new char[size_]);
+  store_bytes(to, bytes);
+}
+
+void PackedTerms::read_term(Bytes& bytes, Demands& term) {
+  term.clear();
+  Reader in(bytes);
+  while (const char form = in.fixed<char>()) {
+    Demand& demand = term.emplace_back(Demand{in.fixed<AxisId>()});
+    if (form & kHasLow) demand.interval.low = in.fixed<double>();
+    if (form & kHasHigh) demand.interval.high = in.fixed<double>();
+    if (form & kIsSet) demand.keys = {in.bytes(in.varint() * sizeof(Key))};
+  }
+  bytes = in.rest();
+}
+
+}  // namespace weir::summary

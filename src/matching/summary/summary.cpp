@@ -1,0 +1,17 @@
+#include "matching/summary/summary.h"
+
+#include "matching/summary/exact.h"
+#include "matching/summary/flood.h"
+#include "matching/summary/merged.h"
+
+namespace weir {
+
+std::unique_ptr<Summary> make_summary(std::string_view policy, bool is_edges) {
+  if (policy == "merged")
+    return std::make_unique<summary::MergedSummary>(is_edges ? summary::kEdgeTuning : summary::Tuning{});
+  if (policy == "exact") return std::make_unique<summary::ExactSummary>();
+  if (policy == "flood") return std::make_unique<summary::FloodSummary>();
+  return nullptr;
+}
+
+}  // namespace weir

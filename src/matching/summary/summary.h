@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string_view>
+
+#include "base/time.h"
+#include "matching/filter/filter.h"
+
+namespace weir {
+
+/// What a broker tells its upstream about everything below it: a set of *entries* that together cover every *member*.
+/// A summary may only err toward more traffic. Single-threaded and deterministic; does no I/O.
+///
+/// Widening is immediate: once take_changes has been applied, the receiver covers every member. Narrowing is lazy and
+/// done in work(), and nothing ever needs to wait for it. The changes come in an order that makes before it breaks, so
+/// a receiver that has applied any prefix of them still covers each current member that it covered before.
+class Summary {
+ public:
+  using Member = std::uint32_t;
+  /// Small and dense, so that a receiver can keep its entries in a vector. Used again after a drop.
+  using EntryId = std::uint32_t;
+  /// Sets an entry, new or not. The term lives only for the call.
+  using Put = std::function<void(EntryId, const Term&)>;
+  using Drop = std::function<void(EntryId)>;
+
+  struct Counters {
+    std::uint64_t puts = 0;
+    std::uint64_t drops = 0;
+  };
+
+  virtual ~Summary() = default;
+
+  /// Adds a subscription's filter. The summary keeps what it needs of it.
+  virtual Member add(const Filter& filter) = 0;
+  /// Adds an entry of a child's summary.
+  virtual Member add(const Term& term) = 0;
+  /// Changes a member that was added as a Term.
+  virtual void replace(Member member, const Term& term) = 0;
+  virtual void remove(Member member) = 0;
+
+  /// Reports each entry that changed since the last call, once, and all puts before any drop.
+  virtual void take_changes(const Put& put, const Drop& drop) = 0;
+  /// Reports entries that cover every member, for a receiver that starts from nothing. It may be called between two
+  /// calls of take_changes; the next one can then drop an id that was not reported here, which the receiver ignores.
+  virtual void for_each_entry(const Put& put) const = 0;
+  /// Shows the entries with ids in [first, end) to somebody who is not a receiver. Returns whether there may be more.
+  /// Straight after take_changes they are as a receiver should have them, so one can be given them in slices.
+  virtual bool inspect(EntryId first, EntryId end, const Put& put) const = 0;
+
+  /// Does one short slice of narrowing, and returns when to call again: kNever once nothing is left to narrow. Any
+  /// change of members can end that, so call it again after one. Calling it early costs nothing and does nothing.
+  virtual Instant work(Instant now) = 0;
+  /// Whether work() is between two passes over all the members, so that the caller may put off the next.
+  virtual bool is_resting() const { return false; }
+  /// Whether, since the last pass began, one of a few members has gone that took nearly all events of a key or more.
+  virtual bool has_lost_a_wide_member() const { return false; }
+
+  virtual std::size_t entries() const = 0;
+  virtual std::size_t members() const = 0;
+  /// What take_changes has reported so far.
+  virtual Counters counters() const = 0;
+};
+
+/// Null if the policy is none of these:
+///   merged  a few boxes for each key value, with slack, and a bound on their number (the default)
+///   exact   exact covering: a term is sent unless another covers it (a yardstick)
+///   flood   one entry that admits everything, while there are members (a yardstick)
+/// An edge's may have more keys than any other. It goes to a few relays close by, and not to every stream in the
+/// cluster.
+std::unique_ptr<Summary> make_summary(std::string_view policy, bool is_edges = false);
+
+}  // namespace weir

@@ -1,0 +1,230 @@
+#include "matching/summary/summary.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "tests/support/summary_link.h"
+
+namespace weir::summary {
+namespace {
+
+/// Filters and events over a small space, so that they often meet, cover each other and touch at the bounds.
+class Dice {
+ public:
+  explicit Dice(unsigned seed) : random_(seed) {}
+
+  int below(int limit) { return static_cast<int>(random_() % limit); }
+
+  std::string selector() {
+    std::string text = conjunction();
+    if (below(8) == 0) text = fmt::format("({}) OR ({})", text, conjunction());
+    return text;
+  }
+
+  Event event() {
+    Event event;
+    if (below(10)) event.set("room", room());
+    if (below(10)) event.set("kind", kind());
+    if (below(10)) event.set("id", std::int64_t{below(100)});
+    for (const char* name : {"a", "b", "c", "d", "e"})
+      if (below(10)) event.set(name, below(100) / 2.0 - 10);
+    return event;
+  }
+
+ private:
+  std::string room() { return fmt::format("room-number-{}", below(20)); }
+  std::string kind() { return fmt::format("k{}", below(3)); }
+
+  std::string conjunction() {
+    std::string text = below(5) ? key() : range();
+    for (int more = below(4) ? 1 + below(2) : 5; more > 0; --more) text += " AND " + (below(5) ? range() : other());
+    return text;
+  }
+  std::string key() {
+    if (below(4) == 0) return fmt::format("id IN ({}, {})", below(100), below(100));
+    if (below(3) == 0) return fmt::format("room IN ('{}', '{}', '{}')", room(), room(), room());
+    return fmt::format("room = '{}'", room());
+  }
+  std::string range() {
+    const char name = static_cast<char>('a' + below(below(3) ? 2 : 5));
+    const int low = below(50) - 10;
+    if (below(4) == 0) return fmt::format("{} {} {}", name, below(2) ? ">" : "<=", low);
+    return fmt::format("{} BETWEEN {} AND {}", name, low, low + below(12));
+  }
+  std::string other() {
+    const std::string forms[] = {fmt::format("kind = '{}'", kind()), fmt::format("kind <> '{}'", kind()),
+                                 fmt::format("room LIKE '%-{}'", below(20)), fmt::format("id < {}", below(100)),
+                                 "c IS NULL"};
+    return forms[below(5)];
+  }
+
+  std::mt19937 random_;
+};
+
+Tuning cramped() { return {.boxes_per_axis = 0, .max_boxes = 3, .max_keyed_entries = 40, .max_keys = 60}; }
+
+std::unique_ptr<Summary> make(std::string_view policy) {
+  // Sweeps that never pause and move in tiny steps, so that changes fall at every point of one.
+  if (policy == "sliced") return std::make_unique<MergedSummary>(Tuning{.sweep_period = 0s, .slice_effort = 2000});
+  return policy == "cramped" ? std::make_unique<MergedSummary>(cramped()) : make_summary(policy);
+}
+
+class EveryPolicy : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(, EveryPolicy, testing::Values("merged", "sliced", "cramped", "exact", "flood"),
+                         [](const auto& test) { return test.param; });
+
+/// Two edges under a relay, with sample events standing for what each member is owed.
+class Churn {
+ public:
+  Churn(std::string_view policy, unsigned seed) : dice_(seed), relay_(make(policy)) {
+    for (int i = 0; i < 2; ++i) edges_.emplace_back(make(policy)).feed(relay_);
+    for (int i = 0; i < 400; ++i) events_.push_back(dice_.event());
+  }
+
+  void change(std::size_t crowd) {
+    if (dice_.below(2 * crowd + 1) >= static_cast<int>(held_.size())) {
+      Held held{dice_.below(2)};
+      const Filter filter = parsed(dice_.selector());
+      for (const Event& event : events_)
+        if (filter.accepts(event.view())) held.owed.push_back(&event);
+      held.member = edges_[held.edge].summary->add(filter);
+      held_.push_back(held);
+    } else if (!held_.empty()) {
+      std::swap(held_[dice_.below(held_.size())], held_.back());
+      edges_[held_.back().edge].summary->remove(held_.back().member);
+      held_.pop_back();
+    }
+  }
+
+  /// Each link works and sends at its own irregular pace, so that changes pile up across the steps of a sweep.
+  void turn() {
+    now_ += dice_.below(2) ? 1ms : 900ms;
+    for (Link* link : {&edges_[0], &edges_[1], &relay_})
+      if (dice_.below(2)) link->summary->work(now_);
+    const int edge = dice_.below(2);
+    if (dice_.below(2)) send(edges_[edge], [&](Held& held) { return held.edge == edge ? &held.at_relay : nullptr; });
+    if (dice_.below(3) == 0) send(relay_, [&](Held& held) { return held.at_relay ? &held.at_top : nullptr; });
+    if (dice_.below(50) == 0) relay_.reattach();
+  }
+
+  void expect_to_drain() {
+    for (const Held& held : held_) edges_[held.edge].summary->remove(held.member);
+    for (Link* link : {&edges_[0], &edges_[1], &relay_}) {
+      link->settle(now_);
+      EXPECT_EQ(link->received.size(), 0u);
+      EXPECT_EQ(link->summary->entries(), 0u);
+      EXPECT_EQ(link->summary->members(), 0u);
+    }
+  }
+
+ private:
+  struct Held {
+    int edge;
+    Summary::Member member = 0;
+    std::vector<const Event*> owed;
+    bool at_relay = false, at_top = false;  ///< Whether that receiver has been promised to cover it.
+  };
+
+  /// `promise` gives a member's flag for this link, or null if the member is not below it.
+  void send(Link& link, const std::function<bool*(Held&)>& promise) {
+    const auto check = [&] {
+      for (Held& held : held_) {
+        if (!promise(held) || !*promise(held)) continue;
+        for (const Event* event : held.owed) ASSERT_TRUE(link.admits(*event));
+      }
+    };
+    link.send(check);
+    for (Held& held : held_)
+      if (bool* promised = promise(held)) *promised = true;
+    check();
+  }
+
+  Dice dice_;
+  Link relay_;
+  std::vector<Link> edges_;
+  std::vector<Event> events_;
+  std::vector<Held> held_;
+  Instant now_;
+};
+
+TEST_P(EveryPolicy, CoversEveryMemberAfterEachSingleChangeAtBothLevelsThenDrains) {
+  for (unsigned seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Churn churn(GetParam(), seed);
+    for (const std::size_t crowd : {8, 60, 2, 25}) {
+      for (int step = 0; step < 200; ++step) {
+        churn.change(crowd);
+        churn.turn();
+        ASSERT_FALSE(HasFailure()) << "crowd " << crowd << ", step " << step;
+      }
+    }
+    churn.expect_to_drain();
+  }
+}
+
+TEST_P(EveryPolicy, DoesNotForwardWhatAnEntryCovers) {
+  for (const char* broad : {"size > 10", "room = 'lab' AND size > 10", "room IN ('lab', 'hall')"}) {
+    Link link(make(GetParam()));
+    link.add(broad);
+    link.send();
+    link.add("room = 'lab' AND size BETWEEN 20 AND 30 AND colour = 'red'");
+    EXPECT_EQ(link.send(), 0u) << broad;
+  }
+}
+
+TEST_P(EveryPolicy, SaysTheSameThingsGivenTheSameCalls) {
+  const auto story = [&] {
+    Dice dice(7);
+    Link link(make(GetParam()));
+    std::vector<Summary::Member> members;
+    std::string told;
+    for (int step = 0; step < 500; ++step) {
+      members.push_back(link.add(dice.selector()));
+      if (step >= 50) link.summary->remove(members[step - 50]);
+      link.summary->work(Instant(step * 100ms));
+      link.summary->take_changes([&](auto id, const Term& term) { told += fmt::format("+{} {}", id, to_text(term)); },
+                                 [&](auto id) { told += fmt::format("-{}", id); });
+    }
+    return told;
+  };
+  EXPECT_EQ(story(), story());
+}
+
+TEST(ExactSummary, AdmitsJustWhatItsMembersTermsDo) {
+  Dice dice(3);
+  Link link(make_summary("exact"));
+  std::map<Summary::Member, Filter> members;
+  for (int step = 0; step < 600; ++step) {
+    const Filter filter = parsed(dice.selector());
+    members[link.summary->add(filter)] = filter;
+    if (members.size() > 20) {
+      const auto gone = std::next(members.begin(), dice.below(20));
+      link.summary->remove(gone->first);
+      members.erase(gone);
+    }
+    link.send();
+    const Event event = dice.event();
+    bool wanted = false;
+    for (const auto& [member, held] : members)
+      for (const Term& term : held.terms()) wanted |= term.accepts(event.view());
+    ASSERT_EQ(link.admits(event), wanted);
+  }
+}
+
+TEST(ExactSummary, RetractsWhatANewEntryCoversAndExposesItAllAtOnceAgain) {
+  Link link(make_summary("exact"));
+  for (int i = 0; i < 100; ++i) link.add(fmt::format("room = 'r{}' AND size > 50", i));
+  const Summary::Member broad = link.add("size > 10");
+  link.send();
+  EXPECT_EQ(link.received.size(), 1u);
+  link.summary->remove(broad);
+  EXPECT_EQ(link.send(), 101u);
+}
+
+TEST(MakeSummary, RefusesAnUnknownPolicy) { EXPECT_EQ(make_summary("psychic"), nullptr); }
+
+}  // namespace
+}  // namespace weir::summary

@@ -1,0 +1,1 @@
+weir_library(protocol USES weir_base weir_ports)

@@ -1,0 +1,212 @@
+#pragma once
+
+// What clients and brokers say to each other.
+//
+// A connection carries any number of channels, each one publisher or one session. Both kinds work alike: the client
+// numbers its requests (events, or changes) 1, 2, 3... for the life of its process, keeps each until it is answered,
+// and after reopening the channel sends again whatever is still unanswered. The broker remembers outcomes, so a
+// request sent twice takes effect once.
+
+#include "protocol/frame.h"
+#include "weir/error.h"
+
+namespace weir::wire {
+
+enum class ClientType : std::uint8_t {
+  hello = 1,
+  open,
+  publish,
+  change,
+  confirm,
+  close,
+  ask,
+  forward,
+  welcome = 32,
+  opened,
+  redirect,
+  answered,
+  refused,
+  deliveries,
+  checkpoint,
+  ended,
+  reply,
+  heartbeat,
+};
+
+/// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
+using Channel = std::uint32_t;
+using SubscriptionId = std::int64_t;
+
+inline constexpr Bytes kClientMagic = "weir";
+inline constexpr std::size_t kMaxNameBytes = 128;
+/// A session whose name starts with this is temporary: when it expires it is deleted, since nobody would come to do so.
+inline constexpr char kTemporaryMark = '~';
+/// A client never has more requests than this unanswered on a channel.
+inline constexpr std::uint64_t kMaxUnansweredEvents = 1'000'000;
+inline constexpr std::uint64_t kMaxUnansweredChanges = 4096;
+inline constexpr std::size_t kMaxEventsInAFrame = 65'536;
+/// A client starts no Publish while this many bytes of the channel's events are unanswered. A broker can then keep all
+/// that a slowed publisher sends, and go on reading the connection for its other channels.
+inline constexpr std::size_t kPublishWindowBytes = 4 << 20;
+
+// ---- From the client ----
+
+/// The first frame. Others may follow it at once.
+struct Hello {
+  static constexpr auto kType = ClientType::hello;
+  Bytes magic = kClientMagic;
+  std::uint32_t version = kVersion;
+  Bytes credential;
+};
+
+/// The first frame, in place of Hello, from a client that cannot reach the broker at `address`. The broker that gets it
+/// says `hello` there on the client's behalf, and from then on only copies frames both ways.
+struct Forward {
+  static constexpr auto kType = ClientType::forward;
+  Hello hello;
+  Bytes address;  ///< A broker's client address, exactly as a Redirect or the roster gave it.
+};
+
+enum class Role : std::uint8_t { publisher, subscriber };
+
+/// Answered by Opened, Redirect or Ended. Requests wait for Opened.
+struct Open {
+  static constexpr auto kType = ClientType::open;
+  Channel channel = 0;
+  Role role = Role::publisher;
+  Bytes name;
+  std::uint64_t instance = 0;  ///< Random and not zero: tells this process from others that use the name.
+  bool resuming = false;       ///< This instance has had an Opened, so it must not take the name back from another.
+  LogId log = kNoLog;          ///< From the last Opened or Redirect, if any: it saves asking the directory.
+  std::uint64_t answered = 0;  ///< The client has the outcomes of all requests up to this one.
+  Bytes advertisement;         ///< A publisher's selector that all its events satisfy. Empty: anything.
+  bool erase = false;          ///< Delete the session instead of opening it. Answered by Ended{session_deleted}.
+};
+
+struct Publish {
+  static constexpr auto kType = ClientType::publish;
+  Channel channel = 0;
+  std::uint64_t first = 0;  ///< The first event's request number. Frames leave no gaps and never overlap.
+  std::uint64_t answered = 0;
+  bool resent = false;  ///< These were sent before, on an earlier channel.
+  Bytes events;  ///< Each a varint length and an encoded event (matching/filter/event.h). Keep it near 64 KiB or less.
+
+  std::size_t count() const {
+    std::size_t count = 0;
+    for (Reader in(events); !in.empty(); ++count) in.sized_bytes();
+    return count;
+  }
+};
+
+enum class Op : std::uint8_t { subscribe, modify, unsubscribe };
+
+struct Change {
+  static constexpr auto kType = ClientType::change;
+  Channel channel = 0;
+  std::uint64_t number = 0;
+  std::uint64_t answered = 0;
+  Op op = Op::subscribe;
+  SubscriptionId id = 0;
+  Bytes selector;
+};
+
+/// The application has finished with everything that came before that Checkpoint, on every channel still open.
+/// Those events will never be sent again. It stands for all earlier checkpoints too.
+struct Confirm {
+  static constexpr auto kType = ClientType::confirm;
+  std::uint64_t checkpoint = 0;
+};
+
+struct Close {
+  static constexpr auto kType = ClientType::close;
+  Channel channel = 0;
+  /// True: the client goes on delivering and confirming until Ended{closed}, and the next process gets no repeats.
+  /// False: the channel is gone at once with no answer, and later confirmations do not speak for it.
+  bool graceful = false;
+};
+
+/// An operator's question or command, as a JSON object with an "op". Answered by Reply.
+struct Ask {
+  static constexpr auto kType = ClientType::ask;
+  std::uint64_t id = 0;
+  Bytes json;
+};
+
+// ---- From the broker ----
+
+struct Welcome {
+  static constexpr auto kType = ClientType::welcome;
+  Bytes broker;
+  std::uint32_t site = 0;
+  std::uint32_t silence_ms = 0;   ///< A broker silent for this long should be given up on.
+  std::vector<Bytes> neighbours;  ///< Client addresses of some other brokers, nearest first.
+};
+
+/// Followed by Refused and Answered for whatever the client had not yet heard.
+struct Opened {
+  static constexpr auto kType = ClientType::opened;
+  Channel channel = 0;
+  LogId log = kNoLog;
+  std::uint64_t taken = 0;    ///< The broker has all requests up to this one. Go on from the next.
+  std::uint64_t id_base = 0;  ///< A publisher's request n is the event NAME:(id_base + n).
+  Bytes id_name;  ///< That NAME, which in a secure cluster may be a pseudonym. Empty: the name that was opened.
+};
+
+/// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the
+/// broker cannot tell where just now: ask again, of any broker, after a short pause.
+struct Redirect {
+  static constexpr auto kType = ClientType::redirect;
+  Channel channel = 0;
+  LogId log = kNoLog;
+  Bytes address;
+};
+
+/// Every request up to `through` that has no answer yet succeeded. For changes, this is where they take effect.
+struct Answered {
+  static constexpr auto kType = ClientType::answered;
+  Channel channel = 0;
+  std::uint64_t through = 0;
+};
+
+/// Requests `first` to `last` were refused, and those before them that have no answer yet succeeded.
+struct Refused {
+  static constexpr auto kType = ClientType::refused;
+  Channel channel = 0;
+  std::uint64_t first = 0, last = 0;
+  Code code = Code::ok;
+  Bytes message;
+};
+
+// A `deliveries` frame is laid out by hand. It is an abridged run of events (protocol/abridge.h), and after each event:
+//   for each session: varint channel, varint count, and that many zigzag subscription ids
+//   a zero, which is no channel
+// After a channel is reopened events may come again: drop any whose number is not above the highest that the session
+// has had from that publisher.
+
+/// Asks for a Confirm, without delay: changes wait for it.
+struct Checkpoint {
+  static constexpr auto kType = ClientType::checkpoint;
+  std::uint64_t number = 0;
+};
+
+/// The channel is closed for good. With channel 0, which no client uses, so is the connection and all its channels.
+struct Ended {
+  static constexpr auto kType = ClientType::ended;
+  Channel channel = 0;
+  Code code = Code::ok;
+  Bytes message;
+};
+
+struct Reply {
+  static constexpr auto kType = ClientType::reply;
+  std::uint64_t id = 0;
+  Bytes json;
+};
+
+/// Sent when there has been nothing else to say for a while.
+struct Heartbeat {
+  static constexpr auto kType = ClientType::heartbeat;
+  std::uint8_t unused = 0;
+};
+
+}  // namespace weir::wire

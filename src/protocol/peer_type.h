@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+
+namespace weir::wire {
+
+/// The types of frame between brokers. Each message is defined in the folder that uses it.
+enum class PeerType : std::uint8_t {
+  // core/cluster/peers.cpp
+  greeting = 64,
+  heartbeat,
+  known_write = 68,
+  // core/directory/peer_poll.h
+  poll_query,
+  poll_reply,
+  // core/broker/tally.h
+  usage = 72,
+  // core/cluster/crash_report.h
+  crash_report = 76,
+  // core/log/messages.h
+  invite = 80,
+  accept,
+  snapshot_part,
+  begin,
+  append,
+  probe,
+  progress,
+  part,
+  news,
+  offer,
+  release,
+  fetch,
+  fetched,
+  snapshot_ack,
+  // core/flow/messages.h, from child to parent
+  attach = 112,
+  entries,
+  steered,
+  fence,
+  more,
+  floors,
+  detach,
+  strands,
+  rerun,
+  pause,
+  // core/flow/messages.h, from parent to child
+  batch = 128,
+  advertisement,
+  dismiss,
+  short_of_room,
+};
+
+}  // namespace weir::wire

@@ -1,0 +1,28 @@
+#include "protocol/string_numbers.h"
+
+#include <xxhash.h>
+
+namespace weir::wire {
+
+// Clients choose the strings. The seed is an address, which differs between processes, so they cannot make them
+// collide.
+std::size_t StringNumbers::Hash::operator()(Bytes text) const {
+  static const char anchor = 0;
+  return XXH3_64bits_withSeed(text.data(), text.size(), reinterpret_cast<std::uintptr_t>(&anchor));
+}
+
+std::uint64_t StringNumbers::look_up(Bytes text) {
+  if (const auto found = numbers_.find(text); found != numbers_.end()) return found->second;
+  numbers_.emplace(text, ++last_number_);
+  bytes_ += text.size() + sizeof(Table::value_type);
+  return last_number_;
+}
+
+void StringNumbers::forget_if_large() {
+  constexpr std::size_t kLargeBytes = 256 << 10;
+  if (bytes_ <= kLargeBytes) return;
+  numbers_ = Table();
+  bytes_ = 0;
+}
+
+}  // namespace weir::wire

@@ -1,0 +1,65 @@
+#include "runtime/etcd/etcd_store.h"
+
+#include "ports/name_keys.h"
+
+namespace weir::etcd {
+
+EtcdStore::EtcdStore(Options options)
+    : options_(std::move(options)),
+      unused_writer_{options_.prefix, options_.writer},
+      http_(options_.source, options_.tls),
+      members_(http_, options_.members, options_.notice, [this] { on_moved(); }),
+      transactions_(http_, members_, unused_writer_, std::bind_front(&EtcdStore::on_finished, this)),
+      name_transactions_(http_, members_, unused_writer_, std::bind_front(&EtcdStore::on_finished, this)) {
+  http_.run([this] { members_.keep_checking(); });
+}
+
+void EtcdStore::get(std::string key, WriteId required, Done done) {
+  submit({.key = options_.prefix + key, .required = required, .done = std::move(done)});
+}
+
+void EtcdStore::swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) {
+  submit({options_.prefix + key, true, expected, std::move(bytes), required, std::move(done)});
+}
+
+void EtcdStore::submit(Operation operation) {
+  const std::string_view key = std::string_view(operation.key).substr(options_.prefix.size());
+  Transactions& queue = is_name_key(key) ? name_transactions_ : transactions_;
+  // The callback only visits the other thread: it is neither copied nor destroyed there.
+  http_.run([&queue, operation = std::move(operation)]() mutable { queue.add(std::move(operation)); });
+}
+
+void EtcdStore::on_finished(std::vector<Operation> operations, std::vector<Answer> answers) {
+  options_.post([operations = std::move(operations), answers = std::move(answers)] {
+    for (std::size_t n = 0; n < operations.size(); ++n) operations[n].done(answers[n]);
+  });
+}
+
+void EtcdStore::watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) {
+  auto report = [this, shared = std::make_shared<decltype(changed)>(std::move(changed))](Changes changes) {
+    for (auto& [key, value] : changes.values) key.erase(0, options_.prefix.size());
+    options_.post([shared, changes = std::move(changes)] {
+      for (const auto& [key, value] : changes.values) (*shared)(key, value);
+    });
+  };
+  http_.run([this, prefix = options_.prefix + prefix, report = std::move(report)] {
+    watches_.emplace_back(http_, members_, prefix, report).start();
+  });
+}
+
+void EtcdStore::inspect(Inspection::Done done) {
+  auto report = [this, shared = std::make_shared<Inspection::Done>(std::move(done))](auto members) {
+    options_.post([shared, members = std::move(members)] { (*shared)(members); });
+  };
+  http_.run([this, report = std::move(report)] {
+    std::make_shared<Inspection>(http_, members_, options_.prefix + "health-check", report)->start();
+  });
+}
+
+void EtcdStore::on_moved() {
+  transactions_.forget_winner();
+  name_transactions_.forget_winner();
+  for (Watch& watch : watches_) watch.start();
+}
+
+}  // namespace weir::etcd

@@ -1,0 +1,296 @@
+// These run against real etcd processes.
+
+#include "runtime/etcd/etcd_store.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <future>
+
+#include "tests/support/scratch_folder.h"
+
+namespace weir::etcd {
+namespace {
+
+using Answer = Store::Answer;
+
+class EtcdStoreTest : public testing::Test {
+ protected:
+  ~EtcdStoreTest() override {
+    store.reset();
+    stop_members();
+  }
+
+  void stop_members() {
+    for (const pid_t pid : std::exchange(pids, {})) {
+      kill(pid, SIGKILL);
+      waitpid(pid, nullptr, 0);
+    }
+  }
+
+  void start(int count) {
+    for (int n = 0; n < count; ++n) {
+      // Hosts made from the process id keep runs on one machine apart.
+      members.push_back({fmt::format("127.{}.{}.{}", 100 + getpid() / 256 % 100, getpid() % 256, n + 1), 23790});
+      everyone += fmt::format("{}m{}=http://{}:23800", n ? "," : "", n, members[n].host);
+    }
+    start_members();
+    connect();
+    write("started", "yes");
+  }
+
+  void start_members() {
+    for (std::size_t n = 0; n < members.size(); ++n) {
+      spawn(fmt::format(
+          "exec etcd --name m{0} --data-dir '{1}/m{0}' --initial-cluster {2} --pre-vote --heartbeat-interval 50 "
+          "--election-timeout 400 --listen-client-urls http://{3} --advertise-client-urls http://{3} "
+          "--listen-peer-urls http://{4}:23800 --initial-advertise-peer-urls http://{4}:23800 2>/dev/null",
+          n, folder.path().string(), everyone, members[n].text(), members[n].host));
+    }
+  }
+
+  void spawn(const std::string& command) {
+    pids.push_back(fork());
+    if (pids.back() != 0) return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    execlp("sh", "sh", "-c", command.c_str(), nullptr);
+    _exit(127);
+  }
+
+  void connect(std::uint64_t writer = 1) {
+    const auto post = [this](std::function<void()> task) {
+      const std::lock_guard lock(mutex);
+      tasks.push_back(std::move(task));
+      posted.notify_one();
+    };
+    store.emplace(EtcdStore::Options{members, "/test/", std::nullopt, post, [](auto, auto) {}, {}, writer});
+  }
+
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition) {
+    for (const Instant end = Instant::clock::now() + 60s; !condition();) {
+      std::unique_lock lock(mutex);
+      if (!posted.wait_until(lock, end, [&] { return !tasks.empty(); }) || Instant::clock::now() > end) return false;
+      const auto taken = std::exchange(tasks, {});
+      lock.unlock();
+      for (const auto& task : taken) task();
+    }
+    return true;
+  }
+
+  /// Does an operation again until etcd is reached, as callers do.
+  Answer persist(const std::function<void(Store::Done)>& operation) {
+    Answer last;
+    const Store::Done done = [&](const Answer& answer) { (last = answer).reached ? void() : operation(done); };
+    operation(done);
+    if (!run_until([&] { return last.reached; })) throw std::runtime_error("etcd was not reached; is it installed?");
+    return last;
+  }
+
+  Answer get(const std::string& key) {
+    return persist([&](auto done) { store->get(key, required, done); });
+  }
+  Answer swap(const std::string& key, Store::Revision expected, const std::string& bytes) {
+    return persist([&](auto done) { store->swap(key, expected, bytes, required, done); });
+  }
+  void write(const std::string& key, const std::string& bytes) {
+    EXPECT_EQ(swap(key, get(key).value.revision, bytes).value.bytes, bytes);
+  }
+
+  void watch(const std::string& prefix) {
+    store->watch(prefix, [this](const std::string& key, const Store::Value& value) { seen[key] = value.bytes; });
+  }
+
+  os::ScratchFolder folder;
+  std::vector<os::Address> members;
+  std::string everyone;  ///< The members, as --initial-cluster lists them.
+  std::vector<pid_t> pids;
+  std::mutex mutex;
+  std::condition_variable posted;
+  std::vector<std::function<void()>> tasks;
+  std::map<std::string, std::string> seen;
+  Store::WriteId required;
+  std::optional<EtcdStore> store;
+};
+
+TEST_F(EtcdStoreTest, APlacementDoesNotWaitForACrowdOfNames) {
+  constexpr int kNames = 20'000;
+  start(1);
+  int names_answered = 0;
+  for (int n = 0; n < kNames; ++n)
+    store->swap(fmt::format("{}sessions/{}", n % 2 ? "" : "generation-12/", n), 0, "x", {},
+                [&](const Answer&) { ++names_answered; });
+  swap("streams/0", 0, "a1");
+  EXPECT_LT(names_answered, kNames / 4);
+}
+
+TEST_F(EtcdStoreTest, SwapsOnlyTheExpectedRevisionAndAlwaysTellsTheValue) {
+  start(1);
+  const std::string binary("\0\xff\"\n", 4);
+  EXPECT_EQ(get("k").value.revision, 0);
+  EXPECT_FALSE(swap("k", 7, "no").swapped);
+
+  const Answer made = swap("k", 0, binary);
+  EXPECT_EQ(made.value.bytes, binary);
+  EXPECT_EQ(made.value.revision, get("k").value.revision);
+
+  const Answer lost = swap("k", 0, "rival");
+  EXPECT_FALSE(lost.swapped);
+  EXPECT_EQ(lost.value.bytes, binary);
+  EXPECT_EQ(lost.value.revision, made.value.revision);
+
+  EXPECT_EQ(swap("k", made.value.revision, "").value.revision, 0);
+  EXPECT_EQ(get("k").value.revision, 0);
+}
+
+TEST_F(EtcdStoreTest, ManyOperationsShareTransactionsAndKeepTheirOrderOnEachKey) {
+  start(1);
+  constexpr int kKeys = 300;
+  const Store::Revision before = get("started").value.revision;
+  int answered = 0, reached = 0, swapped = 0;
+  for (int n = 0; n < kKeys; ++n) {
+    const std::string key = "name/" + std::to_string(n);
+    const auto first_was_sent = std::make_shared<bool>(false);
+    store->swap(key, 0, "first", {}, [&, first_was_sent](const Answer& answer) {
+      *first_was_sent = answer.reached;
+      ++answered, reached += answer.reached, swapped += answer.swapped;
+    });
+    const auto expect_first = [&, first_was_sent](const Answer& answer) {
+      ++answered;
+      EXPECT_TRUE(!answer.reached || !*first_was_sent || (!answer.swapped && answer.value.bytes == "first"));
+    };
+    store->swap(key, 0, "second", {}, expect_first);
+    store->get(key, {}, expect_first);
+  }
+  ASSERT_TRUE(run_until([&] { return answered == 3 * kKeys; }));
+  EXPECT_GT(swapped, 0);
+  EXPECT_LT(swap("ended", 0, "yes").value.revision - before, reached / 4);
+}
+
+TEST_F(EtcdStoreTest, AWatchReportsWhatIsThereAndWhatComesUnderItsPrefixOnly) {
+  start(1);
+  write("log/1", "old");
+  watch("log/");
+  ASSERT_TRUE(run_until([&] { return seen.contains("log/1"); }));
+  write("log0", "outside");
+  write("log/1", "");
+  write("log/2", std::string(100'000, 'n'));
+  ASSERT_TRUE(run_until([&] { return seen.contains("log/2"); }));
+  EXPECT_TRUE(seen == (std::map<std::string, std::string>{{"log/1", "old"}, {"log/2", std::string(100'000, 'n')}}));
+}
+
+TEST_F(EtcdStoreTest, CarriesOnWhileEachMemberInTurnIsFrozenAndThenOneIsKilled) {
+  start(3);
+  watch("log/");
+  for (const auto& [victim, signal] : {std::pair(0, SIGSTOP), {1, SIGSTOP}, {2, SIGSTOP}, {0, SIGKILL}}) {
+    const std::string key = fmt::format("log/{}-{}", victim, signal);
+    kill(pids[victim], signal);
+    write(key, "written");
+    EXPECT_TRUE(run_until([&] { return seen.contains(key); })) << key;
+    kill(pids[victim], SIGCONT);
+  }
+}
+
+TEST_F(EtcdStoreTest, AWatchMissesNothingThatWasCompactedWhileItsMemberWasFrozen) {
+  start(3);
+  watch("log/");
+  write("log/1", "before");
+  ASSERT_TRUE(run_until([&] { return seen.contains("log/1"); }));
+  kill(pids[0], SIGSTOP);
+  write("log/1", "after");
+  const auto revision = swap("other", 0, "x").value.revision;
+  std::promise<int> compacted;
+  http::Client http;
+  http.run([&] {
+    http.send({members[1], "/v3/kv/compaction", fmt::format(R"({{"revision":{}}})", revision)},
+              [&](int status, auto) { compacted.set_value(status); });
+  });
+  EXPECT_EQ(compacted.get_future().get(), 200);
+  EXPECT_TRUE(run_until([&] { return seen["log/1"] == "after"; }));
+}
+
+TEST_F(EtcdStoreTest, EveryOperationIsAnsweredOnceWhenThereIsNoEtcd) {
+  const auto mute = os::listen_on({"127.0.0.1", 0});
+  members = {{"127.0.0.1", 1}, os::local_address(*mute)};
+  connect();
+  int unreached = 0;
+  for (int n = 0; n < 5000; ++n) {
+    store->swap(std::to_string(n % 1000), 0, "x", {}, [&](const Answer& answer) { unreached += !answer.reached; });
+  }
+  EXPECT_TRUE(run_until([&] { return unreached == 5000; }));
+}
+
+TEST_F(EtcdStoreTest, AnswersNameTheNewestWriteAndAMissingOneStopsTheOperation) {
+  start(1);
+  const Answer written = swap("k", 0, "first");
+  EXPECT_EQ(written.newest, (Store::WriteId{written.value.revision, 1}));
+  connect(2);
+  required = written.newest;
+  EXPECT_EQ(get("other").newest, written.newest);
+
+  // Writer 2 takes etcd past this revision, as writers do that have not noticed a loss. Writer 1 never wrote at it.
+  const Store::WriteId lost{swap("other", 0, "x").value.revision, 1};
+  write("other", "y");
+  required = lost;
+  EXPECT_TRUE(get("k").lacks_required);
+  EXPECT_TRUE(swap("k", written.value.revision, "second").lacks_required);
+  required = {};
+  EXPECT_EQ(get("k").value.bytes, "first");
+}
+
+TEST_F(EtcdStoreTest, AnEtcdThatStartsAgainFromNothingCountsAsAnInterruptionAndIsWatchedAfresh) {
+  start(1);
+  watch("log/");
+  for (int n = 0; n < 5; ++n) write("log/1", std::to_string(n));
+  ASSERT_TRUE(run_until([&] { return seen["log/1"] == "4"; }));
+  const Answer before = get("log/1");
+
+  stop_members();
+  std::filesystem::remove_all(folder.path() / "m0");
+  start_members();  // It elects itself in the same Raft term as the first time.
+  EXPECT_GT(get("log/1").interruptions, before.interruptions);
+  write("log/2", "at a low revision");
+  EXPECT_TRUE(run_until([&] { return seen.contains("log/2"); }));
+  required = before.newest;
+  EXPECT_TRUE(get("log/1").lacks_required);
+}
+
+TEST_F(EtcdStoreTest, AWriterNeverMakesALostWriteOfItsOwnSeemPresent) {
+  start(1);
+  const Store::WriteId first = swap("k", 0, "x").newest;
+  const Store::WriteId lost = swap("other", 0, "x").newest;
+  EXPECT_EQ(lost.writer, first.writer) << "each ID leaves a key in etcd, so they must be used again";
+
+  stop_members();
+  std::filesystem::remove_all(folder.path() / "m0");
+  start_members();
+  for (int n = 0; n < 10; ++n) write("k", std::to_string(n));
+  ASSERT_GT(get("k").newest.revision, lost.revision);
+  required = lost;
+  EXPECT_TRUE(get("k").lacks_required);
+}
+
+TEST(Interruptions, AreElectionsFailuresAndChangesOfMember) {
+  Interruptions interruptions;
+  const std::uint64_t first = interruptions.note_answer(0, 2);
+  interruptions.note_failure(1);  // A member that we were not using is dead.
+  EXPECT_EQ(interruptions.note_answer(0, 2), first);
+  EXPECT_EQ(interruptions.note_answer(2, 2), first + 1);
+  EXPECT_EQ(interruptions.note_answer(0, 2), first + 1);
+  interruptions.note_failure(2);
+  EXPECT_EQ(interruptions.note_answer(0, 2), first + 2);
+  EXPECT_EQ(interruptions.note_answer(0, 3), first + 3);
+}
+
+TEST(Messages, AWatchEndsOnCompactionAnErrorOrNonsense) {
+  EXPECT_TRUE(read_watch_line(R"({"result":{"header":{"revision":"9"},"created":true}})"));
+  EXPECT_FALSE(read_watch_line(R"({"result":{"header":{},"canceled":true,"compact_revision":"7"}})"));
+  EXPECT_FALSE(read_watch_line(R"({"error":{"grpc_code":14,"message":"transport is closing"}})"));
+  EXPECT_FALSE(read_watch_line("<html>"));
+}
+
+}  // namespace
+}  // namespace weir::etcd

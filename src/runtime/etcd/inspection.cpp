@@ -1,0 +1,73 @@
+#include "runtime/etcd/inspection.h"
+
+#include <algorithm>
+
+#include "runtime/etcd/messages.h"
+
+namespace weir::etcd {
+namespace {
+
+/// An election may swallow a transaction, so members are asked again. A late answer to any round still counts.
+constexpr int kRounds = 5;
+constexpr Duration kBetweenRounds = 1s, kPatience = kRounds * kBetweenRounds;
+
+}  // namespace
+
+Inspection::Inspection(http::Client& http, const Members& members, std::string key, Done done)
+    : http_(http), members_(members), key_(std::move(key)), done_(std::move(done)), findings_(members.size()) {}
+
+void Inspection::start() { ask_all(kRounds); }
+
+void Inspection::ask_all(int rounds_left) {
+  if (std::ranges::all_of(findings_, &Finding::is_final)) return;
+  for (std::size_t member = 0; member < findings_.size(); ++member) {
+    if (findings_[member].is_final) continue;
+    if (rounds_left > 0) {
+      ask_status(member);
+    } else {
+      conclude(member, findings_[member].trouble);
+    }
+  }
+  http_.after(kBetweenRounds, [self = shared_from_this(), rounds_left] { self->ask_all(rounds_left - 1); });
+}
+
+void Inspection::ask_status(std::size_t member) {
+  const auto on_response = [self = shared_from_this(), member](int status, std::string_view body) {
+    Finding& finding = self->findings_[member];
+    if (finding.is_final) return;
+    if (status != 200) {
+      // The first call may have gone over a connection to a process that has since been restarted.
+      if (++finding.failed_calls == 1) return self->ask_status(member);
+      return self->conclude(member, status == 0 ? "does not answer" : "answers with an error");
+    }
+    if (const std::string alarm = alarm_in(body); !alarm.empty())
+      return self->conclude(member, "reports the alarm " + alarm);
+    if (!has_leader(body)) {
+      finding.trouble = "has no leader";
+      return;
+    }
+    finding.trouble = "answers, but commits nothing: it lags, its disk is stalled, or it is cut off from the others";
+    self->ask_to_commit(member);
+  };
+  http_.send({members_[member], "/v3/maintenance/status", "{}", kPatience}, on_response);
+}
+
+void Inspection::ask_to_commit(std::size_t member) {
+  const std::string request = failing_swap_request(key_);
+  http_.send({members_[member], "/v3/kv/txn", request, kPatience},
+             [self = shared_from_this(), member](int status, std::string_view) {
+               if (status == 200) self->conclude(member, "");
+             });
+}
+
+void Inspection::conclude(std::size_t member, std::string trouble) {
+  if (std::exchange(findings_[member].is_final, true)) return;
+  findings_[member].trouble = std::move(trouble);
+  if (!std::ranges::all_of(findings_, &Finding::is_final)) return;
+  std::vector<DirectoryMember> members;
+  for (std::size_t index = 0; index < findings_.size(); ++index)
+    members.push_back({members_[index].text(), findings_[index].trouble});
+  done_(std::move(members));
+}
+
+}  // namespace weir::etcd

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "ports/directory_health.h"
+#include "runtime/etcd/members.h"
+
+namespace weir::etcd {
+
+/// One test of every member of etcd, for `weir status`. A member works if it has a leader, raises no alarm, and gets a
+/// transaction committed. It answers that only once it has applied all that came before, so one that lags fails too.
+///
+/// Lives on the HTTP client's thread, and is kept alive by its own requests and timers.
+class Inspection : public std::enable_shared_from_this<Inspection> {
+ public:
+  using Done = std::function<void(std::vector<DirectoryMember>)>;
+
+  /// `key` is named in the transactions, which never change anything. `done` is called exactly once.
+  Inspection(http::Client& http, const Members& members, std::string key, Done done);
+
+  void start();
+
+ private:
+  struct Finding {
+    std::string trouble = "does not answer";  ///< What will be said of the member if nothing more is heard.
+    int failed_calls = 0;
+    bool is_final = false;
+  };
+
+  void ask_all(int rounds_left);
+  void ask_status(std::size_t member);
+  void ask_to_commit(std::size_t member);
+  void conclude(std::size_t member, std::string trouble);
+
+  http::Client& http_;
+  const Members& members_;
+  const std::string key_;
+  const Done done_;
+  std::vector<Finding> findings_;
+};
+
+}  // namespace weir::etcd

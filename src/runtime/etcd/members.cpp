@@ -1,0 +1,72 @@
+#include "runtime/etcd/members.h"
+
+#include "runtime/etcd/messages.h"
+
+namespace weir::etcd {
+namespace {
+
+constexpr Duration kCheckEvery = 1s;
+constexpr Duration kLeastPatience = 800ms, kMostPatience = 4s;
+/// One each for TCP, TLS and the request, and one to spare.
+constexpr int kRoundTripsToAsk = 4;
+constexpr std::size_t kRoundsBetweenReturns = 5;
+
+}  // namespace
+
+Members::Members(http::Client& http, std::vector<os::Address> addresses, Notice notice, std::function<void()> moved)
+    : http_(http), addresses_(std::move(addresses)), notice_(std::move(notice)), moved_(std::move(moved)) {}
+
+Duration Members::patience() const {
+  // When no member has answered in time, all of them may be far away.
+  if (failures_in_a_row_ >= size()) return kMostPatience;
+  return std::clamp(kRoundTripsToAsk * round_trip_, kLeastPatience, kMostPatience);
+}
+
+void Members::keep_checking() {
+  check();
+  if (++rounds_ % kRoundsBetweenReturns == 0 && current_ != 0 && failures_in_a_row_ == 0) try_nearest();
+  http_.after(kCheckEvery, [this] { keep_checking(); });
+}
+
+void Members::check() {
+  if (std::exchange(checking_, true)) return;
+  probe(current_, [this, checked = current_, began = Instant::clock::now()](bool works) {
+    checking_ = false;
+    if (works) round_trip_ = Instant::clock::now() - began;
+    if (checked == current_) on_checked(works);
+  });
+}
+
+void Members::probe(std::size_t index, std::function<void(bool works)> done) {
+  // This does not queue behind writes, so a busy member is not taken for a dead one.
+  http_.send({addresses_[index], "/v3/maintenance/status", "{}", patience()},
+             [this, index, done = std::move(done)](int status, std::string_view body) {
+               const bool works = status == 200 && has_leader(body);
+               if (!works) interruptions_.note_failure(index);
+               done(works);
+             });
+}
+
+void Members::on_checked(bool works) {
+  if (works) {
+    if (std::exchange(failures_in_a_row_, 0) > 0) move_to(current_);
+    return;
+  }
+  if (++failures_in_a_row_ == size()) notice_("etcd_unreachable", "failover and new names wait until it is back");
+  current_ = (current_ + 1) % size();
+  if (failures_in_a_row_ < size()) check();
+}
+
+void Members::try_nearest() {
+  probe(0, [this](bool works) {
+    if (works && current_ != 0) move_to(0);
+  });
+}
+
+void Members::move_to(std::size_t index) {
+  current_ = index;
+  notice_("etcd_reached", addresses_[index].text());
+  moved_();
+}
+
+}  // namespace weir::etcd

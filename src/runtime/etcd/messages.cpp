@@ -1,0 +1,217 @@
+#include "runtime/etcd/messages.h"
+
+#include <fmt/format.h>
+
+#include <boost/beast/core/detail/base64.hpp>
+#include <boost/json.hpp>
+#include <map>
+
+namespace weir::etcd {
+namespace {
+
+namespace json = boost::json;
+namespace base64 = boost::beast::detail::base64;
+
+std::string to_base64(std::string_view bytes) {
+  std::string text(base64::encoded_size(bytes.size()), '\0');
+  text.resize(base64::encode(text.data(), bytes.data(), bytes.size()));
+  return text;
+}
+
+std::string from_base64(std::string_view text) {
+  std::string bytes(text.size(), '\0');
+  bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
+  return bytes;
+}
+
+// The gateway leaves out whatever is zero, false or empty, so a missing field reads as that.
+
+const json::value& field(const json::value& object, std::string_view name) {
+  static const json::value kMissing;
+  const json::value* found = object.is_object() ? object.get_object().if_contains(name) : nullptr;
+  return found ? *found : kMissing;
+}
+
+const json::array& list(const json::value& value) {
+  static const json::array kEmpty;
+  return value.is_array() ? value.get_array() : kEmpty;
+}
+
+std::string_view text(const json::value& value) {
+  return value.is_string() ? std::string_view(value.get_string()) : "";
+}
+bool is_true(const json::value& value) { return value.is_bool() && value.get_bool(); }
+std::uint64_t number(const json::value& value) { return std::strtoull(std::string(text(value)).c_str(), nullptr, 10); }
+
+json::value parse(std::string_view response) {
+  json::error_code failure;
+  return json::parse(response, failure);
+}
+
+Store::Revision revision_of(const json::value& response) {
+  return number(field(field(response, "header"), "revision"));
+}
+
+Store::Value value_of(const json::value& pair) {
+  return {from_base64(text(field(pair, "value"))), number(field(pair, "mod_revision"))};
+}
+
+void add(Changes& changes, const json::value& pair) {
+  changes.values.emplace_back(from_base64(text(field(pair, "key"))), value_of(pair));
+  changes.through = std::max(changes.through, changes.values.back().second.revision);
+}
+
+std::string keys_under(const std::string& prefix) {
+  std::string end = prefix;
+  ++end.back();  // Keys are text, so the last byte is below 0xff.
+  return fmt::format(R"("key":"{}","range_end":"{}")", to_base64(prefix), to_base64(end));
+}
+
+std::string get_request(std::string_view key) {
+  return fmt::format(R"({{"request_range":{{"key":"{}"}}}})", to_base64(key));
+}
+
+std::string put_request(std::string_view key, std::string_view bytes) {
+  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key), to_base64(bytes));
+}
+
+std::string request_for(const Operation& operation) {
+  const std::string key = fmt::format(R"("key":"{}")", to_base64(operation.key));
+  const std::string get = get_request(operation.key);
+  if (!operation.is_swap) return get;
+  const std::string write = operation.bytes.empty() ? fmt::format(R"({{"request_delete_range":{{{}}}}})", key)
+                                                    : put_request(operation.key, operation.bytes);
+  return fmt::format(
+      R"({{"request_txn":{{"compare":[{{{},"target":"MOD","mod_revision":"{}"}}],"success":[{}],"failure":[{}]}}}})",
+      key, operation.expected, write, get);
+}
+
+std::optional<Store::Answer> answer_to_get(const json::value& response) {
+  const json::value& range = field(response, "response_range");
+  if (!range.is_object()) return std::nullopt;
+  const json::array& pairs = list(field(range, "kvs"));
+  return Store::Answer{.reached = true, .value = pairs.empty() ? Store::Value{} : value_of(pairs.front())};
+}
+
+std::optional<Store::Answer> answer_to_swap(const json::value& response, const Operation& swap,
+                                            Store::Revision revision) {
+  const json::value& nested = field(response, "response_txn");
+  if (is_true(field(nested, "succeeded"))) {
+    return Store::Answer{.reached = true, .swapped = true, .value = {swap.bytes, swap.bytes.empty() ? 0 : revision}};
+  }
+  const json::array& responses = list(field(nested, "responses"));
+  return responses.empty() ? std::nullopt : answer_to_get(responses.front());
+}
+
+std::string key_of_writer(const std::string& prefix, std::uint64_t id) {
+  return fmt::format("{}writers/{}", prefix, id);
+}
+
+/// Comparisons that hold if etcd has every write that the operations require.
+std::vector<std::string> requirements(const std::string& prefix, const std::vector<Operation>& operations) {
+  std::map<std::uint64_t, Store::Revision> by_writer;
+  for (const Operation& operation : operations) {
+    const auto [revision, writer] = operation.required;
+    if (revision != 0) by_writer[writer] = std::max(by_writer[writer], revision);
+  }
+  std::vector<std::string> comparisons;
+  for (const auto& [writer, revision] : by_writer) {
+    comparisons.push_back(fmt::format(R"({{"key":"{}","target":"MOD","result":"GREATER","mod_revision":"{}"}})",
+                                      to_base64(key_of_writer(prefix, writer)), revision - 1));
+  }
+  return comparisons;
+}
+
+}  // namespace
+
+std::string transaction_request(const Writer& writer, const std::vector<Operation>& operations) {
+  std::vector<std::string> requests;
+  for (const Operation& operation : operations) requests.push_back(request_for(operation));
+  const std::string last_writer = writer.prefix + "last-writer";
+  std::vector<std::string> comparisons = requirements(writer.prefix, operations);
+  std::string if_refused;
+  if (std::ranges::any_of(operations, &Operation::is_swap)) {
+    const std::string own_key = key_of_writer(writer.prefix, writer.id);
+    comparisons.push_back(
+        fmt::format(R"({{"key":"{}","target":"MOD","mod_revision":"{}"}})", to_base64(own_key), writer.last_write));
+    if_refused = get_request(own_key);
+    requests.push_back(put_request(own_key, ""));
+    requests.push_back(put_request(last_writer, std::to_string(writer.id)));
+  }
+  requests.push_back(get_request(last_writer));
+  return fmt::format(R"({{"compare":[{}],"success":[{}],"failure":[{}]}})", fmt::join(comparisons, ","),
+                     fmt::join(requests, ","), if_refused);
+}
+
+std::string failing_swap_request(const std::string& key) {
+  // An empty etcd is at revision 1, so no key was ever written at that revision.
+  constexpr Store::Revision kImpossibleRevision = 1;
+  return fmt::format(R"({{"success":[{}]}})", request_for({key, true, kImpossibleRevision, "never written"}));
+}
+
+std::optional<Outcome> read_transaction(std::string_view response, const Writer& writer,
+                                        const std::vector<Operation>& operations) {
+  const json::value whole = parse(response);
+  const Store::Revision revision = revision_of(whole);
+  if (revision == 0) return std::nullopt;
+  Outcome outcome{.raft_term = number(field(field(whole, "header"), "raft_term"))};
+  const json::array& responses = list(field(whole, "responses"));
+  if (!is_true(field(whole, "succeeded"))) {
+    const auto own_key = responses.empty() ? std::nullopt : answer_to_get(responses.front());
+    outcome.is_writer_stale = own_key && own_key->value.revision != writer.last_write;
+    outcome.answers.assign(operations.size(), {.reached = true, .lacks_required = true});
+    return outcome;
+  }
+
+  const auto last_writer = responses.size() > operations.size() ? answer_to_get(responses.back()) : std::nullopt;
+  if (!last_writer) return std::nullopt;
+  for (const Operation& operation : operations) {
+    const json::value& part = responses[outcome.answers.size()];
+    auto answer = operation.is_swap ? answer_to_swap(part, operation, revision) : answer_to_get(part);
+    if (!answer) return std::nullopt;
+    answer->newest = {last_writer->value.revision, std::strtoull(last_writer->value.bytes.c_str(), nullptr, 10)};
+    outcome.answers.push_back(std::move(*answer));
+  }
+  return outcome;
+}
+
+bool has_leader(std::string_view response) { return number(field(parse(response), "leader")) != 0; }
+
+std::string alarm_in(std::string_view response) {
+  constexpr std::string_view kLabel = "alarm:";  // As in "memberID:123 alarm:NOSPACE ".
+  const json::value whole = parse(response);
+  for (const json::value& error : list(field(whole, "errors"))) {
+    const std::size_t label = text(error).find(kLabel);
+    if (label == std::string_view::npos) continue;
+    const std::string_view rest = text(error).substr(label + kLabel.size());
+    return std::string(rest.substr(0, rest.find(' ')));
+  }
+  return {};
+}
+
+std::string range_request(const std::string& prefix) { return fmt::format("{{{}}}", keys_under(prefix)); }
+
+std::optional<Changes> read_range(std::string_view response) {
+  const json::value whole = parse(response);
+  Changes changes{.through = revision_of(whole)};
+  if (changes.through == 0) return std::nullopt;
+  for (const json::value& pair : list(field(whole, "kvs"))) add(changes, pair);
+  return changes;
+}
+
+std::string watch_request(const std::string& prefix, Store::Revision after) {
+  return fmt::format(R"({{"create_request":{{{},"start_revision":"{}","filters":["NODELETE"]}}}})", keys_under(prefix),
+                     after + 1);
+}
+
+std::optional<Changes> read_watch_line(std::string_view line) {
+  const json::value whole = parse(line);
+  const json::value& result = field(whole, "result");
+  if (!result.is_object() || is_true(field(result, "canceled"))) return std::nullopt;
+  // The header's revision may be ahead of what this watch has been sent, so only the events count.
+  Changes changes;
+  for (const json::value& event : list(field(result, "events"))) add(changes, field(event, "kv"));
+  return changes;
+}
+
+}  // namespace weir::etcd

@@ -1,0 +1,124 @@
+#include "runtime/etcd/transactions.h"
+
+#include <algorithm>
+
+#include "runtime/etcd/delivery.h"
+
+namespace weir::etcd {
+namespace {
+
+// By default etcd takes 128 operations, counting those nested in the largest, and 1.5 MiB.
+constexpr std::size_t kMostOperations = 120;
+constexpr std::size_t kMostBytes = 256 << 10;
+constexpr std::size_t kMostBatchesInFlight = 2;
+
+constexpr Duration kQuick = 250ms, kSlow = 1s;
+/// For an operation to wait in the queue, and again for its answer. It is about etcd's own limit.
+constexpr Duration kPatience = 5s;
+
+}  // namespace
+
+struct Transactions::Batch {
+  std::vector<Operation> operations;
+  Writer writer;
+  Instant sent = Instant::clock::now();
+  bool finished = false;
+};
+
+void Transactions::add(Operation operation) {
+  waiting_.push_back({std::move(operation), Instant::clock::now()});
+  launch_soon();
+}
+
+/// Not at once, so that operations already on their way to this thread can join.
+void Transactions::launch_soon() {
+  if (!std::exchange(launch_due_, true)) http_.run([this] { launch(); });
+}
+
+void Transactions::launch() {
+  launch_due_ = false;
+  expire_waiting();
+  while (batches_in_flight_ < kMostBatchesInFlight) {
+    std::vector<Operation> operations = take_batch();
+    if (operations.empty()) return;
+    deliver(std::move(operations));
+  }
+}
+
+void Transactions::expire_waiting() {
+  std::vector<Operation> expired;
+  const Instant now = Instant::clock::now();
+  for (; !waiting_.empty() && now - waiting_.front().since > kPatience; waiting_.pop_front()) {
+    expired.push_back(std::move(waiting_.front().operation));
+  }
+  std::vector<Store::Answer> unreached(expired.size());
+  if (!expired.empty()) finished_(std::move(expired), std::move(unreached));
+}
+
+std::vector<Operation> Transactions::take_batch() {
+  std::vector<Operation> taken;
+  std::size_t bytes = 0;
+  for (auto next = waiting_.begin(); next != waiting_.end() && taken.size() < batch_limit_ && bytes < kMostBytes;) {
+    if (!keys_in_flight_.insert(next->operation.key).second) {
+      ++next;
+      continue;
+    }
+    bytes += next->operation.bytes.size();
+    taken.push_back(std::move(next->operation));
+    next = waiting_.erase(next);
+  }
+  return taken;
+}
+
+Writer Transactions::take_writer() {
+  if (idle_writers_.empty()) return {unused_writer_.prefix, unused_writer_.id++};
+  Writer writer = std::move(idle_writers_.back());
+  idle_writers_.pop_back();
+  return writer;
+}
+
+void Transactions::deliver(std::vector<Operation> operations) {
+  ++batches_in_flight_;
+  const bool writes = std::ranges::any_of(operations, &Operation::is_swap);
+  const auto batch = std::make_shared<Batch>(Batch{std::move(operations), writes ? take_writer() : unused_writer_});
+  const auto take = [this, batch, writes](std::size_t member, std::string_view response) {
+    auto outcome = read_transaction(response, batch->writer, batch->operations);
+    if (!outcome) return false;
+    winner_ = member;
+    const std::uint64_t interruptions = members_.interruptions().note_answer(member, outcome->raft_term);
+    if (outcome->is_writer_stale) {
+      batch->finished = true;
+      --batches_in_flight_;
+      deliver(std::move(batch->operations));
+      return true;
+    }
+    if (writes) {
+      const Store::Answer& answer = outcome->answers.front();
+      if (!answer.lacks_required) batch->writer.last_write = answer.newest.revision;
+      idle_writers_.push_back(batch->writer);
+    }
+    for (Store::Answer& answer : outcome->answers) answer.interruptions = interruptions;
+    finish(*batch, std::move(outcome->answers));
+    return true;
+  };
+  const auto delivery =
+      std::make_shared<Delivery>(http_, members_, transaction_request(batch->writer, batch->operations), take);
+  delivery->send(winner_.value_or(members_.current()));
+  http_.after(kPatience, [this, batch, weak = std::weak_ptr(delivery)] {
+    if (const auto late = weak.lock()) late->stop();
+    finish(*batch, std::vector<Store::Answer>(batch->operations.size()));
+  });
+}
+
+void Transactions::finish(Batch& batch, std::vector<Store::Answer> answers) {
+  if (std::exchange(batch.finished, true)) return;
+  const Duration taken = Instant::clock::now() - batch.sent - members_.round_trip();
+  if (taken < kQuick) batch_limit_ = std::min(batch_limit_ + batch.operations.size(), kMostOperations);
+  if (taken > kSlow) batch_limit_ = std::max(batch_limit_ / 2, kLeastBatchLimit);
+  for (const Operation& operation : batch.operations) keys_in_flight_.erase(operation.key);
+  --batches_in_flight_;
+  finished_(std::move(batch.operations), std::move(answers));
+  launch_soon();
+}
+
+}  // namespace weir::etcd

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <list>
+#include <unordered_set>
+
+#include "runtime/etcd/members.h"
+#include "runtime/etcd/messages.h"
+
+namespace weir::etcd {
+
+/// Gathers gets and swaps into transactions. Operations on one key are done one at a time, in order.
+/// Lives on the HTTP client's thread.
+class Transactions {
+ public:
+  /// Is given operations with their answers, side by side.
+  using Finished = std::function<void(std::vector<Operation>, std::vector<Store::Answer>)>;
+
+  /// `unused` is a writer that has never written. Whoever takes it raises its ID, so queues may share it.
+  Transactions(http::Client& http, Members& members, Writer& unused, Finished finished)
+      : http_(http), members_(members), unused_writer_(unused), finished_(std::move(finished)) {}
+
+  void add(Operation operation);
+  /// Makes transactions start again at the member that Members has found to work.
+  void forget_winner() { winner_.reset(); }
+
+ private:
+  struct Waiting {
+    Operation operation;
+    Instant since;
+  };
+  struct Batch;
+
+  /// A transaction costs etcd as much as dozens of operations, so smaller ones would only lengthen its queue.
+  static constexpr std::size_t kLeastBatchLimit = 32;
+
+  void launch_soon();
+  void launch();
+  void expire_waiting();
+  std::vector<Operation> take_batch();
+  Writer take_writer();
+  void deliver(std::vector<Operation> operations);
+  void finish(Batch& batch, std::vector<Store::Answer> answers);
+
+  http::Client& http_;
+  Members& members_;
+  Writer& unused_writer_;
+  /// Each has had the answer to its last transaction. One that got none cannot know its last write, and is dropped.
+  std::vector<Writer> idle_writers_;
+  Finished finished_;
+  std::list<Waiting> waiting_;
+  std::unordered_set<std::string> keys_in_flight_;
+  std::size_t batches_in_flight_ = 0;
+  bool launch_due_ = false;
+  std::optional<std::size_t> winner_;
+  /// Shrinks when etcd is slow, so that all brokers together never queue more than it can do within our patience.
+  std::size_t batch_limit_ = kLeastBatchLimit;
+};
+
+}  // namespace weir::etcd

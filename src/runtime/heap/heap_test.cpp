@@ -1,0 +1,75 @@
+#include "runtime/heap/heap.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "runtime/os/process.h"
+
+namespace weir::heap {
+namespace {
+
+constexpr std::size_t kMiB = 1 << 20;
+
+class Heap : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (os::allocated_bytes() == 0) GTEST_SKIP() << "a sanitizer has brought its own allocator";
+    [[maybe_unused]] static const bool once = (keep_what_is_freed(), true);
+  }
+
+  static std::vector<std::string> filled(std::size_t mebibytes, std::size_t bytes_each = 100'000) {
+    return {mebibytes * kMiB / bytes_each, std::string(bytes_each, 'x')};
+  }
+};
+
+TEST_F(Heap, CountsWhatIsAllocated) {
+  const std::size_t before = os::allocated_bytes();
+  const std::string block(10 * kMiB - 1, 'x');
+  EXPECT_NEAR(os::allocated_bytes() - before, block.size(), kMiB);
+}
+
+TEST_F(Heap, MakesLargeBlocksOutOfSmallOnesThatWereFreed) {
+  filled(200, 64);
+  const std::size_t before = os::resident_bytes();
+  const auto large = filled(150, kMiB - 1);
+  EXPECT_LT(os::resident_bytes(), before + 50 * kMiB);
+}
+
+TEST_F(Heap, GivesBackAfterEachBacklogAndHarmsNothingThatIsInUse) {
+  std::vector<std::string> kept;
+  for (const std::size_t backlog : {600, 400, 600}) {
+    auto blocks = filled(backlog);
+    for (std::size_t i = 0; i < blocks.size(); i += 3000) kept.push_back(std::move(blocks[i]));
+    EXPECT_GT(os::resident_bytes(), backlog * kMiB);
+    blocks.clear();
+    give_back_spare();
+    EXPECT_LT(os::resident_bytes(), 300 * kMiB);
+  }
+  for (const std::string& block : kept) EXPECT_EQ(std::ranges::count(block, 'x'), std::ssize(block));
+}
+
+TEST_F(Heap, LetsAThreadThatHasNeverAllocatedFreeLargeBlocks) {
+  const auto free_on_a_new_thread = [] {
+    alarm(30);  // The fault was a deadlock.
+    auto blocks = filled(8);
+    std::thread([&] { blocks.clear(); }).join();
+    _exit(0);
+  };
+  EXPECT_EXIT(free_on_a_new_thread(), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(Heap, StillClearsMemoryThatIsAskedForClear) {
+  filled(50);
+  char* volatile block = static_cast<char*>(std::calloc(8 * kMiB, 1));
+  EXPECT_EQ(std::count(block, block + 8 * kMiB, 0), 8 * kMiB);
+  std::free(block);
+}
+
+}  // namespace
+}  // namespace weir::heap

@@ -1,0 +1,169 @@
+#include "runtime/http/client.h"
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <map>
+#include <thread>
+
+#include "runtime/http/transport.h"
+#include "runtime/os/process.h"
+#include "runtime/os/resolver.h"
+
+namespace weir::http {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+struct Client::Parts {
+  asio::io_context io{1};
+  std::optional<os::Endpoint> source;
+  tls::Context tls;
+  os::Resolver resolver;
+  std::map<std::string, std::vector<std::unique_ptr<Transport>>> idle;
+  std::thread thread;
+};
+
+/// One request and its response. Whatever it is waiting for keeps it alive.
+class Client::Exchange : public std::enable_shared_from_this<Exchange> {
+ public:
+  Exchange(Parts& parts, Request request, Done done)
+      : parts_(parts), request_(std::move(request)), done_(std::move(done)), timer_(parts.io) {
+    message_.method(request_.body.empty() || request_.is_get ? beast::http::verb::get : beast::http::verb::post);
+    message_.target(request_.target);
+    message_.set(beast::http::field::host, request_.server.text());
+    message_.body() = std::move(request_.body);
+    message_.prepare_payload();
+    parser_.body_limit(std::numeric_limits<std::uint64_t>::max());
+  }
+
+  void start() {
+    if (over_) return;
+    timer_.expires_at(request_.patience == Duration::zero() ? kNever : Instant::clock::now() + request_.patience);
+    timer_.async_wait([self = shared_from_this()](error_code) { self->fail(); });
+    if (!idle().empty()) {
+      socket_ = std::move(idle().back());
+      idle().pop_back();
+      return write();
+    }
+    if (const auto endpoint = parts_.resolver.known(request_.server)) return connect(endpoint);
+    parts_.resolver.resolve(request_.server, [&io = parts_.io, weak = weak_from_this()](auto endpoint) {
+      asio::post(io, [weak, endpoint] {
+        if (const auto self = weak.lock(); self && !self->over_) self->connect(endpoint);
+      });
+    });
+  }
+
+  void end() {
+    over_ = true;
+    timer_.cancel();
+    error_code ignored;
+    if (socket_) socket_->socket().close(ignored);
+  }
+
+ private:
+  static constexpr std::size_t kMostIdle = 4;
+
+  std::vector<std::unique_ptr<Transport>>& idle() { return parts_.idle[request_.server.text()]; }
+
+  /// A completion handler that goes on to `step` if all is well.
+  auto then(void (Exchange::*step)()) {
+    return [self = shared_from_this(), step](error_code failure, std::size_t = 0) {
+      if (failure || self->over_) return self->fail();
+      ((*self).*step)();
+    };
+  }
+
+  void connect(const std::optional<os::Endpoint>& target) {
+    os::Descriptor made = target ? os::socket_toward(*target, parts_.source) : os::Descriptor();
+    if (!made) return fail();
+    tcp::endpoint endpoint;
+    std::memcpy(endpoint.data(), target->get(), target->length);
+    error_code failure;
+    socket_ = std::make_unique<Transport>(tcp::socket(parts_.io));
+    if (socket_->socket().assign(endpoint.protocol(), *made, failure)) return fail();
+    made.release();
+    socket_->socket().async_connect(endpoint, then(&Exchange::secure));
+  }
+
+  void secure() { socket_->secure(parts_.tls, request_.server.host, then(&Exchange::write)); }
+
+  void write() { beast::http::async_write(*socket_, message_, then(&Exchange::read)); }
+
+  void read() {
+    input_.reserve(16 << 10);  // Beast reads no more at a time than the buffer has room for.
+    beast::http::async_read_some(*socket_, input_, parser_, then(&Exchange::on_read));
+  }
+
+  void on_read() {
+    if (request_.on_line) report_lines();
+    if (over_) return;
+    if (!parser_.is_done()) return read();
+    if (parser_.keep_alive() && idle().size() < kMostIdle) idle().push_back(std::move(socket_));
+    end();
+    done_(parser_.get().result_int(), parser_.get().body());
+  }
+
+  void report_lines() {
+    std::string& body = parser_.get().body();
+    std::size_t start = 0;
+    for (std::size_t stop; !over_ && (stop = body.find('\n', start)) != body.npos; start = stop + 1) {
+      request_.on_line(std::string_view(body).substr(start, stop - start));
+    }
+    body.erase(0, start);
+  }
+
+  void fail() {
+    if (over_) return;
+    idle().clear();  // They are likely to be dead too.
+    end();
+    done_(0, {});
+  }
+
+  Parts& parts_;
+  Request request_;
+  Done done_;
+  std::unique_ptr<Transport> socket_;
+  asio::steady_timer timer_;
+  beast::http::request<beast::http::string_body> message_;
+  beast::flat_buffer input_;
+  beast::http::response_parser<beast::http::string_body> parser_;
+  bool over_ = false;
+};
+
+Client::Client(std::optional<os::Endpoint> source, tls::Context tls) : parts_(std::make_unique<Parts>()) {
+  parts_->source = source;
+  parts_->tls = std::move(tls);
+  parts_->thread = std::thread([&io = parts_->io] {
+    os::name_this_thread("weir-http-out");
+    const auto keep_running = asio::make_work_guard(io);
+    io.run();
+  });
+}
+
+Client::~Client() { stop(); }
+
+void Client::stop() {
+  parts_->io.stop();
+  if (parts_->thread.joinable()) parts_->thread.join();
+}
+
+void Client::run(std::function<void()> task) { asio::post(parts_->io, std::move(task)); }
+
+void Client::after(Duration delay, std::function<void()> task) {
+  const auto timer = std::make_shared<asio::steady_timer>(parts_->io, delay);
+  timer->async_wait([timer, task = std::move(task)](error_code) { task(); });
+}
+
+Client::Cancel Client::send(Request request, Done done) {
+  const auto exchange = std::make_shared<Exchange>(*parts_, std::move(request), std::move(done));
+  run([exchange] { exchange->start(); });
+  return [weak = std::weak_ptr(exchange)] {
+    if (const auto exchange = weak.lock()) exchange->end();
+  };
+}
+
+}  // namespace weir::http

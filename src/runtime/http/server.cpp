@@ -1,0 +1,200 @@
+#include "runtime/http/server.h"
+
+#include <openssl/evp.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <thread>
+
+#include "base/time.h"
+#include "runtime/http/transport.h"
+#include "runtime/os/process.h"
+
+namespace weir::http {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+namespace {
+
+/// Of those that have authenticated, and as many again of those that have not.
+constexpr std::size_t kMostVisits = 128;
+constexpr std::size_t kMostBodyBytes = 1 << 20;
+constexpr Duration kCallerPatience = 10s;
+constexpr Duration kHandlerPatience = 3s;
+
+accept::Opening judge_head(Bytes bytes) {
+  // The parser refuses a head that is longer than this.
+  constexpr std::size_t kMostHeadBytes = 8 << 10;
+  const bool has_ended = bytes.find("\n\r\n") != Bytes::npos || bytes.find("\n\n") != Bytes::npos;
+  return has_ended || bytes.size() > kMostHeadBytes ? accept::Opening::complete : accept::Opening::incomplete;
+}
+
+std::string credential_in(const std::string& authorization) {
+  const std::size_t space = authorization.find(' ');
+  const std::string scheme = authorization.substr(0, space), token = authorization.substr(space + 1);
+  if (beast::iequals(scheme, "Bearer")) return token;
+  if (!beast::iequals(scheme, "Basic")) return "";
+  std::vector<unsigned char> decoded(token.size() + 1);
+  EVP_DecodeBlock(decoded.data(), reinterpret_cast<const unsigned char*>(token.data()), token.size());
+  const std::string user_and_password(decoded.begin(), std::ranges::find(decoded, 0));
+  return user_and_password.substr(user_and_password.find(':') + 1);
+}
+
+}  // namespace
+
+struct Server::Parts {
+  Handler handler;
+  accept::BySource::Id last_id = 0;
+  std::map<accept::BySource::Id, std::weak_ptr<Visit>> visits;
+  accept::BySource strangers, authenticated;
+  /// Shared with every Respond, since one may outlive the server.
+  std::shared_ptr<asio::io_context> io = std::make_shared<asio::io_context>(1);
+  asio::executor_work_guard<asio::io_context::executor_type> keep_running = asio::make_work_guard(*io);
+  std::thread thread;
+
+  void take(accept::Arrival& arrival);
+  void make_room(const accept::BySource& among);
+};
+
+/// One connection, which takes one request at a time.
+class Server::Visit : public std::enable_shared_from_this<Visit> {
+ public:
+  Visit(Parts& parts, accept::BySource::Id id, tcp::socket socket, accept::Arrival& arrival)
+      : parts_(parts), id_(id), source_(arrival.source), socket_(std::move(socket)), timer_(*parts.io) {
+    if (arrival.tls) socket_.adopt(arrival.tls->release());
+    input_.commit(asio::buffer_copy(input_.prepare(arrival.bytes.size()), asio::buffer(arrival.bytes)));
+  }
+
+  void close() {
+    handling_ = false;
+    timer_.cancel();
+    error_code ignored;
+    socket_.socket().close(ignored);
+    parts_.strangers.remove(source_, id_);
+    parts_.authenticated.remove(source_, id_);
+    parts_.visits.erase(id_);
+  }
+
+  void read() {
+    parser_.emplace().body_limit(kMostBodyBytes);
+    allow(kCallerPatience);
+    beast::http::async_read(socket_, input_, *parser_, [self = shared_from_this()](error_code failure, std::size_t) {
+      failure ? self->close() : self->handle();
+    });
+  }
+
+ private:
+  void allow(Duration patience) {
+    timer_.expires_after(patience);
+    timer_.async_wait([self = shared_from_this()](error_code cancelled) {
+      if (cancelled) return;
+      self->handling_ ? self->write({503, "no answer in time\n"}) : self->close();
+    });
+  }
+
+  void handle() {
+    if (!socket_.socket().is_open()) return;  // It was closed to make room after the request had been read.
+    auto& message = parser_->get();
+    const std::string target(message.target());
+    const std::size_t mark = std::min(target.find('?'), target.size());
+    Request request{std::string(message.method_string()), target.substr(0, mark),
+                    target.substr(std::min(mark + 1, target.size())), std::move(message.body()),
+                    credential_in(std::string(message[beast::http::field::authorization]))};
+    request.on_authenticated = [io = parts_.io, weak = weak_from_this()] {
+      asio::post(*io, [weak] {
+        if (const auto self = weak.lock()) self->count_as_authenticated();
+      });
+    };
+    handling_ = true;
+    allow(kHandlerPatience);
+    parts_.handler(std::move(request),
+                   [io = parts_.io, weak = weak_from_this(), number = ++requests_](Response response) {
+                     asio::post(*io, [weak, number, response = std::move(response)]() mutable {
+                       const auto self = weak.lock();
+                       if (self && self->handling_ && self->requests_ == number) self->write(std::move(response));
+                     });
+                   });
+  }
+
+  void write(Response response) {
+    handling_ = false;
+    output_ = {};
+    output_.result(response.status);
+    output_.keep_alive(parser_->keep_alive());
+    output_.set(beast::http::field::content_type, response.content_type);
+    if (response.status == 401) output_.set(beast::http::field::www_authenticate, R"(Basic realm="Weir")");
+    output_.body() = std::move(response.body);
+    output_.prepare_payload();
+    if (parser_->get().method() == beast::http::verb::head) output_.body().clear();
+    allow(kCallerPatience);
+    beast::http::async_write(socket_, output_, [self = shared_from_this()](error_code failure, std::size_t) {
+      failure || !self->output_.keep_alive() ? self->close() : self->read();
+    });
+  }
+
+  void count_as_authenticated() {
+    if (!socket_.socket().is_open() || std::exchange(is_authenticated_, true)) return;
+    parts_.strangers.remove(source_, id_);
+    parts_.authenticated.add(source_, id_);
+    parts_.make_room(parts_.authenticated);
+  }
+
+  Parts& parts_;
+  const accept::BySource::Id id_;
+  const accept::Source source_;
+  Transport socket_;
+  asio::steady_timer timer_;
+  beast::flat_buffer input_;
+  std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
+  beast::http::response<beast::http::string_body> output_;
+  std::uint64_t requests_ = 0;
+  bool handling_ = false, is_authenticated_ = false;
+};
+
+void Server::Parts::take(accept::Arrival& arrival) {
+  tcp::socket socket(*io);
+  error_code failure;
+  socket.assign(tcp::v6(), *arrival.socket, failure);  // Asio only takes the size of an address from the protocol.
+  if (failure) return;
+  arrival.socket.release();
+  const auto visit = std::make_shared<Visit>(*this, ++last_id, std::move(socket), arrival);
+  visits.emplace(last_id, visit);
+  strangers.add(arrival.source, last_id);
+  visit->read();
+  make_room(strangers);
+}
+
+void Server::Parts::make_room(const accept::BySource& among) {
+  // An open visit always has its timer running, which keeps it alive.
+  if (among.size() > kMostVisits) std::shared_ptr(visits.at(among.first_to_drop()))->close();
+}
+
+accept::Listener Server::listener(os::Descriptor socket, tls::Context tls) {
+  return {.socket = std::move(socket),
+          .tls = std::move(tls),
+          .caller = "an HTTP client",
+          .judge = judge_head,
+          .on_arrival = [&parts = *parts_](std::shared_ptr<accept::Arrival> arrival) {
+            asio::post(*parts.io, [&parts, arrival = std::move(arrival)] { parts.take(*arrival); });
+          }};
+}
+
+Server::Server(Handler handler) : parts_(std::make_unique<Parts>()) {
+  parts_->handler = std::move(handler);
+  parts_->thread = std::thread([&io = *parts_->io] {
+    os::name_this_thread("weir-http");
+    io.run();
+  });
+}
+
+Server::~Server() {
+  parts_->io->stop();
+  parts_->thread.join();
+}
+
+}  // namespace weir::http

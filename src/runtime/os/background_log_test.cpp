@@ -1,0 +1,45 @@
+#include "runtime/os/background_log.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <future>
+
+namespace weir::os {
+namespace {
+
+TEST(BackgroundLog, WritesEveryLineInOrderBeforeItIsDestroyed) {
+  std::string written, expected;
+  {
+    BackgroundLog log([&](std::string_view lines) { written += lines; });
+    for (int number = 0; number < 1000; ++number) {
+      log.add(std::to_string(number) + "\n");
+      expected += std::to_string(number) + "\n";
+    }
+  }
+  EXPECT_EQ(written, expected);
+}
+
+TEST(BackgroundLog, NeitherWaitsNorGrowsWhileItsWriterHangs) {
+  std::promise<void> hanging, mended;
+  std::string written;
+  {
+    BackgroundLog log([&](std::string_view lines) {
+      if (written.empty()) {
+        hanging.set_value();
+        mended.get_future().wait();
+      }
+      written += lines;
+    });
+    log.add("first\n");
+    hanging.get_future().wait();
+    const std::string line = std::string(1023, 'x') + "\n";
+    for (int count = 0; count < 3000; ++count) log.add(line);
+    mended.set_value();
+  }
+  EXPECT_EQ(std::ranges::count(written, '\n'), 1 + 1024 + 1);
+  EXPECT_THAT(written, testing::EndsWith("log_lines_dropped 1976\n"));
+}
+
+}  // namespace
+}  // namespace weir::os

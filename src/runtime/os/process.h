@@ -1,0 +1,50 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <string_view>
+
+#include "weir/error.h"
+
+namespace weir::os {
+
+/// What errno says, after `doing`, such as "cannot open x".
+Error last_error(std::string_view doing);
+
+/// Writes one line to stderr, after the time in UTC. Any thread may call it.
+void log(std::string_view what, std::string_view detail);
+/// The same, but it has been written when this returns. It is for a process's last words.
+void log_now(std::string_view what, std::string_view detail);
+/// The line that those would write.
+std::string log_line(std::string_view what, std::string_view detail);
+
+/// While this exists, log() never waits (runtime/os/background_log.h). It must outlive every other thread that logs.
+class LoggingInBackground {
+ public:
+  LoggingInBackground();
+  LoggingInBackground(const LoggingInBackground&) = delete;
+  ~LoggingInBackground();
+};
+
+/// Raises the limit on open files as far as is allowed, and returns it.
+std::size_t raise_open_file_limit();
+
+/// Of all this process's threads, in the kernel and out of it.
+std::chrono::microseconds processor_time();
+std::size_t resident_bytes();
+std::size_t peak_resident_bytes();
+/// What has been allocated and not yet freed. Zero in a program that is not linked with jemalloc.
+std::size_t allocated_bytes();
+/// How often the calling thread has touched a page that was not there yet.
+std::uint64_t page_faults_of_this_thread();
+
+/// The name that top and perf show for the calling thread.
+void name_this_thread(const char* name);
+
+std::filesystem::path own_program();
+
+/// Looks through PATH unless `name` has a slash.
+std::optional<std::filesystem::path> find_program(const std::string& name);
+
+}  // namespace weir::os

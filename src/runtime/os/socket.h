@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <optional>
+
+#include "runtime/os/descriptor.h"
+#include "weir/error.h"
+
+namespace weir::os {
+
+/// HOST:PORT, where the host is a name, an IPv4 address, or an IPv6 address in brackets.
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+
+  static std::optional<Address> parse(std::string_view text);
+  std::string text() const;
+  bool operator==(const Address&) const = default;
+};
+
+/// An address as the kernel takes it.
+struct Endpoint {
+  sockaddr_storage storage{};
+  socklen_t length = 0;
+
+  /// Never waits, and so yields nothing for a host name.
+  static std::optional<Endpoint> numeric(const Address& address);
+  /// May wait for DNS.
+  static Result<Endpoint> resolve(const Address& address);
+
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  int family() const { return storage.ss_family; }
+  bool is_loopback() const;
+  /// The host in digits.
+  Address address() const;
+};
+
+// All these sockets are non-blocking, send without delay, and notice a machine that has vanished.
+
+/// Accepted sockets inherit the listener's options.
+Result<Descriptor> listen_on(const Address& address);
+
+/// Not yet connected. It is bound to `source`, if `target` can be reached from there, so that firewalls can tell
+/// brokers on one machine apart. Empty on failure.
+Descriptor socket_toward(const Endpoint& target, const std::optional<Endpoint>& source);
+
+Address local_address(const Descriptor& socket);
+
+}  // namespace weir::os

@@ -1,0 +1,69 @@
+#include "runtime/tls/context.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include "base/check.h"
+
+namespace weir::tls {
+namespace {
+
+Error unusable(const std::filesystem::path& file) {
+  return {Code::invalid_config, "cannot use " + file.string() + ": " + take_complaint()};
+}
+
+void choose_protocols(SSL_CTX* native) {
+  SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);  // As far as etcd 3.4 goes. Weir's own ends agree on 1.3.
+  SSL_CTX_set_cipher_list(native, "ECDHE+AESGCM:ECDHE+CHACHA20");
+  SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384");
+  // Connections last for hours, so resumption would save nothing.
+  SSL_CTX_set_options(native, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_NO_COMPRESSION);
+  SSL_CTX_set_session_cache_mode(native, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(native, 0);
+  SSL_CTX_set_mode(native, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+}
+
+}  // namespace
+
+std::string take_complaint() {
+  const unsigned long first = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(first)) return std::generic_category().message(ERR_GET_REASON(first));
+  const char* reason = ERR_reason_error_string(first);
+  return reason ? reason : "no reason was given";
+}
+
+Result<Context> Context::load(Side side, const Files& files) {
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);  // Other threads may be using it while the process exits.
+  Context context;
+  context.side_ = side;
+  context.native_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* native = context.native_.get();
+  if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_complaint()};
+  choose_protocols(native);
+  if (side != Side::open_server) {
+    if (SSL_CTX_load_verify_file(native, files.authority.c_str()) != 1) return unusable(files.authority);
+    SSL_CTX_set_verify(native, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
+  if (side == Side::caller && files.certificate.empty()) return context;
+  if (SSL_CTX_use_certificate_chain_file(native, files.certificate.c_str()) != 1) return unusable(files.certificate);
+  if (SSL_CTX_use_PrivateKey_file(native, files.key.c_str(), SSL_FILETYPE_PEM) != 1) return unusable(files.key);
+  return context;
+}
+
+SSL* Context::begin(const std::string& host) const {
+  SSL* ssl = SSL_new(native_.get());
+  WEIR_CHECK(ssl);
+  if (side_ != Side::caller) return SSL_set_accept_state(ssl), ssl;
+  SSL_set_connect_state(ssl);
+  if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) == 1) return ssl;
+  // OpenSSL takes an empty name to mean that any will do, and a leading dot to mean any in that domain.
+  const char* name = host.empty() || host.starts_with('.') ? "invalid" : host.c_str();
+  SSL_set_hostflags(ssl, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT);
+  WEIR_CHECK(X509_VERIFY_PARAM_set1_host(SSL_get0_param(ssl), name, 0) == 1);
+  SSL_set_tlsext_host_name(ssl, name);
+  return ssl;
+}
+
+}  // namespace weir::tls

@@ -1,1 +1,0 @@
-weir_library(session USES weir_route)

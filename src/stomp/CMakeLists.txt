@@ -1,4 +1,0 @@
-weir_library(stomp USES weir_client)
-if(TARGET stomp_test)
-  target_link_libraries(stomp_test PRIVATE weir_match weir_summary)
-endif()

@@ -1,1 +1,0 @@
-weir_library(stream USES weir_route)

@@ -1,0 +1,2 @@
+# The `weir` command.
+weir_folders(etcd_launcher deploy cli)

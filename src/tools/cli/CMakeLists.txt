@@ -1,0 +1,18 @@
+# Each subcommand registers itself (command.h), so the sources go straight into the program and not through a library.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
+add_executable(weir_program ${sources})
+set_target_properties(weir_program PROPERTIES OUTPUT_NAME weir RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set_source_files_properties(command.cpp PROPERTIES COMPILE_OPTIONS -O0 COMPILE_DEFINITIONS WEIR_VERSION="${PROJECT_VERSION}")
+
+target_link_libraries(weir_program PRIVATE weir_client weir_jsonl weir_admin weir_server weir_deploy weir_bench weir_heap)
+target_link_libraries(weir_program PRIVATE Threads::Threads)
+if(NOT WEIR_SANITIZE)
+  target_link_options(weir_program PRIVATE -static-libstdc++ -static-libgcc)
+endif()
+
+install(TARGETS weir_program)
+
+if(WEIR_TESTS)
+  add_test(NAME client_commands COMMAND python3 ${PROJECT_SOURCE_DIR}/tests/end_to_end/client_commands_test.py $<TARGET_FILE:weir_program>)
+endif()

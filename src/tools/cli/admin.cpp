@@ -1,0 +1,139 @@
+// The commands with which an operator changes a cluster: drain, recover and session delete.
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "admin/status/survey.h"
+#include "base/time.h"
+#include "tools/cli/client_flags.h"
+#include "tools/cli/outcome.h"
+#include "tools/cli/terminal.h"
+
+namespace weir::cli {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kCommandTimeout = 10s, kRecoverySurveyTimeout = 5s;
+constexpr Duration kBetweenSurveys = 250ms;
+
+Error no_such_broker(const admin::Health& health, std::string_view name) {
+  if (health.brokers.empty()) return {Code::unavailable, health.problems.front().text};
+  return {Code::invalid_name, fmt::format("the cluster has no broker \"{}\"", name)};
+}
+
+// ---- weir drain ----
+
+struct DrainFlags : ClientFlags {
+  std::string broker;
+  bool undo = false, retire = false;
+  double timeout_s = 600;
+};
+
+Result<json::value> set_state(const DrainFlags& flags, std::string_view state) {
+  return admin::ask(flags.options(), {{"op", "drain"}, {"broker", flags.broker}, {"state", state}}, kCommandTimeout);
+}
+
+std::string obstacle(const admin::Health& health, std::string_view name) {
+  const admin::BrokerHealth* broker = health.find(name);
+  const std::size_t roles = broker ? broker->count("primary") + broker->count("backup") : 0;
+  if (roles > 0) return fmt::format("{} still holds {} logs", name, roles);
+  if (const admin::Problem* problem = health.problem_apart_from(name)) return problem->text;
+  if (std::string move = health.move_toward(name); !move.empty()) return move;
+  return no_such_broker(health, name).message;
+}
+
+Error wait_until_spare(const DrainFlags& flags) {
+  const Instant deadline = std::chrono::steady_clock::now() + seconds(flags.timeout_s);
+  for (std::string told;; std::this_thread::sleep_for(kBetweenSurveys)) {
+    const admin::Health health = admin::survey(flags.options(), admin::kSurveyTimeout, flags.broker);
+    if (health.can_spare(flags.broker)) return {};
+    const std::string why = obstacle(health, flags.broker);
+    if (std::chrono::steady_clock::now() > deadline) return {Code::unavailable, "draining goes on, but " + why};
+    if (std::exchange(told, why) != why) remark("waiting: " + why);
+  }
+}
+
+Result<std::string> drain(const DrainFlags& flags) {
+  if (flags.undo && flags.retire) return Error{Code::invalid_request, "--undo and --retire exclude each other"};
+  if (const auto reply = set_state(flags, flags.undo ? "active" : "draining"); !reply) return reply.error();
+  if (flags.undo) return flags.broker + " will get its share of the logs again.";
+  if (Error error = wait_until_spare(flags); error.code != Code::ok) return error;
+  if (!flags.retire) return flags.broker + " holds no logs, and may be stopped.";
+  if (const auto reply = set_state(flags, "retired"); !reply) return reply.error();
+  return flags.broker + " has left the cluster for good, and may be stopped.";
+}
+
+const Registration drain_command("drain", "Move a broker's logs to others, and wait until done", [](Command& command) {
+  auto& flags = command.state<DrainFlags>();
+  flags.declare(command);
+  command.option("BROKER", flags.broker, "The broker's name, as weir status shows it").required();
+  command.flag("--undo", flags.undo, "Let the broker hold logs again");
+  command.flag("--retire", flags.retire, "Once it is drained, or if it is dead, take it out of the cluster for good");
+  command.option("--timeout", flags.timeout_s, "Seconds to wait").range(0, 1e6);
+  command.examples("weir drain a2\nweir drain a2 --undo\nweir drain a2 --retire");
+  command.run([&] { return conclude(flags, drain(flags)); });
+});
+
+// ---- weir recover ----
+
+struct RecoverFlags : ClientFlags {
+  std::string log, broker;
+  bool empty = false;
+};
+
+Result<std::string> recover(const RecoverFlags& flags) {
+  ClientOptions options = flags.options();
+  const admin::Health health = admin::survey(options, kRecoverySurveyTimeout);
+  const admin::BrokerHealth* broker = health.find(flags.broker);
+  if (!broker) return no_such_broker(health, flags.broker);
+  // That broker would take our word for it, and one mistyped name would wipe out a sound log.
+  for (const admin::BrokerHealth& other : health.brokers)
+    for (const admin::LogCopy& copy : other.copies)
+      if (copy.log == flags.log && copy.holds_role() && copy.complete)
+        return Error{Code::invalid_request, fmt::format("{} needs no recovery: {} has a complete copy ({})", flags.log,
+                                                        other.name, copy.state)};
+  options.servers = {broker->client};
+  const auto reply =
+      admin::ask(options, {{"op", "recover"}, {"log", flags.log}, {"empty", flags.empty}}, kCommandTimeout);
+  if (!reply) return reply.error();
+  return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", flags.broker, flags.log);
+}
+
+const Registration recover_command("recover", "Restart a log whose other copy is gone for good", [](Command& command) {
+  auto& flags = command.state<RecoverFlags>();
+  flags.declare(command);
+  command.option("LOG", flags.log, "The log's name, as weir status shows it").required();
+  command.option("--on", flags.broker, "The broker that is to lead it, from its own copy")
+      .value_name("BROKER")
+      .required();
+  command.flag("--empty", flags.empty, "No copy is left: start afresh. Sessions that lose something are told so");
+  command.examples("weir recover stream-3 --on a2\nweir recover stream-3 --on a2 --empty");
+  command.run([&] { return conclude(flags, recover(flags)); });
+});
+
+// ---- weir session ----
+
+struct DeleteFlags : ClientFlags {
+  std::string name;
+};
+
+Result<std::string> delete_session(const DeleteFlags& flags) {
+  Loop loop;
+  const Error error = Client(loop, flags.options()).delete_session(flags.name, kCommandTimeout);
+  if (error.code != Code::ok) return error;
+  return "Session " + flags.name + " is deleted.";
+}
+
+const Registration session_command("session", "Manage durable sessions", [](Command& group) {
+  Command command = group.subcommand("delete", "Delete a session, with its subscriptions and all that it is owed");
+  auto& flags = command.state<DeleteFlags>();
+  flags.declare(command);
+  command.option("NAME", flags.name, "The session's name").required();
+  command.examples("weir session delete alarms");
+  command.run([&] { return conclude(flags, delete_session(flags)); });
+});
+
+}  // namespace
+}  // namespace weir::cli

@@ -1,0 +1,121 @@
+#include "tools/cli/command.h"
+
+#include <CLI/CLI.hpp>
+#include <cstdio>
+#include <map>
+#include <sstream>
+#include <system_error>
+
+namespace weir::cli {
+namespace {
+
+struct Registered {
+  const char* summary;
+  void (*declare)(Command&);
+};
+
+std::map<std::string, Registered>& registry() {
+  static std::map<std::string, Registered> commands;
+  return commands;
+}
+
+/// Output that cannot be written is a failure like any other: it may be the only copy of a credential.
+int run_to_the_end(const std::function<int()>& action) {
+  try {
+    const int status = action();
+    return std::fflush(stdout) == 0 && !std::ferror(stdout) ? status
+                                                            : fail({Code::io_error, "cannot write the output"});
+  } catch (const std::system_error& error) {  // How fmt::print() says so.
+    return fail({Code::io_error, error.what()});
+  }
+}
+
+}  // namespace
+
+struct Command::Program {
+  std::vector<std::shared_ptr<void>> states;
+  std::function<int()> chosen;
+};
+
+Option& Option::required() { return option_.required(), *this; }
+Option& Option::one_of(std::vector<std::string> choices) { return option_.check(CLI::IsMember(choices)), *this; }
+Option& Option::comma_separated() { return option_.delimiter(','), *this; }
+Option& Option::value_name(const std::string& name) { return option_.type_name(name), *this; }
+Option& Option::environment(const std::string& variable) { return option_.envname(variable), *this; }
+
+Option& Option::range(double least, double most) {
+  std::ostringstream complaint;
+  complaint << "must be from " << least << " to " << most;
+  option_.check([=, complaint = complaint.str()](const std::string& text) {
+    const double value = std::strtod(text.c_str(), nullptr);
+    return value >= least && value <= most ? std::string() : complaint;
+  });
+  return *this;
+}
+
+Option Command::add_option(const std::string& name, Target target, const std::string& help) {
+  CLI::Option* option = std::visit([&](auto* value) { return app_.add_option(name, *value, help); }, target);
+  if (!std::holds_alternative<std::vector<std::string>*>(target)) {
+    option->capture_default_str();
+  } else if (!option->get_positional()) {
+    option->allow_extra_args(false);  // Or it would swallow the positional arguments after it.
+  }
+  return Option(*option);
+}
+
+Option Command::flag(const std::string& name, bool& value, const std::string& help) {
+  return Option(*app_.add_flag(name, value, help));
+}
+
+void Command::examples(const std::string& lines) {
+  std::string footer = "Examples:";
+  std::istringstream in(lines);
+  for (std::string line; std::getline(in, line);) footer += "\n  " + line;
+  app_.footer(footer);
+}
+
+Command Command::subcommand(const std::string& name, const std::string& summary) {
+  app_.require_subcommand(1);
+  CLI::App* child = app_.add_subcommand(name, summary);
+  child->require_subcommand(0, 1)->footer("");
+  return Command(*child, program_);
+}
+
+void Command::run(std::function<int()> action) {
+  app_.require_subcommand(0, 1);
+  app_.callback([&program = program_, action = std::move(action)] {
+    if (!program.chosen) program.chosen = action;  // A subcommand's callback comes before its parent's.
+  });
+}
+
+void Command::keep(std::shared_ptr<void> state) { program_.states.push_back(std::move(state)); }
+
+Registration::Registration(const char* name, const char* summary, void (*declare)(Command&)) {
+  registry()[name] = {summary, declare};
+}
+
+int fail(const Error& error) {
+  std::fprintf(stderr, "weir: %s: %s\n", std::string(name_of(error.code)).c_str(), error.message.c_str());
+  return 1;
+}
+
+int run_program(int argc, char** argv) {
+  Command::Program program;
+  CLI::App app("Weir, a content-based publish/subscribe broker network", "weir");
+  app.set_version_flag("--version", "weir " WEIR_VERSION);
+  Command root(app, program);
+  for (const auto& [name, registered] : registry()) {
+    Command command = root.subcommand(name, registered.summary);
+    registered.declare(command);
+  }
+  constexpr int kUsageStatus = 2;
+  if (argc == 1) return std::fputs(app.help().c_str(), stderr), kUsageStatus;
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageStatus;
+  }
+  return program.chosen ? run_to_the_end(program.chosen) : kUsageStatus;
+}
+
+}  // namespace weir::cli

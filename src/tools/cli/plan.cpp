@@ -1,0 +1,71 @@
+#include "tools/deploy/plan.h"
+
+#include <fmt/format.h>
+
+#include "tools/cli/command.h"
+#include "tools/deploy/broker_file.h"
+#include "tools/deploy/warnings.h"
+
+namespace weir::cli {
+namespace {
+
+struct Arguments {
+  std::string inventory, folder, data, etcd;
+  std::uint16_t port = 0;
+  std::vector<std::string> settings;
+  bool insecure = false;
+};
+
+int run(const Arguments& arguments) {
+  auto inventory = deploy::read_inventory(deploy::Table::load(arguments.inventory), arguments.port);
+  if (!inventory) return fail(inventory.error());
+  if (const auto error = deploy::add_overrides(inventory->settings, arguments.settings)) return fail(*error);
+  if (!arguments.data.empty()) inventory->data = arguments.data;
+  if (!arguments.etcd.empty()) inventory->etcd_program = arguments.etcd;
+  if (arguments.insecure) inventory->security = deploy::Inventory::Security::none;
+
+  const deploy::Plan plan(*inventory, arguments.folder);
+  if (const auto error = plan.write()) return fail(*error);
+  if (const auto error = plan.write_cluster_json()) return fail(*error);
+  for (const auto& [machine, contents] : plan.hosts()) {
+    std::vector<std::string> processes = contents.brokers;
+    processes.insert(processes.end(), contents.etcd.begin(), contents.etcd.end());
+    fmt::print("{:<24} {}\n", machine, fmt::join(processes, " "));
+  }
+  for (const std::string& warning : deploy::warnings_about(*inventory)) fmt::print(stderr, "warning: {}\n", warning);
+  fmt::print(
+      "\nCopy {}/hosts/HOST to /etc/weir on each host, and there run, in any order:\n"
+      "  weir node --plan /etc/weir --host HOST\n",
+      arguments.folder);
+  if (!plan.is_secure()) return 0;
+  fmt::print(
+      "\nGive no host more than its own folder, and keep {0} safe: it holds every key. To be the cluster's operator:\n"
+      "  export WEIR_CA={1} WEIR_CREDENTIAL=@{2}\n",
+      arguments.folder, plan.secrets().authority().string(), plan.secrets().operator_credential().string());
+  return 0;
+}
+
+const Registration registration("plan", "Write every machine's configuration from an inventory", [](Command& command) {
+  auto& arguments = command.state<Arguments>();
+  command.option("inventory", arguments.inventory, "The sites and their hosts, in TOML").required().value_name("FILE");
+  command.option("--out", arguments.folder, "Where the plan goes. To add brokers, use the same one again")
+      .required()
+      .value_name("DIR");
+  command.option("--data", arguments.data, "Where each machine keeps its data").value_name("DIR");
+  command.option("--base-port", arguments.port, "The client port; 0 leaves it to the inventory")
+      .range(0, deploy::kHighestBasePort);
+  command.option("--etcd", arguments.etcd, "The etcd program on those machines").value_name("PATH");
+  command.option("--set", arguments.settings, "A setting for every broker; may be repeated").value_name("NAME=VALUE");
+  command.flag("--insecure", arguments.insecure, "No TLS and no credentials: whoever can reach it can do anything");
+  command.examples(
+      "weir plan sites.toml --out plan\n"
+      "\n"
+      "where sites.toml has, for each site:\n"
+      "  [[site]]\n"
+      "  name = \"east\"\n"
+      "  brokers = [\"10.1.0.{1..9}\", \"spare.example.org\"]");
+  command.run([&] { return run(arguments); });
+});
+
+}  // namespace
+}  // namespace weir::cli

@@ -1,0 +1,80 @@
+// weir rebuild-etcd: has the brokers write etcd's contents afresh from what they know.
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "admin/status/fields.h"
+#include "admin/status/survey.h"
+#include "base/time.h"
+#include "tools/cli/client_flags.h"
+#include "tools/cli/outcome.h"
+#include "tools/cli/terminal.h"
+
+namespace weir::cli {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kAnswerTimeout = 5s, kBetweenLooks = 250ms;
+
+struct RebuildFlags : ClientFlags {
+  std::vector<std::string> without;
+  double timeout_s = 120;
+};
+
+/// A rebuild stops failover until every broker has taken part, so none is begun while a broker is down. And a broker
+/// that is running may be acting on something that only it knows, so it is never left out.
+Error check_brokers(const RebuildFlags& flags, const json::value& state) {
+  const admin::Health roster = admin::Health::from_roster(state);
+  for (const std::string& name : flags.without)
+    if (!roster.find(name)) return {Code::invalid_name, fmt::format("the cluster has no broker \"{}\"", name)};
+
+  for (const admin::BrokerHealth& broker : roster.brokers) {
+    const bool is_left_out = std::ranges::count(flags.without, broker.name) > 0;
+    if (broker.retired || (!is_left_out && admin::flag(state, "rebuilding"))) continue;
+    ClientOptions options = flags.options();
+    options.servers = {broker.client};
+    const admin::Reply report = admin::ask(options, {{"op", "report"}}, kAnswerTimeout);
+    if (report && is_left_out)
+      return {Code::invalid_request, broker.name + " is running; stop it, or do not leave it out"};
+    if (!report && !is_left_out) {
+      return {Code::unavailable,
+              fmt::format("{0} does not answer; start it, or give --without {0} if it is gone for good", broker.name)};
+    }
+  }
+  return {};
+}
+
+Result<std::string> rebuild(const RebuildFlags& flags) {
+  const Instant deadline = Instant::clock::now() + seconds(flags.timeout_s);
+  const admin::Reply before = admin::ask(flags.options(), {{"op", "rebuild"}}, kAnswerTimeout);
+  if (!before) return before.error();
+  if (Error error = check_brokers(flags, *before); error.code != Code::ok) return error;
+
+  // The order names the generation that it replaces, so repeating it starts no second rebuild.
+  const std::uint64_t replaced = admin::number(*before, "generation");
+  const json::value order{
+      {"op", "rebuild"}, {"replace", replaced}, {"without", json::array(flags.without.begin(), flags.without.end())}};
+  for (std::string told;; std::this_thread::sleep_for(kBetweenLooks)) {
+    const admin::Reply state = admin::ask(flags.options(), order, kAnswerTimeout);
+    if (state && admin::number(*state, "generation") > replaced)
+      return fmt::format("etcd has been rebuilt, and is at generation {}.", admin::number(*state, "generation"));
+    const std::string why = state ? admin::text(*state, "trouble") : state.error().message;
+    if (Instant::clock::now() > deadline) return Error{Code::unavailable, "the rebuild has not finished: " + why};
+    if (std::exchange(told, why) != why) remark("waiting: " + why);
+  }
+}
+
+const Registration registration("rebuild-etcd", "Rebuild etcd's contents from the brokers", [](Command& command) {
+  auto& flags = command.state<RebuildFlags>();
+  flags.declare(command);
+  command.option("--without", flags.without, "Retire this stopped broker instead of waiting for it; may be repeated")
+      .value_name("BROKER");
+  command.option("--timeout", flags.timeout_s, "Seconds to wait").range(0, 1e6);
+  command.examples("weir rebuild-etcd\nweir rebuild-etcd --without a2");
+  command.run([&] { return conclude(flags, rebuild(flags)); });
+});
+
+}  // namespace
+}  // namespace weir::cli

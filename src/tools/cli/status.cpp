@@ -1,0 +1,64 @@
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "admin/status/survey.h"
+#include "tools/cli/client_flags.h"
+#include "tools/cli/tables.h"
+
+namespace weir::cli {
+namespace {
+
+struct StatusFlags : ClientFlags {
+  double timeout_s = admin::kSurveyTimeout / std::chrono::seconds(1);
+};
+
+std::string state_of(const admin::BrokerHealth& broker) {
+  if (broker.retired) return "retired";
+  if (!broker.up) return "DOWN";
+  if (!broker.ready) return "NOT READY";
+  return broker.draining ? "draining" : "up";
+}
+
+void print_for_people(const admin::Health& health) {
+  std::size_t width = 6, serving = 0;
+  for (const auto& broker : health.brokers) width = std::max(width, broker.name.size()), serving += !broker.retired;
+  const auto print_row = [&](const auto&... cells) {
+    fmt::print("{1:<{0}}  {2:>4}  {3:<9}  {4:>7}  {5:>6}  {6}\n", width, cells...);
+  };
+  if (!health.brokers.empty()) print_row("broker", "site", "state", "primary", "backup", "address");
+  for (const auto& broker : health.brokers) {
+    print_row(broker.name, broker.site, state_of(broker), broker.count("primary"), broker.count("backup"),
+              broker.client);
+  }
+  if (!health.brokers.empty()) fmt::print("\n");
+  const admin::Pulse pulse = admin::Pulse::between({}, health);
+  for (const std::string& table :
+       {stream_table(pulse, pulse.streams.size()), slow_session_table(pulse, pulse.slowest.size())})
+    if (!table.empty()) fmt::print("{}\n", table);
+  for (const std::string& warning : health.warnings) fmt::print("Warning: {}\n", warning);
+  if (health.healthy()) {
+    return fmt::print("Healthy: {} brokers are up and making progress, and all {} logs have two complete copies.\n",
+                      serving, health.logs);
+  }
+  fmt::print("Not healthy:\n");
+  for (const admin::Problem& problem : health.problems) fmt::print("  {}\n", problem.text);
+}
+
+const Registration status("status", "Exit 0 if work is flowing and one more failure is safe", [](Command& command) {
+  auto& flags = command.state<StatusFlags>();
+  flags.declare(command);
+  command.option("--timeout", flags.timeout_s, "Seconds that each broker has to answer, beyond the time on the way")
+      .range(0.01, 3600);
+  command.examples(R"(weir status
+weir status --server 10.0.0.1:7400 --json | jq '.brokers[].report.counters'
+until weir status > /dev/null; do sleep 1; done    # then the next broker may be restarted)");
+  command.run([&] {
+    const admin::Health health = admin::survey(flags.options(), seconds(flags.timeout_s));
+    flags.json ? fmt::print("{}\n", boost::json::serialize(health.to_json())) : print_for_people(health);
+    return health.healthy() ? 0 : 1;
+  });
+});
+
+}  // namespace
+}  // namespace weir::cli

@@ -1,0 +1,179 @@
+#include <fmt/format.h>
+
+#include <deque>
+
+#include "admin/jsonl/write.h"
+#include "base/time.h"
+#include "tools/cli/client_flags.h"
+#include "tools/cli/terminal.h"
+
+namespace weir::cli {
+namespace {
+
+struct SubFlags : ClientFlags {
+  std::string session;
+  bool from_stdin = false;
+  std::uint64_t count = 0;
+  std::vector<std::string> filters;
+};
+
+/// A session is durable, so there is no need to wait long for a clean goodbye.
+constexpr Duration kGoodbye = 2s;
+
+/// Tags that say where a change came from.
+enum Origin : Tag { kLine, kMalformedLine, kArgument };
+
+void write_for_people(std::string& out, const Delivery& delivery) {
+  fmt::format_to(std::back_inserter(out), "{}:{} [{}]", delivery.publisher, delivery.number,
+                 fmt::join(delivery.subscriptions, ","));
+  for (const auto [name, value] : delivery.event) jsonl::write_value(out.append(" ").append(name) += '=', value);
+  if (const Bytes payload = delivery.event.payload(); !payload.empty()) jsonl::write_string(out += ' ', payload);
+  out += '\n';
+}
+
+class Sub {
+ public:
+  explicit Sub(const SubFlags& flags) : flags_(flags), client_(loop_, client_options()) {
+    session_ = client_.session({
+        .name = flags.session,
+        .on_event = [this](const Delivery& delivery) { on_event(delivery); },
+        .on_answer = [this](const ChangeAnswer& answer) { on_answer(answer); },
+        .on_status = [this](const ConnectionStatus& status) { on_status(status); },
+        .on_ended = [this](const Ending& ending) { on_ended(ending); },
+    });
+  }
+
+  int run() {
+    terminal_.catch_signals();
+    SubscriptionId id = 0;
+    for (const std::string& filter : flags_.filters) session_.subscribe(++id, filter, kArgument);
+    while (true) {
+      loop_.poll(Timeout::zero());
+      if (!terminal_.flush()) status_ = 1, discard();
+      if (terminal_.interrupted()) leave();
+      const Duration left = leave_by_ - std::chrono::steady_clock::now();
+      if (finished_ || left <= 0s) return status_;
+      feed();
+      terminal_.wait(loop_, flags_.from_stdin && session_.ready(), left);
+    }
+  }
+
+ private:
+  ClientOptions client_options() {
+    ClientOptions options = flags_.options();
+    // A confirmed event never comes again, so it must have left this process first.
+    options.on_checkpoint = [this](Checkpoint checkpoint) {
+      if (!discarding_ && terminal_.flush()) client_.confirm(checkpoint);
+    };
+    return options;
+  }
+
+  bool temporary() const { return flags_.session.empty(); }
+
+  void feed() {
+    while (session_.ready()) {
+      const auto line = terminal_.next_line();
+      if (!line) return;
+      jsonl::ChangeLine change = jsonl::read_change(line->text);
+      if (line->too_long) change.error = {Code::filter_too_large, "the line is too long"};
+      if (change.error.code == Code::ok) {
+        static_cast<void>(session_.try_change(*change.op, *change.id, change.filter, kLine));
+      } else {
+        session_.refuse(change.error, kMalformedLine);
+        malformed_.push_back(std::move(change));
+      }
+    }
+  }
+
+  void leave() {
+    if (leave_by_ != kNever) return;
+    leave_by_ = std::chrono::steady_clock::now() + kGoodbye;
+    temporary() ? session_.erase(Timeout::zero()) : session_.close(Timeout::zero());
+  }
+
+  /// Some event will not be printed. Nothing is confirmed from here on, so the next process gets it.
+  void discard() {
+    discarding_ = true;
+    finished_ |= !temporary();
+    leave();
+  }
+
+  void on_event(const Delivery& delivery) {
+    if (discarding_ || (flags_.count && printed_ == flags_.count)) return discard();
+    flags_.json ? jsonl::write_line(terminal_.output(), delivery) : write_for_people(terminal_.output(), delivery);
+    if (++printed_ == flags_.count) leave();
+  }
+
+  void on_answer(const ChangeAnswer& answer) {
+    jsonl::ChangeLine change{answer.op, answer.id, {}, {answer.code, std::string(answer.message)}};
+    if (answer.tag == kMalformedLine) change = std::move(malformed_.front()), malformed_.pop_front();
+    if (discarding_) return;
+    if (flags_.json) return jsonl::write_line(terminal_.output(), change);
+
+    if (answer.tag == kArgument && answer.code == Code::duplicate_subscription) {
+      // Someone who runs the same command again means "this is my filter", whatever the session had under that id.
+      session_.modify(answer.id, flags_.filters[answer.id - 1], kArgument);
+      return;
+    }
+    tell_people(change);
+    if (answer.tag == kArgument && answer.code != Code::ok) status_ = 1, leave();
+  }
+
+  void tell_people(const jsonl::ChangeLine& change) {
+    terminal_.flush();
+    const std::string what =
+        change.op && change.id ? fmt::format("{} {}", jsonl::name_of(*change.op), *change.id) : "change";
+    remark(change.error.code == Code::ok
+               ? what + " is in force"
+               : fmt::format("{} was refused: {}: {}", what, name_of(change.error.code), change.error.message));
+  }
+
+  void on_status(const ConnectionStatus& status) {
+    flags_.json ? jsonl::write_line(terminal_.output(), status) : remark(status, was_lost_);
+  }
+
+  void on_ended(const Ending& ending) {
+    finished_ = true;
+    if (ending.error.code == Code::closed) return;
+    status_ = 1;
+    if (flags_.json) return jsonl::write_line(terminal_.output(), ending);
+    terminal_.flush();
+    fail(ending.error);
+  }
+
+  const SubFlags& flags_;
+  Terminal terminal_;
+  Loop loop_;
+  Client client_;
+  Session session_;
+  std::deque<jsonl::ChangeLine> malformed_;  ///< Those waiting for their turn to be answered.
+  std::uint64_t printed_ = 0;
+  Instant leave_by_ = kNever;
+  bool was_lost_ = false, discarding_ = false, finished_ = false;
+  int status_ = 0;
+};
+
+const Registration sub("sub", "Subscribe, and print the events that match", [](Command& command) {
+  auto& flags = command.state<SubFlags>();
+  flags.declare(command);
+  command
+      .option("--session", flags.session, "A durable session to make or resume (default: one that is deleted at exit)")
+      .value_name("NAME");
+  command.flag("--stdin", flags.from_stdin, "Read changes from standard input, one JSON object to a line");
+  command.option("-c,--count", flags.count,
+                 "Exit after this many events; if more were due, some may come again next time");
+  command.option("FILTER", flags.filters, "Filters to subscribe, as ids 1, 2, ...");
+  command.examples(R"x(weir sub "room = 'lab' AND celsius > 30"
+weir sub --session alarms "celsius NOT BETWEEN 5 AND 30" "door IN ('open', 'forced')"
+weir sub --session alarms    # resumes it, with all that it missed
+echo '{"op": "subscribe", "id": 7, "filter": "celsius > 40"}' | weir sub --session alarms --stdin --json)x");
+  command.run([&] {
+    if (flags.filters.empty() && flags.session.empty() && !flags.from_stdin) {
+      return fail({Code::invalid_request, "give a FILTER, --stdin or a --session to resume; see weir sub --help"});
+    }
+    return Sub(flags).run();
+  });
+});
+
+}  // namespace
+}  // namespace weir::cli

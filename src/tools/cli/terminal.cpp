@@ -1,0 +1,97 @@
+#include "tools/cli/terminal.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <csignal>
+
+namespace weir::cli {
+namespace {
+
+constexpr std::size_t kReadBytes = 64 << 10;
+/// Room for the largest event with every byte escaped.
+constexpr std::size_t kMaxLineBytes = 8 << 20;
+constexpr unsigned kSecondsToExit = 5;
+
+volatile std::sig_atomic_t signalled = 0;
+int signal_bell = -1;
+
+void on_signal(int) {
+  const int saved = errno;
+  signalled = 1;
+  ::eventfd_write(signal_bell, 1);
+  ::alarm(kSecondsToExit);  // In case we are stuck writing to a reader that has stopped.
+  errno = saved;
+}
+
+}  // namespace
+
+std::optional<Terminal::Line> Terminal::next_line() {
+  const Bytes input = input_.view();
+  const std::size_t newline = input.find('\n', searched_);
+  if (newline == Bytes::npos && (!at_end_ || input_finished())) {
+    if (input.size() > kMaxLineBytes) too_long_ = true, input_.clear();
+    searched_ = input_.size();
+    return std::nullopt;
+  }
+  input_.consume(newline == Bytes::npos ? input.size() : newline + 1);
+  searched_ = 0;
+  return std::exchange(too_long_, false) ? Line{.too_long = true} : Line{input.substr(0, newline)};
+}
+
+void Terminal::read_input() {
+  const ssize_t count = ::read(STDIN_FILENO, input_.room(kReadBytes), kReadBytes);
+  if (count > 0) return input_.commit(count);
+  at_end_ = count == 0 || (errno != EINTR && errno != EAGAIN);
+}
+
+bool Terminal::flush() {
+  for (Bytes rest = output_; !rest.empty() && !output_broken_;) {
+    const ssize_t count = ::write(STDOUT_FILENO, rest.data(), rest.size());
+    if (count >= 0) {
+      rest.remove_prefix(count);
+    } else if (errno == EAGAIN) {
+      pollfd writable{STDOUT_FILENO, POLLOUT};
+      ::poll(&writable, 1, -1);
+    } else {
+      output_broken_ = errno != EINTR;
+    }
+  }
+  output_.clear();
+  return !output_broken_;
+}
+
+void Terminal::catch_signals() {
+  signal_bell = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  struct sigaction action {};
+  action.sa_handler = on_signal;
+  action.sa_flags = SA_RESETHAND;
+  for (const int number : {SIGINT, SIGTERM}) ::sigaction(number, &action, nullptr);
+}
+
+bool Terminal::interrupted() const { return signalled; }
+
+void Terminal::wait(const Loop& loop, bool for_input, Timeout timeout) {
+  using namespace std::chrono_literals;
+  pollfd sources[] = {{for_input && !at_end_ ? STDIN_FILENO : -1, POLLIN}, {signal_bell, POLLIN}, {loop.fd(), POLLIN}};
+  timeout = std::clamp(timeout, 0ns, loop.idle_for());
+  const timespec time{timeout / 1s, (timeout % 1s) / 1ns};
+  if (::ppoll(sources, std::size(sources), &time, nullptr) <= 0) return;
+  if (sources[0].revents) read_input();
+  if (eventfd_t rings; sources[1].revents) ::eventfd_read(signal_bell, &rings);
+}
+
+void remark(std::string_view text) {
+  const std::string line = fmt::format("weir: {}\n", text);
+  std::fwrite(line.data(), 1, line.size(), stderr);
+}
+
+void remark(const ConnectionStatus& status, bool& was_lost) {
+  if (!status.connected) remark(fmt::format("{}: {}; still trying", status.address, status.reason));
+  if (status.connected && was_lost) remark(fmt::format("connected to {} at {}", status.broker, status.address));
+  was_lost = !status.connected;
+}
+
+}  // namespace weir::cli

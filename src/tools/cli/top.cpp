@@ -1,0 +1,83 @@
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <boost/json/serialize.hpp>
+#include <sstream>
+#include <thread>
+
+#include "admin/status/survey.h"
+#include "tools/cli/client_flags.h"
+#include "tools/cli/tables.h"
+
+namespace weir::cli {
+namespace {
+
+constexpr std::size_t kAll = ~std::size_t{0};
+
+struct TopFlags : ClientFlags {
+  double interval_s = 1;
+  std::uint64_t count = 0;
+};
+
+std::string paragraph(const std::string& text) { return text.empty() ? text : '\n' + text; }
+std::size_t lines_in(const std::string& text) { return std::ranges::count(text, '\n'); }
+
+/// The brokers get the lines that the rest leaves.
+std::string page(const admin::Pulse& pulse, std::size_t lines) {
+  const std::size_t few = std::max<std::size_t>(lines / 10, 2);
+  const std::string head = totals_of(pulse);
+  const std::string foot = paragraph(stream_table(pulse, few + few / 2)) + paragraph(slow_session_table(pulse, few)) +
+                           paragraph(news_lines(pulse, few));
+  const std::size_t taken = lines_in(head) + lines_in(foot) + 3;
+  return head + paragraph(broker_table(pulse, std::max(lines, taken + few) - taken)) + foot;
+}
+
+/// Writes over the last page without clearing the screen first, which would flicker.
+void repaint(const admin::Pulse& pulse, const winsize& window) {
+  const std::size_t lines = window.ws_row - 1;
+  std::istringstream text(page(pulse, lines));
+  std::string screen = "\x1b[H", line;
+  for (std::size_t shown = 0; shown < lines && std::getline(text, line); ++shown)
+    screen.append(line, 0, window.ws_col - 1).append("\x1b[K\n");
+  fmt::print("{}\x1b[J", screen);
+}
+
+void show(const admin::Pulse& pulse, bool json) {
+  winsize window{};
+  if (json)
+    fmt::print("{}\n", boost::json::serialize(pulse.to_json()));
+  else if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_row > 1 && window.ws_col > 1)
+    repaint(pulse, window);
+  else
+    fmt::print("{}\n", page(pulse, kAll));
+  std::fflush(stdout);
+}
+
+int run(const TopFlags& flags) {
+  const Timeout interval = seconds(flags.interval_s);
+  admin::Observer cluster(flags.options(), std::clamp(interval, seconds(1), seconds(2)));
+  if (const Error error = cluster.refresh_roster(); error.code != Code::ok) return fail(error);
+  auto looked = std::chrono::steady_clock::now();
+  admin::Health before = cluster.look();
+  for (std::uint64_t shown = 0; flags.count == 0 || shown < flags.count; ++shown) {
+    std::this_thread::sleep_until(looked + interval);
+    looked = std::chrono::steady_clock::now();
+    admin::Health now = cluster.look();
+    show(admin::Pulse::between(before, now), flags.json);
+    before = std::move(now);
+  }
+  return 0;
+}
+
+const Registration top("top", "Watch rates, latency, logs and the slowest sessions", [](Command& command) {
+  auto& flags = command.state<TopFlags>();
+  flags.declare(command);
+  command.option("--interval", flags.interval_s, "Seconds between looks").range(0.1, 3600);
+  command.option("-n,--count", flags.count, "Stop after this many; 0 goes on until interrupted");
+  command.examples("weir top\nweir top -n 1 --interval 10 --json | jq .total");
+  command.run([&] { return run(flags); });
+});
+
+}  // namespace
+}  // namespace weir::cli

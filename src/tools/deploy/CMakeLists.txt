@@ -1,0 +1,1 @@
+weir_library(deploy USES weir_server weir_etcd_launcher)

@@ -1,0 +1,137 @@
+#include "tools/deploy/broker_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/tenant/credential.h"
+#include "protocol/frame.h"
+
+namespace weir::deploy {
+namespace {
+
+/// One frame may carry a position, of up to 14 bytes, for every pair of a stream and a session group.
+constexpr std::uint64_t kMostStreamsTimesGroups = wire::kMaxPeerFrameBytes / 16;
+/// It leaves a third of etcd's limit for brokers that join later.
+constexpr std::size_t kMostRosterBytes = 1 << 20;
+
+server::Place read_place(Table& table) {
+  server::Place place;
+  table.require("name");
+  place.name = read_name(table, "name");
+  place.site = table.integer("site", 0, kMostSites - 1, 0);
+  place.address.host = table.text("host", place.address.host);
+  place.address.port = table.integer("port", 1, kHighestBasePort, place.address.port);
+  place.machine = table.text("machine");
+  if (place.address.host == "0.0.0.0" || place.address.host == "::") {
+    table.complain("host", "is where others reach the broker; to listen on every interface, set 'listen'");
+  }
+  return place;
+}
+
+Result<Roster> read_founders(Table table) {
+  Roster roster;
+  std::set<std::string> names, addresses;
+  std::set<std::uint32_t> sites;
+  for (Table& broker : table.tables("brokers")) {
+    const Member& member = roster.members.emplace_back(read_place(broker).member());
+    if (!names.insert(member.name).second) broker.complain("name", "is given to two brokers");
+    if (!addresses.insert(member.client_address).second) broker.complain("host", "and 'port' are given to two brokers");
+    sites.insert(member.site);
+    broker.refuse_unknown_keys();
+  }
+  if (roster.members.size() < 2) {
+    table.complain("brokers", "must list at least two, since nothing is acknowledged until two hold it");
+  } else if (encoded(roster).size() > kMostRosterBytes) {
+    table.complain("brokers", "have more than 1 MiB of names and hosts, which etcd could not hold; use shorter ones");
+  } else if (*sites.rbegin() + 1 != sites.size()) {
+    table.complain("brokers", "must number their sites 0, 1, 2... without a gap");
+  } else {
+    roster.shape = read_shape(table, roster.members.size(), sites.size());
+  }
+  table.refuse_unknown_keys();
+  if (table.error()) return *table.error();
+  return roster;
+}
+
+Result<Roster> find_founders(Table& table, const std::filesystem::path& folder) {
+  if (table.has_text("founders")) return read_founders(Table::load(folder / table.text("founders")));
+  const Table inline_founders = table.table("founders");
+  return table.has("founders") ? read_founders(inline_founders) : Roster();
+}
+
+std::vector<os::Address> read_etcd(Table& table) {
+  std::vector<os::Address> members;
+  table.require("etcd");
+  for (std::string_view text : table.texts("etcd")) {
+    if (text.starts_with("http://")) text.remove_prefix(7);
+    const auto address = os::Address::parse(text);
+    address ? members.push_back(*address) : table.complain("etcd", fmt::format("has '{}' for HOST:PORT", text));
+  }
+  return members;
+}
+
+server::Security read_security(Table table, const std::filesystem::path& folder) {
+  for (const char* key : {"ca", "certificate", "key", "operator_hash"}) table.require(key);
+  server::Security security{{folder / table.text("ca"), folder / table.text("certificate"), folder / table.text("key")},
+                            table.text("operator_hash")};
+  if (!is_hash(security.operator_hash)) table.complain("operator_hash", "must be a SHA-256, in hexadecimal");
+  table.refuse_unknown_keys();
+  return security;
+}
+
+}  // namespace
+
+std::string read_name(Table& table, const std::string& key, std::string otherwise) {
+  const std::string name = table.text(key, std::move(otherwise));
+  const auto allowed = [](unsigned char letter) { return std::isalnum(letter) || letter == '-' || letter == '_'; };
+  if (name.size() > 64 || !std::ranges::all_of(name, allowed)) {
+    table.complain(key, "must be at most 64 letters, digits, '-' and '_'");
+  }
+  return name;
+}
+
+Shape read_shape(Table& parent, std::uint32_t brokers, std::uint32_t sites) {
+  Table table = parent.table("shape");
+  Shape shape = Shape::suggested(brokers, sites);
+  shape.streams = table.integer("streams", 1, kMostStreams, shape.streams);
+  shape.lanes = table.integer("lanes", 1, std::min(shape.streams, kMostLanes), std::min(shape.lanes, shape.streams));
+  shape.groups_per_broker = table.integer("groups_per_broker", 1, 64, shape.groups_per_broker);
+  if (brokers > kMostBrokers || sites > kMostSites) {
+    parent.complain("brokers", fmt::format("must be at most {} in all, in at most {} sites", kMostBrokers, kMostSites));
+  } else if (std::uint64_t{shape.streams} * shape.groups_per_broker * brokers > kMostStreamsTimesGroups) {
+    table.complain("streams", fmt::format("times 'groups_per_broker' must be at most {} with {} brokers",
+                                          kMostStreamsTimesGroups / brokers, brokers));
+  }
+  table.refuse_unknown_keys();
+  return shape;
+}
+
+std::string to_toml(const Shape& shape) {
+  return fmt::format("\n[shape]\nstreams = {}\nlanes = {}\ngroups_per_broker = {}\n", shape.streams, shape.lanes,
+                     shape.groups_per_broker);
+}
+
+Result<server::Config> read_broker_file(const std::filesystem::path& file,
+                                        const std::vector<std::string>& assignments) {
+  Table table = Table::load(file);
+  server::Config config{.place = read_place(table)};
+  config.listen_host = table.text("listen", config.place.address.host);
+  table.require("data");
+  config.data = file.parent_path() / table.text("data");
+  config.cluster = read_name(table, "cluster", config.cluster);
+  config.etcd = read_etcd(table);
+  config.insecure = table.boolean("insecure");
+  if (table.has("security")) config.security = read_security(table.table("security"), file.parent_path());
+  Overrides overrides = read_overrides(table);
+  auto founders = find_founders(table, file.parent_path());
+  table.refuse_unknown_keys();
+  if (table.error()) return *table.error();
+  if (!founders) return founders.error();
+  if (auto error = add_overrides(overrides, assignments)) return *error;
+  config.founders = std::move(*founders);
+  config.tuning = *tuning_with(overrides);
+  return config;
+}
+
+}  // namespace weir::deploy

@@ -1,0 +1,27 @@
+#pragma once
+
+// One broker's configuration file, and the founders' file that several may share. docs/operations.md describes both.
+
+#include "tools/deploy/tuning.h"
+
+namespace weir::deploy {
+
+inline constexpr std::uint16_t kHighestBasePort = 65'500;
+/// The list of brokers is one value in etcd, which takes 1.5 MiB at most.
+inline constexpr std::uint32_t kMostBrokers = 5000, kMostSites = 64;
+/// A set of lanes is one 64-bit word.
+inline constexpr std::uint32_t kMostStreams = 1024, kMostLanes = 64;
+
+/// Paths in the file are relative to its folder. `assignments` (NAME=VALUE) prevail over its settings.
+Result<server::Config> read_broker_file(const std::filesystem::path& file,
+                                        const std::vector<std::string>& assignments = {});
+
+/// Letters, digits, '-' and '_', since names end up in paths and in etcd's keys.
+std::string read_name(Table& table, const std::string& key, std::string otherwise = "");
+
+/// The table called "shape" in `parent`, with what suits a cluster of this size for whatever it leaves out.
+/// It also complains of a cluster that is too large.
+Shape read_shape(Table& parent, std::uint32_t brokers, std::uint32_t sites);
+std::string to_toml(const Shape& shape);
+
+}  // namespace weir::deploy

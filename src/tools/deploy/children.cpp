@@ -1,0 +1,87 @@
+#include "tools/deploy/children.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include "runtime/os/descriptor.h"
+#include "runtime/os/process.h"
+
+namespace weir::deploy {
+namespace {
+
+/// An etcd leader spends many seconds looking for a successor among members that are stopping too.
+constexpr Duration kGrace = 1s;
+
+/// Runs between fork and exec, where only system calls are safe.
+[[noreturn]] void become(char* const* arguments, pid_t parent, int log) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+  if (log >= 0) dup2(log, STDOUT_FILENO), dup2(log, STDERR_FILENO);
+  execv(arguments[0], arguments);
+  _exit(127);
+}
+
+std::string describe(int status) {
+  return WIFEXITED(status) ? fmt::format("exited with status {}", WEXITSTATUS(status))
+                           : fmt::format("was ended by signal {}", WTERMSIG(status));
+}
+
+}  // namespace
+
+Children::Children() {
+  sigemptyset(&signals_);
+  for (const int number : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&signals_, number);
+  std::signal(SIGCHLD, SIG_DFL);  // If whoever started us ignored it, no child would be reported.
+  pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+}
+
+Children::~Children() {
+  signal_all(SIGTERM);
+  signal_all(SIGCONT);
+  for (const Instant end = Instant::clock::now() + kGrace; !pids_.empty() && Instant::clock::now() < end;) wait(50ms);
+  signal_all(SIGKILL);
+  while (!pids_.empty()) wait(50ms);
+}
+
+void Children::signal_all(int number) const {
+  for (const auto& [name, pid] : pids_) kill(pid, number);
+}
+
+std::optional<Error> Children::start(const std::string& name, const std::vector<std::string>& command,
+                                     const std::filesystem::path& log) {
+  const auto program = os::find_program(command.front());
+  if (!program) return Error{Code::invalid_config, fmt::format("cannot find the program '{}'", command.front())};
+  std::vector<const char*> arguments{program->c_str()};
+  for (std::size_t n = 1; n < command.size(); ++n) arguments.push_back(command[n].c_str());
+  arguments.push_back(nullptr);
+
+  const os::Descriptor output(log.empty() ? -1 : open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!log.empty() && !output) return os::last_error("cannot open " + log.string());
+  const pid_t parent = getpid(), child = fork();
+  if (child < 0) return os::last_error("cannot start " + name);
+  if (child == 0) become(const_cast<char* const*>(arguments.data()), parent, *output);
+  pids_[name] = child;
+  return std::nullopt;
+}
+
+std::vector<Children::Exit> Children::wait(Duration longest) {
+  const timespec timeout{longest / 1s, longest % 1s / 1ns};
+  const int number = sigtimedwait(&signals_, nullptr, &timeout);
+  if (number == SIGINT || number == SIGTERM) told_to_stop_ = true;
+  std::vector<Exit> exits;
+  for (int status, pid; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+    const auto child = std::ranges::find_if(pids_, [&](const auto& entry) { return entry.second == pid; });
+    if (child == pids_.end()) continue;
+    exits.push_back({child->first, describe(status)});
+    pids_.erase(child);
+  }
+  return exits;
+}
+
+}  // namespace weir::deploy

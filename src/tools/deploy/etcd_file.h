@@ -1,0 +1,14 @@
+#pragma once
+
+// One etcd member's configuration file, for `weir etcd`. docs/operations.md describes it.
+
+#include "tools/etcd_launcher/config.h"
+
+namespace weir::deploy {
+
+/// Paths in the file are relative to its folder.
+Result<launcher::Config> read_etcd_file(const std::filesystem::path& file);
+
+std::string to_toml(const launcher::Config& config);
+
+}  // namespace weir::deploy

@@ -1,0 +1,201 @@
+#include "tools/deploy/inventory.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+#include "tools/deploy/broker_file.h"
+
+namespace weir::deploy {
+namespace {
+
+constexpr std::uint16_t kBrokerPorts = raw(server::Service::peer) + 1, kEtcdPorts = 2;
+constexpr std::uint16_t kPortsBetweenBrokers = 10;
+constexpr std::size_t kEtcdMembers = 3;
+constexpr std::array<std::string_view, 3> kSecurityNames{"tls", "loopback", "none"};
+
+/// "rack{08..10}" is rack08, rack09 and rack10. Anything else is itself.
+std::vector<std::string> expand(const std::string& pattern) {
+  const std::size_t open = pattern.find('{');
+  unsigned first = 0, last = 0;
+  int first_end = 0, end = 0;
+  if (open != pattern.npos) std::sscanf(pattern.c_str() + open, "{%4u%n..%4u}%n", &first, &first_end, &last, &end);
+  if (end == 0 || first > last || last > 9999) return {pattern};
+  std::vector<std::string> hosts;
+  for (unsigned n = first; n <= last; ++n) {
+    hosts.push_back(fmt::format("{}{:0{}}{}", pattern.substr(0, open), n, first_end - 1, pattern.substr(open + end)));
+  }
+  return hosts;
+}
+
+/// A plan has a folder named after each machine.
+bool is_fit_for_a_folder(const std::string& name) { return name.find('/') == name.npos && !name.starts_with('.'); }
+
+/// Each entry is HOST or HOST:PORT, and may hold a range. A port left out is zero.
+std::vector<os::Address> read_hosts(Table& site, const std::string& key) {
+  std::vector<os::Address> addresses;
+  for (const std::string& pattern : site.texts(key)) {
+    for (const std::string& text : expand(pattern)) {
+      auto address = os::Address::parse(text);
+      if (!address) address = os::Address::parse(text + ":0");
+      if (address && address->port <= kHighestBasePort && text.find_first_of("{}") == text.npos &&
+          is_fit_for_a_folder(address->host)) {
+        addresses.push_back(*address);
+      } else {
+        site.complain(key, fmt::format("has '{}' for HOST, HOST:PORT or a range such as host{{1..9}}", pattern));
+      }
+    }
+  }
+  return addresses;
+}
+
+void read_site(Table& site, std::uint16_t port, Inventory& inventory) {
+  site.require("name");
+  site.require("brokers");
+  const std::string name = read_name(site, "name");
+  if (std::ranges::count(inventory.sites, name)) site.complain("name", "is given to two sites");
+  if (name == "etcd") site.complain("name", "cannot be etcd, whose members are named after it");
+  const std::uint32_t number = inventory.sites.size();
+  inventory.sites.push_back(name);
+  for (os::Address address : read_hosts(site, "brokers")) {
+    const std::string machine = inventory.machine_of(address);
+    const auto on_that_host = [&](const server::Place& broker) { return broker.machine == machine; };
+    if (!address.port)
+      address.port = port + kPortsBetweenBrokers * std::ranges::count_if(inventory.brokers, on_that_host);
+    inventory.add_broker(std::move(address));
+  }
+  for (os::Address address : read_hosts(site, "etcd")) {
+    if (!address.port) address.port = port + kBrokerPorts;
+    inventory.etcd.push_back({number, std::move(address)});
+  }
+  site.refuse_unknown_keys();
+}
+
+/// Three brokers' machines, in as many sites as there are. With fewer machines one, as two tolerate no loss either.
+void place_etcd(Inventory& inventory, std::uint16_t port) {
+  for (std::size_t turn = 0; turn < kEtcdMembers * inventory.sites.size(); ++turn) {
+    const auto broker = std::ranges::find_if(inventory.brokers, [&](const server::Place& place) {
+      const auto beside = [&](const Inventory::EtcdMember& member) {
+        return inventory.machine_of(member.client) == place.machine;
+      };
+      return place.site == turn % inventory.sites.size() && std::ranges::none_of(inventory.etcd, beside);
+    });
+    if (broker == inventory.brokers.end()) continue;
+    inventory.etcd.push_back({broker->site, {broker->address.host, static_cast<std::uint16_t>(port + kBrokerPorts)}});
+  }
+  inventory.etcd.resize(inventory.etcd.size() >= kEtcdMembers ? kEtcdMembers : 1);
+  std::ranges::stable_sort(inventory.etcd, {}, &Inventory::EtcdMember::site);
+}
+
+void read_machine(Table& machine, Inventory& inventory) {
+  machine.require("name");
+  machine.require("addresses");
+  const std::string name = machine.text("name");
+  if (!is_fit_for_a_folder(name)) machine.complain("name", "cannot have a '/' or start with a '.'");
+  for (const os::Address& address : read_hosts(machine, "addresses")) {
+    if (address.port) machine.complain("addresses", "take no ports");
+    if (!inventory.machines.emplace(address.host, name).second)
+      machine.complain("addresses", fmt::format("has '{}', which is given to two machines", address.host));
+  }
+  machine.refuse_unknown_keys();
+}
+
+void check_ports(const Inventory& inventory, Table& file) {
+  std::set<std::string> taken;
+  const auto take = [&](os::Address address, int count) {
+    for (; count > 0; --count, ++address.port) {
+      if (!taken.insert(address.text()).second) file.complain("site", "gives " + address.text() + " to two processes");
+    }
+  };
+  for (const auto& broker : inventory.brokers) take(broker.address, kBrokerPorts);
+  for (const auto& member : inventory.etcd) take(member.client, kEtcdPorts);
+}
+
+}  // namespace
+
+Inventory::Security read_security(Table& file) {
+  const auto found = std::ranges::find(kSecurityNames, file.text("security", "tls"));
+  if (found != kSecurityNames.end()) return Inventory::Security(found - kSecurityNames.begin());
+  file.complain("security", "must be tls, loopback or none");
+  return Inventory::Security::tls;
+}
+
+std::string_view name_of(Inventory::Security security) { return kSecurityNames[raw(security)]; }
+
+std::string Inventory::machine_of(const os::Address& address) const {
+  const auto named = machines.find(address.host);
+  return named == machines.end() ? address.host : named->second;
+}
+
+void Inventory::add_broker(os::Address address) {
+  const std::uint32_t site = sites.size() - 1;
+  const auto number = std::ranges::count(brokers, site, &server::Place::site) + 1;
+  brokers.push_back({fmt::format("{}{}{}", sites[site], sites[site].size() == 1 ? "" : "-", number), site, address,
+                     machine_of(address)});
+}
+
+Result<Inventory> read_inventory(Table file, std::uint16_t port) {
+  Inventory inventory;
+  inventory.cluster = read_name(file, "cluster", inventory.cluster);
+  inventory.security = read_security(file);
+  inventory.data = file.text("data", inventory.data);
+  inventory.etcd_program = file.text("etcd_program", inventory.etcd_program);
+  const std::uint16_t port_in_file = file.integer("port", 1, kHighestBasePort, server::kDefaultPort);
+  if (port == 0) port = port_in_file;
+  for (Table& machine : file.tables("machine")) read_machine(machine, inventory);
+  for (Table& site : file.tables("site")) read_site(site, port, inventory);
+  if (inventory.brokers.size() < 2) {
+    file.complain("site", "must list at least two brokers in all, since nothing is acknowledged until two hold it");
+    return *file.error();
+  }
+  if (inventory.etcd.empty()) place_etcd(inventory, port);
+  check_ports(inventory, file);
+  inventory.shape = read_shape(file, inventory.brokers.size(), inventory.sites.size());
+  inventory.settings = read_overrides(file);
+  file.refuse_unknown_keys();
+  if (file.error()) return *file.error();
+  return inventory;
+}
+
+std::string to_toml(const Inventory& inventory) {
+  std::string text = fmt::format("cluster = {}\ndata = {}\netcd_program = {}\n", quote(inventory.cluster),
+                                 quote(inventory.data.string()), quote(inventory.etcd_program));
+  text += fmt::format("security = {}\n", quote(kSecurityNames[raw(inventory.security)]));
+  for (std::uint32_t site = 0; site < inventory.sites.size(); ++site) {
+    std::vector<std::string> brokers, etcd;
+    for (const auto& broker : inventory.brokers) {
+      if (broker.site == site) brokers.push_back(broker.address.text());
+    }
+    for (const auto& member : inventory.etcd) {
+      if (member.site == site) etcd.push_back(member.client.text());
+    }
+    text += fmt::format("\n[[site]]\nname = {}\nbrokers = {}\n", quote(inventory.sites[site]), quote_all(brokers));
+    if (!etcd.empty()) text += fmt::format("etcd = {}\n", quote_all(etcd));
+  }
+  std::map<std::string, std::vector<std::string>> addresses;
+  for (const auto& [host, machine] : inventory.machines)
+    addresses[machine].push_back(host.find(':') == host.npos ? host : '[' + host + ']');
+  for (const auto& [machine, hosts] : addresses)
+    text += fmt::format("\n[[machine]]\nname = {}\naddresses = {}\n", quote(machine), quote_all(hosts));
+  return text + to_toml(inventory.shape) + to_toml(inventory.settings);
+}
+
+Inventory local_inventory(std::uint32_t brokers, std::uint32_t sites, std::uint16_t port) {
+  constexpr std::uint32_t kEtcdHost = 200, kBrokerHosts = kEtcdHost - 1;
+  sites = std::min(sites, brokers);
+  Inventory inventory{.security = Inventory::Security::loopback, .shape = Shape::suggested(brokers, sites)};
+  for (std::uint32_t site = 0; site < sites; ++site) {
+    inventory.sites.emplace_back(1, 'a' + site);
+    for (std::uint32_t n = 0; n * sites + site < brokers; ++n) {
+      inventory.add_broker({fmt::format("127.{}.{}.{}", site + 1, n / kBrokerHosts, n % kBrokerHosts + 1), port});
+    }
+    if (site < (sites >= kEtcdMembers ? kEtcdMembers : 1)) {
+      const os::Address client{fmt::format("127.{}.0.{}", site + 1, kEtcdHost), std::uint16_t(port + kBrokerPorts)};
+      inventory.etcd.push_back({site, client});
+    }
+  }
+  return inventory;
+}
+
+}  // namespace weir::deploy

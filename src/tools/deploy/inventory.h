@@ -1,0 +1,55 @@
+#pragma once
+
+#include "tools/deploy/tuning.h"
+
+namespace weir::deploy {
+
+/// A whole cluster as an operator describes it. docs/operations.md describes the file.
+struct Inventory {
+  struct EtcdMember {
+    std::uint32_t site = 0;
+    os::Address client;  ///< Its peers use the next port.
+
+    bool operator==(const EtcdMember&) const = default;
+  };
+
+  enum class Security {
+    tls,
+    loopback,  ///< None, and brokers refuse to listen where other machines could reach them.
+    none,
+  };
+
+  std::string cluster = "weir";
+  Security security = Security::tls;
+  std::filesystem::path data = "/var/lib/weir";  ///< Each process has a folder of its own name in it.
+  std::string etcd_program = "etcd";
+  std::vector<std::string> sites;
+  std::vector<server::Place> brokers;
+  std::vector<EtcdMember> etcd;
+  std::map<std::string, std::string> machines;  ///< Their names, by each address's host that the operator gave them.
+  Shape shape;
+  Overrides settings;
+
+  std::string name_of_etcd(std::size_t index) const { return "etcd-" + std::to_string(index + 1); }
+
+  /// The name of the machine that has this address: the one that the operator gave, or else the address's host.
+  std::string machine_of(const os::Address& address) const;
+
+  /// Adds a broker to the last site, and names it after that: a1, a2... or east-1, east-2...
+  void add_broker(os::Address address);
+};
+
+/// The key called "security".
+Inventory::Security read_security(Table& file);
+std::string_view name_of(Inventory::Security security);
+
+/// `port`, unless zero, prevails over the file's.
+Result<Inventory> read_inventory(Table file, std::uint16_t port = 0);
+
+/// With every default spelled out, so that reading it again gives the same cluster.
+std::string to_toml(const Inventory& inventory);
+
+/// A cluster on this machine, with a loopback address for each process and no other security.
+Inventory local_inventory(std::uint32_t brokers, std::uint32_t sites, std::uint16_t port);
+
+}  // namespace weir::deploy

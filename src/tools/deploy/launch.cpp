@@ -1,0 +1,139 @@
+#include "tools/deploy/launch.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "runtime/os/files.h"
+#include "runtime/os/process.h"
+#include "tools/deploy/children.h"
+#include "tools/deploy/plan.h"
+#include "tools/deploy/readiness.h"
+
+namespace weir::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Found out beforehand, or another cluster on the same ports would answer for this one.
+std::optional<Error> check_ports(const std::vector<Job>& jobs) {
+  for (const Job& job : jobs) {
+    for (const os::Address& address : job.listens_on) {
+      if (const auto listener = os::listen_on(address); !listener) return listener.error();
+    }
+  }
+  return std::nullopt;
+}
+
+/// A broker would refuse by itself, but etcd would not.
+std::optional<Error> check_exposure(Inventory::Security security, const std::vector<Job>& jobs) {
+  if (security != Inventory::Security::loopback) return std::nullopt;
+  for (const Job& job : jobs) {
+    const auto endpoint = os::Endpoint::numeric(job.listens_on.front());
+    if (endpoint && endpoint->is_loopback()) continue;
+    return Error{Code::invalid_config, job.name + " would listen beyond loopback without security: give --insecure"};
+  }
+  return std::nullopt;
+}
+
+fs::path log_of(const fs::path& folder, const std::string& name) { return folder / "logs" / (name + ".log"); }
+
+Error died_early(const Children::Exit& exit, const fs::path& folder) {
+  const auto log = os::read_file(log_of(folder, exit.name));
+  std::string_view last = log ? std::string_view(*log) : "";
+  if (last.ends_with('\n')) last.remove_suffix(1);
+  last.remove_prefix(last.rfind('\n') + 1);
+  return {Code::unavailable, fmt::format("{} {} before the cluster was ready. {} ends with:\n{}", exit.name, exit.how,
+                                         log_of(folder, exit.name).string(), last)};
+}
+
+std::optional<Error> await_readiness(Children& children, const Inventory& inventory, const fs::path& folder) {
+  const tls::Files files = HostFolder(folder).tls_files(inventory.name_of_etcd(0));  // etcd asks for a certificate.
+  const Result<tls::Context> tls = inventory.security == Inventory::Security::tls
+                                       ? tls::Context::load(tls::Context::Side::caller, files)
+                                       : tls::Context();
+  if (!tls) return tls.error();
+  const Readiness readiness(inventory, *tls);
+  Instant next_report = Instant::clock::now() + 10s;
+  for (auto awaited = readiness.awaited(); !awaited.empty(); awaited = readiness.awaited()) {
+    const auto exits = children.wait(20ms);
+    if (children.told_to_stop()) break;
+    if (!exits.empty()) return died_early(exits.front(), folder);
+    if (Instant::clock::now() < next_report) continue;
+    os::log("waiting",
+            fmt::format("for {} processes; see {}", awaited.size(), log_of(folder, *awaited.begin()).string()));
+    next_report += 10s;
+  }
+  return std::nullopt;
+}
+
+/// Ctrl-C reaches the children too, and their ending then is no news.
+std::vector<Children::Exit> report_exits(Children& children, Duration longest) {
+  auto exits = children.wait(longest);
+  if (children.told_to_stop()) return {};
+  for (const auto& [name, how] : exits) os::log("ended", name + ' ' + how);
+  return exits;
+}
+
+std::optional<Error> supervise_cluster(const Plan& plan, const Inventory& inventory, const fs::path& folder) {
+  Children children;
+  for (const Job& job : plan.jobs()) {
+    if (auto error = children.start(job.name, job.command, log_of(folder, job.name))) return error;
+  }
+  if (auto error = await_readiness(children, inventory, folder)) return error;
+  if (children.told_to_stop()) return std::nullopt;
+  if (auto error = plan.write_cluster_json(children.pids())) return error;
+  if (plan.is_secure()) {
+    os::log("secure", fmt::format("to be its operator: export WEIR_CA={} WEIR_CREDENTIAL=@{}",
+                                  plan.secrets().authority().string(), plan.secrets().operator_credential().string()));
+  }
+  os::log("console", fmt::format("{}://{}/", plan.is_secure() ? "https" : "http",
+                                 inventory.brokers.front().member().http_address));
+  os::log("ready", fmt::format("{} brokers in {} sites; try: weir status --server {}", inventory.brokers.size(),
+                               inventory.sites.size(), inventory.brokers.front().address.text()));
+  while (!children.told_to_stop()) report_exits(children, 1h);
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Error> run_cluster(const Inventory& inventory, const fs::path& folder) {
+  os::raise_open_file_limit();
+  const auto lock = os::lock_folder(folder);
+  if (!lock) return lock.error();
+  unlink((folder / "cluster.json").c_str());
+  const Plan plan(inventory, folder, Plan::Folders::shared);
+  if (auto error = check_ports(plan.jobs())) return error;
+  if (auto error = plan.write()) return error;
+  if (auto error = os::make_folder(folder / "logs")) return error;
+  return supervise_cluster(plan, inventory, folder);
+}
+
+std::optional<Error> run_node(const HostFolder& folder, const HostFolder::Contents& contents, bool restart) {
+  const auto read = folder.read_jobs(contents);
+  if (!read) return read.error();
+  const std::vector<Job>& jobs = *read;
+  if (!contents.etcd.empty() && !os::find_program(contents.options.etcd_program))
+    return Error{Code::invalid_config, fmt::format("cannot find the program '{}'", contents.options.etcd_program)};
+  if (auto error = check_exposure(contents.options.security, jobs)) return error;
+  if (auto error = check_ports(jobs)) return error;
+
+  Children children;
+  std::map<std::string, Instant> start_at;
+  for (const Job& job : jobs) start_at[job.name] = Instant();
+  while (!children.told_to_stop()) {
+    for (const Job& job : jobs) {
+      if (start_at[job.name] > Instant::clock::now()) continue;
+      start_at[job.name] = kNever;
+      if (auto error = children.start(job.name, job.command)) return error;
+      os::log("running", fmt::format("{} as process {}", job.name, children.pids().at(job.name)));
+    }
+    if (!restart && children.pids().empty()) return Error{Code::unavailable, "every process has ended"};
+    for (const auto& exit : report_exits(children, 250ms)) {
+      if (restart) start_at[exit.name] = Instant::clock::now() + 1s;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace weir::deploy

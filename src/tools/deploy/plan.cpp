@@ -1,0 +1,254 @@
+#include "tools/deploy/plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json.hpp>
+
+#include "runtime/os/files.h"
+#include "tools/deploy/broker_file.h"
+#include "tools/deploy/etcd_file.h"
+
+namespace weir::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+namespace json = boost::json;
+using server::Service;
+
+constexpr const char* kInventoryFile = "inventory.toml";
+constexpr const char* kFoundersFile = "founders.toml";
+/// The founders' file lists every broker. If every host had a copy, a plan would grow with the square of its size.
+constexpr std::size_t kFoundingHostsInSite = 8;
+
+/// A machine often takes its own name to mean loopback, so one that is known by name listens everywhere.
+os::Address to_listen_on(const os::Address& address) {
+  if (os::Endpoint::numeric(address)) return address;
+  return {address.host == "localhost" ? "127.0.0.1" : "0.0.0.0", address.port};
+}
+
+/// Every loopback address is on the one machine, whatever the inventory calls it.
+bool share_memory(const server::Place& one, const server::Place& other) {
+  const auto is_local = [](const server::Place& broker) {
+    const auto endpoint = os::Endpoint::numeric(to_listen_on(broker.address));
+    return endpoint && endpoint->is_loopback();
+  };
+  return one.machine == other.machine || (is_local(one) && is_local(other));
+}
+
+json::object describe(const Job& job, std::uint32_t site, const std::map<std::string, int>& pids) {
+  json::object entry{{"name", job.name}, {"site", site}, {"host", job.host}};
+  if (pids.contains(job.name)) entry["pid"] = pids.at(job.name);
+  entry["command"] = json::array(job.command.begin(), job.command.end());
+  return entry;
+}
+
+}  // namespace
+
+Plan::Plan(Inventory inventory, const fs::path& folder, Folders folders)
+    : inventory_(std::move(inventory)), folder_(fs::absolute(folder).lexically_normal()), folders_(folders) {
+  inventory_.data = fs::absolute(inventory_.data).lexically_normal();
+}
+
+bool Plan::exists(const fs::path& folder) { return access((folder / kInventoryFile).c_str(), F_OK) == 0; }
+Result<Inventory> Plan::read(const fs::path& folder) { return read_inventory(Table::load(folder / kInventoryFile)); }
+
+HostFolder Plan::folder_for(const os::Address& address) const {
+  return folders_ == Folders::shared ? HostFolder(folder_)
+                                     : HostFolder::in_plan(folder_, inventory_.machine_of(address));
+}
+
+std::map<std::string, HostFolder::Contents> Plan::hosts() const {
+  std::map<std::string, HostFolder::Contents> hosts;
+  const auto host_of = [&](const os::Address& address) -> HostFolder::Contents& {
+    const std::string machine = inventory_.machine_of(address);
+    return hosts.try_emplace(machine, HostFolder::Contents{machine, run_options()}).first->second;
+  };
+  for (const server::Place& broker : inventory_.brokers) host_of(broker.address).brokers.push_back(broker.name);
+  for (std::size_t index = 0; index < inventory_.etcd.size(); ++index)
+    host_of(inventory_.etcd[index].client).etcd.push_back(inventory_.name_of_etcd(index));
+  return hosts;
+}
+
+/// The first few of each site. The other brokers wait for one of these to write the roster.
+std::set<std::string> Plan::founding_hosts() const {
+  std::set<std::string> hosts;
+  std::vector<std::size_t> in_site(inventory_.sites.size());
+  for (const server::Place& broker : inventory_.brokers)
+    if (in_site[broker.site] < kFoundingHostsInSite && hosts.insert(broker.machine).second) ++in_site[broker.site];
+  return hosts;
+}
+
+std::optional<Error> Plan::write() const {
+  Result<std::string> founders = founders_file();
+  if (exists(folder_)) {
+    const auto earlier = read(folder_);
+    if (!earlier) return earlier.error();
+    if (auto error = check_against(*earlier)) return error;
+    founders = os::read_file(folder_ / kFoundersFile);
+    if (!founders) return founders.error();
+    if (folders_ == Folders::one_for_each_host) remove_what_has_moved(*earlier);
+  }
+  const auto tls_files = [this](const std::string& name, const os::Address& address) {
+    return folder_for(address).tls_files(name);
+  };
+  const Result<std::string> operator_hash = is_secure() ? secrets().write(inventory_, tls_files) : std::string();
+  if (!operator_hash) return operator_hash.error();
+
+  std::vector<std::pair<fs::path, std::string>> files{{folder_ / kFoundersFile, *founders}};
+  const std::set<std::string> founding = founding_hosts();
+  for (const auto& broker : inventory_.brokers) {
+    files.emplace_back(folder_for(broker.address).broker_file(broker.name),
+                       broker_file(broker, founding.contains(broker.machine), *operator_hash));
+  }
+  for (std::size_t index = 0; index < inventory_.etcd.size(); ++index)
+    files.emplace_back(folder_for(inventory_.etcd[index].client).etcd_file(inventory_.name_of_etcd(index)),
+                       etcd_file(index));
+  if (folders_ == Folders::one_for_each_host) {
+    for (const auto& [machine, contents] : hosts()) {
+      const HostFolder host = HostFolder::in_plan(folder_, machine);
+      files.emplace_back(host.contents_file(), to_toml(contents));
+      if (founding.contains(machine)) files.emplace_back(host.founders_file(), *founders);
+    }
+  }
+  files.emplace_back(folder_ / kInventoryFile, to_toml(inventory_));  // Last, since it marks the plan as made.
+  for (const auto& [file, contents] : files) {
+    if (auto error = os::make_folder(file.parent_path())) return error;
+    if (auto error = os::replace_file(file, contents)) return error;
+  }
+  return std::nullopt;
+}
+
+/// A host's folder must not keep the key of a process that now runs elsewhere.
+void Plan::remove_what_has_moved(const Inventory& earlier) const {
+  const auto present = hosts();
+  std::error_code ignored;
+  for (const auto& [machine, had] : Plan(earlier, folder_).hosts()) {
+    const HostFolder host = HostFolder::in_plan(folder_, machine);
+    const auto has = present.find(machine);
+    if (has == present.end()) {
+      fs::remove_all(host.path(), ignored);
+      continue;
+    }
+    const auto remove = [&](const std::string& name, const fs::path& config) {
+      for (const fs::path& file : {config, host.tls_files(name).certificate, host.tls_files(name).key})
+        fs::remove(file, ignored);
+    };
+    for (const std::string& name : had.brokers)
+      if (!std::ranges::count(has->second.brokers, name)) remove(name, host.broker_file(name));
+    for (const std::string& name : had.etcd)
+      if (!std::ranges::count(has->second.etcd, name)) remove(name, host.etcd_file(name));
+  }
+}
+
+std::optional<Error> Plan::check_against(const Inventory& earlier) const {
+  const auto refuse = [&](const std::string& what) {
+    return Error{Code::invalid_config, fmt::format("{}, unlike in {}; for a new cluster, use a new folder", what,
+                                                   (folder_ / kInventoryFile).string())};
+  };
+  if (earlier.cluster != inventory_.cluster) return refuse("the cluster is named " + inventory_.cluster);
+  if ((earlier.security == Inventory::Security::tls) != is_secure())
+    return refuse(is_secure() ? "the cluster would be secure" : "the cluster would have no security");
+  if (earlier.sites != inventory_.sites) return refuse("the sites are " + quote_all(inventory_.sites));
+  if (earlier.etcd != inventory_.etcd) return refuse("etcd would run elsewhere (list its hosts to keep them)");
+  for (const server::Place& broker : inventory_.brokers) {
+    const auto same_place = std::ranges::find(earlier.brokers, broker.address, &server::Place::address);
+    if (same_place != earlier.brokers.end() && same_place->name != broker.name) {
+      return refuse(fmt::format("{} would be {} (add brokers at a list's end)", broker.address.text(), broker.name));
+    }
+  }
+  return std::nullopt;
+}
+
+std::string Plan::security_lines(const std::string& name, const std::string& operator_hash) const {
+  if (!is_secure()) return inventory_.security == Inventory::Security::none ? "insecure = true\n" : "";
+  const tls::Files files = HostFolder("..").tls_files(name);
+  return fmt::format("\n[security]\nca = {}\ncertificate = {}\nkey = {}\noperator_hash = {}\n",
+                     quote(files.authority.string()), quote(files.certificate.string()), quote(files.key.string()),
+                     quote(operator_hash));
+}
+
+std::string Plan::broker_file(const server::Place& broker, bool may_found, const std::string& operator_hash) const {
+  auto members = inventory_.etcd;
+  std::stable_partition(members.begin(), members.end(), [&](const auto& member) { return member.site == broker.site; });
+  std::vector<std::string> etcd;
+  for (const auto& member : members) etcd.push_back(member.client.text());
+  Overrides settings = inventory_.settings;
+  const auto neighbours = std::ranges::count_if(
+      inventory_.brokers, [&](const server::Place& other) { return share_memory(other, broker); });
+  if (neighbours > 1) settings.try_emplace("brokers_on_host", std::to_string(neighbours));
+  return fmt::format("name = {}\nsite = {}\nhost = {}\nport = {}\nlisten = {}\n", quote(broker.name), broker.site,
+                     quote(broker.address.host), broker.address.port, quote(to_listen_on(broker.address).host)) +
+         fmt::format("machine = {}\ndata = {}\ncluster = {}\netcd = {}\n", quote(broker.machine),
+                     quote((inventory_.data / broker.name).string()), quote(inventory_.cluster), quote_all(etcd)) +
+         (may_found ? fmt::format("founders = \"../{}\"\n", kFoundersFile) : "") +
+         security_lines(broker.name, operator_hash) + to_toml(settings);
+}
+
+std::string Plan::founders_file() const {
+  std::string text = "brokers = [\n";
+  for (const server::Place& broker : inventory_.brokers) {
+    text += fmt::format("  {{name = {}, site = {}, host = {}, port = {}, machine = {}}},\n", quote(broker.name),
+                        broker.site, quote(broker.address.host), broker.address.port, quote(broker.machine));
+  }
+  return text + "]\n" + to_toml(inventory_.shape);
+}
+
+std::string Plan::etcd_file(std::size_t index) const {
+  const std::string name = inventory_.name_of_etcd(index);
+  const os::Address& client = inventory_.etcd[index].client;
+  launcher::Config config{.self = {name, client},
+                          .listen_host = to_listen_on(client).host,
+                          .cluster = inventory_.cluster,
+                          .data = inventory_.data / name,
+                          .program = inventory_.etcd_program};
+  // Failover waits for etcd's elections, and pre-vote keeps a returning member from causing one.
+  config.options = {"--heartbeat-interval=50", "--election-timeout=400", "--pre-vote=true",
+                    // Brokers never read old revisions, and clients can make new ones as fast as their quotas allow.
+                    "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
+                    "--quota-backend-bytes=4294967296", "--snapshot-count=10000", "--logger=zap", "--log-level=warn"};
+  for (std::size_t other = 0; other < inventory_.etcd.size(); ++other)
+    if (other != index) config.others.push_back({inventory_.name_of_etcd(other), inventory_.etcd[other].client});
+  if (is_secure()) config.security = HostFolder("..").tls_files(name);
+  return to_toml(config);
+}
+
+Job Plan::broker_job(const server::Place& broker) const {
+  return folder_for(broker.address).broker_job(broker, to_listen_on(broker.address).host, run_options());
+}
+
+Job Plan::etcd_job(std::size_t index) const {
+  const os::Address& client = inventory_.etcd[index].client;
+  return folder_for(client).etcd_job({inventory_.name_of_etcd(index), client}, to_listen_on(client).host,
+                                     run_options());
+}
+
+std::vector<Job> Plan::jobs() const {
+  std::vector<Job> jobs;
+  for (std::size_t index = 0; index < inventory_.etcd.size(); ++index) jobs.push_back(etcd_job(index));
+  for (const server::Place& broker : inventory_.brokers) jobs.push_back(broker_job(broker));
+  return jobs;
+}
+
+std::optional<Error> Plan::write_cluster_json(const std::map<std::string, int>& pids) const {
+  std::vector<std::string> brokers, etcd;
+  for (const server::Place& broker : inventory_.brokers) {
+    json::object entry = describe(broker_job(broker), broker.site, pids);
+    entry["client"] = address_of(Service::client, broker.address).text();
+    entry["stomp"] = address_of(Service::stomp, broker.address).text();
+    entry["http"] = address_of(Service::http, broker.address).text();
+    entry["peer"] = address_of(Service::peer, broker.address).text();
+    entry["data"] = (inventory_.data / broker.name).string();
+    brokers.push_back(json::serialize(entry));
+  }
+  for (const auto& member : inventory_.etcd) {
+    json::object entry = describe(etcd_job(etcd.size()), member.site, pids);
+    entry["client"] = member.client.text();
+    entry["data"] = (inventory_.data / inventory_.name_of_etcd(etcd.size())).string();
+    etcd.push_back(json::serialize(entry));
+  }
+  return os::replace_file(folder_ / "cluster.json", fmt::format("{{\"brokers\": [\n{}],\n\"etcd\": [\n{}]}}\n",
+                                                                fmt::join(brokers, ",\n"), fmt::join(etcd, ",\n")));
+}
+
+}  // namespace weir::deploy

@@ -1,0 +1,133 @@
+#include "tools/deploy/plan.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/support/scratch_folder.h"
+#include "tools/deploy/broker_file.h"
+#include "tools/deploy/etcd_file.h"
+#include "tools/deploy/warnings.h"
+
+namespace weir::deploy {
+namespace {
+
+using testing::HasSubstr;
+
+Result<Inventory> inventory_of(const std::string& text) { return read_inventory(Table::parse(text, "sites.toml")); }
+
+std::string three_sites(const std::string& west) {
+  return "site = [{name = 'east', brokers = ['10.1.0.{1..3}']}, {name = 'west', brokers = [" + west +
+         "]}, {name = 'c', brokers = ['10.3.0.1', '10.3.0.1']}]\nsettings.silence = '2s'";
+}
+
+TEST(Plan, EachBrokerReadsItsPlaceAndHasItsOwnSitesEtcdFirst) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'rack{09..10}.example'")), folder.path()).write());
+  const auto west = read_broker_file(folder / "hosts/rack10.example/brokers/west-2.toml");
+  ASSERT_TRUE(west) << west.error().message;
+  EXPECT_EQ(west->place.address.text(), "rack10.example:7400");
+  EXPECT_EQ(west->place.site, 1);
+  EXPECT_EQ(west->listen_host, "0.0.0.0");
+  EXPECT_EQ(west->etcd, (std::vector<os::Address>{{"rack09.example", 7404}, {"10.1.0.1", 7404}, {"10.3.0.1", 7404}}));
+  EXPECT_EQ(west->founders.members.size(), 7);
+  EXPECT_EQ(west->tuning.silence, 2s);
+  EXPECT_EQ(read_broker_file(folder / "hosts/10.3.0.1/brokers/c2.toml")->place.address.text(), "10.3.0.1:7410");
+}
+
+TEST(Plan, ABrokerAddedLaterIsNoFounder) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1'")), folder.path()).write());
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1', 'w2'")), folder.path()).write());
+  const auto added = read_broker_file(folder / "hosts/w2/brokers/west-2.toml");
+  ASSERT_TRUE(added);
+  EXPECT_EQ(added->founders.members.size(), 6);
+  EXPECT_EQ(added->founders.find("west-2"), kNoBroker);
+}
+
+TEST(Plan, RefusesAChangeThatWouldRenameABrokerOrMoveEtcd) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1', 'w2'")), folder.path()).write());
+  EXPECT_THAT(Plan(*inventory_of(three_sites("'w1', 'new', 'w2'")), folder.path()).write().value().message,
+              HasSubstr("w2:7400 would be west-3"));
+  EXPECT_THAT(Plan(*inventory_of(three_sites("'new', 'w2'")), folder.path()).write().value().message,
+              HasSubstr("etcd"));
+}
+
+TEST(Plan, ABrokerThatMovesLeavesNoKeyBehind) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1', 'w1', 'w2'")), folder.path()).write());
+  ASSERT_TRUE(std::filesystem::exists(folder / "hosts/w1/tls/west-2.key"));
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1', 'w3', 'w4'")), folder.path()).write());
+  EXPECT_TRUE(std::filesystem::exists(folder / "hosts/w1/tls/west-1.key"));
+  EXPECT_FALSE(std::filesystem::exists(folder / "hosts/w1/tls/west-2.key"));
+  EXPECT_FALSE(std::filesystem::exists(folder / "hosts/w2"));
+}
+
+TEST(Plan, OnlyTheFirstHostsOfEachSiteHaveTheFounders) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w{1..20}'")), folder.path()).write());
+  EXPECT_EQ(read_broker_file(folder / "hosts/w8/brokers/west-8.toml")->founders.members.size(), 25);
+  EXPECT_TRUE(read_broker_file(folder / "hosts/w9/brokers/west-9.toml")->founders.members.empty());
+}
+
+TEST(Plan, AnEtcdMemberReadsItsPlaceAndTheOthers) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1'")), folder.path()).write());
+  const auto member = read_etcd_file(folder / "hosts/w1/etcd/etcd-2.toml");
+  ASSERT_TRUE(member) << member.error().message;
+  EXPECT_EQ(member->url_of(member->self.peer()), "https://w1:7405");
+  EXPECT_EQ(member->listen_host, "0.0.0.0");
+  ASSERT_EQ(member->others.size(), 2);
+  EXPECT_EQ(member->others[1].client.text(), "10.3.0.1:7404");
+  EXPECT_TRUE(std::filesystem::exists(member->security->key));
+}
+
+TEST(Plan, AMachineWithSeveralAddressesIsOneHost) {
+  const auto inventory = inventory_of(
+      "site = [{name = 'a', brokers = ['10.0.0.{1..4}', '[fd00::1]']}]\n"
+      "machine = [{name = 'big', addresses = ['10.0.0.{1..2}', '[fd00::1]']}]");
+  ASSERT_TRUE(inventory) << inventory.error().message;
+  EXPECT_EQ(inventory_of(to_toml(*inventory))->machines, inventory->machines);
+  const os::ScratchFolder folder;
+  const Plan plan(*inventory, folder.path());
+  ASSERT_FALSE(plan.write());
+  EXPECT_THAT(plan.hosts().at("big").brokers, testing::ElementsAre("a1", "a2", "a5"));
+  EXPECT_EQ(plan.hosts().at("big").etcd.size(), 1);
+  const auto broker = read_broker_file(folder / "hosts/big/brokers/a2.toml");
+  EXPECT_EQ(broker->place.member().machine, "big");
+  EXPECT_EQ(broker->founders.members[0].machine, "big");
+  EXPECT_EQ(broker->founders.members[2].machine, "10.0.0.3");
+}
+
+TEST(Inventory, WarnsOfEveryHostThatCannotBeSpared) {
+  using testing::ElementsAre;
+  const auto warnings = [](const std::string& text) { return warnings_about(*inventory_of(text)); };
+  EXPECT_THAT(warnings("site = [{name = 'a', brokers = ['h{1..3}', 'h{1..3}']}]"), ElementsAre());
+  EXPECT_THAT(warnings("site = [{name = 'a', brokers = ['h', 'h']}]"), ElementsAre(HasSubstr("cannot be kept apart")));
+  EXPECT_THAT(warnings("site = [{name = 'a', brokers = ['h1', 'h2']}]"), ElementsAre(HasSubstr("no majority")));
+  EXPECT_THAT(warnings(three_sites("'w1', 'w2'")), ElementsAre(HasSubstr("site c has only the host 10.3.0.1")));
+}
+
+TEST(Inventory, OneSiteGetsThreeEtcdMembersOnlyIfItHasThreeMachines) {
+  EXPECT_EQ(inventory_of("site = [{name = 'a', brokers = ['h{1..5}']}]")->etcd.size(), 3);
+  EXPECT_EQ(inventory_of("site = [{name = 'a', brokers = ['h1', 'h2', 'h2']}]")->etcd.size(), 1);
+}
+
+TEST(Inventory, MistakesAreNamed) {
+  EXPECT_THAT(inventory_of("").error().message, HasSubstr("at least two brokers"));
+  EXPECT_THAT(inventory_of(three_sites("'w{3..1}'")).error().message, HasSubstr("has 'w{3..1}'"));
+  EXPECT_THAT(inventory_of(three_sites("'w:7400', 'w:7402'")).error().message, HasSubstr("w:7402 to two processes"));
+  EXPECT_THAT(inventory_of(three_sites("'../w'")).error().message, HasSubstr("has '../w'"));
+}
+
+TEST(Inventory, ALocalOneOfAnySizeHasAHostForEachProcessAndSurvivesBeingSaved) {
+  for (const auto& [brokers, sites] : {std::pair(2u, 3u), {2u, 1u}, {7u, 3u}, {700u, 1u}, {700u, 5u}}) {
+    const Inventory inventory = local_inventory(brokers, sites, 7400);
+    std::set<std::string> hosts;
+    for (const Job& job : Plan(inventory, ".").jobs()) hosts.insert(job.host);
+    EXPECT_EQ(hosts.size(), brokers + inventory.etcd.size());
+    EXPECT_EQ(to_toml(*inventory_of(to_toml(inventory))), to_toml(inventory));
+  }
+}
+
+}  // namespace
+}  // namespace weir::deploy

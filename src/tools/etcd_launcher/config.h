@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "runtime/os/socket.h"
+#include "runtime/tls/context.h"
+
+namespace weir::launcher {
+
+/// An etcd member as the plan names it.
+struct Place {
+  std::string name;
+  os::Address client;
+
+  /// Where the other members reach it.
+  os::Address peer() const { return {client.host, static_cast<std::uint16_t>(client.port + 1)}; }
+};
+
+/// All that `weir etcd` is told.
+struct Config {
+  Place self;
+  std::vector<Place> others;
+  std::string listen_host;
+  std::string cluster = "weir";
+  std::filesystem::path data;
+  std::string program = "etcd";
+  std::vector<std::string> options;  ///< Passed on to etcd.
+  std::optional<tls::Files> security;
+  /// The operator's word that the other members' data is gone, and that this member is to go on as the only one.
+  bool force_new_cluster = false;
+
+  std::string url_of(const os::Address& address) const { return (security ? "https://" : "http://") + address.text(); }
+};
+
+}  // namespace weir::launcher

@@ -1,0 +1,176 @@
+#include "tools/etcd_launcher/etcd_api.h"
+
+#include <fmt/core.h>
+
+#include <boost/json.hpp>
+#include <future>
+
+namespace weir::launcher {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kMostPatience = 8s;
+
+json::value parse(std::string_view text) {
+  json::error_code failure;
+  return json::parse(text, failure);
+}
+
+/// etcd leaves out whatever is zero, false or empty, so what is missing reads as null.
+const json::value& at(const json::value& value, std::string_view pointer) {
+  static const json::value kMissing;
+  json::error_code failure;
+  const json::value* found = value.find_pointer(pointer, failure);
+  return found ? *found : kMissing;
+}
+
+std::string text(const json::value& value) { return value.is_string() ? std::string(value.get_string()) : ""; }
+
+/// The client port writes numbers as strings, and the peer port does not.
+std::uint64_t number(const json::value& value) {
+  if (value.is_uint64()) return value.get_uint64();
+  if (value.is_int64()) return value.get_int64();
+  return std::strtoull(text(value).c_str(), nullptr, 10);
+}
+
+std::optional<std::vector<Listing>> members_in(std::string_view body) {
+  const json::value list = parse(body);
+  if (!list.is_array()) return std::nullopt;
+  std::vector<Listing> members;
+  for (const json::value& member : list.get_array()) {
+    members.push_back({.id = number(at(member, "/id")),
+                       .name = text(at(member, "/name")),
+                       .peer_url = text(at(member, "/peerURLs/0")),
+                       .has_served = at(member, "/clientURLs/0").is_string(),
+                       .is_learner = at(member, "/isLearner") == true});
+  }
+  return members;
+}
+
+Presence presence_in(int status, std::string_view body) {
+  if (status == 0) return Presence::unreachable;
+  if (body == kSaysEmpty) return Presence::empty;
+  if (body == kSaysDamaged) return Presence::damaged;
+  const auto members = members_in(body);
+  const bool is_new = members && !members->empty() && std::ranges::none_of(*members, &Listing::has_served);
+  return is_new ? Presence::empty : Presence::has_data;
+}
+
+/// From /debug/vars, which has one variable on each line. Null unless the member takes itself for the leader.
+json::value leaders_status_in(std::string_view body) {
+  constexpr std::string_view kName = "\"raft.status\": ";
+  const std::size_t start = body.find(kName);
+  if (start == body.npos) return nullptr;
+  body.remove_prefix(start + kName.size());
+  body = body.substr(0, body.find('\n'));
+  if (body.ends_with(',')) body.remove_suffix(1);
+  const json::value status = parse(body);
+  return at(status, "/raftState") == "StateLeader" ? status : json::value();
+}
+
+}  // namespace
+
+std::vector<EtcdApi::Reply> EtcdApi::ask_all(const std::vector<http::Client::Request>& requests) {
+  std::vector<std::future<Reply>> awaited;
+  for (const http::Client::Request& request : requests) {
+    const auto reply = std::make_shared<std::promise<Reply>>();
+    awaited.push_back(reply->get_future());
+    http_.run([this, request, reply] {
+      http_.send(request, [reply](int status, std::string_view body) {
+        reply->set_value({status, std::string(body)});
+      });
+    });
+  }
+  std::vector<Reply> replies;
+  for (std::future<Reply>& reply : awaited) replies.push_back(reply.get());
+  return replies;
+}
+
+Survey EtcdApi::survey() {
+  const Instant began = Instant::clock::now();
+  Survey survey;
+  std::vector<http::Client::Request> questions;
+  for (const Place& other : config_.others) questions.push_back({other.peer(), "/members", "", patience_});
+  for (const Reply& reply : ask_all(questions)) survey.others.push_back(presence_in(reply.status, reply.body));
+
+  std::vector<std::size_t> running;
+  questions.clear();
+  for (std::size_t place = 0; place < config_.others.size(); ++place) {
+    if (survey.others[place] != Presence::has_data) continue;
+    running.push_back(place);
+    questions.push_back({config_.others[place].client, "/debug/vars", "", patience_});
+  }
+  const std::vector<Reply> replies = ask_all(questions);
+  survey.is_anyone_serving = std::ranges::any_of(replies, [](const Reply& reply) { return reply.status == 200; });
+  for (std::size_t n = 0; n < replies.size() && !survey.leader; ++n)
+    if (!leaders_status_in(replies[n].body).is_null()) survey.leader = confirm_leader(running[n]);
+
+  if (!survey.leader && Instant::clock::now() - began >= patience_) patience_ = std::min(patience_ + 1s, kMostPatience);
+  return survey;
+}
+
+/// A linearizable read succeeds only with a majority, and once the member has applied all that was committed before it.
+/// So what the member says afterwards is current.
+std::optional<Leader> EtcdApi::confirm_leader(std::size_t place) {
+  const Place& member = config_.others[place];
+  const Reply read = ask({member.client, "/v3/kv/range", R"({"key": "AA=="})", patience_});
+  if (read.status != 200) return std::nullopt;
+  const json::value header = at(parse(read.body), "/header");
+  const json::value status = leaders_status_in(ask({member.client, "/debug/vars", "", patience_}).body);
+  auto members = members_at(member);
+  if (!members || number(at(status, "/term")) != number(at(header, "/raft_term"))) return std::nullopt;
+
+  const auto match_of = [&](const std::string& id) { return number(at(status, "/progress/" + id + "/match")); };
+  for (Listing& listed : *members) {
+    const std::string id = fmt::format("{:x}", listed.id);
+    listed.match = match_of(id);
+    listed.awaits_snapshot = at(status, "/progress/" + id + "/state") == "StateSnapshot";
+  }
+  return Leader{.place = place,
+                .term = number(at(status, "/term")),
+                .commit = number(at(status, "/commit")),
+                .last_index = match_of(text(at(status, "/id"))),
+                .revision = number(at(header, "/revision")),
+                .members = std::move(*members)};
+}
+
+std::optional<std::vector<Listing>> EtcdApi::members_at(const Place& place) {
+  return members_in(ask({place.peer(), "/members", "", patience_}).body);
+}
+
+std::optional<KeysHash> EtcdApi::hash_at(const Place& place, std::uint64_t revision) {
+  const Reply reply = ask({.server = place.peer(),
+                           .target = "/members/hashkv",
+                           .body = fmt::format(R"({{"revision": {}}})", revision),
+                           .patience = kMostPatience,
+                           .is_get = true});
+  if (reply.status != 200) return std::nullopt;
+  const json::value said = parse(reply.body);
+  return KeysHash{.revision = revision ? revision : number(at(said, "/header/revision")),
+                  .compacted = static_cast<std::int64_t>(number(at(said, "/compact_revision"))),
+                  .hash = number(at(said, "/hash"))};
+}
+
+std::optional<std::string> EtcdApi::change_members(const Leader& leader, const std::string& verb,
+                                                   const std::string& body) {
+  const Place& member = config_.others[leader.place];
+  const Reply reply = ask({member.client, "/v3/cluster/member/" + verb, body, kMostPatience});
+  if (reply.status == 200) return std::nullopt;
+  return reply.status == 0 ? member.name + " did not answer" : text(at(parse(reply.body), "/message"));
+}
+
+std::optional<std::string> EtcdApi::remove(const Leader& leader, std::uint64_t member) {
+  return change_members(leader, "remove", fmt::format(R"({{"ID": "{}"}})", member));
+}
+
+std::optional<std::string> EtcdApi::add_self_as_learner(const Leader& leader) {
+  const json::object request{{"peerURLs", json::array{config_.url_of(config_.self.peer())}}, {"isLearner", true}};
+  return change_members(leader, "add", json::serialize(request));
+}
+
+std::optional<std::string> EtcdApi::promote(const Leader& leader, std::uint64_t member) {
+  return change_members(leader, "promote", fmt::format(R"({{"ID": "{}"}})", member));
+}
+
+}  // namespace weir::launcher

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "runtime/http/client.h"
+#include "tools/etcd_launcher/config.h"
+#include "tools/etcd_launcher/survey.h"
+
+namespace weir::launcher {
+
+/// What a waiting launcher answers, with status 503, to any request at its member's peer port.
+inline constexpr std::string_view kSaysEmpty = "waiting with no data", kSaysDamaged = "waiting with damaged data";
+
+/// A checksum of all the keys that one member holds, with their history since the last compaction.
+struct KeysHash {
+  std::uint64_t revision = 0;
+  std::int64_t compacted = 0;
+  std::uint64_t hash = 0;
+
+  bool is_comparable_with(const KeysHash& other) const {
+    return revision == other.revision && compacted == other.compacted;
+  }
+};
+
+/// The launcher's questions and requests to etcd's members. Every call waits for its answer, for a few seconds at most.
+/// Questions go to peer ports where they can, since a member serves clients only once it has reached a majority.
+class EtcdApi {
+ public:
+  EtcdApi(const Config& config, tls::Context tls) : config_(config), http_(std::nullopt, std::move(tls)) {}
+
+  Survey survey();
+  /// As that member has it, which may be out of date. Nothing if it does not answer.
+  std::optional<std::vector<Listing>> members_at(const Place& place);
+  /// Revision 0 stands for that member's latest.
+  std::optional<KeysHash> hash_at(const Place& place, std::uint64_t revision);
+
+  // Each of these gives etcd's refusal, if any.
+  std::optional<std::string> remove(const Leader& leader, std::uint64_t member);
+  std::optional<std::string> add_self_as_learner(const Leader& leader);
+  std::optional<std::string> promote(const Leader& leader, std::uint64_t member);
+
+ private:
+  struct Reply {
+    int status = 0;  ///< Zero if none came.
+    std::string body;
+  };
+
+  std::vector<Reply> ask_all(const std::vector<http::Client::Request>& requests);
+  Reply ask(const http::Client::Request& request) { return ask_all({request}).front(); }
+  std::optional<Leader> confirm_leader(std::size_t place);
+  std::optional<std::string> change_members(const Leader& leader, const std::string& verb, const std::string& body);
+
+  const Config& config_;
+  http::Client http_;
+  /// For each question of a survey. It is short at first, so that a frozen member does not hold up a restart, and grows
+  /// while nobody answers in time.
+  Duration patience_ = 1s;
+};
+
+}  // namespace weir::launcher

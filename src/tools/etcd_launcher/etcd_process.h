@@ -1,0 +1,48 @@
+#pragma once
+
+#include "runtime/os/descriptor.h"
+#include "tools/etcd_launcher/config.h"
+#include "tools/etcd_launcher/survey.h"
+
+namespace weir::launcher {
+
+/// How etcd is to start if it finds no data. With data, it ignores this.
+struct Bootstrap {
+  std::string members;  ///< NAME=PEER_URL, with commas between.
+  bool is_new = false;
+
+  static Bootstrap found(const Config& config);
+  static Bootstrap join(const Config& config, const Leader& leader);
+  /// For a member that has data.
+  static Bootstrap resume(const Config& config);
+};
+
+/// Replaces this process with etcd, so that signals sent to it reach etcd itself. Returns only if it cannot.
+Error become_etcd(const Config& config, const Bootstrap& bootstrap);
+
+/// A trial run: etcd as a child process, which the other members can reach but clients cannot. It is killed with this
+/// object, or with the thread that made it.
+class Trial {
+ public:
+  enum class State {
+    running,
+    failed,  ///< It exited by itself.
+    killed,  ///< Somebody else ended it, or it could not be started. That says nothing of its data.
+  };
+
+  Trial(const Config& config, const Bootstrap& bootstrap);
+  Trial(const Trial&) = delete;
+  ~Trial();
+
+  State state();
+  /// Whether etcd has said that it is ready, which it does once it has committed and applied an entry of its own.
+  bool has_reached_majority();
+
+ private:
+  os::Descriptor reports_;
+  bool has_reached_majority_ = false;
+  int pid_ = -1;
+  State state_ = State::running;
+};
+
+}  // namespace weir::launcher

@@ -1,0 +1,366 @@
+#include "tools/etcd_launcher/launcher.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <limits>
+#include <thread>
+#include <utility>
+
+#include "runtime/http/server.h"
+#include "runtime/os/files.h"
+#include "runtime/os/process.h"
+#include "tools/etcd_launcher/etcd_api.h"
+#include "tools/etcd_launcher/etcd_process.h"
+
+namespace weir::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPoll = 50ms;
+/// How long the others get to elect a leader, before a member with data lends them its vote.
+constexpr Duration kElection = 5s;
+/// How long a member's keys may disagree with the others' although it has their whole log. It may still be applying
+/// that log, or compacting.
+constexpr Duration kDisagreement = 5s;
+/// How long a member may go without accepting an entry that the leader has for it. One whose log has forked from the
+/// leader's, below its own commit index, never does.
+constexpr Duration kStall = 10s;
+/// A voting member whose trial has shown nothing either way for this long is started as it is.
+constexpr Duration kLongestTrial = 60s;
+constexpr Duration kRetryDamaged = 30s, kRepeatLog = 10s;
+/// A process that has been killed keeps its ports and locks until its last thread has left the kernel.
+constexpr Duration kPredecessorGone = 10s;
+
+/// Where data goes that is given up. What an unfinished start has left behind must not replace a voting member's data.
+constexpr const char* kSetAside = "set-aside";
+constexpr const char* kLeftOver = "left-over";
+
+Instant now() { return Instant::clock::now(); }
+void wait_a_moment() { std::this_thread::sleep_for(kPoll); }
+
+/// Gives every HTTP request the same refusal, for as long as it lives.
+class Announcement {
+ public:
+  Announcement(os::Descriptor socket, const tls::Context& tls, std::string_view words)
+      : server_([words](http::Server::Request, http::Server::Respond respond) {
+          respond({503, std::string(words)});
+        }) {
+    static constexpr std::size_t kMostNewcomers = 128;
+    std::vector<accept::Listener> listeners;
+    listeners.push_back(server_.listener(std::move(socket), tls));
+    acceptor_.emplace(std::move(listeners), accept::Acceptor::Options{.room = [] { return kMostNewcomers; }}, figures_);
+  }
+
+ private:
+  http::Server server_;
+  accept::Figures figures_;
+  std::optional<accept::Acceptor> acceptor_;
+};
+
+/// Tells the other launchers, at our peer port, why no etcd runs here.
+Result<std::unique_ptr<Announcement>> announce(const Config& config, const tls::Context& tls, std::string_view words) {
+  auto listener = os::listen_on({config.listen_host, config.self.peer().port});
+  if (!listener) return listener.error();
+  return std::make_unique<Announcement>(std::move(*listener), tls, words);
+}
+
+/// Locks the data folder, if no other launcher has it and no etcd has our ports. This keeps us from judging the data of
+/// a member that is running.
+Result<os::Descriptor> claim_member(const Config& config) {
+  auto lock = os::lock_folder(config.data);
+  if (!lock) return lock;
+  for (const std::uint16_t port : {config.self.client.port, config.self.peer().port}) {
+    const auto listener = os::listen_on({config.listen_host, port});
+    if (!listener) return listener.error();
+  }
+  return lock;
+}
+
+Result<os::Descriptor> claim_member_once_free(const Config& config) {
+  for (const Instant deadline = now() + kPredecessorGone;; wait_a_moment()) {
+    auto lock = claim_member(config);
+    if (lock || now() > deadline) return lock;
+  }
+}
+
+/// The time for which a trial has been watched. A long gap between two looks counts as a short one, so that a pause of
+/// this process or of the whole machine neither cuts the checks short nor looks like a member that makes no progress.
+class WatchedTime {
+ public:
+  Instant look() {
+    const Instant previous = std::exchange(last_look_, now());
+    watched_ += std::min(last_look_ - previous, kLongestGap);
+    return watched_;
+  }
+
+ private:
+  static constexpr Duration kLongestGap = 1s;
+  Instant last_look_ = now(), watched_ = last_look_;
+};
+
+/// All that happens before etcd is started for good.
+class Launcher {
+ public:
+  Launcher(const Config& config, tls::Context as_caller, tls::Context as_server)
+      : config_(config),
+        own_url_(config.url_of(config.self.peer())),
+        as_server_(std::move(as_server)),
+        api_(config, std::move(as_caller)) {}
+
+  /// Returns once it is safe to start etcd, and says how.
+  Result<Bootstrap> prepare() {
+    if (config_.force_new_cluster) return check_force();
+    while (!ready_) {
+      const std::optional<LogEnd> log = read_log_end(config_.data);
+      if (auto error = log ? check_data(*log) : start_empty()) return *error;
+    }
+    return *ready_;
+  }
+
+ private:
+  enum class Outcome { sound, failed, differs, interrupted };
+  enum class Keys { agree, differ, unknown };
+
+  Result<Bootstrap> check_force() {
+    if (!read_log_end(config_.data)) return Error{Code::invalid_request, "this member has no data to go on from"};
+    if (await_election())
+      return Error{Code::invalid_request, "the other members are working, and forcing would make a second etcd"};
+    return Bootstrap::resume(config_);
+  }
+
+  std::optional<Error> check_data(const LogEnd& log) {
+    const std::optional<Leader> leader = await_election();
+    if (leader) {
+      if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, *flaw);
+    }
+    const Outcome outcome = run_trial(Bootstrap::resume(config_), log.member, leader.has_value());
+    if (outcome == Outcome::sound) ready_ = Bootstrap::resume(config_);
+    if (outcome == Outcome::sound || outcome == Outcome::interrupted) return std::nullopt;
+    if (outcome == Outcome::failed && !starts_on_an_empty_folder())
+      return Error{Code::invalid_config, "etcd fails even on an empty folder, so its data has been left alone"};
+
+    // The leader that we saw may have depended on the trial's vote.
+    const std::string why =
+        outcome == Outcome::failed ? "etcd exits when started on it" : "its history is not the others'";
+    const auto announcement = announce(config_, as_server_, kSaysDamaged);
+    if (!announcement) return announcement.error();
+    for (const Instant retry_at = now() + kRetryDamaged; now() < retry_at; wait_a_moment()) {
+      const Survey survey = api_.survey();
+      // Data that failed with no majority to ask gets another trial first, since it may have failed for that reason.
+      if (survey.leader) return leader ? give_up_data(*survey.leader, why) : std::nullopt;
+      report_waiting("for a majority of the other members, to replace this member's data: " + why);
+    }
+    return std::nullopt;
+  }
+
+  /// If the others need our vote, there is nothing to wait for.
+  std::optional<Leader> await_election() {
+    for (const Instant deadline = now() + kElection;; wait_a_moment()) {
+      const Survey survey = api_.survey();
+      if (survey.leader || !survey.others_can_elect() || now() > deadline) return survey.leader;
+    }
+  }
+
+  std::optional<Error> give_up_data(const Leader& leader, const std::string& why) {
+    os::log("etcd_data_unfit", fmt::format("{}: {}", config_.self.name, why));
+    const Listing* listed = leader.find(own_url_);
+    return move_data_to(listed && listed->is_learner ? kLeftOver : kSetAside);
+  }
+
+  /// Replaces whatever had that name. The data goes by one rename, so that a crash cannot leave a part of it behind to
+  /// be taken for the whole.
+  std::optional<Error> move_data_to(const std::string& name) {
+    const fs::path member = config_.data / "member", target = config_.data / name;
+    std::error_code ignored;
+    if (!fs::exists(member, ignored)) return std::nullopt;
+    fs::remove_all(target, ignored);
+    if (rename(member.c_str(), target.c_str()) != 0) return os::last_error("cannot move " + member.string());
+    return std::nullopt;
+  }
+
+  std::optional<Error> start_empty() {
+    if (auto error = move_data_to(kLeftOver)) return error;
+    const auto leader = await_admission();
+    if (!leader) return leader.error();
+    if (!*leader) {
+      ready_ = Bootstrap::found(config_);
+      return std::nullopt;
+    }
+    const Outcome outcome = run_trial(Bootstrap::join(config_, **leader), (*leader)->find(own_url_)->id, true);
+    if (outcome == Outcome::failed) return Error{Code::unavailable, "etcd exited while it was joining the others"};
+    if (outcome == Outcome::sound) ready_ = Bootstrap::resume(config_);
+    return std::nullopt;
+  }
+
+  /// Waits until a leader lists us as a member that has never had any data. Gives none if we are to found a new etcd.
+  Result<std::optional<Leader>> await_admission() {
+    const auto announcement = announce(config_, as_server_, kSaysEmpty);
+    if (!announcement) return announcement.error();
+    for (Instant all_empty_since = kNever;; wait_a_moment()) {
+      const Survey survey = api_.survey();
+      const std::optional<Duration> wait = survey.wait_before_founding();
+      all_empty_since = wait ? std::min(all_empty_since, now()) : kNever;
+      if (wait && now() - all_empty_since >= *wait) return std::optional<Leader>();
+      if (!survey.leader) {
+        report_waiting("with no data, until a majority of the members is working or has no data either");
+        continue;
+      }
+      const Listing* listed = survey.leader->find(own_url_);
+      if (listed && !listed->has_served && listed->match == 0) return survey.leader;
+      const auto refusal = listed ? api_.remove(*survey.leader, listed->id) : api_.add_self_as_learner(*survey.leader);
+      if (refusal) {
+        report_waiting("for the others to take this member back: " + *refusal);
+        std::this_thread::sleep_for(10 * kPoll);
+      } else {
+        os::log("etcd_rejoining", config_.self.name + (listed ? " has been removed" : " has been added as a learner"));
+      }
+    }
+  }
+
+  /// Runs etcd out of the clients' sight until it is a voting member with the same keys as the others. It votes
+  /// meanwhile, so the members can all be on trial at once.
+  Outcome run_trial(const Bootstrap& bootstrap, std::uint64_t member, bool has_leader) {
+    Trial trial(config_, bootstrap);
+    WatchedTime clock;
+    Instant deadline = clock.look() + kLongestTrial, differing_since = kNever;
+    Instant leader_awaited_until = has_leader ? clock.look() + kElection : Instant();
+    std::optional<Leader> first_leader;
+    std::uint64_t match = 0;
+    Instant advanced_at = clock.look();
+    for (wait_a_moment(); trial.state() == Trial::State::running; wait_a_moment()) {
+      const auto own_list = api_.members_at(config_.self);
+      const auto is_us_voting = [&](const Listing& listed) { return listed.id == member && !listed.is_learner; };
+      const bool is_voter = own_list && std::ranges::any_of(*own_list, is_us_voting);
+      const Survey survey = api_.survey();
+      const std::optional<Leader>& leader = survey.leader;
+      if (!leader) {
+        if (!survey.is_anyone_serving) advanced_at = clock.look();
+        if (!trial.has_reached_majority()) deadline = clock.look() + kLongestTrial;
+        if (!is_voter || clock.look() <= leader_awaited_until) continue;
+        // All may be on trial, or this one may lead. Whether its history has forked shows only after an election.
+        if (trial.has_reached_majority()) {
+          const bool is_sole_voter = std::ranges::count(*own_list, false, &Listing::is_learner) == 1;
+          const Keys keys = is_sole_voter ? Keys::agree : compare_keys(0, std::numeric_limits<std::uint64_t>::max());
+          if (keys == Keys::agree || (keys == Keys::unknown && clock.look() > deadline)) return Outcome::sound;
+        }
+        // Stopping the trial lets the others elect a leader, which can judge our data.
+        if (clock.look() - advanced_at > kStall) return Outcome::interrupted;
+        report_waiting("out of the clients' sight, until it is part of a majority and has another member's keys");
+        continue;
+      }
+      if (is_voter && clock.look() > deadline) return Outcome::sound;
+      leader_awaited_until = clock.look() + kElection;
+      const Listing* listed = leader->find(own_url_);
+      if (!listed || listed->id != member) return Outcome::interrupted;
+      if (listed->is_learner) {  // etcd refuses to promote it until it has nearly caught up.
+        if (const auto refusal = api_.promote(*leader, member)) {
+          report_waiting("to be promoted: " + *refusal);
+        } else {
+          os::log("etcd_rejoined", config_.self.name + " has caught up, and votes again");
+        }
+        deadline = clock.look() + kLongestTrial;
+        continue;
+      }
+      if (!first_leader) {
+        first_leader = leader;
+        advanced_at = clock.look();
+      }
+      if (!own_list && clock.look() > deadline) return Outcome::sound;
+      if (std::exchange(match, listed->match) != listed->match || listed->awaits_snapshot || !own_list)
+        advanced_at = clock.look();
+      // A member that has committed more than the leader has claims all of that as a match, though it follows nothing.
+      const bool is_following = match >= first_leader->commit && (!is_voter || trial.has_reached_majority());
+      if (!is_following && clock.look() - advanced_at > kStall) return Outcome::differs;
+      if (!is_voter || !is_following) continue;
+
+      const Keys keys = compare_keys(first_leader->revision, leader->revision);
+      if (keys == Keys::agree) return Outcome::sound;
+      if (keys == Keys::differ) differing_since = std::min(differing_since, clock.look());
+      if (keys == Keys::differ && clock.look() - differing_since > kDisagreement) return Outcome::differs;
+    }
+    return trial.state() == Trial::State::failed ? Outcome::failed : Outcome::interrupted;
+  }
+
+  /// Finds what the log's end cannot show: damaged values, and a history that forked from the others' long ago. The
+  /// trial has been sent everything up to revision `owed`, and the leader was at `latest` a moment ago.
+  Keys compare_keys(std::uint64_t owed, std::uint64_t latest) {
+    const std::optional<KeysHash> ours = api_.hash_at(config_.self, 0);
+    if (!ours) return Keys::unknown;
+    if (ours->revision < owed) return Keys::differ;
+    Keys keys = ours->revision > latest ? Keys::differ : Keys::unknown;
+    // To agree with one is enough, since it may be another's data that is damaged.
+    for (const Place& other : config_.others) {
+      std::optional<KeysHash> theirs = api_.hash_at(other, ours->revision);
+      // An idle etcd compacts up to its latest revision, and then takes no request that names it.
+      if (!theirs) theirs = api_.hash_at(other, 0);
+      if (!theirs || !theirs->is_comparable_with(*ours)) continue;
+      if (theirs->hash == ours->hash) return Keys::agree;
+      keys = Keys::differ;
+    }
+    return keys;
+  }
+
+  /// Tells a fault in the data from one in the program, its options or the machine, which rejoining would not mend.
+  bool starts_on_an_empty_folder() {
+    Config alone = config_;
+    alone.others.clear();
+    alone.cluster += "-self-test";
+    alone.data /= "self-test";
+    std::error_code ignored;
+    fs::remove_all(alone.data, ignored);
+    bool has_started = false;
+    {
+      Trial trial(alone, Bootstrap::found(alone));
+      for (const Instant deadline = now() + kLongestTrial; !has_started && now() < deadline; wait_a_moment()) {
+        if (trial.state() != Trial::State::running) break;
+        has_started = api_.members_at(alone.self).has_value();
+      }
+    }
+    fs::remove_all(alone.data, ignored);
+    return has_started;
+  }
+
+  /// Most waits are over before the first line is due.
+  void report_waiting(const std::string& what_for) {
+    if (now() < next_report_) return;
+    next_report_ = now() + kRepeatLog;
+    os::log("etcd_waiting", config_.self.name + " waits " + what_for);
+  }
+
+  const Config& config_;
+  const std::string own_url_;
+  const tls::Context as_server_;
+  EtcdApi api_;
+  std::optional<Bootstrap> ready_;
+  Instant next_report_ = now() + 2s;
+};
+
+Result<tls::Context> tls_for(const Config& config, tls::Context::Side side) {
+  return config.security ? tls::Context::load(side, *config.security) : tls::Context();
+}
+
+Result<Bootstrap> prepare(const Config& config) {
+  const auto lock = claim_member_once_free(config);
+  if (!lock) return lock.error();
+  chmod(config.data.c_str(), S_IRWXU);                         // As etcd would have made it.
+  if (config.others.empty()) return Bootstrap::found(config);  // There is nobody to ask, or to copy from.
+  const auto as_caller = tls_for(config, tls::Context::Side::caller);
+  const auto as_server = tls_for(config, tls::Context::Side::mutual_server);
+  if (!as_caller) return as_caller.error();
+  if (!as_server) return as_server.error();
+  return Launcher(config, *as_caller, *as_server).prepare();
+}
+
+}  // namespace
+
+Error launch(Config config) {
+  const auto program = os::find_program(config.program);
+  if (!program) return {Code::invalid_config, fmt::format("cannot find the program '{}'", config.program)};
+  config.program = *program;
+  const Result<Bootstrap> bootstrap = prepare(config);
+  return bootstrap ? become_etcd(config, *bootstrap) : bootstrap.error();
+}
+
+}  // namespace weir::launcher

@@ -1,0 +1,23 @@
+#pragma once
+
+// `weir etcd`: starts one etcd member so that, whatever is on its disk, it either takes part safely or waits.
+//
+// etcd assumes that a member's disk never forgets. If it has, the member exits, or votes as if it had promised nothing.
+// So the launcher first asks the other members, and replaces its own data with theirs if it must. These rules hold:
+//
+// - Data is given up only while a majority of the other members is working, and even then it is only moved aside.
+// - A member without data runs no etcd, and so cannot vote, until a leader takes it in or it founds a new etcd.
+// - It founds one only if a majority of the members have no data, and none that can be reached has any.
+// - Each step is chosen from what the disk and the others say now, so the launcher may be killed at any point.
+//
+// docs/operations.md has the operator's view, and journal/etcd-launcher.md the reasons.
+
+#include "tools/etcd_launcher/config.h"
+
+namespace weir::launcher {
+
+/// Ends by replacing this process with etcd, so it returns only with a reason why it cannot. Call it on the main
+/// thread.
+Error launch(Config config);
+
+}  // namespace weir::launcher

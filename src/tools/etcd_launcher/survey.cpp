@@ -1,0 +1,48 @@
+#include "tools/etcd_launcher/survey.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace weir::launcher {
+namespace {
+
+/// An etcd that is replaying its log looks for a moment as if it had never had a majority.
+constexpr Duration kSecondLook = 200ms;
+/// A member that cannot be reached may be about to start, and may have data.
+constexpr Duration kWaitForTheRest = 5s;
+
+std::ptrdiff_t majority_with(const std::vector<Presence>& others) { return (std::ssize(others) + 1) / 2 + 1; }
+
+}  // namespace
+
+const Listing* Leader::find(const std::string& peer_url) const {
+  const auto found = std::ranges::find(members, peer_url, &Listing::peer_url);
+  return found == members.end() ? nullptr : &*found;
+}
+
+bool Survey::others_can_elect() const {
+  return std::ranges::count(others, Presence::has_data) >= majority_with(others);
+}
+
+std::optional<Duration> Survey::wait_before_founding() const {
+  const auto empty = std::ranges::count(others, Presence::empty);
+  const auto unreachable = std::ranges::count(others, Presence::unreachable);
+  if (empty + unreachable < std::ssize(others) || empty + 1 < majority_with(others)) return std::nullopt;
+  return unreachable == 0 ? kSecondLook : kWaitForTheRest;
+}
+
+std::optional<std::string> flaw_in(const LogEnd& log, const Leader& leader, const std::string& own_peer_url) {
+  const Listing* listed = leader.find(own_peer_url);
+  if (!listed || listed->id != log.member) return "its log is not that of a present member";
+  if (log.index < listed->match)
+    return fmt::format("its log ends at index {}, but it had saved up to {}", log.index, listed->match);
+  // Raft gives a leader every committed entry and every entry of its own term. If it lacks one that we have, the others
+  // have gone back in time, and gone on from there.
+  const bool is_ahead = log.commit > leader.commit || log.term > leader.term ||
+                        (log.term == leader.term && log.index > leader.last_index);
+  if (is_ahead) return "its log has entries that the majority has lost";
+  return std::nullopt;
+}
+
+}  // namespace weir::launcher

@@ -1,0 +1,59 @@
+#pragma once
+
+// What a starting member finds out about the others, and what it concludes. There is no I/O here.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "tools/etcd_launcher/wal.h"
+
+namespace weir::launcher {
+
+/// What answers at another member's peer port.
+enum class Presence {
+  unreachable,
+  empty,    ///< A launcher that has no data, or an etcd that has never been part of a majority.
+  damaged,  ///< A launcher whose data etcd will not start on.
+  has_data,
+};
+
+/// One entry in etcd's own list of members.
+struct Listing {
+  std::uint64_t id = 0;
+  std::string name, peer_url;
+  bool has_served = false;  ///< It has announced its client address, which it does once it first reaches a majority.
+  bool is_learner = false;
+  std::uint64_t match = 0;  ///< The last index that it told the present leader it had saved. Zero if it has not said.
+  bool awaits_snapshot = false;
+};
+
+/// The word of a leader that has just been confirmed by a majority.
+struct Leader {
+  std::size_t place = 0;  ///< Which of the others it is.
+  std::uint64_t term = 0, commit = 0, last_index = 0;
+  std::uint64_t revision = 0;  ///< Of the keys.
+  std::vector<Listing> members;
+
+  /// Null if no member has that address.
+  const Listing* find(const std::string& peer_url) const;
+};
+
+struct Survey {
+  std::vector<Presence> others;
+  std::optional<Leader> leader;
+  bool is_anyone_serving = false;  ///< Another member answers clients, as it does once it has been in a majority.
+
+  /// Whether enough of the others are running to elect a leader without us.
+  bool others_can_elect() const;
+  /// For a member with no data: for how long the survey must stay like this before it takes part in founding a new
+  /// etcd. Nothing if it must not, because somebody has data or too few are known to have none.
+  std::optional<Duration> wait_before_founding() const;
+};
+
+/// Why this log must not be used among the leader's members, or nothing if no reason is to be seen. The member must
+/// have been stopped since before the leader was asked.
+std::optional<std::string> flaw_in(const LogEnd& log, const Leader& leader, const std::string& own_peer_url);
+
+}  // namespace weir::launcher

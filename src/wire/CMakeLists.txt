@@ -1,1 +1,0 @@
-weir_library(wire USES weir_base weir_ports)

@@ -1,0 +1,164 @@
+"""Runs `weir` as its users do. Nothing here waits a fixed time or asserts a speed."""
+
+import json
+import os
+import queue
+import random
+import signal
+import socket
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+WEIR = os.environ.get("WEIR", str(Path(__file__).resolve().parents[2] / "build" / "weir"))
+PATIENCE = 90  # Seconds. Only a failing test waits this long.
+
+
+def wait_until(condition, what):
+    deadline = time.monotonic() + PATIENCE
+    while not condition():
+        if time.monotonic() > deadline:
+            raise AssertionError(f"gave up waiting for {what}")
+        time.sleep(0.05)
+
+
+def weir(*arguments, stdin=""):
+    return subprocess.run([WEIR, *map(str, arguments)], input=stdin, capture_output=True, text=True, timeout=PATIENCE)
+
+
+def connect(address):
+    host, port = address.rsplit(":", 1)
+    return socket.create_connection((host, int(port)), timeout=PATIENCE)
+
+
+def http_get(address, path):
+    """Returns the status and the body."""
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with direct.open(f"http://{address}{path}", timeout=PATIENCE) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as refusal:
+        return refusal.code, refusal.read().decode()
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def stop(process):
+    """Returns the exit status."""
+    process.terminate()
+    try:
+        return process.wait(PATIENCE)
+    finally:
+        process.kill()
+
+
+class Subscriber:
+    """A `weir sub` whose lines are read as they come."""
+
+    def __init__(self, process):
+        self.process, self.lines = process, queue.Queue()
+        threading.Thread(target=self._read, daemon=True).start()
+
+    def _read(self):
+        with self.process.stdout as output:
+            for line in output:
+                self.lines.put(json.loads(line))
+        self.lines.put({"type": "ended"})
+
+    def next(self):
+        while (line := self.lines.get(timeout=PATIENCE))["type"] == "status":
+            pass
+        return line
+
+    def change(self, op, number, selector=None):
+        """Returns the next line, which is the answer unless events were waiting."""
+        print(json.dumps({"op": op, "id": number} | ({"filter": selector} if selector else {})),
+              file=self.process.stdin, flush=True)
+        return self.next()
+
+    def events(self, count):
+        """The attributes of the next events."""
+        lines = [self.next() for _ in range(count)]
+        assert all(line["type"] == "event" for line in lines), lines
+        return [line["attributes"] for line in lines]
+
+
+class WeirTest(unittest.TestCase):
+    """Gives each test a folder and ports of its own, and ends all that it started."""
+
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="weir-test-")))
+        self.port = self.reserve_ports()
+        self.addCleanup(self.check_logs)
+
+    def reserve_ports(self):
+        """Twenty ports below those that the kernel hands out. Holding the last keeps other tests off them all."""
+        while True:
+            port = random.randrange(10_000, 30_000, 20)
+            try:
+                self.enterContext(socket.create_server(("127.0.0.1", port + 19)))
+                return port
+            except OSError:
+                continue
+
+    def check_logs(self):
+        for log in self.folder.rglob("*.log"):
+            text = log.read_text(errors="replace")
+            for sign in ("Sanitizer", "runtime error", "invariant broken", "terminate called"):
+                self.assertFalse(sign in text, f"{log.name}: {text[max(0, text.find(sign) - 500):][:5000]}")
+
+    def spawn(self, *command, **streams):
+        with open(self.folder / "processes.log", "a") as log:
+            defaults = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            process = subprocess.Popen(list(map(str, command)), text=True, **defaults | streams)
+        self.addCleanup(stop, process)
+        return process
+
+    def up(self, *options):
+        """Starts a cluster in this test's folder, or resumes it. Sets `process`, `brokers` and `etcd`."""
+        description = self.folder / "cluster" / "cluster.json"
+        description.unlink(missing_ok=True)
+        self.process = self.spawn(WEIR, "up", "--dir", description.parent, "--base-port", self.port, *options)
+        wait_until(lambda: description.exists() or self.process.poll() is not None, "cluster.json")
+        self.assertIsNone(self.process.poll(), (self.folder / "processes.log").read_text())
+        self.adopt(description)
+
+    def adopt(self, description):
+        cluster = json.loads(description.read_text())
+        self.brokers = {broker["name"]: broker for broker in cluster["brokers"]}
+        self.etcd = cluster["etcd"]
+
+    def await_health(self):
+        for name, broker in self.brokers.items():
+            wait_until(lambda: weir("status", "--server", broker["client"]).returncode == 0, f"health at {name}")
+
+    def kill(self, name):
+        os.kill(self.brokers[name]["pid"], signal.SIGKILL)
+        wait_until(lambda: not is_running(self.brokers[name]["pid"]), f"{name} to die")
+
+    def resume(self, via, session):
+        process = self.spawn(WEIR, "sub", "--server", self.brokers[via]["client"], "--session", session, "--json",
+                             "--stdin", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.addCleanup(process.stdin.close)
+        return Subscriber(process)
+
+    def subscribe(self, via, session, selector):
+        subscriber = self.resume(via, session)
+        self.assertEqual(subscriber.change("subscribe", 1, selector), {"type": "ack", "op": "subscribe", "id": 1})
+        return subscriber
+
+    def publish(self, via, events, name="feed"):
+        result = weir("pub", "--server", self.brokers[via]["client"], "--name", name, "--json",
+                      stdin="".join(json.dumps(event) + "\n" for event in events))
+        self.assertEqual(result.returncode, 0, result.stdout[-500:] + result.stderr[-500:])
+        self.assertEqual([json.loads(line)["type"] for line in result.stdout.splitlines()], ["ack"] * len(events))

@@ -1,0 +1,201 @@
+"""The installed Python client against running clusters. python_client_test.py runs this."""
+
+import asyncio
+import os
+import re
+import ssl  # Loaded beside the client's own OpenSSL, as in many real programs.
+import subprocess
+import sys
+import unittest
+from itertools import islice
+from pathlib import Path
+
+import weir
+import weir.aio
+from harness import PATIENCE, WeirTest
+from secure_harness import SecureTest
+
+PACKAGE = Path(__file__).resolve().parents[3] / "clients" / "python"
+
+
+def numbers(session, count):
+    return [session.next_event(timeout=PATIENCE)["n"] for _ in range(count)]
+
+
+class OneCluster(WeirTest):
+    """These share a cluster, to save starting one each. They keep apart by their attributes."""
+
+    def test_client(self):
+        self.up("--brokers", 2)
+        self.server = self.brokers["a1"]["client"]
+        for name in dir(self):
+            if name.startswith("check_that_"):
+                with self.subTest(name):
+                    getattr(self, name)()
+
+    def send(self, topic, values):
+        with weir.Publisher(self.server) as publisher:
+            for n in values:
+                publisher.publish({"topic": topic, "n": n})
+
+    def check_that_every_type_arrives_as_it_was_sent(self):
+        attributes = {"kind": "é" * 9, "least": -2**63, "ratio": 2.0, "flag": True}
+        with weir.Session(self.server) as session, weir.Publisher(self.server, "types") as publisher:
+            session.subscribe(7, "flag = TRUE")
+            session.subscribe(9, "ratio = 2")
+            session.flush(self.fail)
+            saved = publisher.wait(publisher.publish(attributes, b"\0\xff"))
+            event = session.next_event(timeout=PATIENCE)
+            self.assertEqual((event.id, event.payload, sorted(event.subscriptions)), (saved, b"\0\xff", [7, 9]))
+            self.assertEqual(repr(event.attributes), repr(attributes))
+            self.assertRaises(TimeoutError, session.receive, timeout=0)
+            self.assertRaises(TypeError, publisher.publish, {"x": None})
+            self.assertRaises(OverflowError, publisher.publish, {"x": 2**63})
+
+    def check_that_refusals_raise_and_leave_the_rest_working(self):
+        with weir.Session(self.server) as session, weir.Publisher(self.server, advertisement="size < 5") as publisher:
+            session.ensure(1, "size >")
+            session.subscribe(1, "size > 0")
+            self.assertRaisesRegex(weir.Refused, "^invalid_filter", session.flush, self.fail)
+            self.assertEqual(session.receive(), weir.Answer("subscribe", 1, None))
+            refused, taken = publisher.publish({"size": 9}), publisher.publish({"size": 1})
+            self.assertRaisesRegex(weir.Refused, "^outside_advertisement", publisher.flush)
+            self.assertEqual((refused.id, session.next_event().id), (None, taken.id))
+        self.assertRaises(weir.Ended, publisher.publish, {"size": 1})
+
+    def check_that_an_event_is_confirmed_only_once_it_is_handled(self):
+        with self.assertRaises(ZeroDivisionError), weir.Session(self.server, "careful") as first:
+            first.subscribe(1, "topic = 'careful'")
+            first.flush(self.fail)
+            self.send("careful", [1])
+            self.assertEqual(numbers(first, 1), [1])
+            first.modify(1, "topic = 'careful' AND n > 0")  # A change logs how far the session has got.
+            first.flush(self.fail)
+            self.send("careful", [2, 3])
+            self.assertEqual(numbers(first, 1), [2])
+            # Had the library confirmed event 2 by itself, this change would be logged with it, ahead of the others.
+            first.modify(1, "topic = 'careful'")
+            for _ in range(10):
+                with weir.Session(self.server) as other:
+                    other.subscribe(1, "FALSE")
+                    other.flush(self.fail)
+            1 / 0
+
+        second, rest = weir.Session(self.server, "careful"), []
+        self.assertEqual(numbers(second, 1), [2])
+        second.ensure(1, "topic = 'careful'")
+        second.flush(rest.append)
+        second.close(rest.append)
+        self.assertEqual([event["n"] for event in rest], [3])
+
+        third = weir.Session(self.server, "careful")
+        self.send("careful", [4])
+        self.assertEqual(numbers(third, 1), [4])
+        fourth = weir.Session(self.server, "careful")
+        self.assertRaisesRegex(weir.Ended, "^fenced", list, third)
+        weir.delete_session(self.server, "careful")
+        self.assertRaisesRegex(weir.Ended, "^session_deleted", list, fourth)
+        with weir.Session(self.server, "careful") as afresh:
+            afresh.unsubscribe(1)
+            self.assertEqual(afresh.receive().error.code, "unknown_subscription")
+
+    def check_that_a_session_that_is_not_read_misses_nothing(self):
+        with weir.Session(self.server, "idle") as session:
+            session.subscribe(1, "topic = 'idle'")
+            session.flush(self.fail)
+            self.send("idle", range(100_000))
+            self.assertEqual(numbers(session, 100_000), list(range(100_000)))
+
+    def check_that_tasks_share_a_publisher_and_a_cancelled_read_loses_nothing(self):
+        async def scenario():
+            async with weir.aio.Session(self.server, "tasks") as session, weir.aio.Publisher(self.server) as publisher:
+                session.subscribe(1, "topic = 'tasks'")
+                await session.flush(self.fail)
+                with self.assertRaises(TimeoutError):
+                    await asyncio.wait_for(session.receive(), 0.01)
+
+                async def send_in_turn(task):
+                    return [await publisher.wait(await publisher.publish({"topic": "tasks", "n": task})) for _ in range(5)]
+
+                saved = sum(await asyncio.gather(*map(send_in_turn, range(20))), [])
+                self.assertCountEqual([(await anext(session)).id for _ in saved], saved)
+
+        asyncio.run(asyncio.wait_for(scenario(), PATIENCE))
+
+    def check_that_the_example_follows_the_market(self):
+        example = self.spawn(sys.executable, PACKAGE / "examples" / "follow_the_market.py", "AAB", "--server", self.server,
+                             "--patience", PATIENCE, stdout=subprocess.PIPE)
+        self.addCleanup(example.stdout.close)
+        self.assertIn("BETWEEN 99.0000 AND 101.0000", example.stdout.readline())
+        with weir.Publisher(self.server) as market:
+            for price in 100.8, 101.6, 102.4:
+                for each in price + 5, price:
+                    market.publish({"symbol": "AAB", "price": each})
+                trade, band = islice(example.stdout, 2)
+                self.assertEqual(trade.split()[::2], ["trade", str(price)])
+                self.assertIn(f"BETWEEN {price * 0.99:.4f}", band)
+
+    def check_that_the_programs_in_the_readme_run(self):
+        programs = re.findall(r"```python\n(.*?)```", (PACKAGE / "README.md").read_text(), re.DOTALL)
+        for program, last_words in zip(programs, ["34.5 b'any bytes'\n", "{'celsius': 31}\n"], strict=True):
+            said = subprocess.check_output([sys.executable, "-c", program], env=os.environ | {"WEIR_SERVER": self.server},
+                                           text=True, timeout=PATIENCE)
+            self.assertTrue(said.endswith(last_words), said)
+
+
+class Failover(WeirTest):
+    COUNT = 30_000
+
+    def test_blocking_and_asyncio_sessions_get_each_event_once_though_their_broker_is_killed(self):
+        self.up()
+        blocking = weir.Session(self.brokers["b1"]["client"], "blocking")
+        blocking.subscribe(1, "n >= 0")
+        blocking.flush(self.fail)
+        victim = blocking.broker
+
+        async def publish():
+            async with weir.aio.Publisher(self.brokers[victim]["client"], "feed") as publisher:
+                for n in range(self.COUNT):
+                    receipt = await publisher.publish({"n": n})
+                    if n % 500 == 0:
+                        await publisher.wait(receipt)
+
+        def read_and_kill():
+            seen = numbers(blocking, self.COUNT // 3)
+            self.kill(victim)
+            blocking.modify(1, "n > -1")
+            seen += numbers(blocking, self.COUNT - len(seen))
+            blocking.close(self.fail, timeout=PATIENCE)
+            return seen
+
+        async def scenario():
+            async with weir.aio.Session(self.brokers[victim]["client"], "awaiting") as session:
+                session.subscribe(1, "n >= 0")
+                await session.flush(self.fail)
+                self.assertEqual(session.broker, victim)
+                others = asyncio.gather(publish(), asyncio.to_thread(read_and_kill))
+                seen = [(await anext(session))["n"] for _ in range(self.COUNT)]
+                self.assertEqual([seen, (await others)[1]], [list(range(self.COUNT))] * 2)
+                await session.close(self.fail)
+
+        asyncio.run(asyncio.wait_for(scenario(), PATIENCE))
+        self.assertNotIn(blocking.broker, (victim, None))
+
+
+class Secure(SecureTest):
+    def test_a_firm_connects_with_its_credential_over_tls(self):
+        self.up_secure()
+        acme = weir.Cluster(self.server, self.firm("add", "acme", "--rights", "publish,subscribe"), Path(self.ca))
+        del os.environ["WEIR_CA"], os.environ["WEIR_CREDENTIAL"]
+        ssl.create_default_context(cafile=self.ca)
+        with weir.Session(acme, "desk") as session, weir.Publisher(acme) as publisher:
+            session.subscribe(1, "TRUE")
+            session.flush(self.fail)
+            self.assertEqual(publisher.wait(publisher.publish({"n": 1})), session.next_event().id)
+        for impostor in weir.Cluster(self.server, "acme.guess", self.ca), weir.Cluster(self.server):
+            self.assertRaisesRegex(weir.Ended, "^unauthenticated", weir.Session(impostor).receive, timeout=PATIENCE)
+        self.assertNotIn(acme.credential, repr(acme))
+
+
+if __name__ == "__main__":
+    unittest.main()

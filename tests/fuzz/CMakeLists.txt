@@ -1,0 +1,24 @@
+# weir_fuzzer(NAME library...) builds NAME.cpp, which defines fuzz(Bytes), as NAME_fuzzer. tests/fuzz/run builds it for
+# libFuzzer. Any other build gets a test that replays seeds/NAME, which is also the place for inputs that once crashed.
+option(WEIR_FUZZ "Link the fuzzers with libFuzzer" OFF)
+add_custom_target(fuzzers)
+
+function(weir_fuzzer name)
+  add_executable(${name}_fuzzer ${name}.cpp driver.cpp)
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})
+  add_dependencies(fuzzers ${name}_fuzzer)
+  if(WEIR_FUZZ)
+    target_compile_definitions(${name}_fuzzer PRIVATE WEIR_FUZZ)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  elseif(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/seeds/${name})
+    add_test(NAME ${name}_seeds COMMAND ${name}_fuzzer ${CMAKE_CURRENT_SOURCE_DIR}/seeds/${name})
+  endif()
+endfunction()
+
+weir_fuzzer(selector weir_index)
+weir_fuzzer(event weir_index)
+weir_fuzzer(term weir_index)
+weir_fuzzer(client weir_client)
+weir_fuzzer(broker weir_sim_cast)
+weir_fuzzer(stomp weir_stomp)

@@ -1,0 +1,76 @@
+// Corrupts the frames that brokers get from clients and from each other, in a simulated cluster that is at work.
+// Starting from real frames is what gets past the tickets and flow numbers that would turn made-up ones away.
+// A lying peer can make a broker wrong, so only crashes count.
+
+#include "fuzz.h"
+#include "tests/sim/cast/cluster.h"
+
+namespace weir {
+namespace {
+
+using namespace sim;
+
+/// Replaces `removed` bytes at `offset` of the frame of that type that follows `skipped` others.
+struct Edit {
+  char type;
+  std::uint8_t skipped, offset, removed;
+  Bytes inserted;
+};
+
+std::vector<Edit> read_edits(Bytes input) {
+  std::vector<Edit> edits;
+  for (Reader in(input); !in.empty() && edits.size() < 8;) {
+    const auto byte = [&] { return in.fixed<std::uint8_t>(); };
+    edits.push_back({static_cast<char>(byte()), byte(), byte(), byte(), in.bytes(byte() % 32)});
+  }
+  return edits;
+}
+
+/// Makes every kind of frame flow: a replay, a takeover, a backfill, and a copy that is let go.
+void play(Cluster& cluster) {
+  World& world = cluster.world();
+  Machine &first = cluster.machine("a1"), &second = cluster.machine("a2");
+  App& app = cluster.start_app(cluster.fabric().add_host("host", 0), second);
+  Publisher& feed = app.publisher("feed", topic_is("red"));
+  Subscriber &desk = app.subscriber(cluster.new_session("desk")), &away = app.subscriber(cluster.new_session("away"));
+  desk.subscribe(1, topic_is("red"));
+  away.subscribe(1, everything());
+  const auto work = [&](Duration time) {
+    for (int events = 0; events < 3 && feed.active(); ++events) feed.publish({events ? "red" : "blue"});
+    if (desk.active()) desk.modify(1, {{Clause{.topics = {"red"}, .below = 1 + seconds(world.now())}}});
+    world.run_for(time);
+  };
+  work(300ms);
+  away.drop();
+  work(50ms);
+  first.crash();
+  work(100ms);
+  first.start();
+  app.subscriber(away.life());
+  app.core().ask(R"({"op":"drain","broker":"a3","state":"active"})", 1s, [](Result<std::string>) {});
+  work(500ms);
+}
+
+}  // namespace
+
+void fuzz(Bytes input) {
+  World world(1);
+  ClusterPlan plan{.brokers_in_site = {3}, .shape = {.groups_per_broker = 1}};
+  plan.settings.heartbeat = plan.settings.floor_tick = 50ms;
+  plan.settings.settle = 100ms;
+  plan.settings.chunk_bytes = 128;
+  Cluster cluster(world, plan);
+
+  std::map<char, int> seen;
+  cluster.fabric().tamper = [&, edits = read_edits(input)](std::string& frame) {
+    const char type = frame[0];
+    const int earlier = seen[type]++;
+    for (const Edit& edit : edits)
+      if (edit.type == type && edit.skipped == earlier)
+        frame.replace(edit.offset % frame.size(), edit.removed, edit.inserted),
+            frame.resize(std::max(frame.size(), 1ul));
+  };
+  play(cluster);
+}
+
+}  // namespace weir

@@ -1,0 +1,107 @@
+// The decoder reads a stream the same however it is cut, and reads back what the encoder writes. Headers survive being
+// an event. And a whole conversation, bare or in a WebSocket, takes any bytes and always comes to an end.
+
+#include "fuzz.h"
+#include "gateway/stomp/attributes.h"
+#include "gateway/stomp/conversation.h"
+#include "gateway/stomp/selector.h"
+#include "matching/filter/event.h"
+#include "tests/support/client_stage.h"
+
+namespace weir::stomp {
+namespace {
+
+struct Decoded {
+  std::vector<Frame> frames;
+  bool failed = false;
+  bool operator==(const Decoded&) const = default;
+};
+
+Decoded frames_in(Bytes stream, std::size_t piece) {
+  Decoder decoder(Version::v1_2, kFrameLimits);
+  Buffer input;
+  Decoded decoded;
+  for (std::size_t at = 0; at < stream.size() && !decoded.failed; at += piece) {
+    input.append(stream.substr(at, piece));
+    auto next = decoder.next(input);
+    for (; next && *next; next = decoder.next(input)) decoded.frames.push_back(std::move(**next));
+    decoded.failed = !next;
+  }
+  return decoded;
+}
+
+void check_meaning(const Frame& frame) {
+  if (const auto filter = filter_for(frame.find(kDestination).value_or("*"), frame.find("selector").value_or(""))) {
+    const auto parsed = Filter::parse(*filter);
+    WEIR_CHECK(parsed || parsed.error().code == Code::filter_too_large);
+  }
+  Event event;
+  make_event(frame, event);
+  if (validate_event(event.bytes()).code != Code::ok) return;
+  std::string message = "MESSAGE\n";
+  write_attributes(message, Version::v1_2, event.view());
+  const Decoded decoded = frames_in(message + '\n' + '\0', 1 << 20);
+  WEIR_CHECK(decoded.frames.size() == 1);
+  for (const auto& [name, value] : decoded.frames.front().headers) WEIR_CHECK(frame.find(name) == value);
+}
+
+/// A cluster that accepts any credential, and then never answers again.
+class SilentCluster final : public Host {
+ public:
+  struct Client final : Native {
+    Client(ClientOptions options, std::vector<Client*>& all) : stage(std::move(options)), all(all) {
+      all.push_back(this);
+    }
+    ~Client() override { std::erase(all, this); }
+    void wake() override {}
+    client::Core& core() override { return stage.core; }
+
+    client::Stage stage;
+    std::vector<Client*>& all;
+  };
+
+  Result<std::unique_ptr<Native>> dial(ClientOptions options) override {
+    options.servers = {"broker:1"};
+    return std::unique_ptr<Native>(std::make_unique<Client>(std::move(options), clients_));
+  }
+  void wake() override {}
+  std::string borrow_name() override { return "borrowed"; }
+  void return_name(std::string) override {}
+
+  void turn() {
+    for (Client* client : clients_) client->stage.turn();
+    if (!clients_.empty() && !std::exchange(has_replied_, true))
+      clients_.front()->stage.say("broker:1", wire::Welcome{"a1", 0, 700}, wire::Reply{1, "{}"});
+  }
+
+ private:
+  std::vector<Client*> clients_;
+  bool has_replied_ = false;
+};
+
+void converse(Bytes stream, std::size_t piece) {
+  SilentCluster cluster;
+  Instant now{1h};
+  Conversation conversation(cluster, now);
+  const auto turn = [&] { conversation.advance(now), cluster.turn(), conversation.advance(now); };
+  for (std::size_t at = 0; at < stream.size(); at += piece, now += 1ms, turn())
+    conversation.on_received(stream.substr(at, piece), now);
+  conversation.line().on_hung_up();
+  for (int wait = 0; wait < 4; ++wait, now += kFarewellPatience) turn();
+  WEIR_CHECK(conversation.is_over());
+}
+
+}  // namespace
+}  // namespace weir::stomp
+
+void weir::fuzz(Bytes input) {
+  using namespace stomp;
+  const std::size_t piece = 1 + input.size() % 61;
+  const Decoded decoded = frames_in(input, input.size());
+  WEIR_CHECK(decoded == frames_in(input, piece));
+  for (const Frame& frame : decoded.frames) {
+    if (!frame.command.ends_with('\r')) WEIR_CHECK(frames_in(encode(frame, Version::v1_2), piece) == Decoded{{frame}});
+    check_meaning(frame);
+  }
+  converse(input, piece);
+}

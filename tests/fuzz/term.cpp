@@ -1,0 +1,31 @@
+// A run of terms, as a neighbour's summary might send: all that decode can be shown, merged and indexed.
+
+#include "matching/filter/term.h"
+
+#include "fuzz.h"
+#include "matching/index/index.h"
+#include "samples.h"
+
+void weir::fuzz(Bytes input) {
+  Index index;
+  std::vector<Term> terms;
+  std::vector<Index::Handle> handles;
+  Term term;
+  for (Reader in(input); terms.size() < 100 && decode_term(in, term);) {
+    WEIR_CHECK(!to_text(term).empty() && covers(term, term));
+    if (!terms.empty()) WEIR_CHECK(covers(hull(term, terms.back()), term));
+    handles.push_back(index.add(term, terms.size()));
+    terms.push_back(term);
+  }
+  if (terms.empty()) return;
+  for (const Event& event : events_near(terms.back())) {
+    std::vector<std::uint32_t> found, expected;
+    index.match(event.bytes(), found);
+    std::sort(found.begin(), found.end());
+    for (std::uint32_t tag = 0; tag < terms.size(); ++tag)
+      if (terms[tag].accepts(event.view())) expected.push_back(tag);
+    WEIR_CHECK(found == expected);
+    if (!found.empty()) WEIR_CHECK(overlaps(terms[found.front()], terms[found.back()]));
+  }
+  for (const Index::Handle handle : handles) index.remove(handle);
+}

@@ -1,0 +1,215 @@
+#include "tests/sim/cast/app.h"
+
+#include <cmath>
+
+#include "base/check.h"
+
+namespace weir::sim {
+
+App::App(Fabric& fabric, Host& host, History& history, std::vector<std::string> servers)
+    : Process(fabric, host), history_(history) {
+  ClientOptions options{.servers = std::move(servers), .seed = world().random().next() | 1};
+  options.on_checkpoint = [this](Checkpoint checkpoint) { on_checkpoint(checkpoint); };
+  core_ = std::make_unique<client::Core>(std::move(options), *this);
+}
+
+Publisher& App::publisher(std::string name, std::optional<Predicate> advertisement) {
+  return publishers_.emplace_back(*this, std::move(name), std::move(advertisement));
+}
+
+void App::pause_reading(bool paused) {
+  is_reading_ = !paused;
+  if (alive()) core_->pause_reading(paused), wake();
+}
+
+void App::set_confirming(bool confirms) {
+  confirms_ = confirms;
+  if (confirms && withheld_) post([this, checkpoint = *std::exchange(withheld_, {})] { on_checkpoint(checkpoint); });
+}
+
+void App::on_checkpoint(Checkpoint checkpoint) {
+  if (!confirms_) {
+    withheld_ = std::max(withheld_.value_or(checkpoint), checkpoint);
+    return;
+  }
+  const auto confirm = [this, checkpoint] { core_->confirm(confirmed_ = std::max(confirmed_, checkpoint)); };
+  if (confirm_delay_ == 0ns) return confirm();
+  world().after(world().random().between(confirm_delay_ / 2, confirm_delay_), [this, confirm] { post(confirm); });
+}
+
+void App::on_killed() {
+  world().note(host().name, "IS KILLED");
+  const auto leave = [this](Actor& actor) { actor.tenure_.left = std::min(actor.tenure_.left, history_.now()); };
+  std::ranges::for_each(publishers_, leave);
+  std::ranges::for_each(subscribers_, leave);
+  core_.reset();
+}
+
+// ---- Actor ----
+
+Actor::Actor(App& app, std::string name, Tenure& tenure) : app_(app), name_(std::move(name)), tenure_(tenure) {
+  tenure.started = app.history().now();
+  app.world().note(name_, "@{} starts on {}", tenure.started, app.host().name);
+  app.wake();
+}
+
+void Actor::close() {
+  WEIR_CHECK(active());
+  app_.world().note(name_, "closes");
+  tenure_.asked_to_close = true;
+  channel_->close();
+  app_.wake();
+}
+
+void Actor::drop() {
+  if (left()) return;
+  app_.world().note(name_, "is dropped");
+  tenure_.left = app_.history().now();
+  app_.core().release(*channel_);
+  app_.wake();
+}
+
+Tag Actor::expect(Request& request, Then then) {
+  WEIR_CHECK(active());
+  request.sent = app_.history().now();
+  thens_.push_back(std::move(then));
+  app_.wake();
+  return answered_ + thens_.size() - 1;
+}
+
+Then Actor::record_answer(Tag tag, Request& request, Code code) {
+  if (tag != answered_ || left()) {
+    app_.history().answers_out_of_turn.push_back(fmt::format("{} was given answer {}, not {}", name_, tag, answered_));
+    return {};
+  }
+  ++answered_;
+  request.answered = app_.history().now();
+  request.code = code;
+  Then then = std::move(thens_.front());
+  thens_.pop_front();
+  return then;
+}
+
+void Actor::on_status(const ConnectionStatus& status) {
+  const Moment now = app_.history().now();
+  app_.world().note(name_, "@{} {} {} {}", now, status.connected ? "is served by" : "lost", status.broker,
+                    status.reason);
+  broker_ = status.connected ? status.broker : "";
+  if (status.connected) tenure_.opened = std::min(tenure_.opened, now);
+}
+
+void Actor::on_ended(const Ending& ending) {
+  tenure_.left = app_.history().now();
+  tenure_.ending = ending.error.code;
+  app_.world().note(name_, "@{} ended: {} {}", tenure_.left, name_of(ending.error.code), ending.error.message);
+  app_.world().count(fmt::format("client.ended_{}", name_of(ending.error.code)));
+}
+
+// ---- Publisher ----
+
+Publisher::Publisher(App& app, std::string name, std::optional<Predicate> advertisement)
+    : Actor(app, name, app.history().publishers[name].emplace_back()),
+      advertisement_(std::move(advertisement)),
+      tenure_index_(app.history().publishers[name].size() - 1) {
+  PublisherOptions options{.advertisement = advertisement_ ? advertisement_->selector() : ""};
+  listen(options);
+  options.on_answer = [this](const PublishAnswer& answer) { on_answer(answer); };
+  channel_ = &app.core().open_publisher(std::move(options));
+}
+
+const Publication& Publisher::publish(Fact fact, Then then) {
+  auto& events = app_.history().events;
+  Publication& event = events.emplace_back(Publication{{}, events.size(), name_, tenure_index_, std::move(fact)});
+  if (advertisement_ && !advertisement_->accepts(event.fact)) event.deserves = Code::outside_advertisement;
+  if (std::isnan(event.fact.level)) event.deserves = Code::invalid_event;
+  sent_.push_back(&event);
+  const Tag tag = expect(event, std::move(then));
+  app_.world().note(name_, "@{} publishes e{} {}", event.sent, event.serial, event.fact.describe());
+  auto& channel = static_cast<client::PublisherChannel&>(*channel_);
+  WEIR_CHECK(channel.publish(event.fact.encode(event.serial).bytes(), tag) == Queued::yes);
+  return event;
+}
+
+void Publisher::on_answer(const PublishAnswer& answer) {
+  Publication& event = *sent_.at(answer.tag);
+  event.number = answer.number;
+  const Then then = record_answer(answer.tag, event, answer.code);
+  app_.world().note(name_, "@{} e{} {} as {}", event.answered, event.serial, name_of(answer.code), answer.number);
+  if (answer.code == Code::disk_full) app_.world().count("client.refused_disk_full");
+  if (then) then();
+}
+
+// ---- Subscriber ----
+
+Subscriber::Subscriber(App& app, SessionLife& life)
+    : Actor(app, life.name, life.tenures.emplace_back()), life_(life), record_(life.tenures.back()) {
+  SessionOptions options;
+  listen(options);
+  options.on_event = [this](const Delivery& delivery) { on_event(delivery); };
+  options.on_answer = [this](const ChangeAnswer& answer) { on_answer(answer); };
+  options.on_ended = [this, record = options.on_ended](const Ending& ending) {
+    record(ending);
+    life_.over |= ending.error.code == life_.may_end_with;
+  };
+  channel_ = &app.core().open_session(std::move(options));
+}
+
+std::vector<std::uint64_t> Subscriber::received() const {
+  std::vector<std::uint64_t> serials;
+  for (const Receipt& receipt : record_.receipts) serials.push_back(receipt.serial);
+  return serials;
+}
+
+const Change& Subscriber::subscribe(SubscriptionId id, Predicate filter, Then then) {
+  return send({{}, ChangeOp::subscribe, id, std::move(filter)}, std::move(then));
+}
+
+const Change& Subscriber::modify(SubscriptionId id, Predicate filter, Then then) {
+  return send({{}, ChangeOp::modify, id, std::move(filter)}, std::move(then));
+}
+
+const Change& Subscriber::unsubscribe(SubscriptionId id, Then then) {
+  return send({{}, ChangeOp::unsubscribe, id}, std::move(then));
+}
+
+const Change& Subscriber::send(Change wanted, Then then) {
+  Change& change = record_.changes.emplace_back(std::move(wanted));
+  const Tag tag = expect(change, std::move(then));
+  if (app_.world().tracing()) app_.world().note(name_, "asks {}", change.describe());
+  const std::string selector = change.malformed ? "level >= AND" : change.filter.selector();
+  WEIR_CHECK(channel().change(change.op, change.id, selector, tag) == Queued::yes);
+  return change;
+}
+
+void Subscriber::erase() {
+  WEIR_CHECK(active());
+  app_.world().note(name_, "erases its session");
+  tenure_.asked_to_close = life_.over = true;
+  channel().erase();
+  app_.wake();
+}
+
+void Subscriber::on_event(const Delivery& delivery) {
+  History& history = app_.history();
+  const std::optional<Value> attribute = delivery.event.find("serial");
+  const std::uint64_t serial = attribute && type_of(*attribute) == Type::integer ? get<std::int64_t>(*attribute) : -1;
+  const bool intact =
+      serial < history.events.size() && history.events[serial].fact.encode(serial).bytes() == delivery.event.bytes();
+  record_.receipts.push_back({history.now(),
+                              std::string(delivery.publisher),
+                              delivery.number,
+                              serial,
+                              intact,
+                              {delivery.subscriptions.begin(), delivery.subscriptions.end()}});
+  app_.world().note(name_, "@{} gets e{} ({}:{}) for {}", history.latest, serial, delivery.publisher, delivery.number,
+                    fmt::join(delivery.subscriptions, " "));
+}
+
+void Subscriber::on_answer(const ChangeAnswer& answer) {
+  Change& change = record_.changes.at(answer.tag);
+  const Then then = record_answer(answer.tag, change, answer.code);
+  if (app_.world().tracing()) app_.world().note(name_, "done {}", change.describe());
+  if (then) then();
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,139 @@
+#pragma once
+
+#include "client/core.h"
+#include "tests/sim/check/history.h"
+#include "tests/sim/world/process.h"
+
+namespace weir::sim {
+
+class App;
+
+/// Runs inside the callback that brings an answer, so that the next request is on its very heels.
+using Then = std::function<void()>;
+
+/// What a publisher and a subscriber share: a channel of the production client, and a place in the history.
+class Actor {
+ public:
+  Actor(const Actor&) = delete;
+
+  App& app() { return app_; }
+  const std::string& name() const { return name_; }
+  /// Whether it may make requests.
+  bool active() const { return tenure_.left == kNotYet && !tenure_.asked_to_close; }
+  bool left() const { return tenure_.left != kNotYet; }
+  bool opened() const { return tenure_.opened != kNotYet; }
+  std::optional<Code> ending() const { return tenure_.ending; }
+  /// The broker that serves it, or empty.
+  const std::string& broker() const { return broker_; }
+  std::size_t unanswered() const { return thens_.size(); }
+
+  void close();
+  /// Leaves without a word, while the process goes on.
+  void drop();
+
+ protected:
+  friend class App;
+
+  Actor(App& app, std::string name, Tenure& tenure);
+  template <class Options>
+  void listen(Options& options) {
+    options.name = name_;
+    options.on_status = [this](const ConnectionStatus& status) { on_status(status); };
+    options.on_ended = [this](const Ending& ending) { on_ended(ending); };
+  }
+  /// Returns the request's tag.
+  Tag expect(Request& request, Then then);
+  /// Returns what was to follow the answer.
+  Then record_answer(Tag tag, Request& request, Code code);
+
+  App& app_;
+  std::string name_;
+  Tenure& tenure_;
+  client::Channel* channel_ = nullptr;
+
+ private:
+  void on_status(const ConnectionStatus& status);
+  void on_ended(const Ending& ending);
+
+  std::string broker_;
+  std::deque<Then> thens_;
+  Tag answered_ = 0;
+};
+
+class Publisher final : public Actor {
+ public:
+  Publisher(App& app, std::string name, std::optional<Predicate> advertisement);
+
+  const std::optional<Predicate>& advertisement() const { return advertisement_; }
+  const Publication& publish(Fact fact, Then then = {});
+
+ private:
+  void on_answer(const PublishAnswer& answer);
+
+  std::optional<Predicate> advertisement_;
+  std::size_t tenure_index_;
+  std::vector<Publication*> sent_;
+};
+
+class Subscriber final : public Actor {
+ public:
+  Subscriber(App& app, SessionLife& life);
+
+  SessionLife& life() { return life_; }
+  /// The serials of the events that this process has had, in order.
+  std::vector<std::uint64_t> received() const;
+
+  const Change& subscribe(SubscriptionId id, Predicate filter, Then then = {});
+  const Change& modify(SubscriptionId id, Predicate filter, Then then = {});
+  const Change& unsubscribe(SubscriptionId id, Then then = {});
+  const Change& send(Change change, Then then = {});
+  void erase();
+
+ private:
+  client::SessionChannel& channel() { return static_cast<client::SessionChannel&>(*channel_); }
+  void on_event(const Delivery& delivery);
+  void on_answer(const ChangeAnswer& answer);
+
+  SessionLife& life_;
+  SessionTenure& record_;
+};
+
+/// One run of an application that uses the production client.
+class App final : public Process {
+ public:
+  App(Fabric& fabric, Host& host, History& history, std::vector<std::string> servers);
+
+  History& history() { return history_; }
+  client::Core& core() { return *core_; }
+
+  /// They last until the run ends.
+  Publisher& publisher(std::string name, std::optional<Predicate> advertisement = {});
+  Subscriber& subscriber(SessionLife& life) { return subscribers_.emplace_back(*this, life); }
+
+  /// It takes up to this long to finish with what it was given, and so to confirm a checkpoint.
+  void set_confirm_delay(Duration delay) { confirm_delay_ = delay; }
+  void pause_reading(bool paused);
+  /// While it does not, it goes on reading, but confirms no checkpoint.
+  void set_confirming(bool confirms);
+  /// Whether it is running, and reads and confirms as fast as it can.
+  bool is_attentive() const { return running() && is_reading_ && !reads_slowly() && confirms_; }
+
+ private:
+  void begin_turn(Instant now) override { core_->begin_turn(now); }
+  Instant end_turn() override { return core_->end_turn(); }
+  void on_frame(ConnectionId connection, Bytes frame) override { core_->on_frame(connection, frame); }
+  void on_closed(ConnectionId connection) override { core_->on_closed(connection); }
+  void on_killed() override;
+  void on_checkpoint(Checkpoint checkpoint);
+
+  History& history_;
+  Duration confirm_delay_{};
+  Checkpoint confirmed_{};
+  std::optional<Checkpoint> withheld_;
+  bool is_reading_ = true, confirms_ = true;
+  std::deque<Publisher> publishers_;
+  std::deque<Subscriber> subscribers_;
+  std::unique_ptr<client::Core> core_;
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,180 @@
+#include "tests/sim/cast/cluster.h"
+
+#include "base/check.h"
+#include "core/directory/keys.h"
+#include "matching/filter/event.h"
+#include "protocol/client_messages.h"
+
+namespace weir::sim {
+namespace {
+
+void note_resent_events(History& history, Bytes frame) {
+  wire::dispatch<wire::Publish>(frame, [&](const wire::Publish& publish) {
+    if (!publish.resent) return;
+    for (Reader in(publish.events); !in.empty();) {
+      const Bytes event = in.sized_bytes();
+      if (validate_event(event).code != Code::ok) continue;
+      const std::optional<Value> serial = EventView(event).find("serial");
+      if (serial) history.events.at(get<std::int64_t>(*serial)).resent.push_back(history.latest);
+    }
+  });
+}
+
+/// Call it just before the damage is done.
+void note_lost_disk(History& history, Machine& machine) {
+  history.disks_lost.push_back({machine.name(), history.latest});
+  for (const Publication& event : history.events)
+    if (event.answered == kNotYet && machine.drive().holds(event.fact.encode(event.serial).bytes()))
+      history.disks_lost.back().events_held.insert(event.serial);
+}
+
+}  // namespace
+
+Cluster::Cluster(World& world, ClusterPlan plan)
+    : world_(world), plan_(std::move(plan)), fabric_(world, plan_.network), etcd_(fabric_), founders_{plan_.shape} {
+  for (std::uint32_t site = 0; site < plan_.brokers_in_site.size(); ++site)
+    for (std::uint32_t i = 0; i < plan_.brokers_in_site[site]; ++i) founders_.members.push_back(next_member(site));
+  history_.flushes_before_delivery = plan_.settings.flushes_before_delivery;
+  for (const Member& member : founders_.members) add_machine(member);
+  for (Machine& machine : machines_) machine.start();
+}
+
+Member Cluster::next_member(std::uint32_t site) {
+  const std::string name = fmt::format("{}{}", static_cast<char>('a' + site), ++named_in_site_[site]);
+  Member member{name, site, name + ":7403", name + ":7400", name + ":7402"};
+  member.machine = host_for(site, named_in_site_[site]);
+  return member;
+}
+
+/// The name of the host on which the site's broker of that number runs. Numbers start at 1.
+std::string Cluster::host_for(std::uint32_t site, std::uint32_t number) const {
+  const std::vector<std::uint32_t> sizes =
+      site < plan_.brokers_on_host.size() ? plan_.brokers_on_host[site] : std::vector{1u};
+  std::size_t host = 0;
+  for (std::uint32_t placed = sizes[0]; placed < number; placed += sizes[host % sizes.size()]) ++host;
+  return fmt::format("host-{}{}", static_cast<char>('a' + site), host + 1);
+}
+
+Machine& Cluster::add_machine(const Member& member) {
+  BrokerOptions options{member, founders_, plan_.settings};
+  options.operator_hash = plan_.operator_hash;
+  options.notice = [this, index = machines_.size()](std::string_view what, std::string_view detail) {
+    world_.note(machines_[index].name(), "{} {}", what, detail);
+    world_.count(fmt::format("broker.{}", what));
+    if (on_notice) on_notice(machines_[index], what);
+  };
+  Machine& machine = machines_.emplace_back(fabric_, etcd_, std::move(options), plan_.flush_time);
+  machine.on_crash = [this, name = member.name] { history_.crashes.push_back({name, history_.latest}); };
+  machine.drive().on_damage = [this, &machine] { note_lost_disk(history_, machine); };
+  machine.on_client_frame = [this](Bytes frame) { note_resent_events(history_, frame); };
+  return machine;
+}
+
+Machine& Cluster::join(std::uint32_t site) {
+  Machine& machine = add_machine(next_member(site));
+  machine.start();
+  return machine;
+}
+
+std::vector<Machine*> Cluster::machines() {
+  std::vector<Machine*> present;
+  for (Machine& machine : machines_)
+    if (!machine.gone) present.push_back(&machine);
+  return present;
+}
+
+std::vector<std::string> Cluster::dead_for_good() const {
+  std::vector<std::string> names;
+  for (const Machine& machine : machines_)
+    if (machine.gone) names.push_back(machine.name());
+  return names;
+}
+
+std::vector<Machine*> Cluster::on_host_of(const Machine& machine) {
+  std::vector<Machine*> together = machines();
+  std::erase_if(together, [&](const Machine* other) { return other->member().machine != machine.member().machine; });
+  return together;
+}
+
+Machine& Cluster::machine(std::string_view name) {
+  const auto found = std::ranges::find(machines_, name, &Machine::name);
+  WEIR_CHECK(found != machines_.end());
+  return *found;
+}
+
+App& Cluster::start_app(Host& host, Machine& first) {
+  std::vector<std::string> servers{first.member().client_address};
+  for (const Member& member : founders_.members)
+    if (member.name != first.name()) servers.push_back(member.client_address);
+  return apps_.emplace_back(fabric_, host, history_, std::move(servers));
+}
+
+std::string Cluster::why_witnesses_are_unsettled() {
+  const auto stored = [this](const std::string& key) {
+    return etcd_.keys().contains(key) ? etcd_.keys().at(key) : Store::Value{};
+  };
+  const auto root = decoded<directory::Root>(stored(directory::Root::kKey).bytes);
+  if (!root || !root->is_complete) return "etcd names no witnesses";
+  if (!root->witnesses.former.empty()) return "witnesses are being replaced";
+  const Store::Value stored_roster = stored(directory::prefix_of(root->generation) + Roster::kKey);
+  const Roster roster = decoded<Roster>(directory::value_from(root->generation, stored_roster).bytes).value();
+
+  std::vector<BrokerId> present = directory::possible_witnesses(roster);
+  std::erase_if(present, [&](BrokerId broker) { return machine(roster[broker].name).gone; });
+  const auto is_present = [&](BrokerId broker) { return std::ranges::count(present, broker) > 0; };
+  const directory::WitnessSet& current = root->witnesses.current;
+  const directory::Tolerance possible = directory::tolerance_of(roster, directory::choose_witnesses(roster, present));
+  if (!std::ranges::all_of(current.members(), is_present)) {
+    const bool are_last_two_of_three = !possible.checks_without_any_broker && current.can_check(is_present);
+    return are_last_two_of_three ? "" : "a broker that is gone is still a witness";
+  }
+  return directory::tolerance_of(roster, current) < possible ? "the witnesses could be spread better" : "";
+}
+
+std::string Cluster::ask(Machine& machine, std::string json) {
+  const auto reply = std::make_shared<std::string>();
+  machine.process().ask(json, [reply](std::string answer) { *reply = std::move(answer); });
+  world_.run_until([&] { return !reply->empty() || !machine.up(); }, 5s);
+  world_.note(machine.name(), "was asked {} and said {}", json, *reply);
+  return *reply;
+}
+
+Census Cluster::census() {
+  const auto reports = std::make_shared<std::map<std::string, std::string>>();
+  for (Machine* machine : machines())
+    if (machine->process().running())
+      machine->process().ask(R"({"op":"report"})", [=](std::string report) { (*reports)[machine->name()] = report; });
+  world_.run_for(100us);
+
+  Census census{.expected_logs = plan_.shape.streams + machines_.size() * plan_.shape.groups_per_broker};
+  for (Machine* machine : machines()) {
+    census.host_of[machine->name()] = machine->member().machine;
+    const auto report = reports->find(machine->name());
+    if (report == reports->end()) {
+      census.unready.push_back(machine->name());
+    } else {
+      if (world_.tracing(Trace::frames)) world_.note(machine->name(), "reports {}", report->second);
+      census.add(machine->name(), report->second);
+    }
+  }
+  return census;
+}
+
+void Cluster::cut(const std::vector<Host*>& one, const std::vector<Host*>& other) {
+  for (Host* a : one)
+    for (Host* b : other) fabric_.cut(*a, *b), fabric_.cut(*b, *a);
+}
+
+void Cluster::mend(const std::vector<Host*>& one, const std::vector<Host*>& other) {
+  for (Host* a : one)
+    for (Host* b : other) fabric_.mend(*a, *b), fabric_.mend(*b, *a);
+}
+
+std::vector<Host*> Cluster::hosts_other_than(const Host& host) {
+  std::vector<Host*> others;
+  for (Host& other : fabric_.hosts())
+    if (&other != &host) others.push_back(&other);
+  return others;
+}
+
+}  // namespace weir::sim

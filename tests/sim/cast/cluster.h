@@ -1,0 +1,80 @@
+#pragma once
+
+#include "tests/sim/cast/app.h"
+#include "tests/sim/cast/census.h"
+#include "tests/sim/cast/machine.h"
+
+namespace weir::sim {
+
+struct ClusterPlan {
+  std::vector<std::uint32_t> brokers_in_site;
+  Shape shape;
+  Settings settings;
+  Fabric::Conditions network;
+  Duration flush_time = 1ms;
+  std::string operator_hash;  ///< Unless it is empty, the cluster has firms, and clients need credentials.
+  /// For each site, how many brokers its first host has, its second, and so on, starting over when the list runs out.
+  /// The brokers of a site that is not listed have a host each.
+  std::vector<std::vector<std::uint32_t>> brokers_on_host;
+};
+
+/// Brokers named a1, a2, b1... by site, with their directory, and the applications that use them. All start at once.
+class Cluster {
+ public:
+  Cluster(World& world, ClusterPlan plan);
+
+  World& world() { return world_; }
+  const ClusterPlan& plan() const { return plan_; }
+  Fabric& fabric() { return fabric_; }
+  Etcd& etcd() { return etcd_; }
+  History& history() { return history_; }
+
+  /// Those that are not gone.
+  std::vector<Machine*> machines();
+  /// The names of the others.
+  std::vector<std::string> dead_for_good() const;
+  bool has_lost_a_broker() const { return std::ranges::any_of(machines_, &Machine::gone); }
+  Machine& machine(std::string_view name);
+  /// Those that are not gone and share a host with `machine`, itself included.
+  std::vector<Machine*> on_host_of(const Machine& machine);
+  /// Starts a broker that the roster does not have yet.
+  Machine& join(std::uint32_t site);
+
+  /// Starts an application that knows every founder's address, and tries `first` first.
+  App& start_app(Host& host, Machine& first);
+  SessionLife& new_session(std::string name) { return history_.sessions.emplace_back(SessionLife{std::move(name)}); }
+
+  /// Empty if the witnesses that etcd names are none of them gone, and can bear as much as any of these brokers could.
+  std::string why_witnesses_are_unsettled();
+
+  // ---- These let time pass ----
+
+  /// Empty if the broker does not answer.
+  std::string ask(Machine& machine, std::string json);
+  Census census();
+
+  /// Cuts, or mends, both ways between each of one side and each of the other.
+  void cut(const std::vector<Host*>& one, const std::vector<Host*>& other);
+  void mend(const std::vector<Host*>& one, const std::vector<Host*>& other);
+  std::vector<Host*> hosts_other_than(const Host& host);
+
+  /// Hears each broker's notices, inside its turn.
+  std::function<void(Machine& machine, std::string_view what)> on_notice;
+
+ private:
+  Member next_member(std::uint32_t site);
+  std::string host_for(std::uint32_t site, std::uint32_t number) const;
+  Machine& add_machine(const Member& member);
+
+  World& world_;
+  ClusterPlan plan_;
+  Fabric fabric_;
+  Etcd etcd_;
+  History history_;
+  Roster founders_;
+  std::map<std::uint32_t, int> named_in_site_;
+  std::deque<Machine> machines_;
+  std::deque<App> apps_;
+};
+
+}  // namespace weir::sim

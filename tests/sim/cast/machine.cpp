@@ -1,0 +1,70 @@
+#include "tests/sim/cast/machine.h"
+
+namespace weir::sim {
+
+BrokerProcess::BrokerProcess(Fabric& fabric, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options)
+    : Process(fabric, host), peer_address_(options.self.peer_address) {
+  fabric.listen(options.self.peer_address, host, this);
+  fabric.listen(options.self.client_address, host, this);
+  drive.mount([this](std::uint64_t token) { post([this, token] { broker_->on_flushed(token); }); });
+  broker_ = std::make_unique<Broker>(std::move(options), *this, drive, etcd.connect(*this), clock());
+  wake();
+}
+
+void BrokerProcess::ask(std::string json, std::function<void(std::string)> reply) {
+  post([this, json = std::move(json), reply = std::move(reply)] { broker_->ask(json, reply); });
+}
+
+void BrokerProcess::on_accepted(ConnectionId connection, std::string_view address) {
+  if (address != peer_address_) clients_.insert(connection);
+  broker_->on_accepted(connection, address == peer_address_ ? Port::peer : Port::client);
+}
+
+void BrokerProcess::on_frame(ConnectionId connection, Bytes frame) {
+  if (on_client_frame && clients_.contains(connection)) on_client_frame(frame);
+  broker_->on_frame(connection, frame);
+}
+
+Machine::Machine(Fabric& fabric, Etcd& etcd, BrokerOptions options, Duration flush_time)
+    : fabric_(fabric),
+      etcd_(etcd),
+      options_(std::move(options)),
+      host_(fabric.add_host(options_.self.name, options_.self.site)),
+      drive_(fabric.world(), flush_time) {
+  options_.least_share_to_shed = 0;  // The readings are made up, and far above what firms really hold.
+  options_.read_memory = [this] {
+    for (const auto& notify : std::exchange(on_next_memory_reading, {})) notify();
+    return memory_in_use;
+  };
+  fabric.listen(options_.self.peer_address, host_, nullptr);
+  fabric.listen(options_.self.client_address, host_, nullptr);
+}
+
+void Machine::start() {
+  if (up()) return;
+  fabric_.world().note(name(), "STARTS");
+  fabric_.set_power(host_, true);
+  options_.seed = fabric_.world().random().next();
+  options_.shell.on_must_restart = [this, life = processes_.size() + 1] {
+    fabric_.world().after(1ms, [this, life] {
+      if (life != processes_.size() || !up()) return;
+      crash();
+      start();
+    });
+  };
+  processes_.push_back(std::make_unique<BrokerProcess>(fabric_, host_, drive_, etcd_, options_));
+  process().on_client_frame = [this](Bytes frame) {
+    if (on_client_frame) on_client_frame(frame);
+  };
+}
+
+void Machine::crash(Crash how) {
+  if (!up()) return;
+  fabric_.world().note(name(), "{}", how == Crash::killed ? "IS KILLED" : "LOSES POWER");
+  fabric_.set_power(host_, how == Crash::killed);
+  if (on_crash) on_crash();
+  process().kill();
+  drive_.unmount(how == Crash::power_cut);
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <set>
+
+#include "core/broker/broker.h"
+#include "tests/sim/world/drive.h"
+#include "tests/sim/world/etcd.h"
+
+namespace weir::sim {
+
+/// One run of the production broker.
+class BrokerProcess final : public Process {
+ public:
+  BrokerProcess(Fabric& fabric, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options);
+
+  /// Sees each frame from a client just before the broker does.
+  std::function<void(Bytes frame)> on_client_frame;
+
+  bool is_always_strained = false;
+
+  /// `reply` is never called if the process dies first.
+  void ask(std::string json, std::function<void(std::string)> reply);
+
+ private:
+  /// By its own clock, every broker is short of time for a fifth of each second, and crowded for one second in three.
+  /// Neither must make any difference to what is delivered.
+  void begin_turn(Instant now) override {
+    const bool is_strained = is_always_strained || now.time_since_epoch() % 1s < 200ms;
+    broker_->begin_turn(now, {is_strained, now.time_since_epoch() % 3s < 1s ? 2.25 : 1});
+  }
+  Instant end_turn() override { return broker_->end_turn(); }
+  void on_accepted(ConnectionId connection, std::string_view address) override;
+  void on_frame(ConnectionId connection, Bytes frame) override;
+  void on_closed(ConnectionId connection) override { broker_->on_closed(connection); }
+  void on_killed() override { broker_.reset(); }
+
+  std::string peer_address_;
+  std::set<ConnectionId> clients_;
+  std::unique_ptr<Broker> broker_;
+};
+
+enum class Crash {
+  killed,     ///< SIGKILL: its peers hear at once, and the kernel still has what it wrote.
+  power_cut,  ///< Silence, and writes that were not flushed are at risk.
+};
+
+/// A broker's host and disk, and the processes that come and go on it.
+class Machine {
+ public:
+  Machine(Fabric& fabric, Etcd& etcd, BrokerOptions options, Duration flush_time);
+
+  const std::string& name() const { return options_.self.name; }
+  const Member& member() const { return options_.self; }
+  Host& host() { return host_; }
+  Drive& drive() { return drive_; }
+  /// The latest, which may be dead.
+  BrokerProcess& process() { return *processes_.back(); }
+  bool up() const { return !processes_.empty() && processes_.back()->alive(); }
+
+  /// Each does nothing if the machine is already so.
+  void start();
+  void crash(Crash how = Crash::killed);
+
+  std::function<void()> on_crash;
+  std::function<void(Bytes frame)> on_client_frame;
+  std::vector<std::function<void()>> on_next_memory_reading;
+  std::uint64_t memory_in_use = 0;  ///< What its processes read, whatever they hold.
+  bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.
+
+ private:
+  Fabric& fabric_;
+  Etcd& etcd_;
+  BrokerOptions options_;
+  Host& host_;
+  Drive drive_;
+  std::vector<std::unique_ptr<BrokerProcess>> processes_;
+};
+
+}  // namespace weir::sim

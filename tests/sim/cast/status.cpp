@@ -1,0 +1,45 @@
+#include "tests/sim/cast/status.h"
+
+#include <boost/json/parse.hpp>
+
+namespace weir::sim {
+namespace {
+
+/// Returns the replies of those who gave one in time, by name.
+std::map<std::string, std::string> ask_all(Cluster& cluster, const std::string& question, Duration limit) {
+  const auto replies = std::make_shared<std::map<std::string, std::string>>();
+  std::size_t asked = 0;
+  for (Machine* machine : cluster.machines()) {
+    if (!machine->up()) continue;
+    ++asked;
+    machine->process().ask(question, [=](std::string reply) { (*replies)[machine->name()] = std::move(reply); });
+  }
+  cluster.world().run_until([&] { return replies->size() == asked; }, limit);
+  return *replies;
+}
+
+}  // namespace
+
+admin::Health status_of(Cluster& cluster, Duration patience) {
+  admin::Health health = admin::Health::from_roster(Error{Code::unavailable, "no broker answered"});
+  for (const auto& [name, reply] : ask_all(cluster, R"({"op":"roster","cached":true})", 1ms)) {
+    admin::Health told = admin::Health::from_roster(boost::json::parse(reply));
+    if (told.roster_revision > health.roster_revision) health = std::move(told);
+  }
+
+  const auto reports =
+      ask_all(cluster, fmt::format(R"({{"op":"report","check_ms":{}}})", patience / 1ms), 2 * patience);
+  for (admin::BrokerHealth& broker : health.brokers) {
+    broker.retired |= cluster.machine(broker.name).gone;
+    if (const auto report = reports.find(broker.name); report != reports.end()) {
+      broker.take_report(boost::json::parse(report->second));
+    } else {
+      broker.take_report(Error{Code::unavailable, "no reply in time"});
+    }
+  }
+  if (!health.brokers.empty()) health.judge();
+  for (const admin::Problem& problem : health.problems) cluster.world().note("status", "{}", problem.text);
+  return health;
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,233 @@
+#include "tests/sim/check/checkers.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+namespace weir::sim {
+namespace {
+
+template <class Visitor>
+void for_each_receipt(const History& history, Visitor visit) {
+  for (const SessionLife& session : history.sessions)
+    for (const SessionTenure& tenure : session.tenures)
+      for (const Receipt& receipt : tenure.receipts) visit(session, receipt);
+}
+
+/// A restarted publisher's events follow all of its predecessor's.
+auto publish_order(const Publication& event) { return std::pair(event.tenure, event.serial); }
+
+/// A process that never heard back may still have a request for the name in the network.
+template <class Tenures>
+bool has_rival(const Tenures& tenures, std::size_t index) {
+  return index + 1 < tenures.size() ||
+         std::any_of(tenures.begin(), tenures.begin() + index, [](const Tenure& t) { return t.opened == kNotYet; });
+}
+
+template <class Tenures>
+void check_endings(const std::string& name, const Tenures& tenures, std::optional<Code> excused, Violations& found,
+                   Moment short_of_memory_from = kNotYet) {
+  for (std::size_t i = 0; i < tenures.size(); ++i) {
+    const std::optional<Code> ending = tenures[i].ending;
+    if (!ending || ending == excused || (ending == Code::closed && tenures[i].asked_to_close)) continue;
+    if (ending == Code::fenced && has_rival(tenures, i)) continue;
+    // A broker that is short of memory may refuse a new session, but never ends one that it has.
+    if (ending == Code::quota_exceeded && tenures[i].left > short_of_memory_from && tenures[i].opened == kNotYet)
+      continue;
+    found.push_back({"answers", fmt::format("{} was ended @{} with {}", name, tenures[i].left, name_of(*ending))});
+  }
+}
+
+/// The limit that docs/promises.md owns up to. An event that is delivered but not yet saved is lost if both its holders
+/// crash and every disk that had it is damaged too, and its publisher then sends it again. Returns the last moment at
+/// which it was sent again after such faults, or zero if it never was.
+Moment resent_after_loss(const Publication& event, const History& history) {
+  if (event.resent.empty()) return 0;
+  const Moment resent = event.resent.back();
+  std::set<std::string_view> crashed, lost_it;
+  for (const Fault& crash : history.crashes)
+    if (event.sent <= crash.after && crash.after <= resent) crashed.insert(crash.broker);
+  for (const Fault& disk : history.disks_lost)
+    if (disk.events_held.contains(event.serial) && disk.after <= resent) lost_it.insert(disk.broker);
+  return crashed.size() >= 2 && lost_it.size() >= history.flushes_before_delivery ? resent : 0;
+}
+
+/// Whether what was received may have been lost from its stream, which may then hold the event again beyond the point
+/// at which the session closed. A slow subscriber may read the lost copy long after the event was sent again, so the
+/// time of the receipt cannot say which copy it was. But that excuses only one process of a session: the next
+/// has had the new copy.
+bool may_come_again(const Receipt& receipt, const History& history, std::set<std::uint64_t>& excused) {
+  const Publication& event = history.events[receipt.serial];
+  const Moment resent = resent_after_loss(event, history);
+  if (resent == 0) return false;
+  const bool is_first = excused.insert(event.serial).second;
+  return is_first || receipt.at <= resent;
+}
+
+template <class Tenures>
+Moment successor_opened(const Tenures& tenures, std::size_t index) {
+  Moment first = kNotYet;
+  for (std::size_t i = index + 1; i < tenures.size(); ++i) first = std::min(first, tenures[i].opened);
+  return first;
+}
+
+}  // namespace
+
+Violations check_genuine(const History& history) {
+  Violations found;
+  std::map<std::uint64_t, std::uint64_t> number_of;  // By serial.
+  for (const Publication& event : history.events)
+    if (event.acknowledged()) number_of[event.serial] = event.number;
+
+  for_each_receipt(history, [&](const SessionLife& session, const Receipt& receipt) {
+    const auto complain = [&](std::string_view what) {
+      found.push_back({"genuine", fmt::format("{} got {}:{} (e{}) @{}, which {}", session.name, receipt.publisher,
+                                              receipt.number, receipt.serial, receipt.at, what)});
+    };
+    if (!receipt.intact) return complain("nobody published");
+    const Publication& event = history.events[receipt.serial];
+    if (event.refused() || event.deserves != Code::ok) complain("was refused, or should have been");
+    if (event.publisher != receipt.publisher ||
+        number_of.emplace(event.serial, receipt.number).first->second != receipt.number)
+      complain("has another ID too");
+  });
+
+  std::map<std::string, std::map<std::pair<std::size_t, std::uint64_t>, std::uint64_t>> numbers_in_order;
+  for (const auto& [serial, number] : number_of)
+    numbers_in_order[history.events[serial].publisher][publish_order(history.events[serial])] = number;
+  for (const auto& [publisher, numbers] : numbers_in_order) {
+    const auto fall = std::ranges::adjacent_find(numbers, [](auto& a, auto& b) { return a.second >= b.second; });
+    if (fall != numbers.end())
+      found.push_back({"genuine", fmt::format("{}'s numbers do not rise after e{}, which is {}", publisher,
+                                              fall->first.second, fall->second)});
+  }
+  return found;
+}
+
+Violations check_once(const History& history) {
+  Violations found;
+  for (const SessionLife& session : history.sessions) {
+    std::set<std::uint64_t> had, excused;
+    for (const SessionTenure& tenure : session.tenures) {
+      std::set<std::uint64_t> has = had;
+      for (const Receipt& receipt : tenure.receipts)
+        if (!has.insert(receipt.serial).second)
+          found.push_back({"once", fmt::format("{} got e{} again @{}", session.name, receipt.serial, receipt.at)});
+      if (tenure.ending != Code::closed) continue;
+      for (const Receipt& receipt : tenure.receipts)
+        if (receipt.intact && !may_come_again(receipt, history, excused)) had.insert(receipt.serial);
+    }
+  }
+  return found;
+}
+
+Violations check_order(const History& history) {
+  Violations found;
+  using Newest = std::map<std::string, const Publication*>;
+  const auto advance = [](Newest& newest, const Publication& event) -> const Publication* {
+    const Publication*& known = newest[event.publisher];
+    if (known && publish_order(*known) > publish_order(event)) return known;
+    return known = &event, nullptr;
+  };
+  for (const SessionLife& session : history.sessions) {
+    Newest of_session;
+    std::map<std::uint64_t, Moment> seen;  // When each event first arrived, by serial.
+    for (std::size_t i = 0; i < session.tenures.size(); ++i) {
+      // A process that lingers beside its successor has a stream of its own.
+      const Moment succeeded = i + 1 < session.tenures.size() ? session.tenures[i + 1].started : kNotYet;
+      Newest of_process;
+      for (const Receipt& receipt : session.tenures[i].receipts) {
+        if (!receipt.intact) continue;
+        const Publication& event = history.events[receipt.serial];
+        const Publication* overtaker = advance(of_process, event);
+        if (seen.emplace(event.serial, receipt.at).second && receipt.at < succeeded && !overtaker) {
+          overtaker = advance(of_session, event);
+          // An earlier process got the later event, and then the stream lost both and was sent them again.
+          if (overtaker && seen.at(overtaker->serial) <=
+                               std::min(resent_after_loss(*overtaker, history), resent_after_loss(event, history)))
+            overtaker = nullptr;
+        }
+        if (overtaker)
+          found.push_back({"order", fmt::format("{} got {} @{}, after e{}", session.name, event.describe(), receipt.at,
+                                                overtaker->serial)});
+      }
+    }
+  }
+  return found;
+}
+
+Violations check_answers(const History& history) {
+  Violations found;
+  for (const std::string& complaint : history.answers_out_of_turn) found.push_back({"answers", complaint});
+  for (const Publication& event : history.events) {
+    const bool excused = event.code == Code::disk_full && history.disk_was_full;
+    if (event.answered != kNotYet && event.code != event.deserves && !excused)
+      found.push_back({"answers", fmt::format("{} deserved {}", event.describe(), name_of(event.deserves))});
+  }
+  for (const auto& [name, tenures] : history.publishers) check_endings(name, tenures, std::nullopt, found);
+  for (const SessionLife& session : history.sessions)
+    check_endings(session.name, session.tenures, session.may_end_with, found,
+                  history.memory_shortages.empty() ? kNotYet : history.memory_shortages.front().first);
+  return found;
+}
+
+Violations check_own_fault(const History& history) {
+  Violations found;
+  for (const SessionLife& session : history.sessions) {
+    const bool expired = std::ranges::count(session.tenures, Code::session_expired, &Tenure::ending) > 0;
+    if (expired && session.time_at_fault < history.least_fault_for_expiry)
+      found.push_back({"own_fault", fmt::format("{} expired, though its application was at fault for only {} ms",
+                                                session.name, session.time_at_fault / 1ms)});
+  }
+  return found;
+}
+
+Violations check_fencing(const History& history) {
+  Violations found;
+  std::set<std::uint64_t> delivered;
+  for_each_receipt(history, [&](const SessionLife&, const Receipt& receipt) { delivered.insert(receipt.serial); });
+  for (const Publication& event : history.events)
+    if ((event.acknowledged() || delivered.contains(event.serial)) &&
+        event.sent > successor_opened(history.publishers.at(event.publisher), event.tenure))
+      found.push_back({"fencing", event.describe() + " took effect though a later process had the name"});
+  for (const SessionLife& session : history.sessions)
+    for (std::size_t i = 0; i < session.tenures.size(); ++i)
+      for (const Change& change : session.tenures[i].changes)
+        if (change.acknowledged() && change.sent > successor_opened(session.tenures, i))
+          found.push_back(
+              {"fencing", fmt::format("{}: {} though a later process had the name", session.name, change.describe())});
+  return found;
+}
+
+static bool waits(const Request& request, const Tenure& tenure, Moment sent_by) {
+  return request.answered == kNotYet && request.sent <= sent_by && tenure.left == kNotYet;
+}
+
+Violations check_changes_answered(const History& history, Moment sent_by) {
+  for (const SessionLife& session : history.sessions)
+    for (const SessionTenure& tenure : session.tenures)
+      for (const Change& change : tenure.changes)
+        if (waits(change, tenure, sent_by))
+          return {{"progress", fmt::format("no answer to {}: {}", session.name, change.describe())}};
+  return {};
+}
+
+Violations check_answered(const History& history, Moment sent_by) {
+  for (const Publication& event : history.events)
+    if (event.answered == kNotYet && waits(event, history.publishers.at(event.publisher)[event.tenure], sent_by))
+      return {{"progress", "no answer to " + event.describe()}};
+  return check_changes_answered(history, sent_by);
+}
+
+Violations check_all(const History& history, bool finished) {
+  Violations all;
+  for (const Violations& found :
+       {check_genuine(history), check_once(history), check_order(history), check_answers(history),
+        check_own_fault(history), check_fencing(history), check_exact_and_no_loss(history, finished),
+        finished ? check_answered(history) : Violations{}})
+    all.insert(all.end(), found.begin(), found.end());
+  return all;
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,53 @@
+#pragma once
+
+// One checker for each promise in docs/promises.md. Each returns the violations that it finds.
+
+#include "tests/sim/check/history.h"
+
+namespace weir::sim {
+
+struct Violation {
+  std::string promise;  ///< A short stable name, such as "no_loss".
+  std::string detail;
+};
+using Violations = std::vector<Violation>;
+
+/// "genuine": what arrives was published, unaltered and not refused; IDs rise, and none names two events.
+Violations check_genuine(const History& history);
+
+/// "once": no process gets an event twice, nor an acknowledged one that an earlier process got and closed cleanly.
+Violations check_once(const History& history);
+
+/// "order": each session gets each publisher's events in the order published, across restarts of either.
+Violations check_order(const History& history);
+
+/// `exhaustive` is the slow and obvious way, against which the other is tested.
+enum class Search { pruned, exhaustive };
+
+/// "exact": a delivery lists just the subscriptions that accept it then, and a change is refused only with cause.
+/// "no_loss": what is owed arrives, and before the acknowledgement of the change that ends the debt.
+/// They are judged together because both depend on what became of the changes that died unanswered with a process.
+/// Unless `finished`, a debt that no acknowledgement has called in may still be on its way.
+Violations check_exact_and_no_loss(const History& history, bool finished, Search search = Search::pruned);
+
+/// "answers": they come in turn, bad events are refused and good ones are not, and nothing ends without cause.
+Violations check_answers(const History& history);
+
+/// "own_fault": a session expires only if its own application has been at fault for long enough.
+Violations check_own_fault(const History& history);
+
+/// "fencing": once a later process has a name, nothing that an earlier one sends takes effect.
+Violations check_fencing(const History& history);
+
+/// "progress": every request sent by then, by a process that is still there, has its answer.
+Violations check_answered(const History& history, Moment sent_by = kNotYet);
+/// The same for changes alone.
+Violations check_changes_answered(const History& history, Moment sent_by);
+
+/// All of them. Progress counts only if `finished`.
+Violations check_all(const History& history, bool finished);
+
+/// How many deliveries check_exact_and_no_loss() insisted on: a run that owed nothing proves nothing.
+std::size_t count_owed(const History& history);
+
+}  // namespace weir::sim

@@ -1,0 +1,252 @@
+// Which filters were in force when, and so what a session may get and what it is owed.
+//
+// When a process dies, some first few of its unanswered changes have taken effect, and nobody is told how many. So the
+// judge tries each possibility, and convicts only if none explains all that the session went on to see.
+//
+// The possibilities multiply with each process that dies. But every complaint is about one subscription, and rests only
+// on what became of that one's changes. So the judge skips each possibility that differs from a refuted one in nothing
+// that the refutation rests on. This is known as conflict-directed backjumping.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "tests/sim/check/checkers.h"
+
+namespace weir::sim {
+namespace {
+
+/// A change that took effect.
+struct Version {
+  const Change* change;
+  Moment effective;  ///< Its acknowledgement; or, lacking one, when the next process had the session.
+  std::size_t tenure;
+};
+
+/// What a refutation rests on: for some subscriptions, the fate of their unanswered changes from a given tenure on.
+struct Grounds {
+  std::map<SubscriptionId, std::size_t> first_tenure;
+
+  bool include(SubscriptionId id, std::size_t tenure) const {
+    const auto found = first_tenure.find(id);
+    return found != first_tenure.end() && found->second <= tenure;
+  }
+
+  void add(const Grounds& more) {
+    for (const auto& [id, tenure] : more.first_tenure) {
+      std::size_t& first = first_tenure.emplace(id, tenure).first->second;
+      first = std::min(first, tenure);
+    }
+  }
+};
+
+struct Explanation {
+  std::map<SubscriptionId, std::vector<Version>> versions;
+
+  bool live(SubscriptionId id) const {
+    const auto found = versions.find(id);
+    return found != versions.end() && found->second.back().change->op != ChangeOp::unsubscribe;
+  }
+
+  Code deserved(const Change& change) const {
+    if (change.malformed) return Code::invalid_filter;
+    if (change.op == ChangeOp::subscribe) return live(change.id) ? Code::duplicate_subscription : Code::ok;
+    return live(change.id) ? Code::ok : Code::unknown_subscription;
+  }
+
+  /// Of a complaint about the version `last` of a subscription, or by default its latest. An acknowledged version is in
+  /// every explanation, so nothing before it matters.
+  Grounds grounds(SubscriptionId id, std::size_t last = std::numeric_limits<std::size_t>::max()) const {
+    std::size_t tenure = 0;
+    if (const auto found = versions.find(id); found != versions.end())
+      for (std::size_t i = 0; i < found->second.size() && i <= last; ++i)
+        if (found->second[i].change->acknowledged()) tenure = found->second[i].tenure;
+    return {{{id, tenure}}};
+  }
+
+  std::vector<SubscriptionId> accepting(const Fact& fact) const {
+    std::vector<SubscriptionId> ids;
+    for (const auto& [id, all] : versions)
+      if (all.back().change->filter.accepts(fact)) ids.push_back(id);
+    return ids;
+  }
+};
+
+class Judge {
+ public:
+  Judge(const History& history, const SessionLife& session, bool finished, Search search = Search::pruned)
+      : history_(history), session_(session), finished_(finished && !session.over), search_(search) {
+    for (const SessionTenure& tenure : session.tenures)
+      for (const Receipt& receipt : tenure.receipts) {
+        Moment& first = first_received_.emplace(receipt.serial, receipt.at).first->second;
+        first = std::min(first, receipt.at);
+      }
+  }
+
+  /// The complaint against the explanation that went furthest, if none fits.
+  std::optional<Violation> verdict() { return explain(0, {}) ? std::nullopt : std::optional(complaint_); }
+  std::size_t owed() const { return owed_; }
+
+ private:
+  /// If it returns false, `grounds_` says why.
+  bool explain(std::size_t index, Explanation explanation) {
+    if (index == session_.tenures.size()) return debts_paid(explanation);
+    const SessionTenure& tenure = session_.tenures[index];
+    auto change = tenure.changes.begin();
+    const auto answers_fit = [&](Moment before) {
+      for (; change != tenure.changes.end() && change->answered < before; ++change)
+        if (!answer_fits(*change, index, explanation)) return false;
+      return true;
+    };
+    for (const Receipt& receipt : tenure.receipts)
+      if (!answers_fit(receipt.at) || !receipt_fits(receipt, explanation)) return false;
+    if (!answers_fit(kNotYet)) return false;
+
+    if (explain(index + 1, explanation)) return true;
+    Grounds all = grounds_;
+    if (tenure.opened != kNotYet &&
+        explain_unanswered(index, change - tenure.changes.begin(), explanation, grounds_, all))
+      return true;
+    grounds_ = std::move(all);
+    return false;
+  }
+
+  /// Tries the explanations in which at least one of the tenure's changes, from `first` on, took effect. `latest`
+  /// refutes `explanation` as it stands. The grounds of every refutation that it relies on are added to `all`.
+  bool explain_unanswered(std::size_t index, std::size_t first, const Explanation& explanation, Grounds latest,
+                          Grounds& all) {
+    const auto& changes = session_.tenures[index].changes;
+    while (first < changes.size() && explanation.deserved(changes[first]) != Code::ok) ++first;
+    if (first == changes.size()) return false;
+    const Change& change = changes[first];
+    const auto matters = [&](const Grounds& grounds) {
+      return search_ != Search::pruned || grounds.include(change.id, index);
+    };
+
+    Explanation taken = explanation;
+    taken.versions[change.id].push_back({&change, next_opening(index), index});
+    Grounds against_taken = latest;
+    if (matters(latest)) {
+      if (explain(index + 1, taken)) return true;
+      against_taken = grounds_;
+    }
+    if (explain_unanswered(index, first + 1, taken, against_taken, against_taken)) return true;
+    all.add(against_taken);
+    // It may have been refused, and later ones have taken effect all the same.
+    return may_lack_memory(change) && matters(against_taken) &&
+           explain_unanswered(index, first + 1, explanation, std::move(latest), all);
+  }
+
+  bool may_lack_memory(const Change& change) const {
+    return change.op != ChangeOp::unsubscribe &&
+           std::ranges::any_of(history_.memory_shortages, [&](const auto& shortage) {
+             return change.answered > shortage.first && change.sent <= shortage.second;
+           });
+  }
+
+  Moment next_opening(std::size_t index) const {
+    while (++index < session_.tenures.size())
+      if (session_.tenures[index].opened != kNotYet) return session_.tenures[index].opened;
+    return kNotYet;
+  }
+
+  bool answer_fits(const Change& change, std::size_t tenure, Explanation& explanation) {
+    const Code deserved = explanation.deserved(change);
+    // A change with two things wrong with it may be refused for either.
+    const bool excused =
+        (change.code == Code::disk_full && history_.disk_was_full) ||
+        (change.code == Code::quota_exceeded && may_lack_memory(change)) ||
+        (change.malformed && change.code == explanation.deserved({{}, change.op, change.id}) && change.refused());
+    if (change.code != deserved && !excused) {
+      grounds_ = explanation.grounds(change.id);
+      return complain(change.answered, "exact", fmt::format("{} deserved {}", change.describe(), name_of(deserved)));
+    }
+    if (change.acknowledged()) explanation.versions[change.id].push_back({&change, change.answered, tenure});
+    return true;
+  }
+
+  bool receipt_fits(const Receipt& receipt, const Explanation& explanation) {
+    if (!receipt.intact) return true;
+    const Publication& event = history_.events[receipt.serial];
+    const std::vector<SubscriptionId> accepting = explanation.accepting(event.fact);
+    if (!accepting.empty() && std::ranges::is_permutation(accepting, receipt.subscriptions)) return true;
+    // One subscription that is wrongly listed, or left out, is refutation enough. If there is none, the list is empty
+    // or names one twice, and no explanation would do.
+    std::vector<SubscriptionId> disputed;
+    const std::set<SubscriptionId> listed(receipt.subscriptions.begin(), receipt.subscriptions.end());
+    std::ranges::set_symmetric_difference(accepting, listed, std::back_inserter(disputed));
+    grounds_ = disputed.empty() ? Grounds{} : explanation.grounds(disputed.front());
+    return complain(receipt.at, "exact",
+                    fmt::format("got {} @{} for [{}], but [{}] accept it", event.describe(), receipt.at,
+                                fmt::join(receipt.subscriptions, " "), fmt::join(accepting, " ")));
+  }
+
+  bool debts_paid(const Explanation& explanation) {
+    owed_ = 0;
+    for (const auto& [id, versions] : explanation.versions)
+      for (std::size_t i = 0; i < versions.size(); ++i) {
+        const Moment until = i + 1 < versions.size() ? versions[i + 1].effective : kNotYet;
+        auto event = std::ranges::upper_bound(history_.events, versions[i].effective, {}, &Publication::sent);
+        for (; event != history_.events.end() && event->sent < until; ++event) {
+          if (!event->acknowledged() || debt_paid(*event, versions, i)) continue;
+          grounds_ = explanation.grounds(id, i);
+          return false;
+        }
+      }
+    return true;
+  }
+
+  /// The event was sent under versions[first]. It is owed if every version asked for before its acknowledgement
+  /// accepts it, and falls due at the acknowledgement of the next.
+  bool debt_paid(const Publication& event, const std::vector<Version>& versions, std::size_t first) {
+    std::size_t next = first;
+    for (; next < versions.size() && versions[next].change->sent < event.answered; ++next)
+      if (!versions[next].change->filter.accepts(event.fact)) return true;
+    const Moment due = next < versions.size() ? versions[next].change->answered : kNotYet;
+    if (due == kNotYet && !finished_) return true;
+    ++owed_;
+    const auto received = first_received_.find(event.serial);
+    if (received != first_received_.end() && received->second < due) return true;
+    return complain(
+        kNotYet, "no_loss",
+        fmt::format("{} {}, owed under {}{}", received == first_received_.end() ? "never got" : "got too late",
+                    event.describe(), versions[first].change->describe(),
+                    next < versions.size() ? " until " + versions[next].change->describe() : ""));
+  }
+
+  bool complain(Moment at, std::string promise, std::string detail) {
+    if (at > furthest_) furthest_ = at, complaint_ = {std::move(promise), session_.name + ": " + detail};
+    return false;
+  }
+
+  const History& history_;
+  const SessionLife& session_;
+  const bool finished_;
+  const Search search_;
+  std::map<std::uint64_t, Moment> first_received_;  ///< By serial.
+  Violation complaint_;
+  Grounds grounds_;
+  Moment furthest_ = 0;
+  std::size_t owed_ = 0;
+};
+
+}  // namespace
+
+Violations check_exact_and_no_loss(const History& history, bool finished, Search search) {
+  Violations found;
+  for (const SessionLife& session : history.sessions)
+    if (const auto violation = Judge(history, session, finished, search).verdict()) found.push_back(*violation);
+  return found;
+}
+
+std::size_t count_owed(const History& history) {
+  std::size_t owed = 0;
+  for (const SessionLife& session : history.sessions) {
+    Judge judge(history, session, true);
+    if (!judge.verdict()) owed += judge.owed();
+  }
+  return owed;
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,54 @@
+#include "tests/sim/check/predicate.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace weir::sim {
+
+Event Fact::encode(std::uint64_t serial) const {
+  Event event;
+  event.set("serial", static_cast<std::int64_t>(serial)).set("topic", std::string_view(topic));
+  event.set("level", level == std::floor(level) ? Value(static_cast<std::int64_t>(level)) : Value(level));
+  if (key) event.set("key", *key);
+  return event.set_payload(std::string(payload_bytes, static_cast<char>('a' + serial % 26)));
+}
+
+std::string Fact::describe() const {
+  return fmt::format("{{{} {}{}}}", topic, level, key ? fmt::format(" key {}", *key) : "");
+}
+
+bool Clause::accepts(const Fact& fact) const {
+  if (!topics.empty() && (std::ranges::count(topics, fact.topic) > 0) == topics_excluded) return false;
+  if (!fact.topic.starts_with(topic_prefix)) return false;
+  if ((at_least && fact.level < *at_least) || (below && fact.level >= *below)) return false;
+  if (key && fact.key != key) return false;
+  if (key_other_than && (!fact.key || fact.key == key_other_than)) return false;
+  return !(key_absent && fact.key);
+}
+
+std::string Clause::selector() const {
+  std::vector<std::string> tests;
+  if (!topics.empty())
+    tests.push_back(fmt::format("topic {}IN ('{}')", topics_excluded ? "NOT " : "", fmt::join(topics, "','")));
+  if (!topic_prefix.empty()) tests.push_back(fmt::format("topic LIKE '{}%'", topic_prefix));
+  if (at_least) tests.push_back(fmt::format("level >= {}", *at_least));
+  if (below) tests.push_back(fmt::format("level < {}", *below));
+  if (key) tests.push_back(fmt::format("key = {}", *key));
+  if (key_other_than) tests.push_back(fmt::format("NOT (key = {})", *key_other_than));
+  if (key_absent) tests.push_back("key IS NULL");
+  return tests.empty() ? "serial IS NOT NULL" : fmt::format("{}", fmt::join(tests, " AND "));
+}
+
+bool Predicate::accepts(const Fact& fact) const {
+  return std::ranges::any_of(any_of, [&](const Clause& clause) { return clause.accepts(fact); });
+}
+
+std::string Predicate::selector() const {
+  std::string text;
+  for (const Clause& clause : any_of) text += (text.empty() ? "" : " OR ") + clause.selector();
+  return text;
+}
+
+}  // namespace weir::sim

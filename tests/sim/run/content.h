@@ -1,0 +1,16 @@
+#pragma once
+
+// Random events and filters, from a space so small that they often meet, and often exactly on a bound.
+
+#include "tests/sim/check/predicate.h"
+#include "tests/sim/world/random.h"
+
+namespace weir::sim {
+
+Fact draw_fact(Random& random);
+Predicate draw_filter(Random& random);
+/// Most often the same filter with a bound nudged, which a summary with slack absorbs.
+Predicate draw_successor(Random& random, Predicate filter);
+Predicate draw_advertisement(Random& random);
+
+}  // namespace weir::sim

@@ -1,0 +1,473 @@
+#include "tests/sim/run/nemesis.h"
+
+#include <boost/json.hpp>
+
+namespace weir::sim {
+
+Nemesis::Nemesis(Cluster& cluster, Workload& workload)
+    : cluster_(cluster), workload_(workload), world_(cluster.world()), random_(world_.random().fork()) {
+#define KIND(name, ...) \
+  { #name, &Nemesis::name, __VA_ARGS__ }
+  const Kind all[] = {
+      KIND(crash_broker, 8, true), KIND(power_cut, 2, true),   KIND(pause_broker, 5),
+      KIND(isolate_broker, 4),     KIND(cut_pair, 5),          KIND(cut_site, 2),
+      KIND(cut_client, 2),         KIND(reset_connections, 4), KIND(delay_host, 2),
+      KIND(jump_clock, 1),         KIND(skew_clock, 1),        KIND(slow_disk, 2),
+      KIND(full_disk, 1),          KIND(etcd_down, 1),         KIND(etcd_flaky, 2),
+      KIND(etcd_slow, 2),          KIND(etcd_late_swaps, 2),   KIND(restart_broker, 4, true),
+      KIND(kill_app, 4),           KIND(pause_app, 2),         KIND(stop_reading, 2),
+      KIND(reopen_name, 2),        KIND(usurp_name, 2),        KIND(erase_session, 1),
+      KIND(drain_briefly, 1),      KIND(cut_anyhow, 4),        KIND(stall_links, 4),
+      KIND(back_up_disk, 1),       KIND(hung_disk, 3),         KIND(crawling_disk, 2),
+      KIND(all_disks_stall, 1),    KIND(stop_confirming, 2),   KIND(rebuild_etcd, 1),
+      KIND(short_of_memory, 2),
+  };
+#undef KIND
+  const unsigned share = random_.one_of({20, 50, 100});
+  while (kinds_.empty())
+    for (const Kind& kind : all)
+      if (random_.percent(share)) kinds_.insert(kinds_.end(), kind.weight, kind);
+  cluster.on_notice = [this](Machine& machine, std::string_view) { ambush(machine); };
+}
+
+void Nemesis::storm(bool crashes) {
+  storming_ = true;
+  crashes_ = crashes;
+  ambushes_ = random_.one_of({0, 1, 3});
+  const Duration silence = cluster_.plan().settings.silence;
+  for (auto strikes = random_.scaled(1, 20); strikes > 0; --strikes) {
+    strike(random_.pick(kinds_));
+    world_.run_for(random_.scaled(silence / 30, 2 * silence));
+  }
+  storming_ = false;
+}
+
+void Nemesis::split_brain() {
+  const Census census = cluster_.census();
+  const Census::Copy* primary =
+      census.find(fmt::format("stream-{}", random_.below(cluster_.plan().shape.streams)), "primary");
+  if (!primary) return;
+  std::vector<Host*> misled, others;
+  for (Host& host : cluster_.fabric().hosts()) {
+    const bool knows_better = host.name == primary->partner || &host == &cluster_.etcd().host();
+    (host.name == primary->broker || (!knows_better && random_.percent(50)) ? misled : others).push_back(&host);
+  }
+  // Clients may reach both sides, so that each session can find its edge and each publisher the new primary.
+  if (random_.percent(70))
+    for (const Workload::Seat& seat : workload_.seats()) std::erase(misled, seat.host), std::erase(others, seat.host);
+  world_.note("nemesis", "keeps {} and {} others from {}", primary->broker, misled.size() - 1, primary->partner);
+  cluster_.cut(misled, others);
+  const Duration silence = cluster_.plan().settings.silence;
+  Machine& usurper = cluster_.machine(primary->partner);
+  const bool restarts = random_.percent(50) && !cluster_.plan().settings.acknowledge_before_flush;
+  if (restarts && random_.percent(50)) cluster_.etcd().waylay_swaps(usurper.host());
+  world_.run_for(silence * random_.between(3, 8));
+  if (restarts) {
+    // The backup forgets that it took over, or tried to, and the old primary finds it again before anyone else.
+    const std::vector<Host*> host{&usurper.host()};
+    cluster_.etcd().stop_waylaying();
+    cluster_.etcd().host().lag = random_.scaled(1ms, silence);
+    usurper.crash();
+    cluster_.mend(misled, host);
+    usurper.start();
+    world_.run_for(random_.scaled(silence / 2, 3 * silence));
+    cluster_.etcd().host().lag = {};
+    cluster_.etcd().let_swaps_through();
+  }
+  cluster_.mend(misled, others);
+}
+
+void Nemesis::reset_links_between_brokers() {
+  const std::vector<Machine*> machines = cluster_.machines();
+  const auto is_broker = [&](const Host* host) {
+    return std::ranges::any_of(machines, [host](Machine* machine) { return &machine->host() == host; });
+  };
+  for (Socket* socket : cluster_.fabric().open_sockets())
+    if (is_broker(socket->host) && is_broker(socket->peer->host) && random_.percent(20))
+      cluster_.fabric().reset(*socket);
+}
+
+void Nemesis::break_one_link() {
+  Fabric& fabric = cluster_.fabric();
+  std::vector<std::pair<Host*, Host*>> pairs;
+  const std::vector<Socket*> sockets = fabric.open_sockets();
+  for (Machine* one : cluster_.machines())
+    for (Machine* other : cluster_.machines()) {
+      const bool is_in_use = std::ranges::any_of(sockets, [&](const Socket* socket) {
+        return socket->host == &one->host() && socket->peer->host == &other->host();
+      });
+      if (one != other) pairs.insert(pairs.end(), is_in_use ? 10 : 1, {&one->host(), &other->host()});
+    }
+  for (const Workload::Seat& seat : workload_.seats())
+    for (Machine* machine : cluster_.machines()) {
+      const bool is_in_use = std::ranges::any_of(sockets, [&](const Socket* socket) {
+        return socket->host == seat.host && socket->peer->host == &machine->host();
+      });
+      if (is_in_use) pairs.insert(pairs.end(), 20, {seat.host, &machine->host()});
+    }
+  const auto [one, other] = random_.pick(pairs);
+  if (random_.percent(70)) {
+    undos_.push_back(cut({one}, {other}));
+    // Real TCP soon stops sending to a client whose acknowledgements are lost, and the fabric does not. That silence is
+    // how a client notices. Brokers need no such help, because each of them listens for the other.
+    if (std::ranges::count(workload_.seats(), one, &Workload::Seat::host)) {
+      fabric.cut(*other, *one);
+      undos_.push_back([&fabric, broker = other, client = one] { fabric.mend(*broker, *client); });
+    }
+    return;
+  }
+  const bool both_ways = random_.percent(60);
+  world_.note("nemesis", "refuses calls {} {}-> {}", one->name, both_ways ? "<" : "", other->name);
+  fabric.refuse(*one, *other);
+  if (both_ways) fabric.refuse(*other, *one);
+  undos_.push_back([&fabric] { fabric.stop_refusing(); });
+}
+
+void Nemesis::lengthen_paths() {
+  Fabric& fabric = cluster_.fabric();
+  Host &chosen = victim().host(), &etcd = cluster_.etcd().host();
+  std::vector<Host*> far;
+  if (const auto draw = random_.below(100); draw < 50) {
+    for (Host& host : fabric.hosts())
+      if (host.site == chosen.site && &host != &etcd) far.push_back(&host);
+  } else if (draw < 70) {
+    far.push_back(&chosen);
+  } else if (draw < 90) {
+    for (const Workload::Seat& each : workload_.seats()) far.push_back(each.host);
+  } else {
+    far.push_back(&etcd);
+  }
+  const Duration round_trip = random_.one_of({250ms, 500ms, 1000ms});
+  world_.note("nemesis", "moves {} and {} others {} ms away", far[0]->name, far.size() - 1, round_trip / 1ms);
+  for (Host* host : far) host->distance = round_trip / 2;
+  // Making a connection takes several round trips, so it is harder than keeping one.
+  const unsigned share = random_.one_of({0, 100, 100});
+  for (Socket* socket : fabric.open_sockets())
+    if (socket->host->distance > socket->peer->host->distance && random_.percent(share)) fabric.reset(*socket);
+  undos_.push_back([far] {
+    for (Host* host : far) host->distance = {};
+  });
+}
+
+void Nemesis::heal() {
+  world_.note("nemesis", "HEALS ALL");
+  for (Undo& undo : undos_)
+    if (undo) std::exchange(undo, {})();
+}
+
+void Nemesis::strike(const Kind& kind) {
+  // Whoever chooses to acknowledge before flushing has given up safety when both copies crash together.
+  if (kind.crashes && (!crashes_ || cluster_.plan().settings.acknowledge_before_flush)) return;
+  world_.count(fmt::format("fault.{}", kind.name));
+  world_.note("nemesis", "FAULT {}", kind.name);
+  if (Undo undo = (this->*kind.strike)())
+    undo_later([this, undo, name = kind.name] { world_.note("nemesis", "ENDS {}", name), undo(); });
+}
+
+void Nemesis::undo_later(Undo undo) {
+  const Duration silence = cluster_.plan().settings.silence;
+  undo_after(random_.percent(60) ? random_.scaled(silence, 8 * silence) : random_.scaled(1ms, silence),
+             std::move(undo));
+}
+
+void Nemesis::undo_after(Duration lasts, Undo undo) {
+  world_.after(lasts, [&pending = undos_.emplace_back(std::move(undo))] {
+    if (pending) std::exchange(pending, {})();
+  });
+}
+
+/// A broker has just begun something rare, and the next few milliseconds are where the bugs are.
+void Nemesis::ambush(Machine& machine) {
+  if (!storming_ || ambushes_ == 0 || !random_.percent(10)) return;
+  --ambushes_;
+  world_.after(random_.scaled(10us, 20ms), [this, &machine] {
+    if (!storming_) return;
+    marked_ = &machine;
+    strike(random_.pick(kinds_));
+    marked_ = nullptr;
+  });
+}
+
+Machine& Nemesis::victim() {
+  Machine& machine = marked_ && !marked_->gone ? *marked_ : *random_.pick(cluster_.machines());
+  world_.note("nemesis", "picks {}", machine.name());
+  return machine;
+}
+
+// ---- Processes ----
+
+Nemesis::Undo Nemesis::crash_broker() {
+  Machine& machine = victim();
+  machine.crash(random_.one_of({Crash::killed, Crash::power_cut}));
+  return [&machine] { machine.start(); };
+}
+
+/// So quickly that the rest of the cluster is still as it left it.
+Nemesis::Undo Nemesis::restart_broker() {
+  Machine& machine = victim();
+  if (machine.up()) machine.crash(), machine.start();
+  return {};
+}
+
+Nemesis::Undo Nemesis::power_cut() {
+  for (Machine* machine : cluster_.machines()) {
+    machine->crash(Crash::power_cut);
+    undo_later([machine] { machine->start(); });
+  }
+  return {};
+}
+
+Nemesis::Undo Nemesis::pause_broker() {
+  Process& process = victim().process();
+  process.pause();
+  return [&process] { process.resume(); };
+}
+
+Nemesis::Undo Nemesis::jump_clock() {
+  (random_.percent(80) ? static_cast<Process&>(victim().process()) : *seat().app).jump_clock(random_.scaled(100ms, 1h));
+  return {};
+}
+
+Nemesis::Undo Nemesis::skew_clock() {
+  Process& process = victim().process();
+  process.set_clock_rate(random_.one_of({20, 50, 200, 500}));
+  return [&process] { process.set_clock_rate(100); };
+}
+
+Nemesis::Undo Nemesis::drain_briefly() {
+  const std::string name = victim().name();
+  const auto request = [name](std::string_view state) {
+    return fmt::format(R"({{"op":"drain","broker":"{}","state":"{}"}})", name, state);
+  };
+  random_.pick(cluster_.machines())->process().ask(request("draining"), [](std::string) {});
+  const auto count = [this, name](std::string) { ++drains_ended_[name]; };
+  return [this, request, count] { random_.pick(cluster_.machines())->process().ask(request("active"), count); };
+}
+
+// ---- The network ----
+
+/// Both ways, or either one.
+Nemesis::Undo Nemesis::cut(std::vector<Host*> one, std::vector<Host*> other) {
+  const bool outward = random_.percent(75), inward = !outward || random_.percent(67);
+  world_.note("nemesis", "cuts {}... {}-{} {}...", one[0]->name, inward ? "<" : "", outward ? ">" : "", other[0]->name);
+  const auto apply = [=, this](void (Fabric::*action)(const Host&, const Host&)) {
+    for (const Host* a : one)
+      for (const Host* b : other) {
+        if (outward) (cluster_.fabric().*action)(*a, *b);
+        if (inward) (cluster_.fabric().*action)(*b, *a);
+      }
+  };
+  apply(&Fabric::cut);
+  return [apply] { apply(&Fabric::mend); };
+}
+
+Nemesis::Undo Nemesis::isolate_broker() {
+  Host& host = victim().host();
+  std::vector<Host*> others = cluster_.hosts_other_than(host);
+  if (random_.percent(40)) std::erase(others, &cluster_.etcd().host());
+  if (random_.percent(50))
+    for (const Workload::Seat& spared : workload_.seats()) std::erase(others, spared.host);
+  return cut({&host}, others);
+}
+
+Nemesis::Undo Nemesis::cut_pair() {
+  Host& host = victim().host();
+  std::vector<Host*> others{&cluster_.etcd().host()};
+  for (Machine* machine : cluster_.machines())
+    if (&machine->host() != &host) others.push_back(&machine->host());
+  return cut({&host}, {random_.pick(others)});
+}
+
+Nemesis::Undo Nemesis::cut_site() {
+  const std::uint32_t site = victim().host().site;
+  std::vector<Host*> inside, outside;
+  for (Host& host : cluster_.fabric().hosts())
+    (host.site == site && &host != &cluster_.etcd().host() ? inside : outside).push_back(&host);
+  return cut(inside, outside);
+}
+
+Nemesis::Undo Nemesis::cut_anyhow() {
+  Host& chosen = victim().host();
+  std::vector<Host*> sides[2] = {{&chosen}, {}};
+  for (Host* host : cluster_.hosts_other_than(chosen)) sides[sides[1].empty() || random_.percent(50)].push_back(host);
+  return cut(sides[0], sides[1]);
+}
+
+/// Many stalls, each too short to be taken for a failure, so that messages on different links overtake each other.
+Nemesis::Undo Nemesis::stall_links() {
+  const Duration silence = cluster_.plan().settings.silence;
+  for (auto stalls = random_.scaled(2, 60); stalls > 0; --stalls) {
+    const Host &from = random_.pick(cluster_.fabric().hosts()), &to = random_.pick(cluster_.fabric().hosts());
+    world_.after(random_.between(0ns, 2 * silence), [&, this, lasts = random_.scaled(1ms, silence / 4)] {
+      if (!storming_ || &from == &to) return;
+      cluster_.fabric().cut(from, to);
+      undo_after(lasts, [&, this] { cluster_.fabric().mend(from, to); });
+    });
+  }
+  return {};
+}
+
+Nemesis::Undo Nemesis::cut_client() {
+  Host& host = *seat().host;
+  return cut({&host}, random_.percent(50) ? cluster_.hosts_other_than(host) : std::vector{&victim().host()});
+}
+
+Nemesis::Undo Nemesis::reset_connections() {
+  const unsigned share = random_.one_of({10, 30, 100});
+  const Host* only = random_.percent(60) ? &victim().host() : nullptr;
+  for (Socket* socket : cluster_.fabric().open_sockets())
+    if ((!only || socket->host == only) && random_.percent(share)) cluster_.fabric().reset(*socket);
+  return {};
+}
+
+Nemesis::Undo Nemesis::delay_host() {
+  Host& host = random_.percent(75) ? victim().host() : *seat().host;
+  host.lag = random_.scaled(10ms, cluster_.plan().settings.silence);
+  return [&host] { host.lag = {}; };
+}
+
+// ---- Disks and the directory ----
+
+Nemesis::Undo Nemesis::slow_disk() {
+  Drive& drive = victim().drive();
+  drive.set_slow(random_.scaled(20ms, 2s));
+  return [&drive] { drive.set_slow({}); };
+}
+
+/// Its writes, its reads, or both.
+Nemesis::Undo Nemesis::hung_disk() {
+  Drive& drive = victim().drive();
+  const bool writes = random_.percent(80);
+  drive.hang_writes(writes);
+  drive.hang_reads(!writes || random_.percent(50));
+  return [&drive] {
+    drive.hang_writes(false);
+    drive.hang_reads(false);
+  };
+}
+
+/// Either each flush is slow, or throughput has collapsed.
+Nemesis::Undo Nemesis::crawling_disk() {
+  Drive& drive = victim().drive();
+  if (random_.percent(50))
+    drive.set_crawling(random_.scaled(100ms, 3s));
+  else
+    drive.set_crawling({}, random_.scaled(1ms, 30ms));
+  return [&drive] { drive.set_crawling({}); };
+}
+
+/// As when they are all on shared storage.
+Nemesis::Undo Nemesis::all_disks_stall() {
+  const std::vector<Machine*> machines = cluster_.machines();
+  for (Machine* machine : machines) machine->drive().hang_writes(true);
+  return [machines] {
+    for (Machine* machine : machines) machine->drive().hang_writes(false);
+  };
+}
+
+Nemesis::Undo Nemesis::full_disk() {
+  Drive& drive = victim().drive();
+  drive.set_full(cluster_.history().disk_was_full = true);
+  return [&drive] { drive.set_full(false); };
+}
+
+/// Near the limit a broker refuses what is new, and beyond it also disconnects its sessions.
+Nemesis::Undo Nemesis::short_of_memory() {
+  Machine& machine = victim();
+  machine.memory_in_use = cluster_.plan().settings.memory_limit / 100 * random_.between(86, 130);
+  History& history = cluster_.history();
+  history.memory_shortages.emplace_back(history.latest, kNotYet);
+  return [&machine, &history, index = history.memory_shortages.size() - 1] {
+    machine.memory_in_use = 0;
+    machine.on_next_memory_reading.push_back(
+        [&history, index] { history.memory_shortages[index].second = history.latest; });
+  };
+}
+
+/// Harmless until a later round restores it.
+Nemesis::Undo Nemesis::back_up_disk() {
+  for (Machine* machine : cluster_.machines()) machine->drive().back_up();
+  return {};
+}
+
+Nemesis::Undo Nemesis::etcd_down() {
+  cluster_.etcd().set_down(true);
+  return [this] { cluster_.etcd().set_down(false); };
+}
+
+Nemesis::Undo Nemesis::etcd_flaky() {
+  cluster_.etcd().set_flaky(random_.one_of({30, 60, 90}));
+  return [this] { cluster_.etcd().set_flaky(0); };
+}
+
+Nemesis::Undo Nemesis::etcd_late_swaps() {
+  Etcd& etcd = cluster_.etcd();
+  etcd.waylay_swaps(victim().host());
+  undo_later([&etcd] { etcd.stop_waylaying(); });
+  return [&etcd] { etcd.let_swaps_through(); };
+}
+
+Nemesis::Undo Nemesis::etcd_slow() {
+  cluster_.etcd().host().lag = random_.scaled(1ms, 500ms);
+  cluster_.etcd().set_watch_lag(random_.scaled(10ms, 2s));
+  return [this] { cluster_.etcd().host().lag = {}, cluster_.etcd().set_watch_lag({}); };
+}
+
+/// An operator may ask for this at any time, though nothing is wrong with etcd.
+Nemesis::Undo Nemesis::rebuild_etcd() {
+  BrokerProcess& process = victim().process();
+  // If a paused broker answers only after the storm, the order would fall into the next round.
+  const auto is_over = std::make_shared<bool>(false);
+  process.ask(R"({"op":"rebuild"})", [&process, is_over](std::string reply) {
+    if (*is_over) return;
+    const boost::json::value state = boost::json::parse(reply);
+    if (const boost::json::value* generation = state.as_object().if_contains("generation"))
+      process.ask(boost::json::serialize(boost::json::object{{"op", "rebuild"}, {"replace", *generation}}),
+                  [](std::string) {});
+  });
+  return [is_over] { *is_over = true; };
+}
+
+// ---- Clients ----
+
+Nemesis::Undo Nemesis::kill_app() {
+  Workload::Seat& chosen = seat();
+  if (chosen.app->alive()) cluster_.fabric().set_power(*chosen.host, random_.percent(70));
+  chosen.app->kill();
+  return [this] { workload_.revive(); };
+}
+
+Nemesis::Undo Nemesis::pause_app() {
+  App& app = *seat().app;
+  app.pause();
+  return [&app] { app.resume(); };
+}
+
+Nemesis::Undo Nemesis::stop_reading() {
+  App& app = *seat().app;
+  app.pause_reading(true);
+  return [&app] { app.pause_reading(false); };
+}
+
+Nemesis::Undo Nemesis::stop_confirming() {
+  App& app = *seat().app;
+  app.set_confirming(false);
+  return [&app] { app.set_confirming(true); };
+}
+
+Nemesis::Undo Nemesis::reopen_name() {
+  workload_.reopen_one();
+  return [this] { workload_.revive(); };
+}
+
+Nemesis::Undo Nemesis::usurp_name() {
+  workload_.usurp_one();
+  return {};
+}
+
+Nemesis::Undo Nemesis::erase_session() {
+  workload_.erase_one();
+  return [this] { workload_.revive(); };
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "tests/sim/cast/cluster.h"
+
+namespace weir::sim {
+
+/// A cluster of any shape, with its limits shrunk until what is rare in production is common.
+ClusterPlan draw_plan(Random& random);
+
+/// Whether the brokers may become full without any fault of their disks.
+bool has_little_room(const ClusterPlan& plan);
+/// Whether the plan lets a session of the workload expire.
+bool can_expire(const ClusterPlan& plan);
+/// A session that has been behind for less than this is not ended to make room.
+Duration least_lag_to_make_room(const ClusterPlan& plan);
+/// For how long the application of such a session must have been at fault, in the world's time.
+Duration least_fault_for_expiry(const ClusterPlan& plan);
+
+std::string describe(const ClusterPlan& plan);
+
+}  // namespace weir::sim

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "core/cluster/settings.h"
+#include "tests/sim/check/checkers.h"
+#include "tests/sim/world/world.h"
+
+namespace weir::sim {
+
+struct RunOptions {
+  std::uint64_t seed = 0;
+  Trace trace = Trace::nothing;
+  PlantedBugs planted;
+};
+
+struct Outcome {
+  Violations violations;
+  std::map<std::string, std::uint64_t> counts;
+  std::uint64_t digest = 0;
+};
+
+/// Makes a cluster and its clients from the seed, puts them through a few rounds of faults, and judges what they saw.
+Outcome run(const RunOptions& options);
+
+}  // namespace weir::sim

@@ -1,0 +1,119 @@
+#include "tests/sim/run/silent_round.h"
+
+#include "tests/sim/cast/silent_client.h"
+#include "tests/sim/run/plan.h"
+
+namespace weir::sim {
+namespace {
+
+constexpr Duration kPatience = 30s;
+/// By then every broker has waited for clients to return from earlier faults, and has seen whose fault this one is.
+constexpr Duration kTimeToTakeNotice = 25s;
+
+class SilentRound {
+ public:
+  SilentRound(Cluster& cluster, Workload& workload, Random& random)
+      : cluster_(cluster),
+        workload_(workload),
+        world_(cluster.world()),
+        settings_(cluster.plan().settings),
+        client_(cluster, *random.pick(cluster.machines()), fmt::format("silent{}", cluster.history().sessions.size())),
+        stall_(static_cast<SilentClient::Stall>(random.below(3))) {}
+
+  std::optional<Violation> play() {
+    std::optional<Violation> violation = judge();
+    for (Machine* machine : cluster_.machines()) machine->drive().make_roomy();
+    cluster_.fabric().set_window(cluster_.plan().network.window_bytes);
+    client_.leave();
+    return violation;
+  }
+
+ private:
+  std::optional<Violation> judge() {
+    if (!client_.fall_silent(stall_)) return Violation{"progress", "a new client was not served"};
+    world_.run_for(500ms);
+    // Something must follow the point at which the last session stalled, or that one would hold nothing back.
+    if (!publish(0)) return Violation{"progress", "a publish was not answered beside a silent client"};
+    const Census before = cluster_.census();
+    if (settings_.session_limit != kNoTimeLimit) return await_trimming(before);
+    return fill_the_disks();
+  }
+
+  /// A subscriber of the workload that closes meanwhile is started again, so that only the silent client is at fault.
+  void pass(Duration time) {
+    workload_.revive();
+    world_.run_for(time);
+  }
+
+  /// Returns null if there was no answer.
+  const Publication* publish(std::size_t bytes) {
+    const Publication& event = client_.feed().publish({.topic = "bulk", .payload_bytes = bytes});
+    return world_.run_until([&] { return event.answered != kNotYet; }, kPatience, 5ms) ? &event : nullptr;
+  }
+
+  /// Until every stream is trimmed as far as it had been written at the time of `before`.
+  std::optional<Violation> await_trimming(const Census& before) {
+    std::string held;
+    const auto is_trimmed = [&] {
+      const Census now = cluster_.census();
+      for (std::uint32_t stream = 0; stream < cluster_.plan().shape.streams; ++stream) {
+        held = fmt::format("stream-{}", stream);
+        const Census::Copy *earlier = before.find(held, "primary"), *later = now.find(held, "primary");
+        if (earlier && (!later || later->trimmed < earlier->head)) return false;
+      }
+      return true;
+    };
+    if (world_.run_until(is_trimmed, kPatience, 500ms)) return std::nullopt;
+    return Violation{"logs_trimmed", "a client that never confirms keeps " + held + " from being trimmed"};
+  }
+
+  /// Enough for the segments that snapshots keep alive, whatever the sessions do, several times over.
+  std::uint64_t room_for(const Census& census) const {
+    std::uint64_t largest_snapshot = 0;
+    for (const auto& [log, copies] : census.logs)
+      for (const Census::Copy& copy : copies) largest_snapshot = std::max(largest_snapshot, copy.snapshot_bytes);
+    return 4 * (64 * largest_snapshot + 4 * settings_.segment_bytes);
+  }
+
+  std::optional<Violation> fill_the_disks() {
+    constexpr std::uint64_t kMostRoom = 2 << 20;
+    constexpr int kEventsToFill = 128, kEventsInATick = 4;
+    for (Duration waited{}; waited < kTimeToTakeNotice; waited += 1s) pass(1s);
+    const std::uint64_t room = room_for(cluster_.census());
+    if (room > kMostRoom || has_little_room(cluster_.plan())) return std::nullopt;
+    const bool keeps_sessions = settings_.when_full == "refuse-publishes";
+    cluster_.history().disk_was_full |= keeps_sessions;
+    world_.count("round.small_disks");
+    // The network must be able to carry these events. Otherwise the workload's sessions fall behind through no fault of
+    // their own, and the brokers are right to refuse publishes rather than end them.
+    cluster_.fabric().set_window(std::max<std::size_t>(cluster_.plan().network.window_bytes, 4 * room / kEventsToFill));
+    for (Machine* machine : cluster_.machines())
+      machine->drive().set_capacity(settings_.disk_reserve_bytes + machine->drive().used_bytes() + room);
+
+    for (int sent = 0; sent < 3 * kEventsToFill / 2; ++sent) {
+      const Publication* event = publish(room / kEventsToFill);
+      if (!event) return Violation{"progress", "a publish was not answered beside a silent client"};
+      if (event->refused() && keeps_sessions) break;
+      if (event->refused()) return Violation{"room", "a client that never confirms got a publish refused"};
+      pass((settings_.floor_tick + 2 * settings_.heartbeat) / kEventsInATick);
+    }
+    if (keeps_sessions && client_.has_expired())
+      return Violation{"room", "a session was ended, though the operator prefers to refuse publishes"};
+    return std::nullopt;
+  }
+
+  Cluster& cluster_;
+  Workload& workload_;
+  World& world_;
+  const Settings& settings_;
+  SilentClient client_;
+  const SilentClient::Stall stall_;
+};
+
+}  // namespace
+
+std::optional<Violation> play_silent_round(Cluster& cluster, Workload& workload, Random& random) {
+  return SilentRound(cluster, workload, random).play();
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,471 @@
+// etcd goes back in time. The brokers must notice before they act on it, and then rebuild it.
+
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class EtcdLoss : public Story {
+ protected:
+  Etcd& etcd() { return cluster->etcd(); }
+
+  void count_notices() {
+    cluster->on_notice = [this](Machine& machine, std::string_view what) { ++said[machine.name()][std::string(what)]; };
+  }
+
+  /// Uses the names "feed" and "desk" in site a, and leaves the session owed one event.
+  void use_names() {
+    desk = &subscriber("desk", "a3");
+    acknowledged(desk->subscribe(1, everything()));
+    desk->close();
+    Publisher& feed = publisher("feed", "a3");
+    owed = &acknowledged(feed.publish({"red"}));
+    feed.close();
+    until([&] { return desk->left() && feed.left(); });
+  }
+
+  /// Opens both through site b, where a name that seemed new would get another log. The checkers would then find an
+  /// event ID used twice, and a session that had forgotten its filter.
+  void expect_names_to_be_known() {
+    Subscriber& resumed = successor(*desk);
+    until_received(resumed, *owed);
+    until_received(resumed, acknowledged(publisher("feed", "b1").publish({"blue"})));
+  }
+
+  /// How many rebuilds every broker has seen the end of.
+  std::uint64_t generations() { return cluster->census().totals["etcd_generation"] / cluster->machines().size(); }
+  void until_rebuilt() {
+    until([&] { return generations() > 0; }, "a rebuild");
+    until_whole();
+  }
+
+  std::vector<Host*> hosts_in_site(std::uint32_t site) {
+    std::vector<Host*> hosts;
+    for (Machine* machine : cluster->machines())
+      if (machine->host().site == site) hosts.push_back(&machine->host());
+    return hosts;
+  }
+
+  Subscriber* desk = nullptr;
+  const Publication* owed = nullptr;
+  std::map<std::string, std::map<std::string, int>> said;  ///< By broker, then by kind.
+};
+
+TEST_F(EtcdLoss, NamesThatARestoreLostAreNotTakenForNewOnes) {
+  begin();
+  etcd().back_up();
+  use_names();
+  etcd().restore();
+  expect_names_to_be_known();
+  EXPECT_EQ(generations(), 1);
+}
+
+TEST_F(EtcdLoss, ARebuildMovesNoLogAndFailoverWorksAfterIt) {
+  begin();
+  etcd().back_up();
+  kill_for_good(primary());
+  until_whole();
+  primary().gone = false;
+  primary().start();
+  pass(10s);
+  until_whole();
+  keep_busy(publisher(), subscriber());
+
+  count_notices();
+  etcd().restore();
+  until_rebuilt();
+  for (auto& [broker, counts] : said) EXPECT_EQ(counts["took_over"] + counts["backup_replaced"], 0) << broker;
+  kill_for_good(holder(kStream, "primary"));
+  until_whole();
+}
+
+TEST_F(EtcdLoss, AnOutageThatLosesNothingCausesNoRebuild) {
+  begin();
+  use_names();
+  etcd().set_down(true);
+  pass(3s);
+  etcd().set_down(false);
+  expect_names_to_be_known();
+  EXPECT_EQ(generations(), 0);
+}
+
+TEST_F(EtcdLoss, IsMadeGoodFromTheDisksAfterEveryBrokerHasLostPower) {
+  begin();
+  use_names();
+  for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
+  etcd().lose_data();
+  for (Machine* machine : cluster->machines()) machine->start();
+  until_rebuilt();
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, ASiteThatMissedTheLostWritesWaitsForTheOthers) {
+  plan.brokers_in_site = {5, 4};
+  begin();
+  for (Host* host : hosts_in_site(1)) broker(host->name).crash();
+  pass(100ms);
+  etcd().back_up();
+  Publisher& feed = publisher("feed", "a3");
+  acknowledged(feed.publish({"red"}));
+  feed.close();
+  until([&] { return feed.left(); });
+  for (Host* host : hosts_in_site(0)) broker(host->name).crash();
+
+  // To site b, etcd looks just as it left it.
+  etcd().restore();
+  for (Host* host : hosts_in_site(1)) broker(host->name).start();
+  pass(100ms);
+  Publisher& again = app_near("b1").publisher("feed");
+  pass(20s);
+  EXPECT_FALSE(again.opened());
+  EXPECT_THAT(cluster->ask(broker("b1"), R"({"op":"report"})"), HasSubstr("too few brokers answer"));
+
+  for (Host* host : hosts_in_site(0)) broker(host->name).start();
+  acknowledged(again.publish({"blue"}));
+}
+
+TEST_F(EtcdLoss, IsNoticedAlthoughAnUnawareBrokerHasUsedTheLostRevisionsAgain) {
+  begin();
+  Machine& unaware = broker("b4");
+  isolate(unaware);
+  pass(5s);
+  etcd().back_up();
+  use_names();
+
+  // The others cannot reach etcd while this broker's clients have it write far past the revisions that were lost.
+  std::vector<Host*> others = cluster->hosts_other_than(etcd().host());
+  std::erase(others, &unaware.host());
+  cluster->cut(others, {&etcd().host()});
+  etcd().restore();
+  cluster->mend({&unaware.host()}, {&etcd().host()});
+  App& app = app_near("b4");
+  for (int n = 0; n < 20; ++n) app.publisher(fmt::format("other{}", n));
+  until([&] { return etcd().keys().contains("publishers/other19"); }, "the unaware broker to write");
+
+  release_all();
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, IsNoticedAlthoughTheLastWriterHasForgottenItsWritesAndMadeMore) {
+  begin();
+  pass(2s);
+  etcd().back_up();
+  use_names();  // The stream's primary writes last.
+  std::vector<Host*> others = cluster->hosts_other_than(etcd().host());
+  std::erase(others, &primary().host());
+  cluster->cut(others, {&etcd().host(), &primary().host()});
+  primary().crash();
+  primary().drive().damage(Damage::emptied);
+  etcd().restore();
+  primary().start();
+  pass(1s);
+  App& app = app_near("a1");
+  for (int n = 0; n < 20; ++n) app.publisher(fmt::format("other{}", n));
+  until([&] { return etcd().keys().contains("publishers/other19"); }, "the forgetful broker to write");
+
+  release_all();
+  expect_names_to_be_known();
+}
+
+/// The parameter says whether the writer got etcd's answer, which it then could not check, or no answer at all.
+class EtcdLossAfterAnUncertainWrite : public EtcdLoss, public testing::WithParamInterface<bool> {};
+
+TEST_P(EtcdLossAfterAnUncertainWrite, IsNoticedAlthoughItsWriterMakesMore) {
+  begin();
+  Machine& unaware = broker("b4");
+  isolate(unaware);
+  pass(5s);
+  etcd().back_up();
+  use_names();
+
+  // This broker writes last, so its write becomes the newest that the others know of.
+  App& app = app_near("b4");
+  std::vector<Host*> others = cluster->hosts_other_than(app.host());
+  std::erase(others, &unaware.host());
+  std::erase(others, &etcd().host());
+  cluster->cut({&app.host()}, others);
+  if (!GetParam()) etcd().waylay_swaps(unaware.host());
+  cluster->mend({&unaware.host()}, {&etcd().host()});
+  app.publisher("last");
+  if (!GetParam()) {
+    until([&] { return etcd().waylaid() > 0; });
+    pass(1s);
+    etcd().let_swaps_through();
+  }
+  until([&] { return etcd().keys().contains("publishers/last"); }, "the unaware broker to write");
+  pass(3s);
+
+  cluster->cut(others, {&etcd().host()});
+  etcd().restore();
+  for (int n = 0; n < 50; ++n) app.publisher(fmt::format("other{}", n));
+  pass(10s);
+
+  release_all();
+  expect_names_to_be_known();
+}
+
+INSTANTIATE_TEST_SUITE_P(AnsweredOrNot, EtcdLossAfterAnUncertainWrite, testing::Bool());
+
+TEST_F(EtcdLoss, ANameIsNotGivenOutOnAnAnswerFromBeforeTheLoss) {
+  begin();
+  pass(2s);
+  etcd().back_up();
+  Publisher& first = app_near("a1").publisher("feed");
+  until([&] { return etcd().keys().contains("publishers/feed"); });
+  // Only this broker will ever hear of the write, and it is paused with the answer unread.
+  primary().process().pause();
+  etcd().restore();
+  Publisher& other = publisher("other", "b1");
+  acknowledged(other.publish({"red"}));
+  primary().process().resume();
+
+  acknowledged(first.publish({"red"}));
+  first.close();
+  until([&] { return first.left(); });
+  acknowledged(publisher("feed", "b1").publish({"blue"}));
+}
+
+TEST_F(EtcdLoss, AnEmptyBrokerThatFoundsAClusterInAnEmptyEtcdEndsUpInTheOldOne) {
+  begin();
+  use_names();
+  count_notices();
+  std::vector<Host*> others = cluster->hosts_other_than(etcd().host());
+  std::erase(others, &primary().host());
+  cluster->cut(others, {&etcd().host()});
+  primary().crash();
+  primary().drive().damage(Damage::emptied);
+  etcd().lose_data();
+  primary().start();
+  until([&] { return etcd().keys().contains("roster"); }, "the empty broker to write a roster");
+  pass(10s);
+  EXPECT_FALSE(etcd().keys().contains("streams/0"));
+
+  release_all();
+  until_rebuilt();
+  EXPECT_EQ(said[primary().name()]["broker_restarting"], 1);
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, ARebuildWaitsForADeadBrokerUntilAnOperatorGivesItUp) {
+  begin();
+  use_names();
+  etcd().lose_data();
+  kill_for_good(primary());
+  pass(10s);
+  EXPECT_EQ(generations(), 0);
+  EXPECT_THAT(cluster->ask(edge(), R"({"op":"roster"})"), HasSubstr("waiting for a1"));
+
+  command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  until_rebuilt();
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, JustAfterABrokerWasGivenUpLeavesARosterThatCanStillBeChanged) {
+  begin();
+  etcd().lose_data();
+  kill_for_good(primary());
+  pass(10s);
+  // One broker retires the dead one, and is kept from completing the rebuild.
+  std::vector<Host*> others = cluster->hosts_other_than(etcd().host());
+  std::erase(others, &edge().host());
+  cluster->cut(others, {&etcd().host()});
+  const auto roster = [&] { return etcd().keys().at("generation-1/roster").revision; };
+  const auto before = roster();
+  command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  until([&] { return roster() != before; }, "the retirement");
+  etcd().waylay_swaps(edge().host());
+  until([&] { return etcd().waylaid() > 0; });
+
+  etcd().stop_waylaying();
+  etcd().lose_data();
+  release_all();
+  until_rebuilt();
+  command(edge(), R"({"op":"drain","broker":"a2","state":"draining"})");
+  until([&] { return cluster->census().roles_of("a2") == 0; }, "the drain");
+}
+
+TEST_F(EtcdLoss, ABrokerThatWasGivenUpWhileItWasOnlyCutOffStartsAgain) {
+  begin();
+  use_names();
+  count_notices();
+  isolate(primary());
+  primary().gone = true;
+  etcd().lose_data();
+  command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  until_rebuilt();
+
+  release_all();
+  until([&] { return said[primary().name()]["broker_restarting"] == 1; }, "the broker to notice");
+  pass(1s);
+  primary().gone = false;
+  command(edge(), R"({"op":"drain","broker":"a1","state":"active"})");
+  until([&] { return cluster->census().roles_of("a1") > 0 && cluster->census().why_not_whole().empty(); });
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, InTheMiddleOfARebuildOrAfterItIsMadeGoodToo) {
+  begin();
+  use_names();
+  etcd().lose_data();
+  until([&] { return etcd().keys().contains("generation-1/roster"); });
+  etcd().back_up();
+  until([&] { return etcd().keys().contains("generation-1/done/a1"); });
+  etcd().restore();
+  until_rebuilt();
+
+  Publisher& late = publisher("late", "a3");
+  acknowledged(late.publish({"red"}));
+  late.close();
+  until([&] { return late.left(); });
+  etcd().restore();
+  acknowledged(publisher("late", "b1").publish({"red"}));
+  EXPECT_EQ(generations(), 2);
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, AgainJustAfterARebuildAndAPowerCutEverywhereIsMadeGood) {
+  begin();
+  use_names();
+  for (Machine* machine : cluster->machines()) machine->drive().set_crawling(1s);
+  etcd().lose_data();
+  count_notices();
+  until([&] { return said["a1"]["etcd_rebuilt"] == 1; }, "the rebuild");
+  for (Machine* machine : cluster->machines()) {
+    lose_unflushed(*machine);
+    machine->drive().set_crawling({});
+  }
+
+  // They learn that the new generation is complete, and then etcd loses it before they have read anything else.
+  for (Machine* machine : cluster->machines()) {
+    std::vector<Host*> others = cluster->hosts_other_than(machine->host());
+    std::erase(others, &etcd().host());
+    cluster->cut({&machine->host()}, others);
+    machine->start();
+  }
+  pass(1s);
+  etcd().lose_data();
+  release_all();
+  until([&] { return generations() == 2; }, "the second rebuild");
+  expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, BrokersThatAreDeadForGoodDoNotStopFailoverEvenIfTheyAreMost) {
+  begin();
+  for (const char* name : {"a1", "a2", "b1", "b2", "b3"}) {
+    kill_for_good(broker(name));
+    until_whole();
+  }
+  etcd().set_down(true);
+  pass(2s);
+  etcd().set_down(false);
+  kill_for_good(holder(kStream, "primary"));
+  until_whole();
+  EXPECT_THAT(cluster->ask(edge(), R"({"op":"roster"})"), Not(HasSubstr("error")));
+}
+
+/// Found by the simulator. The survivor would not use etcd until a broker in its roster had answered, so it never read
+/// the roster that named the only other broker alive.
+TEST_F(EtcdLoss, ABrokerWhoseOnlyPeerIsDeadLearnsOfOneThatJoins) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_whole();
+  kill_for_good(broker("a1"));
+  until([&] { return cluster->why_witnesses_are_unsettled().empty(); }, "the survivor to become the only witness");
+  // After an interruption, a broker polls its peers before it uses etcd again.
+  etcd().set_down(true);
+  pass(5s);
+  etcd().set_down(false);
+  pass(5s);
+  cluster->join(0);
+  until_whole();
+  acknowledged(publisher("feed", "a2").publish({"red"}));
+}
+
+/// For all that the survivor can tell, the other went on with a broker that joined, and etcd has forgotten that.
+TEST_F(EtcdLoss, ABrokerThatLosesItsOnlyPeerAndEtcdAtOnceAsksForAnOperatorsWord) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_whole();
+  kill_for_good(broker("a1"));
+  etcd().set_down(true);
+  pass(5s);
+  etcd().set_down(false);
+  pass(5s);
+  cluster->join(0);
+  pass(10s);
+  EXPECT_THAT(cluster->ask(broker("a2"), R"({"op":"report"})"), HasSubstr("weir rebuild-etcd --without a1"));
+
+  command(broker("a2"), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  until_whole();
+  acknowledged(publisher("feed", "a2").publish({"red"}));
+}
+
+TEST_F(EtcdLoss, AWriteIsNotConfirmedWhileAPowerCutCouldMakeTheWitnessesForgetIt) {
+  begin();
+  const std::string drain = R"({"op":"drain","broker":"a4","state":"draining"})";
+  for (Machine* machine : cluster->machines()) machine->drive().hang_writes(true);
+  EXPECT_NE(cluster->ask(edge(), drain), "{}");
+  for (Machine* machine : cluster->machines()) machine->drive().hang_writes(false);
+  command(edge(), drain);
+}
+
+TEST_F(EtcdLoss, AnyOneBrokerOfAFewMayDieJustAsEtcdIsInterrupted) {
+  plan.brokers_in_site = {5};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  for (const char* name : {"a1", "a2", "a3"}) {
+    etcd().set_down(true);
+    kill_for_good(broker(name));
+    pass(2s);
+    etcd().set_down(false);
+    until_whole();
+  }
+}
+
+TEST_F(EtcdLoss, TheSiteWithMostOfTheBrokersMayBeLostJustAsEtcdIsInterrupted) {
+  plan.brokers_in_site = {12, 3, 3};
+  plan.shape = {.sites = 3, .streams = 3, .lanes = 3, .groups_per_broker = 1};
+  begin();
+  etcd().set_down(true);
+  for (Host* host : hosts_in_site(0)) kill_for_good(broker(host->name));
+  pass(2s);
+  etcd().set_down(false);
+  pass(5s);
+  kill_for_good(holder("stream-1", "primary"));
+  acknowledged(publisher("feed", "b3").publish({"red"}));
+}
+
+TEST_F(EtcdLoss, ToBeforeTheWitnessesWereReplacedIsNoticedByThoseWhoKnowOnlyTheOldOnes) {
+  plan.brokers_in_site = {12};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  pass(2s);
+  etcd().back_up();
+  // Most of the witnesses are replaced, one after another, and so miss the write of the name.
+  for (const char* name : {"a4", "a5", "a3"}) {
+    isolate(broker(name));
+    pass(3s);
+  }
+  Publisher& feed = publisher("feed", "a1");
+  acknowledged(feed.publish({"red"}));
+  feed.close();
+  until([&] { return feed.left(); });
+
+  release_all();
+  const std::vector<Host*> old{&broker("a3").host(), &broker("a4").host(), &broker("a5").host()};
+  for (Machine* machine : cluster->machines())
+    if (std::ranges::count(old, &machine->host()) == 0)
+      cluster->cut({&machine->host()}, {old[0], old[1], old[2], &etcd().host()});
+  etcd().restore();
+  until([&] { return cluster->census().rebuilding.contains("a4"); }, "the old witnesses to notice");
+  release_all();
+  until_rebuilt();
+}
+
+}  // namespace
+}  // namespace weir::sim

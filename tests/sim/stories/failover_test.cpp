@@ -1,0 +1,88 @@
+// Who takes up the work of a broker that is lost, and how soon links return. journal/failover.md has the reasons.
+
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+class Failover : public Story {
+ protected:
+  std::uint64_t count(const std::string& name) { return cluster->census().totals[name]; }
+
+  std::uint64_t count_at(Machine& machine, const std::string& name) {
+    Census census;
+    census.add(machine.name(), cluster->ask(machine, R"({"op":"report"})"));
+    return census.totals[name];
+  }
+
+  /// A session that wants red, with a summary far too large to be simply sent.
+  Subscriber& large_desk(std::string_view near) {
+    Subscriber& desk = subscriber("desk", near);
+    for (int id = 1; id < 2000; ++id) desk.subscribe(id, topic_is(fmt::format("topic{}", id)));
+    acknowledged(desk.subscribe(0, topic_is("red")));
+    return desk;
+  }
+
+  /// One in ten is red. Returns the last of those.
+  const Publication& publish_for(Duration time, Publisher& feed) {
+    for (int i = 0; i < time / 1ms; ++i, pass(1ms)) feed.publish({i % 10 ? "blue" : "red"});
+    return feed.publish({"red"});
+  }
+};
+
+TEST_F(Failover, ALostRelaysLaneIsSharedBetweenTwoOthers) {
+  plan.brokers_in_site = {16};
+  plan.shape = {.sites = 1, .streams = 6, .lanes = 3, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_whole();
+  std::vector<Publisher*> feeds;  // One for each stream.
+  for (int n = 1; n <= 6; ++n) feeds.push_back(&publisher(fmt::format("feed{}", n), fmt::format("a{}", n)));
+  Subscriber& desk = large_desk("a7");
+  const auto publish_on_every_stream = [&] {
+    for (Publisher* feed : feeds) until_received(desk, feed->publish({"red"}));
+  };
+  pass(2 * plan.settings.settle);
+  publish_on_every_stream();
+
+  kill_for_good(broker("a14"));
+  pass(100ms);
+  publish_on_every_stream();
+  for (const char* relay : {"a13", "a15"}) EXPECT_EQ(count_at(broker(relay), "events_forwarded"), 2 + 3) << relay;
+}
+
+TEST_F(Failover, AnHeirHasItsSessionsReplayedByThePrimaryAndSparesTheRelay) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = large_desk("b5");
+  pass(2 * plan.settings.settle);
+
+  edge().crash(Crash::power_cut);
+  edge().gone = true;
+  until_received(desk, publish_for(plan.settings.silence, feed));
+  EXPECT_EQ(count("replay_bytes_fetched"), 0);
+  EXPECT_GT(count("replay_events_sent"), 50);
+  EXPECT_LT(count("replay_events_sent"), 100) << "nothing should have been sent before the summary was in";
+}
+
+TEST_F(Failover, ALinkReturnsWithinASecondOrSoHoweverLongTheCut) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(0, topic_is("red")));
+  for (const Duration length : {60'000ms, 60'250ms, 60'500ms, 60'750ms}) {
+    // All links between the sites, or a third broker would forward the event meanwhile.
+    for (const char* from : {"a1", "a2", "a3", "a4"})
+      for (const char* to : {"b1", "b2", "b3", "b4", "b5"}) hold(broker(from).host(), broker(to).host());
+    const Publication& red = acknowledged(feed.publish({"red"}));
+    pass(length);
+    const std::size_t had = desk.received().size();
+    cluster->fabric().mend(primary().host(), relay().host());  // Only this one, so that no detour can stand in for it.
+    pass(1200ms);
+    EXPECT_EQ(desk.received().size(), had + 1);
+    release_all();
+    until_received(desk, red);
+  }
+}
+
+}  // namespace
+}  // namespace weir::sim

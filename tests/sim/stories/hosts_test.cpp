@@ -1,0 +1,218 @@
+// Brokers that share a host. Each story fails if a log has both copies on one host when it need not.
+
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class SharedHosts : public Story {
+ protected:
+  /// One site, with two brokers on each host: a1 and a2, a3 and a4, and so on.
+  void begin_with(std::uint32_t hosts) {
+    plan.brokers_in_site = {2 * hosts};
+    plan.brokers_on_host = {{2}};
+    plan.shape = {.sites = 1, .streams = 2, .lanes = 1, .groups_per_broker = 2};
+    cluster.emplace(world, plan);
+    until_whole();
+    keep_busy(publisher("feed", "a1"), subscriber("desk", "a1"));
+  }
+
+  /// Looks every few milliseconds, so that it sees the steps of a move too.
+  void expect_apart_for(Duration time) {
+    for (const Duration end = world.now() + time; world.now() < end; pass(10ms))
+      ASSERT_EQ(cluster->census().why_not_apart(), "");
+  }
+
+  std::vector<Machine*> host_of(std::string_view name) { return cluster->on_host_of(broker(name)); }
+  void set_state(std::string_view name, std::string_view state) {
+    command(broker("a1"), fmt::format(R"({{"op":"drain","broker":"{}","state":"{}"}})", name, state));
+  }
+  std::string reports() {
+    std::string all;
+    for (Machine* machine : cluster->machines()) all += cluster->ask(*machine, R"({"op":"report"})");
+    return all;
+  }
+};
+
+TEST_F(SharedHosts, CopiesStayApartWhileABrokerDiesAndReturns) {
+  begin_with(2);
+  expect_apart_for(1s);
+  for (const char* name : {"a1", "a4"}) {
+    broker(name).crash();
+    expect_apart_for(5s);
+    broker(name).start();
+    expect_apart_for(8s);
+    until_whole();
+    EXPECT_EQ(holder(fmt::format("sessions-{}-0", name), "primary").name(), name);
+  }
+}
+
+TEST_F(SharedHosts, CopiesStayApartWhileABrokerDrainsAndComesBack) {
+  begin_with(2);
+  set_state("a1", "draining");
+  expect_apart_for(8s);
+  EXPECT_EQ(cluster->census().roles_of("a1"), 0u);
+  set_state("a1", "active");
+  expect_apart_for(8s);
+  EXPECT_EQ(holder(kStream, "primary").name(), "a1");
+}
+
+TEST_F(SharedHosts, AFullHostIsLeftOnlyForAnother) {
+  begin_with(3);
+  cluster->history().disk_was_full = true;
+  for (Machine* machine : host_of("a3")) machine->drive().set_full(true);
+  expect_apart_for(10s);
+  EXPECT_EQ(cluster->census().roles_of("a3"), 0u);
+  for (Machine* machine : host_of("a5")) machine->drive().set_full(true);
+  expect_apart_for(10s);
+  for (Machine* machine : cluster->machines()) machine->drive().set_full(false);
+  expect_apart_for(10s);
+}
+
+/// Found by the simulator. A move wanted room for twice the log's size, which not even an empty broker had.
+TEST_F(SharedHosts, PartTheCopiesOfALogThatTakesMoreThanHalfOfABrokersRoom) {
+  plan.settings.retention_bytes = 200 << 10;
+  plan.settings.segment_bytes = 4 << 10;
+  begin_with(2);
+  busy = false;
+  cluster->history().disk_was_full = true;
+  const std::vector<Machine*> absent = host_of("a3");
+  for (Machine* machine : absent) machine->crash();
+  Subscriber& desk = subscriber("hoarder", "a1");
+  const Change* last = nullptr;
+  for (SubscriptionId id = 1; id <= 500; ++id)
+    last = &desk.subscribe(id, topic_is(std::string(200, 'x') + std::to_string(id)));
+  acknowledged(*last);
+  pass(10s);
+
+  for (Machine* machine : absent) machine->start();
+  until_whole();
+  until([&] { return cluster->census().why_not_apart().empty(); }, "the copies to be parted");
+  expect_apart_for(10s);
+}
+
+TEST_F(SharedHosts, DisksThatHangAreLeftForAnotherHostWhileThereIsOne) {
+  begin_with(3);
+  const auto hang_disks_of = [this](std::string_view name, bool hung) {
+    for (Machine* machine : host_of(name)) machine->drive().hang_writes(hung);
+  };
+  Publisher& late = publisher("late", "a1");
+  hang_disks_of("a3", true);
+  expect_apart_for(10s);
+  acknowledged(late.publish({"red"}));
+  EXPECT_EQ(cluster->census().why_not_whole(), "");
+
+  hang_disks_of("a5", true);
+  acknowledged(late.publish({"red"}));
+
+  for (const char* name : {"a3", "a5"}) hang_disks_of(name, false);
+  until([&] { return cluster->census().why_not_apart().empty(); }, "the copies to part");
+}
+
+TEST_F(SharedHosts, CopiesPartThoughOnlyTheBackupCanReachTheOtherHost) {
+  begin_with(2);
+  for (Machine* machine : host_of("a3")) kill_for_good(*machine);
+  pass(5s);
+  until_whole();
+  cluster->cut({&broker("a1").host()}, {&broker("a3").host()});
+  broker("a3").gone = false;
+  broker("a3").start();
+  pass(10s);
+  expect_apart_for(30s);
+}
+
+TEST_F(SharedHosts, TwoOfFourAreLostInTurnWithTheirDisks) {
+  begin_with(4);
+  for (const char* name : {"a1", "a3"}) {
+    for (Machine* machine : host_of(name)) {
+      machine->crash(Crash::power_cut);
+      machine->gone = true;
+    }
+    expect_apart_for(5s);
+    until_whole();
+  }
+}
+
+TEST_F(SharedHosts, CopiesThatHadToShareOneAreReportedAndPartWhenTheyCan) {
+  begin_with(2);
+  const std::vector<Machine*> lost = host_of("a3");
+  for (Machine* machine : lost) {
+    machine->crash(Crash::power_cut);
+    machine->gone = true;
+  }
+  pass(2s);
+  until_whole();
+  EXPECT_THAT(reports(), HasSubstr("losing the host host-a1 would be unsafe, since it has both copies of stream-0"));
+  for (Machine* machine : lost) {
+    machine->gone = false;
+    machine->start();
+  }
+  until([&] { return cluster->census().why_not_apart().empty(); }, "the copies to part");
+  expect_apart_for(8s);
+  EXPECT_THAT(reports(), testing::Not(HasSubstr("would be unsafe")));
+}
+
+TEST_F(SharedHosts, TheOnlyOtherHostMayBeDrainedWithAWarning) {
+  begin_with(2);
+  for (const char* name : {"a3", "a4"}) set_state(name, "draining");
+  pass(10s);
+  until_whole();
+  EXPECT_EQ(cluster->census().roles_of("a3") + cluster->census().roles_of("a4"), 0u);
+  EXPECT_THAT(reports(),
+              HasSubstr(R"("problems":[],"risks":[],"warnings":["every broker in service is on the host host-a1)"));
+}
+
+/// The stream is led by a2. Its best primary, a1, returns, but can reach only a2, which is on its own host.
+class MakingWay : public Story {
+ protected:
+  void SetUp() override {
+    plan.settings.settle = 250ms;
+    plan.brokers_in_site = {2, 3};
+    plan.brokers_on_host = {{2}, {1}};
+    plan.shape = {.sites = 2, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+    cluster.emplace(world, plan);
+    until_whole();
+    kill_for_good(holder(kStream, "backup"));
+    until_whole();
+    broker("a1").crash();
+    pass(5s);
+    ASSERT_EQ(holder(kStream, "primary").name(), "a2");
+    cluster->cut({&broker("a1").host()}, {&broker("b1").host(), &broker("b2").host(), &broker("b3").host()});
+    broker("a1").start();
+  }
+  std::uint64_t stream_epoch() { return cluster->census().find(kStream, "primary")->epoch; }
+};
+
+/// Found by the simulator. A log was handed over and straight back for as long as a link was broken.
+TEST_F(MakingWay, HandsNoLogToABackupThatWouldHandItBack) {
+  const std::uint64_t before = stream_epoch();
+  pass(75s);
+  EXPECT_EQ(stream_epoch(), before);
+  release_all();
+  until([this] {
+    const Census census = cluster->census();
+    const Census::Copy* primary = census.find(kStream, "primary");
+    return primary && primary->broker == "a1";
+  });
+  until_whole();
+}
+
+TEST_F(MakingWay, TakesALogOffAFullDiskOnceThoughTheBackupCannotReachTheBestPrimary) {
+  cluster->history().disk_was_full = true;
+  pass(5s);
+  broker("a2").drive().set_full(true);
+  pass(10s);
+  EXPECT_NE(holder(kStream, "primary").name(), "a2");
+  EXPECT_NE(holder(kStream, "backup").name(), "a2");
+  const std::uint64_t after_leaving = stream_epoch();
+  pass(75s);
+  EXPECT_EQ(stream_epoch(), after_leaving);
+  broker("a2").drive().set_full(false);
+  release_all();
+  until_whole();
+}
+
+}  // namespace
+}  // namespace weir::sim

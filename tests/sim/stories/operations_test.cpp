@@ -1,0 +1,316 @@
+// What an operator lives through: crashes, partitions, lost disks, full disks, and planned work.
+
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using Operation = Story;
+
+/// The parameter is the broker that has the role.
+class AnyRole : public Story, public testing::WithParamInterface<const char*> {};
+
+std::string role_name(const testing::TestParamInfo<const char*>& role) {
+  return std::array{"Primary", "Backup", "Relay", "Edge", "SessionBackup"}[role.index];
+}
+INSTANTIATE_TEST_SUITE_P(, AnyRole, testing::Values("a1", "a2", "b3", "b5", "b1"), role_name);
+
+TEST_P(AnyRole, StaysDeadAndItsSuccessorMayThenDieToo) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  keep_busy(feed, desk);
+  pass(200ms);
+
+  kill_for_good(broker(GetParam()));
+  until_whole();
+  kill_for_good(broker(GetParam()[0] == 'a' ? feed.broker() : desk.broker()));
+  until_whole();
+}
+
+TEST_P(AnyRole, ReturnsWithAnyDamageToItsDiskAndCatchesUp) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Subscriber& absent = subscriber("absent");
+  acknowledged(absent.subscribe(1, everything()));
+  absent.app().kill();
+
+  Machine& victim = broker(GetParam());
+  for (Damage damage : {Damage::rolled_back, Damage::emptied, Damage::truncated, Damage::bits_flipped}) {
+    victim.drive().back_up();
+    pass(1s);
+    victim.crash();
+    victim.drive().damage(damage);
+    victim.start();
+    pass(plan.settings.settle * 2);
+    until_whole();
+  }
+  // Only what it caught up on can now pay the absent session's debts.
+  kill_for_good(&victim == &primary() ? backup() : primary());
+  successor(absent);
+}
+
+TEST_F(Operation, APowerCutEverywhereLosesNothingAcknowledged) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  for (int cuts = 0; cuts < 5; ++cuts) {
+    pass(333ms);
+    for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
+    for (Machine* machine : cluster->machines()) pass(200ms), machine->start();
+    until_whole();
+  }
+}
+
+TEST_F(Operation, ABrokerBackWithAnOldDiskDoesNotLeadWhileItsPartnerIsAway) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+  primary().drive().back_up();
+  const std::vector<std::uint64_t> missed = publish_bulk(feed, "red", 10);
+
+  backup().process().pause();
+  primary().crash();
+  primary().drive().damage(Damage::rolled_back);
+  primary().start();
+  const Publication& late = feed.publish({"blue"});
+  pass(20s);
+  EXPECT_EQ(late.answered, kNotYet);
+
+  backup().process().resume();
+  Subscriber& again = successor(desk);
+  acknowledged(again.unsubscribe(1));
+  EXPECT_EQ(again.received(), missed);
+}
+
+TEST_F(Operation, WhileASiteIsDownOtherSitesEventsFlowAndChangesWait) {
+  begin();
+  Publisher &far = publisher("far", "a3"), &near = publisher("near", "b1");
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).crash(Crash::power_cut);
+  const Publication& stranded = far.publish({"red"});
+  const Change& change = desk.subscribe(2, topic_is("blue"));
+  pass(20s);
+  until_received(desk, acknowledged(near.publish({"red"})));
+  EXPECT_EQ(stranded.answered, kNotYet);
+  EXPECT_EQ(change.answered, kNotYet);
+
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).start();
+  until_received(desk, acknowledged(stranded));
+  acknowledged(change);
+}
+
+TEST_F(Operation, WhileASiteIsDownASessionThatReconnectsGetsNothing) {
+  begin();
+  Publisher& near = publisher("near", "b1");
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).crash(Crash::power_cut);
+  for (Socket* socket : cluster->fabric().open_sockets())
+    if (socket->host == &desk.app().host()) cluster->fabric().reset(*socket);
+  const Publication& event = acknowledged(near.publish({"red"}));
+  pass(20s);
+  EXPECT_EQ(desk.broker(), edge().name());
+  EXPECT_THAT(desk.received(), testing::IsEmpty());
+
+  for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).start();
+  until_received(desk, event);
+}
+
+TEST_F(Operation, WhenASiteIsGoneForGoodTheOperatorRestartsItsLogsElsewhere) {
+  begin();
+  Subscriber& desk = subscriber();
+  desk.life().may_end_with = Code::data_lost;
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  for (const char* name : {"a1", "a2", "a3", "a4"}) kill_for_good(broker(name));
+  pass(5s);
+  for (const char* log : {kStream, "sessions-a1-0", "sessions-a2-0", "sessions-a3-0", "sessions-a4-0"})
+    command(broker("b2"), fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
+  until_whole();
+  EXPECT_EQ(ending_of(desk), Code::data_lost);
+
+  Subscriber& fresh = subscriber("fresh");
+  acknowledged(fresh.subscribe(1, topic_is("red")));
+  until_received(fresh, acknowledged(publisher("feed", "b1").publish({"red"})));
+}
+
+TEST_F(Operation, WithoutEtcdExistingClientsCarryOn) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  cluster->etcd().set_down(true);
+  pass(1min);
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  until_received(desk, acknowledged(feed.publish({"red"})));
+}
+
+TEST_F(Operation, ABrokerCutOffFromItsPeersCannotDeposeThemInALoop) {
+  begin();
+  keep_busy(publisher(), subscriber());
+
+  std::vector<Host*> peers = cluster->hosts_other_than(backup().host());
+  std::erase(peers, &cluster->etcd().host());
+  cluster->cut({&backup().host()}, peers);
+  pass(5s);
+  const auto revisions = [&] {
+    std::uint64_t sum = 0;
+    for (const auto& [key, value] : cluster->etcd().keys()) sum += value.revision;
+    return sum;
+  };
+  const std::uint64_t before = revisions();
+  pass(30s);
+  EXPECT_EQ(revisions(), before);
+  EXPECT_EQ(holder(kStream, "primary").name(), primary().name());
+  release_all();
+}
+
+TEST_F(Operation, TwoHoldersCutOffFromEachOtherAloneDoNotTakeTurns) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  cluster->cut({&primary().host()}, {&backup().host()});
+  pass(10s);
+  const std::uint64_t before = cluster->census().find(kStream, "primary")->epoch;
+  pass(30s);
+  EXPECT_EQ(cluster->census().find(kStream, "primary")->epoch, before);
+}
+
+TEST_F(Operation, AFrameThatTakesLongerThanTheSilenceIsNotTakenForOne) {
+  plan.network.window_bytes = 2048;
+  plan.network.in_site = plan.network.between_sites = 4ms;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  until_received(desk, acknowledged(feed.publish({.topic = "red", .payload_bytes = 700'000})));
+}
+
+TEST_F(Operation, WhenBothCopiesOfAStreamAreGoneSessionsAreToldAndTheOperatorHasAWayOn) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  desk.life().may_end_with = Code::data_lost;
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+  publish_bulk(feed, "red", 10);
+  feed.app().kill();
+
+  for (Machine* machine : {&primary(), &backup()}) machine->crash();
+  for (Machine* machine : {&primary(), &backup()}) machine->drive().damage(Damage::emptied), machine->start();
+  pass(20s);
+  ASSERT_NE(cluster->census().why_not_whole(), "") << "it went on as if nothing were lost";
+
+  recover_stuck_logs(/*empty=*/true);
+  until_whole();
+  EXPECT_EQ(ending_of(successor(desk)), Code::data_lost);
+
+  Subscriber& fresh = subscriber("fresh");
+  acknowledged(fresh.subscribe(1, topic_is("red")));
+  until_received(fresh, acknowledged(publisher().publish({"red"})));
+}
+
+TEST_F(Operation, WhenBothCopiesOfASessionAreGoneItIsTold) {
+  begin();
+  Subscriber &present = subscriber("present"), &absent = subscriber("absent");
+  for (Subscriber* desk : {&present, &absent}) {
+    desk->life().may_end_with = Code::data_lost;
+    acknowledged(desk->subscribe(1, topic_is("red")));
+  }
+  absent.app().kill();
+
+  const std::array holders{&edge(), &holder("sessions-b5-0", "backup")};
+  for (Machine* machine : holders) machine->crash();
+  for (Machine* machine : holders) machine->drive().damage(Damage::emptied), machine->start();
+  pass(20s);
+  recover_stuck_logs(/*empty=*/true);
+
+  EXPECT_EQ(ending_of(present), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
+}
+
+TEST_F(Operation, AfterADoubleCrashTheOperatorMayGoOnFromTheCopyThatReturned) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+  const std::vector<std::uint64_t> missed = publish_bulk(feed, "red", 10);
+
+  // The one that returns cannot know that its disk is not an old one, so it waits to be told.
+  backup().crash();
+  kill_for_good(primary());
+  backup().start();
+  const Publication& late = feed.publish({"blue"});
+  pass(20s);
+  EXPECT_EQ(late.answered, kNotYet);
+
+  recover_stuck_logs(/*empty=*/false);
+  acknowledged(late);
+  Subscriber& again = successor(desk);
+  acknowledged(again.unsubscribe(1));
+  EXPECT_EQ(again.received(), missed);
+}
+
+TEST_F(Operation, ARollingRestartIsInvisibleAndEachBrokerGetsItsShareAgain) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  const Census before = cluster->census();
+  for (Machine* machine : cluster->machines()) {
+    machine->crash();
+    pass(300ms);
+    machine->start();
+    until_whole();
+  }
+  pass(plan.settings.settle * 4);
+  const Census after = cluster->census();
+  for (Machine* machine : cluster->machines())
+    EXPECT_EQ(after.roles_of(machine->name()), before.roles_of(machine->name())) << machine->name();
+}
+
+TEST_P(AnyRole, IsDrainedAndRetiredWhileTrafficRuns) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  command(broker("b2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"draining"}})", GetParam()));
+  ASSERT_TRUE(world.run_until([&] { return cluster->census().roles_of(GetParam()) == 0; }, 30s, 100ms));
+  command(broker("b2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"retired"}})", GetParam()));
+
+  // It takes nothing with it.
+  kill_for_good(broker(GetParam()));
+  EXPECT_EQ(cluster->census().why_not_whole(), "");
+  pass(1s);
+}
+
+TEST_F(Operation, AClientOutlivesAllTheBrokersThatThereWereWhenItConnected) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_whole();
+  Publisher& feed = publisher("feed", "a1");
+  Subscriber& desk = subscriber("desk", "a1");
+  acknowledged(desk.subscribe(1, everything()));
+
+  for (int newcomers = 0; newcomers < 3; ++newcomers) cluster->join(0);
+  pass(5s);
+  for (const char* founder : {"a2", "a1"}) kill_for_good(broker(founder)), pass(5s);
+  until_received(desk, acknowledged(feed.publish({"red"})));
+}
+
+TEST_F(Operation, ABrokerJoinsWhileTrafficRunsAndServesSessions) {
+  begin();
+  Publisher& feed = publisher();
+  keep_busy(feed, subscriber());
+  const std::string name = cluster->join(1).name();
+  until_whole();
+
+  Subscriber& newcomer = subscriber("newcomer", name);
+  EXPECT_EQ(newcomer.broker(), name);
+  acknowledged(newcomer.subscribe(1, topic_is("red")));
+  until_received(newcomer, feed.publish({"red"}));
+}
+
+}  // namespace
+}  // namespace weir::sim

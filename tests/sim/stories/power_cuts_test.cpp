@@ -1,0 +1,103 @@
+// A power cut keeps some of a disk's unflushed writes and loses others, though they came earlier.
+
+#include "core/log/chain.h"
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using PowerCut = Story;
+
+/// Found by the simulator. A new snapshot survived and an entry below it did not, so the only copy had a hole.
+TEST_F(PowerCut, LeavesNoHoleInACopyThatWasBeingCompacted) {
+  plan.settings.segment_bytes = 2 << 10;
+  plan.settings.slow_disk = 10s;
+  begin();
+  Publisher& feed = publisher();
+  // Which writes survive is a matter of chance.
+  for (int round = 0; round < 12; ++round) {
+    Machine &leader = holder(kStream, "primary"), &follower = holder(kStream, "backup");
+    publish_bulk(feed, "red", 4);
+    pass(3 * plan.settings.floor_tick);
+    leader.drive().hang_writes(true);
+    const Publication* last = nullptr;
+    for (int i = 0; i < 30; ++i) {
+      last = &feed.publish({.topic = "red", .payload_bytes = 1000});
+      pass(plan.settings.heartbeat / 2);
+    }
+    leader.crash(Crash::power_cut);
+    follower.crash(Crash::power_cut);
+    leader.drive().hang_writes(false);
+    follower.drive().damage(Damage::emptied);
+    leader.start();
+    follower.start();
+    until_whole();
+    acknowledged(*last);
+  }
+}
+
+/// Found by the simulator. Both holders lost the record of their latest epoch, and so did etcd. One still had a
+/// scrap of that epoch on its disk, and took every invitation for that of a deposed primary.
+TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
+  begin();
+  Publisher& feed = publisher();
+  acknowledged(feed.publish({"red"}));
+  const Census::Copy before = *cluster->census().find(kStream, "primary");
+  primary().crash(Crash::power_cut);
+  backup().crash(Crash::power_cut);
+
+  // Chance seldom leaves just this, so it is written by hand: a later snapshot without the entry below it.
+  Context context{.settings = plan.settings};
+  context.settings.flush_tick = {};
+  Drive& drive = backup().drive();
+  drive.mount([](std::uint64_t) {});
+  Journal journal(context, drive);
+  journal.load([](const Record&, Location) {});
+  Chain(journal, LogId{0}).write_snapshot(position_at(before.epoch + 1, count_of(before.head) + 1), {});
+  journal.work();
+  pass(1s);
+  drive.unmount(/*power_lost=*/false);
+
+  primary().start();
+  backup().start();
+  until_whole();
+  acknowledged(feed.publish({"red"}));
+}
+
+/// Found by the simulator. A new backup, whose copy was only in memory, sent a snapshot to the restarted primary. That
+/// replaced the only complete copy on a disk, and a power cut then kept the snapshot and lost the entries below it.
+TEST_F(PowerCut, CannotStrikeWhileTheOnlyCopyOnADiskIsBeingReplaced) {
+  plan.settings.slow_disk = 60s;
+  begin();
+  Publisher& feed = publisher("feed", "a4");
+  acknowledged(feed.publish({"red"}));
+  stand_in().drive().hang_writes(true);
+  kill_for_good(backup());
+  pass(4 * plan.settings.silence);
+  ASSERT_EQ(holder(kStream, "backup").name(), stand_in().name());
+
+  // The primary gets an entry that the backup lacks, so that it can follow the backup only from a snapshot.
+  hold(primary().host(), stand_in().host());
+  const Publication& last = feed.publish({"red"});
+  pass(plan.settings.heartbeat);
+  const std::uint64_t head = cluster->census().find(kStream, "primary")->head;
+  ASSERT_GT(head, cluster->census().find(kStream, "backup")->head);
+  primary().crash();
+  reset_link(stand_in(), primary());
+  release_all();
+  primary().start();
+  pass(4 * plan.settings.silence);
+  ASSERT_EQ(holder(kStream, "primary").name(), primary().name());
+  EXPECT_EQ(cluster->census().find(kStream, "primary")->head, head);
+
+  lose_unflushed(stand_in());
+  primary().crash(Crash::power_cut);
+  stand_in().drive().hang_writes(false);
+  stand_in().start();
+  primary().start();
+  until_whole();
+  acknowledged(last);
+}
+
+}  // namespace
+}  // namespace weir::sim

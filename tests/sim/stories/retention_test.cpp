@@ -1,0 +1,567 @@
+// When a session is ended for being away or behind, and when it is not.
+
+#include "core/log/space_budget.h"
+#include "tests/sim/cast/silent_client.h"
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::AllOf;
+using testing::Contains;
+using testing::HasSubstr;
+using Stall = SilentClient::Stall;
+
+class Retention : public Story {
+ protected:
+  static constexpr std::uint64_t kRoom = 1 << 20;
+
+  Subscriber& reader(std::string name, std::string_view near = "b5") {
+    Subscriber& desk = subscriber(std::move(name), near);
+    acknowledged(desk.subscribe(1, topic_is("red")));
+    return desk;
+  }
+  Subscriber& absentee(std::string name, std::string_view near = "b5") {
+    Subscriber& desk = reader(std::move(name), near);
+    desk.app().kill();
+    return desk;
+  }
+  void shrink(Machine& machine) { machine.drive().set_capacity(plan.settings.disk_reserve_bytes + kRoom); }
+  void shrink_all() {
+    for (Machine* machine : cluster->machines()) shrink(*machine);
+  }
+  /// Publishes about that share of kRoom, a hundredth each second. Every event must be acknowledged.
+  void fill(Publisher& feed, int percent) {
+    for (int second = 0; second < percent; ++second) {
+      publish_bulk(feed, "red", 9);
+      pass(1s);
+    }
+  }
+  /// Returns false if the disks took three times kRoom.
+  bool fill_until_refused(Publisher& feed) {
+    cluster->history().disk_was_full = true;
+    for (std::uint64_t bytes = 0; bytes < 3 * kRoom; bytes += 10'000) {
+      if (answered(feed.publish({.topic = "red", .payload_bytes = 10'000})).refused()) return true;
+      pass(1s);
+    }
+    return false;
+  }
+  /// The checkers then see to it that nothing was missed.
+  void expect_whole(Subscriber& desk) {
+    ASSERT_TRUE(desk.active()) << desk.name();
+    acknowledged(desk.unsubscribe(1));
+  }
+  void expect_expired(Subscriber& absent) {
+    absent.life().may_end_with = Code::session_expired;
+    EXPECT_EQ(ending_of(successor(absent)), Code::session_expired);
+  }
+  std::uint64_t expired() { return cluster->census().totals["session_expired"]; }
+  void cut_sites_apart() {
+    std::vector<Host*> sites[2];
+    for (Host& host : cluster->fabric().hosts()) sites[host.site].push_back(&host);
+    cluster->cut(sites[0], sites[1]);
+  }
+};
+
+// ---- Time limits count only what is the session's own fault ----
+
+TEST_F(Retention, SparesClientsThatWereTurnedAwayWhileEtcdWasDown) {
+  plan.settings.session_limit = 10s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = reader("desk", "b4");
+
+  // The group's backup holds no stream, so fences go on passing while the group waits for etcd.
+  cluster->etcd().set_down(true);
+  edge().crash();
+  edge().start();
+  until([&] { return desk.broker().empty(); }, "the client to be turned away");
+  fill(feed, 30);
+  // The client loses the race with its edge's next look at the clock.
+  desk.app().pause();
+  cluster->etcd().set_down(false);
+  until_whole();
+  pass(3s);
+  desk.app().resume();
+  expect_whole(desk);
+}
+
+/// Found by the simulator. The client connected to other brokers first, and to its own only when they had named it.
+TEST_F(Retention, SparesAClientWhosePathSuddenlyBecomesLong) {
+  constexpr Duration kRoundTrip = 500ms;
+  plan.settings.session_limit = 7 * kRoundTrip / 2;
+  plan.settings.floor_tick = 100ms;
+  plan.settings.silence = 300ms;
+  plan.network.handshakes = 1;
+  begin();
+  Subscriber& desk = reader("desk");
+  pass(15s);
+
+  desk.app().host().distance = kRoundTrip / 2;
+  for (Socket* socket : cluster->fabric().open_sockets())
+    if (socket->host == &desk.app().host()) cluster->fabric().reset(*socket);
+  pass(10s);
+  expect_whole(desk);
+}
+
+TEST_F(Retention, SparesClientsThatWereAllDisconnectedForLackOfMemory) {
+  plan.settings.session_limit = 10s;
+  plan.settings.memory_limit = 1 << 30;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = reader("desk");
+  fill(feed, 15);
+
+  edge().memory_in_use = 2 * plan.settings.memory_limit;
+  fill(feed, 40);
+  edge().memory_in_use = 0;
+  pass(70s);
+  expect_whole(desk);
+}
+
+TEST_F(Retention, SparesASessionWhoseGroupCannotSave) {
+  plan.settings.session_limit = 10s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = reader("desk", "b4");
+
+  cluster->etcd().set_down(true);  // So that the log cannot move to a better disk.
+  edge().drive().set_slow(80s);
+  const Change& change = desk.modify(1, everything());
+  fill(feed, 40);
+  edge().drive().set_slow({});
+  cluster->etcd().set_down(false);
+  pass(90s);
+  acknowledged(change);
+  expect_whole(desk);
+}
+
+TEST_F(Retention, SparesASessionThatIsGainingOnWhatAnOutageLeftItToRead) {
+  plan.settings.session_limit = 10s;
+  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.network.window_bytes = 16 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = reader("desk");
+  desk.app().set_reading_time(35us);  // About three times as fast as fill() publishes.
+
+  cut_sites_apart();
+  fill(feed, 100);
+  release_all();
+  fill(feed, 70);
+  expect_whole(desk);
+}
+
+TEST_F(Retention, SparesAnAbsentSessionWhileItsNameCannotBeLookedUp) {
+  plan.settings.session_limit = 20s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = absentee("desk");
+  cluster->etcd().set_down(true);
+  fill(feed, 60);
+  cluster->etcd().set_down(false);
+  expect_whole(successor(desk));
+}
+
+TEST_F(Retention, SparesASessionWhoseConfirmationsWaitBehindItsOwnPublishes) {
+  plan.settings.session_limit = 5s;
+  plan.settings.unsaved_bytes = 4 << 10;
+  plan.settings.pending_bytes = 7 << 10;  // So that a few waiting events stop a connection from being read.
+  plan.shape.groups_per_broker = 2;       // So that one of a1's groups has a backup other than the stream's.
+  begin();
+  Publisher& far_feed = publisher("far-feed", "b1");
+  std::vector<Subscriber*> desks{&reader("desk1", "a1"), &reader("desk2", "a1")};
+  std::vector<Publisher*> feeds;
+  for (Subscriber* desk : desks) feeds.push_back(&desk->app().publisher(desk->name() + "-feed"));
+  for (Publisher* feed : feeds) acknowledged(feed->publish({"blue"}));
+
+  cluster->etcd().set_down(true);
+  backup().drive().set_slow(80s);
+  for (int event = 0; event < 20; ++event) {
+    for (Publisher* feed : feeds) feed->publish({.topic = "blue", .payload_bytes = 1000});
+    pass(10ms);
+  }
+  for (int second = 0; second < 30; ++second) {
+    far_feed.publish({"red"});
+    pass(1s);
+  }
+  backup().drive().set_slow({});
+  cluster->etcd().set_down(false);
+  pass(90s);
+  for (Subscriber* desk : desks) expect_whole(*desk);
+}
+
+TEST_F(Retention, EndsASessionThatReadsMoreSlowlyThanItsEventsCome) {
+  plan.settings.session_limit = 10s;
+  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.network.window_bytes = 16 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = reader("desk");
+  desk.life().may_end_with = Code::session_expired;
+  desk.app().set_reading_time(220us);
+  fill(feed, 60);
+  EXPECT_EQ(desk.ending(), Code::session_expired);
+}
+
+TEST_F(Retention, EndsASessionThatKeepsComingBackAndNeverConfirms) {
+  plan.settings.session_limit = 10s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber* desk = &reader("desk");
+  desk->life().may_end_with = Code::session_expired;
+  App& app = desk->app();
+  app.set_confirming(false);
+  for (int visit = 0; visit < 100 && !desk->ending(); ++visit) {
+    desk->drop();
+    desk = &app.subscriber(desk->life());
+    publish_bulk(feed, "red", 1);
+    pass(400ms);
+    for (Socket* socket : cluster->fabric().open_sockets())
+      if (socket->host == &app.host()) cluster->fabric().reset(*socket);
+  }
+  EXPECT_EQ(desk->ending(), Code::session_expired);
+}
+
+TEST_F(Retention, EndsASessionThatNeverConfirmsWhileItsConnectionFloodsAHealthyStream) {
+  plan.settings.session_limit = 5s;
+  plan.settings.unsaved_bytes = 4 << 10;
+  plan.settings.pending_bytes = 7 << 10;  // So that a few waiting events stop a connection from being read.
+  plan.flush_time = 100ms;
+  begin();
+  Subscriber& desk = reader("desk", "a1");
+  desk.life().may_end_with = Code::session_expired;
+  Publisher& flood = desk.app().publisher("flood");
+  acknowledged(flood.publish({"blue"}));
+  desk.app().set_confirming(false);
+  for (int step = 0; step < 1000 && !desk.ending(); ++step) {
+    flood.publish({.topic = "red", .payload_bytes = 5000});
+    pass(30ms);
+  }
+  EXPECT_EQ(desk.ending(), Code::session_expired);
+  pass(3min);  // For the rest of the flood to be answered.
+}
+
+class NeverConfirming : public Retention, public testing::WithParamInterface<Stall> {};
+INSTANTIATE_TEST_SUITE_P(, NeverConfirming,
+                         testing::Values(Stall::first_change, Stall::later_change, Stall::routine_checkpoint));
+
+TEST_P(NeverConfirming, EndsAtTheTimeLimit) {
+  plan.settings.session_limit = 5s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& neighbour = reader("neighbour");
+  SilentClient silent(*cluster, edge(), "silent");
+  ASSERT_TRUE(silent.fall_silent(GetParam()));
+  fill(feed, 30);
+  EXPECT_TRUE(silent.has_expired());
+  until([&] { return primary().drive().used_bytes() < 100'000; }, "the log to be trimmed");
+  expect_whole(neighbour);
+}
+
+TEST_P(NeverConfirming, EndsBeforeItHasFilledTheDisks) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& neighbour = reader("neighbour");
+  SilentClient silent(*cluster, edge(), "silent");
+  ASSERT_TRUE(silent.fall_silent(GetParam()));
+  fill(feed, 150);
+  EXPECT_TRUE(silent.has_expired());
+  expect_whole(neighbour);
+}
+
+// ---- Without a time limit ----
+
+TEST_F(Retention, KeepsANamedSessionThroughALunchBreakButNotATemporaryOne) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber &named = absentee("named"), &temporary = reader("~temporary");
+  temporary.life().may_end_with = Code::session_expired;
+  temporary.app().pause();
+  for (int minute = 0; minute < 60; ++minute) {
+    publish_bulk(feed, "red", 5);
+    pass(1min);
+  }
+  expect_whole(successor(named));
+  temporary.app().resume();
+  EXPECT_EQ(ending_of(temporary), Code::session_expired);
+}
+
+TEST_F(Retention, WarnsAndThenEndsOnlyTheOldestSessionInTheCluster) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& present = reader("present");
+  Subscriber& oldest = absentee("oldest");
+  fill(feed, 15);
+  Subscriber& younger = absentee("younger", "a4");
+  EXPECT_THAT(cluster->census().warnings, testing::IsEmpty());
+
+  fill(feed, 30);
+  EXPECT_THAT(cluster->census().warnings, Contains(AllOf(HasSubstr("oldest"), HasSubstr(kStream))));
+  EXPECT_EQ(expired(), 0);
+
+  for (int percent = 45; percent < 100 && expired() == 0; ++percent) fill(feed, 1);
+  pass(30s);
+  EXPECT_EQ(expired(), 1);
+  expect_expired(oldest);
+  expect_whole(successor(younger));
+  expect_whole(present);
+  pass(10s);
+  EXPECT_THAT(cluster->census().warnings, testing::IsEmpty());
+}
+
+/// Three sessions leave one after another, and then a new backup fetches the history that they hold back.
+class FetchedHistory : public Retention {
+ protected:
+  void SetUp() override {
+    plan.settings.segment_bytes = 32 << 10;
+    plan.settings.chunk_bytes = 1 << 10;
+    begin();
+    shrink_all();
+    feed = &publisher();
+    for (const char* name : {"oldest", "middle", "youngest"}) {
+      absent.push_back(&absentee(name));
+      fill_slowly(20);
+    }
+    // Events go on arriving during the fetch, so that every segment of history has some newer entries too.
+    stand_in().host().distance = 5ms;
+    kill_for_good(backup());
+    for (int event = 0; event < 600; ++event) {
+      feed->publish({"red"});
+      pass(10ms);
+    }
+    until_whole();
+    stand_in().host().distance = {};
+    ASSERT_EQ(holder(kStream, "backup").name(), stand_in().name());
+    ASSERT_EQ(expired(), 0);
+  }
+  /// So that the margin, which is a minute's growth, stays small.
+  void fill_slowly(int percent) {
+    for (; percent > 0; --percent) {
+      fill(*feed, 1);
+      pass(4s);
+    }
+  }
+  /// Returns within a fifth of a second of that.
+  void fill_until_one_more_expires() {
+    const std::uint64_t before = expired();
+    for (int event = 0; event < 2500 && expired() == before; ++event) {
+      acknowledged(feed->publish({.topic = "red", .payload_bytes = 350}));
+      pass(200ms);
+    }
+  }
+  std::uint64_t rewritten() { return cluster->census().totals["bytes_rewritten"]; }
+  /// The sessions that are left must then be served from what the new backup has on its disk.
+  void lose_the_primary() {
+    until_whole();
+    kill_for_good(primary());
+    pass(1s);
+    ASSERT_EQ(holder(kStream, "primary").name(), stand_in().name());
+  }
+
+  Publisher* feed = nullptr;
+  std::vector<Subscriber*> absent;
+};
+
+TEST_F(FetchedHistory, IsFreedOldestFirst) {
+  for (const std::uint64_t ended : {1, 2}) {
+    fill_until_one_more_expires();
+    fill_slowly(10);
+    ASSERT_EQ(expired(), ended);
+  }
+  EXPECT_THAT(rewritten(), AllOf(testing::Gt(0), testing::Lt(kRoom / 5)));
+  lose_the_primary();
+  expect_expired(*absent[0]);
+  expect_expired(*absent[1]);
+  expect_whole(successor(*absent[2]));
+}
+
+class InterruptedCleaning : public FetchedHistory, public testing::WithParamInterface<std::tuple<Crash, int>> {};
+
+TEST_P(InterruptedCleaning, LosesNothingAndIsTakenUpAgain) {
+  const auto [crash, delay_ms] = GetParam();
+  fill_until_one_more_expires();
+  ASSERT_EQ(rewritten(), 0);
+  const std::uint64_t used = stand_in().drive().used_bytes();
+  for (const Duration end = world.now() + 10s; rewritten() == 0 && world.now() < end;) pass(1ms);
+  ASSERT_GT(rewritten(), 0);
+  pass(delay_ms * 1ms);
+  // The primary goes too, or the stream would simply take another backup.
+  for (Machine* machine : cluster->machines()) machine->crash(crash);
+  for (Machine* machine : cluster->machines())
+    if (!machine->gone) machine->start();
+  until_whole();
+  pass(20s);
+  ASSERT_EQ(holder(kStream, "backup").name(), stand_in().name());
+  EXPECT_LT(stand_in().drive().used_bytes(), used - kRoom / 10);
+  lose_the_primary();
+  expect_expired(*absent[0]);
+  expect_whole(successor(*absent[1]));
+  expect_whole(successor(*absent[2]));
+}
+
+INSTANTIATE_TEST_SUITE_P(Retention, InterruptedCleaning,
+                         testing::Combine(testing::Values(Crash::killed, Crash::power_cut), testing::Values(0, 3, 8)));
+
+TEST_F(Retention, HeedsTheBackupsDiskToo) {
+  begin();
+  shrink(backup());
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(feed, 120);
+  EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+  expect_expired(absent);
+}
+
+TEST_F(Retention, KeepsUpWithManySessionsThatLeftOneAfterAnother) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  App& firm = app_near("b5");
+  for (int number = 0; number < 400; ++number) {
+    SessionLife& life = cluster->new_session(fmt::format("desk{}", number));
+    life.over = true;  // None comes back for what it is owed.
+    Subscriber& desk = firm.subscriber(life);
+    acknowledged(desk.subscribe(1, topic_is("blue")));
+    desk.drop();
+    publish_bulk(feed, "red", 3);
+    pass(250ms);
+  }
+  EXPECT_THAT(expired(), AllOf(testing::Gt(0), testing::Lt(300)));
+}
+
+TEST_F(Retention, EndsNoSessionThatHasNoFilters) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& idle = reader("idle");
+  acknowledged(idle.unsubscribe(1));
+  idle.app().kill();
+  fill(feed, 150);
+  Subscriber& again = successor(idle);
+  ASSERT_TRUE(again.active());
+  acknowledged(again.subscribe(1, topic_is("red")));
+  until_received(again, feed.publish({"red"}));
+}
+
+TEST_F(Retention, CountsTheMemoryThatIndexesTheLogs) {
+  plan.settings.log_index_bytes = 2000 * SpaceBudget::kIndexBytesPerRecord;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(feed, 130);
+  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("log_index_bytes")));
+  fill(feed, 170);
+  expect_expired(absent);
+}
+
+TEST_F(Retention, GivesTheIndexASixthOfTheMemoryLimitAndShedsNobodyForIt) {
+  plan.settings.memory_limit = 6 * 2000 * SpaceBudget::kIndexBytesPerRecord;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(feed, 130);
+  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("log_index_bytes")));
+
+  // With the index this is over 85% of the limit, and without it below.
+  const std::uint64_t near_limit = plan.settings.memory_limit / 100 * 85;
+  primary().memory_in_use = near_limit + 500 * SpaceBudget::kIndexBytesPerRecord;
+  pass(1s);
+  EXPECT_THAT(cluster->census().warnings, testing::Not(Contains(HasSubstr("memory_limit"))));
+  primary().memory_in_use = near_limit + 2000 * SpaceBudget::kIndexBytesPerRecord;
+  pass(1s);
+  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("memory_limit")));
+
+  primary().memory_in_use = 0;
+  fill(feed, 170);
+  expect_expired(absent);
+}
+
+TEST_F(Retention, RefusesPublishesInsteadIfTheOperatorPrefers) {
+  plan.settings.when_full = "refuse-publishes";
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  EXPECT_TRUE(fill_until_refused(feed));
+  pass(10min);
+  EXPECT_THAT(cluster->census().warnings, Contains(AllOf(HasSubstr("absent"), HasSubstr("refused"))));
+
+  expect_whole(successor(absent));
+  pass(10s);
+  acknowledged(feed.publish({"red"}));
+}
+
+TEST_F(Retention, EndsNobodyForRoomWhileNamesCannotBeLookedUp) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  pass(30s);
+  cluster->etcd().set_down(true);
+  EXPECT_TRUE(fill_until_refused(feed));
+  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("absent")));
+
+  cluster->etcd().set_down(false);
+  pass(5s);  // A client that has been turned away for long does not try again at once.
+  expect_whole(successor(absent));
+}
+
+TEST_F(Retention, EndsAnAbsentSessionForRoomOnceItHasHadTimeToReturnAfterAnOutage) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  cluster->etcd().set_down(true);
+  EXPECT_TRUE(fill_until_refused(feed));
+  cluster->etcd().set_down(false);
+  pass(30s);
+  acknowledged(feed.publish({"red"}));
+  expect_expired(absent);
+}
+
+TEST_F(Retention, EndsNobodyWhenSomethingElseHasFilledTheDisks) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(feed, 30);
+  for (Machine* machine : cluster->machines()) machine->drive().set_full(true);
+  pass(60s);
+  for (Machine* machine : cluster->machines()) machine->drive().set_full(false);
+  expect_whole(successor(absent));
+}
+
+TEST_F(Retention, EndsNobodyWhileALogCanMoveOffADiskThatFilledAllAtOnce) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(feed, 30);
+  primary().drive().set_free(plan.settings.disk_reserve_bytes);
+  pass(60s);
+  EXPECT_NE(holder(kStream, "primary").name(), primary().name());
+  expect_whole(successor(absent));
+}
+
+TEST_F(Retention, EndsNobodyWhileASiteThatIsCutOffHoldsTheLogsBack) {
+  begin();
+  shrink_all();
+  Publisher& feed = publisher();
+  Subscriber& far = reader("far");
+  Subscriber& absent = absentee("absent", "a4");
+  pass(30s);
+  cut_sites_apart();
+  EXPECT_TRUE(fill_until_refused(feed));
+  pass(30s);
+  EXPECT_EQ(expired(), 0);
+
+  Subscriber& again = app_near("a4").subscriber(absent.life());
+  absent.life().may_end_with = Code::session_expired;  // From here on it does hold the logs back.
+  release_all();
+  expect_whole(far);
+  until([&] { return again.opened() || again.left(); }, "the session to open");
+}
+
+}  // namespace
+}  // namespace weir::sim

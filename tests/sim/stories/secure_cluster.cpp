@@ -1,0 +1,119 @@
+#include "tests/sim/stories/secure_cluster.h"
+
+#include "core/tenant/credential.h"
+
+namespace weir::sim {
+namespace {
+
+std::string credential_of(std::string_view firm) { return fmt::format("{}.{}", firm, std::string(32, 'x')); }
+
+}  // namespace
+
+RawConnection::RawConnection(Fabric& fabric, Host& host, std::string_view address, std::string_view credential,
+                             std::string_view forward_to)
+    : Process(fabric, host), connection_(dial(address)) {
+  const wire::Hello hello{.credential = credential};
+  if (forward_to.empty()) {
+    send(hello);
+  } else {
+    send(wire::Forward{hello, forward_to});
+  }
+}
+
+void RawConnection::send_unfinished_frame(std::uint32_t size) {
+  output(connection_).append_fixed(size);
+  output(connection_).append(std::string(size - 1, 'x'));
+  wake();
+}
+
+std::uint64_t RawConnection::answered(wire::Channel channel) const {
+  std::uint64_t through = 0;
+  for (const wire::Answered& answer : received<wire::Answered>())
+    if (answer.channel == channel) through = answer.through;
+  return through;
+}
+
+void RawConnection::on_frame(ConnectionId, Bytes frame) {
+  if (frame.front() != raw(wire::ClientType::heartbeat)) frames_.emplace_back(frame);
+  if (is_withholding_) return;
+  wire::dispatch<wire::Checkpoint>(frame, [&](const auto& checkpoint) { send(wire::Confirm{checkpoint.number}); });
+}
+
+void RawConnection::resume_confirmations() {
+  is_withholding_ = false;
+  if (const auto checkpoints = received<wire::Checkpoint>(); !checkpoints.empty())
+    send(wire::Confirm{checkpoints.back().number});
+}
+
+void RawChannel::subscribe(std::string_view selector) {
+  ++requests;
+  connection->send(wire::Change{number, requests, 0, wire::Op::subscribe, wire::SubscriptionId(requests), selector});
+}
+
+void RawChannel::publish(const std::vector<Event>& events) {
+  Buffer bytes;
+  for (const Event& event : events) encode(bytes, event.bytes());
+  connection->send(wire::Publish{.channel = number, .first = requests + 1, .events = bytes.view()});
+  requests += events.size();
+}
+
+SecureCluster::SecureCluster(Settings settings, std::uint32_t streams) {
+  cluster_.emplace(world_, ClusterPlan{.brokers_in_site = {3},
+                                       .shape = {.sites = 1, .streams = streams, .lanes = 1, .groups_per_broker = 3},
+                                       .settings = std::move(settings),
+                                       .operator_hash = hash_of(credential_of(kOperator))});
+  if (!world_.run_until([&] { return cluster_->census().why_not_whole().empty(); }, 30s, 100ms))
+    throw std::runtime_error("the cluster did not become whole");
+}
+
+void SecureCluster::command(const std::string& json) {
+  const std::string reply = cluster_->ask(cluster_->machine("a1"), json);
+  if (reply != "{}") throw std::runtime_error(json + " was answered with " + reply);
+  world_.run_for(100ms);  // For the other brokers to hear of it.
+}
+
+void SecureCluster::add_firm(const std::string& firm, const std::string& terms) {
+  command(fmt::format(
+      R"({{"op":"firm","action":"add","name":"{}","hash":"{}","pseudonym_key":"{}","rights":["publish","subscribe"]{}}})",
+      firm, hash_of(credential_of(firm)), hash_of(firm), terms));
+}
+
+void SecureCluster::set_terms(const std::string& firm, const std::string& terms) {
+  command(fmt::format(R"({{"op":"firm","action":"set","name":"{}"{}}})", firm, terms));
+}
+
+RawConnection& SecureCluster::connect(const std::string& firm, std::string_view broker, std::string_view forward_to) {
+  Fabric& fabric = cluster_->fabric();
+  Host& host = fabric.add_host(fmt::format("host{}", connections_.size()), 0);
+  const std::string& address = cluster_->machine(broker).member().client_address;
+  const std::string far_address = forward_to.empty() ? "" : cluster_->machine(forward_to).member().client_address;
+  RawConnection& connection = connections_.emplace_back(fabric, host, address, credential_of(firm), far_address);
+  connections_by_firm_.emplace(firm, &connection);
+  return connection;
+}
+
+RawChannel SecureCluster::open(const std::string& firm, RawConnection& connection, wire::Role role,
+                               std::string_view name, std::string_view advertisement) {
+  const wire::Channel number = connection.new_channel();
+  connection.send(
+      wire::Open{.channel = number, .role = role, .name = name, .instance = 1, .advertisement = advertisement});
+  const auto is_last = [&](const auto& messages) { return !messages.empty() && messages.back().channel == number; };
+  until([&] { return is_last(connection.received<wire::Opened>()) || is_last(connection.received<wire::Redirect>()); },
+        fmt::format("{} to open", name));
+  if (is_last(connection.received<wire::Opened>())) return {&connection, number};
+  const Bytes address = connection.received<wire::Redirect>().back().address;
+  return open(firm, connect(firm, address.substr(0, address.find(':'))), role, name, advertisement);
+}
+
+std::vector<std::string> SecureCluster::transcript_of(const std::string& firm) const {
+  std::vector<std::string> frames;
+  for (auto [next, end] = connections_by_firm_.equal_range(firm); next != end; ++next)
+    frames.insert(frames.end(), next->second->frames().begin(), next->second->frames().end());
+  return frames;
+}
+
+void SecureCluster::until(const std::function<bool()>& happens, std::string_view what) {
+  if (!world_.run_until(happens, 30s, 1ms)) throw std::runtime_error(fmt::format("waited in vain for {}", what));
+}
+
+}  // namespace weir::sim

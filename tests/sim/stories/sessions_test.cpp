@@ -1,0 +1,238 @@
+// The life of a session or a publisher's name: absence, expiry, deletion, fencing, and bad neighbours.
+
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Session = Story;
+
+TEST_F(Session, GetsWhatItMissedWithoutSubscribingAgain) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  until_received(desk, feed.publish({"red"}));
+  desk.close();
+  EXPECT_EQ(ending_of(desk), Code::closed);
+
+  std::vector<std::uint64_t> owed = publish_bulk(feed, "red", 100);
+  publish_bulk(feed, "blue", 100);
+  Subscriber& again = successor(desk);
+  const Publication& live = feed.publish({"red"});
+  owed.push_back(live.serial);
+  until_received(again, live);
+  EXPECT_EQ(again.received(), owed);
+}
+
+TEST_F(Session, ThatStopsReadingDelaysNobodyElseAndCatchesUpFromTheLog) {
+  plan.settings.client_backlog_bytes = plan.settings.hold_bytes = 16 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber &slow = subscriber("slow"), &quick = subscriber("quick");
+  acknowledged(slow.subscribe(1, topic_is("red")));
+  acknowledged(quick.subscribe(1, topic_is("red")));
+
+  slow.app().pause_reading(true);
+  const std::vector<std::uint64_t> owed = publish_bulk(feed, "red", 500);
+  acknowledged(quick.unsubscribe(1));
+  EXPECT_EQ(quick.received(), owed);
+
+  slow.app().pause_reading(false);
+  acknowledged(slow.unsubscribe(1));
+  EXPECT_EQ(slow.received(), owed);
+  EXPECT_GT(cluster->census().totals.at("events_replayed"), 0);
+}
+
+TEST_F(Session, FarBehindTravelsApartFromOneThatMissedAMoment) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber &far = subscriber("far"), &near = subscriber("near");
+  acknowledged(far.subscribe(1, topic_is("red")));
+  acknowledged(near.subscribe(1, topic_is("blue")));
+  far.app().kill();
+  std::vector<std::uint64_t> owed;
+  for (int i = 0; i < 2500; ++i) owed.push_back(publish_bulk(feed, "red", 1)[0]), publish_bulk(feed, "green", 1);
+  near.app().kill();
+  const Publication& blue = acknowledged(feed.publish({"blue"}));
+
+  App& app = app_near("b5");
+  Subscriber &far_again = app.subscriber(far.life()), &near_again = app.subscriber(near.life());
+  until_received(near_again, blue);
+  EXPECT_LT(far_again.received().size(), owed.size() / 2);
+  acknowledged(far_again.unsubscribe(1));
+  EXPECT_EQ(far_again.received(), owed);
+}
+
+TEST_F(Session, OfAWholeFirmAllFailOverAtOnce) {
+  begin();
+  Publisher& feed = publisher();
+  App& firm = app_near("b5");
+  const Change* last = nullptr;
+  for (int desk = 0; desk < 300; ++desk) {
+    Subscriber& one = firm.subscriber(cluster->new_session(fmt::format("desk{}", desk)));
+    for (int id = 0; id < 10; ++id) last = &one.subscribe(id, topic_is(fmt::format("topic{}", (desk + id) % 100)));
+  }
+  acknowledged(*last);
+  pass(1s);
+
+  edge().crash(Crash::power_cut);
+  for (int topic = 0; topic < 100; ++topic) publish_bulk(feed, fmt::format("topic{}", topic), 3);
+  EXPECT_TRUE(world.run_until([&] { return count_owed(cluster->history()) == 300 * 10 * 3; }, 30s, 1s));
+}
+
+TEST_F(Session, AbsentBeyondTheLimitIsToldSoAndHoldsNoDisk) {
+  plan.settings.session_limit = 20s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  desk.life().may_end_with = Code::session_expired;
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+
+  publish_bulk(feed, "red", 500);
+  pass(10s);
+  EXPECT_GT(primary().drive().used_bytes(), 500'000);
+  until([&] { return primary().drive().used_bytes() < 100'000; }, "the log to be trimmed");
+
+  Subscriber& again = successor(desk);
+  EXPECT_EQ(ending_of(again), Code::session_expired);
+  EXPECT_THAT(again.received(), IsEmpty());
+}
+
+TEST_F(Session, ThatIsTemporaryIsToldThatItExpiredThoughNoRecordOfItIsLeft) {
+  plan.settings.session_limit = 20s;
+  begin();
+  Subscriber& desk = subscriber("~desk");
+  desk.life().may_end_with = Code::session_expired;
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().pause();
+  kill_for_good(edge());
+  pass(60s);
+  desk.app().resume();
+  EXPECT_EQ(ending_of(desk), Code::session_expired);
+}
+
+TEST_F(Session, LaggingBeyondTheLimitIsToldSo) {
+  plan.settings.session_limit = 20s;
+  plan.settings.client_backlog_bytes = 16 << 10;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  desk.life().may_end_with = Code::session_expired;
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  desk.app().pause_reading(true);
+  publish_bulk(feed, "red", 500);
+  pass(60s);
+  desk.app().pause_reading(false);
+  EXPECT_EQ(ending_of(desk), Code::session_expired);
+}
+
+TEST_F(Session, IsNotChargedForTimeLostToAFaultAmongTheBrokers) {
+  plan.settings.session_limit = 20s;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  std::vector<Host*> sites[2];
+  for (Host& host : cluster->fabric().hosts()) sites[host.site].push_back(&host);
+  cluster->cut(sites[0], sites[1]);
+  const std::vector<std::uint64_t> owed = publish_bulk(feed, "red", 100);
+  pass(2min);
+
+  release_all();
+  acknowledged(desk.unsubscribe(1));
+  EXPECT_EQ(desk.received(), owed);
+}
+
+TEST_F(Session, DeletedLeavesNothingBehindAndItsNameBeginsAfresh) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.erase();
+  EXPECT_EQ(ending_of(desk), Code::closed);
+
+  publish_bulk(feed, "red", 300);
+  until([&] { return primary().drive().used_bytes() < 100'000; }, "the log to be trimmed");
+  EXPECT_TRUE(world.run_until([&] { return cluster->census().totals.at("summary_entries") == 0; }, 60s, 1s));
+
+  kill_for_good(edge());
+  Subscriber& fresh = subscriber("desk", "b2");
+  EXPECT_EQ(answered(fresh.unsubscribe(1)).code, Code::unknown_subscription);
+  EXPECT_THAT(fresh.received(), IsEmpty());
+}
+
+TEST_F(Session, DeletedByAnotherProcessIsToldSo) {
+  begin();
+  Subscriber& desk = subscriber();
+  desk.life().may_end_with = Code::session_deleted;
+  app_near("a1").subscriber(desk.life()).erase();
+  EXPECT_EQ(ending_of(desk), Code::session_deleted);
+}
+
+TEST_F(Session, IsFencedOutByASecondProcess) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& first = subscriber();
+  acknowledged(first.subscribe(1, topic_is("red")));
+
+  Subscriber& second = successor(first);
+  EXPECT_EQ(ending_of(first), Code::fenced);
+  until_received(second, feed.publish({"red"}));
+}
+
+TEST_F(Session, FencedWhilePausedCannotTakeItsNameBackEvenAfterAFailover) {
+  begin();
+  Subscriber& first = subscriber();
+  first.app().pause();
+  hold(edge().host(), first.app().host());
+  Subscriber& second = successor(first);
+  kill_for_good(edge());
+  acknowledged(second.subscribe(1, topic_is("red")));
+
+  first.app().resume();
+  first.unsubscribe(1);
+  EXPECT_EQ(ending_of(first), Code::fenced);
+  acknowledged(second.unsubscribe(1));
+}
+
+using PublisherName = Story;
+
+TEST_F(PublisherName, IsFencedOutByASecondProcessInAnotherSiteWhichContinuesItsOrder) {
+  begin();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, everything()));
+  Publisher& first = publisher();
+  const Publication& early = acknowledged(first.publish({"red"}));
+
+  first.app().pause();
+  const Publication& late = acknowledged(publisher("feed", "b1").publish({"red"}));
+  first.publish({"red"});
+  first.app().resume();
+  EXPECT_EQ(ending_of(first), Code::fenced);
+
+  acknowledged(desk.unsubscribe(1));
+  EXPECT_THAT(desk.received(), ElementsAre(early.serial, late.serial));
+}
+
+TEST_F(PublisherName, WithAWiderAdvertisementReachesFiltersThatWereSteeredAway) {
+  begin();
+  Publisher& narrow = publisher("feed", "a3", topic_is("red"));
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("blue")));
+  pass(10s);
+  narrow.app().kill();
+
+  hold(relay().host(), primary().host());
+  const Publication& blue = acknowledged(publisher("feed", "a3", topic_is("blue")).publish({"blue"}));
+  release_all();
+  until_received(desk, blue);
+}
+
+}  // namespace
+}  // namespace weir::sim

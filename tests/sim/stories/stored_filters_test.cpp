@@ -1,0 +1,59 @@
+// A session whose stored filter this version of the broker does not accept.
+
+#include "core/edge/registry.h"
+#include "core/log/chain.h"
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+class StoredFilter : public Story {
+ protected:
+  /// Gives the first session of b5's group that filter, on the disks of both holders, as another version might have.
+  void store(wire::SubscriptionId id, Bytes selector) {
+    pass(5s);
+    const LogId group{plan.shape.streams + 8};
+    Buffer entry;
+    wire::write(entry, Registry::Put{1, id, selector});
+    for (Machine* machine : {&edge(), &broker("b1")}) machine->crash();
+    for (Machine* machine : {&edge(), &broker("b1")}) append(machine->drive(), group, entry.view());
+    for (Machine* machine : {&edge(), &broker("b1")}) machine->start();
+    until_whole();
+  }
+
+ private:
+  void append(Drive& drive, LogId log, Bytes entry) {
+    Context context{.settings = plan.settings, .now = Instant{} + 1h};
+    Journal journal(context, drive);
+    Chain chain(journal, log);
+    drive.mount([&](std::uint64_t token) { journal.on_flushed(token); });
+    journal.load([&](const Record& record, Location location) {
+      if (record.log == log) chain.restore(record, location);
+    });
+    ASSERT_NE(chain.head(), 0);
+    chain.append(chain.head() + 1, entry);
+    journal.work();
+    until([&] { return journal.flushed() == journal.written(); }, "the entry to be flushed");
+    drive.unmount(/*power_lost=*/false);
+  }
+};
+
+TEST_F(StoredFilter, ThatIsNotAcceptedEndsEveryProcessAndLosesNothing) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  desk.life().may_end_with = Code::invalid_filter;
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  store(1, "topic RESEMBLES 'red'");
+  const Publication& event = acknowledged(feed.publish({"red"}));
+  EXPECT_EQ(ending_of(desk), Code::invalid_filter);
+  EXPECT_EQ(ending_of(successor(desk)), Code::invalid_filter);
+
+  // This is as if the brokers had gone back to the version that accepted it.
+  store(1, topic_is("red").selector());
+  until_received(successor(desk), event);
+}
+
+}  // namespace
+}  // namespace weir::sim

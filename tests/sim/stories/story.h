@@ -1,0 +1,89 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "tests/sim/cast/cluster.h"
+#include "tests/sim/check/checkers.h"
+
+namespace weir::sim {
+
+/// A scripted run on nine brokers in two sites, laid out so that each role that a story touches has its own broker:
+///
+///     feed -> a1 (primary; a2 is its backup) ==> b3 (relay) -> b5 (edge; b1 is its backup) -> desk
+///
+/// When a story ends, all faults must have been undone or survived, and every checker judges what the clients saw.
+/// WEIR_TRACE=1 in the environment prints it as it goes.
+class Story : public testing::Test {
+ protected:
+  static constexpr const char* kStream = "stream-0";
+
+  Story();
+  /// Starts the cluster with `plan`, and waits until it is whole.
+  void begin();
+  void TearDown() override;
+
+  Machine& broker(std::string_view name) { return cluster->machine(name); }
+  Machine& primary() { return broker("a1"); }
+  Machine& backup() { return broker("a2"); }
+  Machine& stand_in() { return broker("a3"); }
+  Machine& relay() { return broker("b3"); }
+  Machine& edge() { return broker("b5"); }
+  /// Who has the role now.
+  Machine& holder(const std::string& log, std::string_view role);
+
+  /// Each is a new process on a host of its own, which has opened its name by the time this returns.
+  Publisher& publisher(std::string name = "feed", std::string_view near = "a3",
+                       std::optional<Predicate> advertises = {});
+  Subscriber& subscriber(std::string name = "desk", std::string_view near = "b5");
+  /// Another process under the same name.
+  Subscriber& successor(Subscriber& earlier);
+  App& app_near(std::string_view name);
+
+  // ---- Waiting. Each fails the test if half a minute is not enough. ----
+
+  void until(const std::function<bool()>& happens, std::string_view what = "it");
+  void until_whole();
+  template <class T>
+  const T& answered(const T& request) {
+    return until([&] { return request.answered != kNotYet; }, "an answer"), request;
+  }
+  template <class T>
+  const T& acknowledged(const T& request) {
+    EXPECT_EQ(name_of(answered(request).code), "ok");
+    return request;
+  }
+  void until_received(Subscriber& subscriber, const Publication& event);
+  Code ending_of(Actor& actor);
+  void pass(Duration time) { world.run_for(time); }
+
+  /// Publishes so many events of a kilobyte, and returns their serials once all are acknowledged.
+  std::vector<std::uint64_t> publish_bulk(Publisher& feed, const std::string& topic, int count);
+  /// Publishes, and changes a filter, every few milliseconds from now on.
+  void keep_busy(Publisher& feed, Subscriber& desk);
+
+  // ---- Faults ----
+
+  /// Holds back what one sends to the other. If that is brief, neither takes the other for dead.
+  void hold(Host& from, Host& to) { cluster->fabric().cut(from, to); }
+  void release_all() { cluster->fabric().mend_all(); }
+  void isolate(Machine& machine) { cluster->cut({&machine.host()}, cluster->hosts_other_than(machine.host())); }
+  void kill_for_good(Machine& machine) { machine.crash(), machine.gone = true; }
+  /// Breaks their connections, as a middlebox might.
+  void reset_link(Machine& one, Machine& other);
+  /// A power cut that spares none of its unflushed writes. The disk is as fast as ever afterwards.
+  void lose_unflushed(Machine& machine);
+  void drain(Machine& machine);
+  void command(Machine& machine, const std::string& json);
+  /// Does as the operator's guide says for each log that waits for a copy which is gone.
+  void recover_stuck_logs(bool empty);
+
+  World world;
+  ClusterPlan plan;
+  std::optional<Cluster> cluster;
+  bool busy = false;
+
+ private:
+  void churn(Publisher& feed, Subscriber& desk, int round);
+};
+
+}  // namespace weir::sim

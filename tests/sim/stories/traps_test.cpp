@@ -1,0 +1,463 @@
+// Interleavings that lose or misdeliver an event if relays, fences and takeover are built in the obvious way.
+
+#include <set>
+
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Trap = Story;
+
+TEST_F(Trap, ARelayCannotVouchForWhatItPulledBeforeAChildCame) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber &desk = subscriber(), &neighbour = subscriber("neighbour", "b4");
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  acknowledged(neighbour.subscribe(1, topic_is("blue")));
+
+  // The edge is away for so long that the relay forgets it, and moves on pulling blue alone.
+  desk.app().pause();
+  edge().process().pause();
+  pass(20s);
+  const Publication& red = acknowledged(feed.publish({"red"}));
+  until_received(neighbour, feed.publish({"blue"}));
+
+  edge().process().resume();
+  desk.app().resume();
+  until_received(desk, red);
+}
+
+TEST_F(Trap, AChangeDoesNotJoinAFenceThatIsAlreadyInFlight) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber &desk = subscriber(), &neighbour = subscriber("neighbour", "b4");
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  // The neighbour's marker is cut before the event, and is still on its way when the desk's fence reaches the relay.
+  hold(primary().host(), relay().host());
+  neighbour.subscribe(1, topic_is("blue"));
+  pass(50ms);
+  const Publication& red = acknowledged(feed.publish({"red"}));
+  const Change& change = desk.unsubscribe(1);
+  pass(50ms);
+  EXPECT_EQ(change.answered, kNotYet);
+
+  release_all();
+  acknowledged(change);
+  EXPECT_THAT(desk.received(), ElementsAre(red.serial));
+}
+
+TEST_F(Trap, ANewPrimaryCommitsItsTailBeforeItAnswersAFence) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  // The event is acknowledged, but only the primary knows that it was committed.
+  hold(primary().host(), relay().host());
+  const Publication& red = acknowledged(feed.publish({"red"}, [&] { hold(primary().host(), backup().host()); }));
+  primary().crash(Crash::power_cut);
+  primary().gone = true;
+
+  acknowledged(desk.unsubscribe(1));
+  EXPECT_THAT(desk.received(), ElementsAre(red.serial));
+}
+
+TEST_F(Trap, ADeposedPrimaryAnswersNoFenceAndAcknowledgesNothing) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  // The old primary and the far site hear only each other. Nothing tells either of the takeover.
+  std::vector<Host*> misled{&primary().host(), &desk.app().host()}, others;
+  for (Machine* machine : cluster->machines())
+    if (machine->host().site == 1) misled.push_back(&machine->host());
+  for (Host& host : cluster->fabric().hosts())
+    if (!std::ranges::count(misled, &host)) others.push_back(&host);
+  cluster->cut(misled, others);
+
+  const Publication& red = acknowledged(feed.publish({"red"}));
+  const Change& change = desk.unsubscribe(1);
+  pass(5s);
+  EXPECT_EQ(change.answered, kNotYet);
+
+  release_all();
+  acknowledged(change);
+  EXPECT_THAT(desk.received(), ElementsAre(red.serial));
+}
+
+TEST_F(Trap, ARestartedBackupDoesNotGiveADeposedPrimaryItsPlaceBack) {
+  begin();
+  Publisher &misled = publisher("misled"), &feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  // The backup takes over, and then restarts, remembering nothing of it. Only the old primary is there to ask.
+  misled.app().pause();
+  primary().process().pause();
+  isolate(primary());
+  acknowledged(feed.publish({"red"}));
+  backup().crash();
+  const std::vector<Host*> stale{&backup().host(), &misled.app().host()};
+  for (Machine* machine : cluster->machines())
+    machine == &primary() ? cluster->mend(stale, {&machine->host()}) : cluster->cut(stale, {&machine->host()});
+  // It has time to read the roster, but not the placement.
+  cluster->etcd().set_watch_lag(10s);
+  backup().start();
+  world.run_until([&] { return backup().process().turns() == 2; }, 1s, 1us);
+  cluster->cut({&backup().host()}, {&cluster->etcd().host()});
+
+  primary().process().resume();
+  misled.app().resume();
+  const Publication& late = misled.publish({"red"});
+  pass(10s);
+  EXPECT_EQ(late.answered, kNotYet);
+  release_all();
+}
+
+TEST_F(Trap, ATakeoverMayTakeEffectAfterTheBrokerThatAskedForItHasRestarted) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+
+  // The backup proposes itself and a stand-in, and dies with that swap still on its way.
+  cluster->etcd().waylay_swaps(backup().host());
+  primary().process().pause();
+  pass(1200ms);
+  ASSERT_GT(cluster->etcd().waylaid(), 0);
+  backup().crash();
+  cluster->etcd().stop_waylaying();
+  backup().start();
+  pass(10ms);
+  primary().process().resume();
+
+  // The stand-in has not got this, so the swap must no longer be able to make it the only trusted holder.
+  const Publication& red = acknowledged(feed.publish({"red"}));
+  cluster->etcd().let_swaps_through();
+  until_received(successor(desk), red);
+}
+
+TEST_F(Trap, AnEntryBeingRetractedCoversNothingNew) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber &coverer = subscriber("coverer"), &desk = subscriber();
+
+  // The narrow filter comes at every stage of the broad one's withdrawal, which is lazy.
+  for (Duration delay = 1ms; delay < 20s; delay = delay * 3 / 2) {
+    const std::string topic = fmt::format("topic{}", delay.count());
+    acknowledged(coverer.subscribe(1, everything()));
+    coverer.unsubscribe(1);
+    pass(delay);
+    acknowledged(desk.subscribe(1, topic_is(topic)));
+    until_received(desk, feed.publish({topic}));
+    pass(20s);
+    until_received(desk, feed.publish({topic}));
+    acknowledged(desk.unsubscribe(1));
+  }
+}
+
+TEST_F(Trap, ASubscriberKilledDuringAModifyIsOwedTheSameWhicheverWayItWent) {
+  begin();
+  Publisher& feed = publisher();
+  std::set<std::string> outcomes;
+  for (Duration delay = 0ms; delay < 60ms; delay += 2ms) {
+    Subscriber& desk = subscriber(fmt::format("desk{}", delay / 1ms));
+    acknowledged(desk.subscribe(1, topic_is("red")));
+    acknowledged(feed.publish({"red"}));
+    desk.modify(1, topic_is("blue"));
+    for (const char* topic : {"red", "blue", "red"}) feed.publish({topic});
+    pass(delay);
+    desk.app().kill();
+
+    Subscriber& again = successor(desk);
+    const Publication &red = feed.publish({"red"}), &blue = feed.publish({"blue"});
+    acknowledged(blue);
+    acknowledged(again.unsubscribe(1));
+    ASSERT_THAT(again.received(), testing::Not(IsEmpty()));
+    outcomes.insert(again.received().back() == red.serial ? "old" : "new");
+  }
+  EXPECT_THAT(outcomes, ElementsAre("new", "old"));
+}
+
+TEST_F(Trap, AModifyWaitsUntilTheSubscriberHasWhatTheOldFilterOwedIt) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  hold(edge().host(), desk.app().host());
+  const Publication& red = acknowledged(feed.publish({"red"}));
+  desk.modify(1, topic_is("blue"));
+  pass(200ms);
+  desk.app().kill();
+  until_received(successor(desk), red);
+}
+
+TEST_F(Trap, AnEventPublishedAgainAfterAPowerCutDoesNotComeAfterLaterOnes) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  for (Machine* machine : {&primary(), &backup()}) machine->drive().back_up(), machine->drive().set_slow(1h);
+  feed.publish({"blue"});
+  const Publication& red = feed.publish({"red"});
+  pass(100ms);
+  cluster->cut({&feed.app().host()}, cluster->hosts_other_than(feed.app().host()));
+  desk.app().kill();
+  for (Machine* machine : {&primary(), &backup()}) machine->crash(Crash::power_cut);
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::rolled_back);
+    machine->drive().set_slow({});
+    machine->start();
+  }
+  cluster->history().disks_lost.clear();  // Only unflushed writes were undone, which excuses nothing.
+
+  // Had the first process been given the red one, this one would now get the blue one after it.
+  Subscriber& next = successor(desk);
+  acknowledged(next.subscribe(2, topic_is("blue")));
+  release_all();
+  until_received(next, acknowledged(red));
+}
+
+TEST_F(Trap, OneSlowDiskDoesNotHoldUpDelivery) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, everything()));
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().set_slow(5s);
+    until_received(desk, feed.publish({"red"}));
+    EXPECT_EQ(feed.unanswered(), 1);
+    machine->drive().set_slow({});
+    acknowledged(feed.publish({"red"}));
+  }
+}
+
+TEST_F(Trap, PositionsDeliveredBeforeAPowerCutAreNotUsedAgain) {
+  plan.settings.flushes_before_delivery = 0;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  // These are delivered, never saved, and die with their publisher.
+  for (Machine* machine : {&primary(), &backup()}) machine->drive().back_up(), machine->drive().set_slow(1h);
+  for (int i = 0; i < 5; ++i) until_received(desk, feed.publish({"red"}));
+  EXPECT_EQ(feed.unanswered(), 5);
+  feed.app().kill();
+  for (Machine* machine : {&primary(), &backup()}) machine->crash(Crash::power_cut);
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::rolled_back);
+    machine->drive().set_slow({});
+    machine->start();
+  }
+
+  // Neither the edge's cursor nor the client's memory of IDs may take this for a repeat.
+  until_received(desk, acknowledged(publisher().publish({"red"})));
+}
+
+TEST_F(Trap, PositionsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  primary().drive().back_up(), primary().drive().set_slow(1h);
+  for (int i = 0; i < 5; ++i) until_received(desk, feed.publish({"red"}));
+  EXPECT_EQ(feed.unanswered(), 5);
+  feed.app().kill();
+  backup().crash(Crash::power_cut);
+  backup().drive().damage(Damage::emptied);
+  primary().crash(Crash::power_cut);
+  primary().drive().damage(Damage::rolled_back);
+  primary().drive().set_slow({});
+  for (Machine* machine : {&primary(), &backup()}) machine->start();
+
+  until_received(desk, acknowledged(publisher().publish({"red"})));
+}
+
+/// The limit in docs/promises.md: the one disk that has a delivered event is lost as the other holder crashes.
+class TrapOfALostDisk : public Trap {
+ protected:
+  void lose_what_only_the_backup_has_flushed() {
+    backup().crash(Crash::power_cut);
+    backup().drive().damage(Damage::emptied);
+    lose_unflushed(primary());
+    cluster->history().disks_lost.pop_back();  // The primary lost only what it had not flushed.
+    for (Machine* machine : {&primary(), &backup()}) machine->start();
+  }
+
+  /// What the checkers would say had no disk been lost.
+  std::vector<std::string> broken_without_the_excuse() {
+    History history = cluster->history();
+    history.disks_lost.clear();
+    std::vector<std::string> promises;
+    for (const Violation& violation : check_all(history, true)) promises.push_back(violation.promise);
+    return promises;
+  }
+};
+
+TEST_F(TrapOfALostDisk, RepeatsAnEventAfterACleanCloseThoughItWasAcknowledgedBeforeThat) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, everything()));
+  primary().drive().set_slow(1h);
+  const Publication& red = feed.publish({"red"});
+  until_received(desk, red);
+
+  cluster->cut({&feed.app().host()}, cluster->hosts_other_than(feed.app().host()));
+  lose_what_only_the_backup_has_flushed();
+  until_whole();
+  // The edge stops hearing of the stream, so it closes the session short of where the event now goes.
+  release_all();
+  hold(relay().host(), edge().host());
+  hold(primary().host(), relay().host());
+  acknowledged(red);
+  desk.close();
+  EXPECT_EQ(ending_of(desk), Code::closed);
+  release_all();
+
+  until_received(successor(desk), red);
+  EXPECT_THAT(broken_without_the_excuse(), testing::ElementsAre("once"));
+}
+
+TEST_F(TrapOfALostDisk, PutsAnEventAfterALaterOneForAProcessThatHasWidenedItsFilter) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  primary().drive().set_slow(1h);
+  const Publication& blue = feed.publish({"blue"});
+  until_received(desk, feed.publish({"red"}));
+
+  cluster->cut({&feed.app().host()}, cluster->hosts_other_than(feed.app().host()));
+  desk.app().kill();
+  lose_what_only_the_backup_has_flushed();
+  Subscriber& next = successor(desk);
+  acknowledged(next.subscribe(2, topic_is("blue")));
+  release_all();
+
+  until_received(next, acknowledged(blue));
+  pass(1s);
+  EXPECT_THAT(broken_without_the_excuse(), testing::ElementsAre("order"));
+}
+
+TEST_F(Trap, WithTwoFlushesBeforeDeliveryEitherDiskHoldsItUp) {
+  plan.settings.flushes_before_delivery = 2;
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, everything()));
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().set_slow(5s);
+    until_received(desk, feed.publish({"red"}));
+    pass(10ms);  // Both disks have it, so its acknowledgement can only be on its way.
+    EXPECT_EQ(feed.unanswered(), 0) << machine->name();
+    machine->drive().set_slow({});
+  }
+}
+
+TEST_F(Trap, ARefusalIsRememberedWhenItsAnswerIsLost) {
+  begin();
+  Publisher& feed = publisher("feed", "a3", topic_is("red"));
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, everything()));
+
+  hold(primary().host(), feed.app().host());
+  const Publication &blue = feed.publish({"blue"}), &red = feed.publish({"red"});
+  until_received(desk, red);
+  kill_for_good(primary());
+
+  EXPECT_EQ(answered(blue).code, Code::outside_advertisement);
+  acknowledged(red);
+}
+
+TEST_F(Trap, ARefusedChangeIsRememberedWhenItsAnswerIsLost) {
+  begin();
+  Subscriber& desk = subscriber();
+  // The edge dies at every stage of the pair, and any answer that it had sent is lost.
+  for (SubscriptionId id = 1; id <= 20; ++id) {
+    Machine& serving = broker(desk.broker());
+    const Change &early = desk.modify(id, topic_is("red")), &subscribe = desk.subscribe(id, topic_is("blue"));
+    pass(id * 2ms);
+    hold(serving.host(), desk.app().host());
+    pass(50ms);
+    serving.crash(Crash::power_cut);
+    EXPECT_EQ(answered(early).code, Code::unknown_subscription);
+    acknowledged(subscribe);
+    release_all();
+    serving.start();
+    pass(plan.settings.settle * 2);
+    until_whole();
+  }
+}
+
+TEST_F(Trap, ABackupThatHoldsOnlyTheTailDoesNotTakeOver) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+  desk.app().kill();
+  const std::vector<std::uint64_t> missed = publish_bulk(feed, "red", 500);
+
+  // The primary dies just as its new backup has begun to copy the past.
+  backup().crash();
+  const auto has_only_the_tail = [&] {
+    const Census census = cluster->census();
+    const Census::Copy* copy = census.find(kStream, "backup");
+    return copy && !copy->complete;
+  };
+  until(has_only_the_tail, "a new backup");
+  primary().crash();
+  const Publication& late = feed.publish({"blue"});
+  pass(10s);
+  EXPECT_EQ(late.answered, kNotYet);
+
+  primary().start();
+  backup().start();
+  Subscriber& again = successor(desk);
+  until([&] { return again.received().size() >= missed.size(); }, "the missed events");
+  EXPECT_EQ(again.received(), missed);
+}
+
+TEST_F(Trap, ASilentSessionGroupBlocksTrimming) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  // Both brokers that know of the session are down, for much longer than it takes to trim.
+  Machine& session_backup = holder("sessions-b5-0", "backup");
+  edge().crash();
+  session_backup.crash();
+  const std::vector<std::uint64_t> missed = publish_bulk(feed, "red", 200);
+  pass(60s);
+
+  edge().start();
+  session_backup.start();
+  until([&] { return desk.received().size() >= missed.size(); }, "the missed events");
+  EXPECT_EQ(desk.received(), missed);
+}
+
+TEST_F(Trap, WhatWasCommittedWhileARelayHadNoParentArrivesWithoutFurtherTraffic) {
+  begin();
+  Publisher& feed = publisher();
+  Subscriber& desk = subscriber();
+  acknowledged(desk.subscribe(1, topic_is("red")));
+
+  hold(primary().host(), relay().host());
+  const Publication& red = acknowledged(feed.publish({"red"}));
+  kill_for_good(primary());
+  until_received(desk, red);
+}
+
+}  // namespace
+}  // namespace weir::sim

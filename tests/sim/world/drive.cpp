@@ -1,0 +1,154 @@
+#include "tests/sim/world/drive.h"
+
+#include "base/check.h"
+
+namespace weir::sim {
+
+void Drive::mount(std::function<void(std::uint64_t)> flushed) {
+  flushed_ = std::move(flushed);
+  found_.clear();
+  for (const auto& [segment, bytes] : files_) found_.push_back(segment);
+  lowest_appendable_ = found_.empty() ? 0 : found_.back() + 1;
+}
+
+void Drive::unmount(bool power_lost) {
+  Random& random = world_.random();
+  ++mounts_;
+  busy_until_ = slowed_until_ = {};
+  hung_flush_.reset();
+  has_hung_read_ = false;
+  if (!unflushed_.empty()) world_.count("disk.unflushed_writes_at_crash");
+  unflushed_.resize(power_lost && random.percent(50) ? 0 : random.below(unflushed_.size() + 1));
+  for (Write& write : unflushed_) {
+    const bool spoiled = (power_lost || &write == &unflushed_.back()) && random.percent(30);
+    if (spoiled && write.removal) continue;
+    if (spoiled) tear(write);
+    perform(write);
+  }
+  unflushed_.clear();
+  recycled_.clear();
+}
+
+// Pages reach the platter in any order, so a later write may survive this one.
+void Drive::tear(Write& write) {
+  const std::size_t size = write.bytes.size();
+  write.bytes.resize(world_.random().below(size + 1));
+  write.bytes.resize(size);
+}
+
+void Drive::damage(Damage damage) {
+  if (on_damage) on_damage();
+  Random& random = world_.random();
+  if (damage == Damage::rolled_back) files_ = backup_;
+  if (damage == Damage::emptied) files_.clear();
+  if (damage == Damage::rolled_back || files_.empty()) return;
+  for (auto times = random.between(1, 3); times > 0 && !files_.empty(); --times) {
+    auto& [segment, bytes] = random.percent(40) ? *files_.rbegin() : random.pick(files_);
+    if (damage == Damage::segment_missing) {
+      files_.erase(std::uint64_t{segment});
+    } else if (damage == Damage::truncated) {
+      bytes.resize(random.below(bytes.size() + 1));
+    } else if (!bytes.empty()) {
+      random.pick(bytes) ^= static_cast<char>(1 << random.below(8));
+    }
+  }
+}
+
+bool Drive::is_being_removed(std::uint64_t segment) const {
+  return std::ranges::any_of(unflushed_, [&](const Write& write) { return write.removal && write.segment == segment; });
+}
+
+bool Drive::holds(Bytes bytes) const {
+  return std::ranges::any_of(files_, [bytes](const auto& file) { return file.second.find(bytes) != Bytes::npos; });
+}
+
+std::uint64_t Drive::used_bytes() const {
+  std::uint64_t used = 0;
+  for (const auto& [segment, bytes] : files_) used += is_being_removed(segment) ? 0 : bytes.size();
+  return used;
+}
+
+std::uint64_t Drive::free_bytes() const {
+  if (!capacity_) return free_bytes_;
+  std::uint64_t stored = 0;
+  for (const auto& [segment, bytes] : files_) stored += bytes.size();
+  return std::min(free_bytes_, *capacity_ - std::min(*capacity_, stored));
+}
+
+std::size_t Drive::segment_count() const {
+  return std::ranges::count_if(files_, [this](const auto& file) { return !is_being_removed(file.first); });
+}
+
+std::string Drive::read(std::uint64_t segment, std::uint64_t offset, std::size_t length) {
+  blocking_reads_ += reads_hang_;
+  const auto file = files_.find(segment);
+  if (file == files_.end() || offset >= file->second.size() || is_being_removed(segment)) return {};
+  return file->second.substr(offset, length);
+}
+
+// Hashed, not drawn, so that asking does not disturb the rest of a seed's story.
+bool Drive::fetch(std::uint64_t segment, std::uint64_t offset, std::size_t) {
+  has_hung_read_ = reads_hang_;
+  if (reads_hang_) return false;
+  const std::uint64_t moment = world_.now() / 1ms;
+  return ((segment + offset / 1024 + moment) * 0x9e3779b97f4a7c15 >> 61) != 0;
+}
+
+void Drive::append(std::uint64_t segment, Buffer bytes) {
+  WEIR_CHECK(segment >= lowest_appendable_);
+  lowest_appendable_ = segment;
+  unflushed_.push_back({segment, false, std::string(bytes.view())});
+}
+
+void Drive::remove(std::uint64_t segment) { unflushed_.push_back({segment, true, {}}); }
+
+void Drive::flush(std::uint64_t token) {
+  std::int64_t bytes = 0;
+  for (const Write& write : unflushed_) bytes += write.bytes.size();
+  const Duration takes = world_.random().between(flush_time_ / 2, flush_time_ + extra_flush_time_) +
+                         crawl_for_each_flush_ + crawl_for_each_kib_ * bytes / 1024;
+  busy_until_ = std::max(busy_until_, world_.now() + takes);
+  if (extra_flush_time_ + crawl_for_each_flush_ + crawl_for_each_kib_ > Duration{}) slowed_until_ = busy_until_;
+  const Flush flush{token, flushed_writes_ + unflushed_.size()};
+  world_.after(busy_until_ - world_.now(), [this, flush, mount = mounts_] {
+    if (mount == mounts_) end_flush(flush);
+  });
+}
+
+void Drive::end_flush(Flush flush) {
+  if (writes_hang_) {
+    hung_flush_ = flush;
+    return;
+  }
+  for (; flushed_writes_ < flush.through; ++flushed_writes_, unflushed_.pop_front()) perform(unflushed_.front());
+  flushed_(flush.token);
+}
+
+void Drive::hang_writes(bool hung) {
+  writes_hang_ = hung;
+  if (const std::optional<Flush> flush = std::exchange(hung_flush_, std::nullopt)) end_flush(*flush);
+}
+
+void Drive::hang_reads(bool hung) {
+  reads_hang_ = hung;
+  has_hung_read_ &= hung;
+}
+
+void Drive::perform(const Write& write) {
+  if (write.removal) {
+    auto file = files_.extract(write.segment);
+    if (file && !std::ranges::binary_search(found_, write.segment)) recycled_ = std::move(file.mapped());
+    return;
+  }
+  // A new segment is a removed one's file, or a preallocated one, so the end of what was written is not marked.
+  const auto [file, is_new] = files_.try_emplace(write.segment);
+  if (is_new) {
+    file->second = std::exchange(recycled_, {});
+    if (file->second.empty() && world_.random().percent(50)) file->second.resize(300);
+    write_offset_ = 0;
+  }
+  file->second.replace(write_offset_, write.bytes.size(), write.bytes);
+  write_offset_ += write.bytes.size();
+}
+
+}  // namespace weir::sim

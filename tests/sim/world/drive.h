@@ -1,0 +1,102 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "ports/disk.h"
+#include "tests/sim/world/world.h"
+
+namespace weir::sim {
+
+enum class Damage { emptied, rolled_back, truncated, bits_flipped, segment_missing };
+
+/// A broker's disk, which outlives its processes. It does the worst that ports/disk.h allows.
+class Drive : public Disk {
+ public:
+  Drive(World& world, Duration flush_time) : world_(world), flush_time_(flush_time) {}
+
+  /// A process starts, and is to be told of finished flushes.
+  void mount(std::function<void(std::uint64_t token)> flushed);
+  /// It dies, with some of its writes made. Without power, any of those that were not flushed may be undone or torn.
+  void unmount(bool power_lost);
+
+  // ---- Faults ----
+
+  void set_slow(Duration extra_flush_time) { extra_flush_time_ = extra_flush_time; }
+  /// Every flush takes at least this much longer, and longer still for each KiB that it writes.
+  void set_crawling(Duration for_each_flush, Duration for_each_kib = {}) {
+    crawl_for_each_flush_ = for_each_flush;
+    crawl_for_each_kib_ = for_each_kib;
+  }
+  /// Whether a flush that one of those two faults drew out has yet to end, as it may after the fault itself has.
+  bool has_slowed_flush() const { return world_.now() < slowed_until_; }
+  /// While writes hang no flush ends. Those that were held back end when the fault does.
+  void hang_writes(bool hung);
+  /// While reads hang fetch() never succeeds.
+  void hang_reads(bool hung);
+  void set_free(std::uint64_t bytes) { free_bytes_ = bytes; }
+  void set_full(bool full) { set_free(full ? 0 : kPlenty); }
+  /// From now on, what is free falls and rises with what is stored.
+  void set_capacity(std::uint64_t bytes) { capacity_ = bytes; }
+  void make_roomy() { capacity_.reset(); }
+  /// Takes the copy that Damage::rolled_back restores.
+  void back_up() { backup_ = files_; }
+  /// Only while unmounted.
+  void damage(Damage damage);
+  std::function<void()> on_damage;
+
+  /// Whether those bytes would survive a power cut.
+  bool holds(Bytes bytes) const;
+  std::uint64_t used_bytes() const;
+  std::size_t segment_count() const;
+  /// How often read() was called while reads hung. Each call would have stopped a real broker's event loop.
+  std::uint64_t blocking_reads() const { return blocking_reads_; }
+
+  // ---- Disk ----
+
+  std::vector<std::uint64_t> segments() override { return found_; }
+  std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
+  bool fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
+  std::uint64_t read_in_progress() const override { return has_hung_read_ ? 1 : 0; }
+  void append(std::uint64_t segment, Buffer bytes) override;
+  void remove(std::uint64_t segment) override;
+  void flush(std::uint64_t token) override;
+  std::uint64_t free_bytes() const override;
+
+ private:
+  static constexpr std::uint64_t kPlenty = std::uint64_t{1} << 40;
+
+  using Files = std::map<std::uint64_t, std::string>;
+  struct Write {
+    std::uint64_t segment;
+    bool removal;
+    std::string bytes;
+  };
+
+  struct Flush {
+    std::uint64_t token;
+    std::uint64_t through;  ///< How many writes, since the drive was made, are on disk once it has ended.
+  };
+
+  void end_flush(Flush flush);
+  void perform(const Write& write);
+  bool is_being_removed(std::uint64_t segment) const;
+  void tear(Write& write);
+
+  World& world_;
+  Duration flush_time_, extra_flush_time_{}, busy_until_{}, slowed_until_{};
+  Duration crawl_for_each_flush_{}, crawl_for_each_kib_{};
+  bool writes_hang_ = false, reads_hang_ = false, has_hung_read_ = false;
+  std::optional<Flush> hung_flush_;  ///< The latest.
+  std::uint64_t blocking_reads_ = 0;
+  std::uint64_t free_bytes_ = kPlenty;
+  std::optional<std::uint64_t> capacity_;
+  Files files_, backup_;  ///< Only what would survive a power cut.
+  std::deque<Write> unflushed_;
+  std::uint64_t flushed_writes_ = 0, mounts_ = 0, lowest_appendable_ = 0, write_offset_ = 0;
+  std::vector<std::uint64_t> found_;
+  std::string recycled_;  ///< What the last segment to be removed held.
+  std::function<void(std::uint64_t)> flushed_;
+};
+
+}  // namespace weir::sim

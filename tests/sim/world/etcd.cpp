@@ -1,0 +1,134 @@
+#include "tests/sim/world/etcd.h"
+
+#include "core/directory/keys.h"
+
+namespace weir::sim {
+
+namespace {
+const Store::Answer kLacksRequired{.reached = true, .lacks_required = true};
+}
+
+void Etcd::Client::get(std::string key, WriteId required, Done done) {
+  ++(key == directory::Root::kKey ? etcd_.root_reads_ : etcd_.requests_);
+  const auto operation = [&etcd = etcd_, key, required] {
+    return etcd.has(required) ? etcd.answer(key, false) : kLacksRequired;
+  };
+  etcd_.request(process_, operation, std::move(done));
+}
+
+void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) {
+  ++etcd_.requests_;
+  if (idle_writers_.empty()) idle_writers_.push_back({.writer = ++etcd_.writers_made_});
+  const WriteId last = idle_writers_.back();
+  idle_writers_.pop_back();
+  const auto operation = [=, &etcd = etcd_] {
+    if (!etcd.has(required)) return kLacksRequired;
+    const std::uint64_t writer = etcd.has(last) ? last.writer : ++etcd.writers_made_;
+    // As in the real client, a swap leaves its writer's record even if it fails.
+    Contents& contents = etcd.contents_;
+    contents.writers[writer] = ++contents.revision;
+    contents.newest = {contents.revision, writer};
+    const bool matches = etcd.value_of(key).revision == expected;
+    if (matches) etcd.write(key, bytes);
+    return etcd.answer(key, matches);
+  };
+  const auto finish = [this, done](const Answer& answer) {
+    if (answer.newest.revision != 0) idle_writers_.push_back(answer.newest);
+    done(answer);
+  };
+  if (&process_.host() != etcd_.waylaid_host_) return etcd_.request(process_, operation, finish);
+  etcd_.waylaid_.push_back(operation);
+  process_.world().after(500ms, [this, done] { process_.post([done] { done({}); }); });
+}
+
+void Etcd::Client::watch(std::string prefix, Changed changed) {
+  etcd_.schedule(etcd_.watches_.emplace_back(Watch{&process_, std::move(prefix), std::move(changed)}));
+}
+
+void Etcd::set_down(bool down) {
+  if (std::exchange(down_, down) != down) ++interruptions_;
+}
+
+void Etcd::go_back_to(Contents contents) {
+  contents_ = std::move(contents);
+  ++interruptions_;
+  for (Watch& watch : watches_) {
+    watch.told = 0;
+    schedule(watch);
+  }
+}
+
+Store::Answer Etcd::answer(const std::string& key, bool swapped) const {
+  return {.reached = true, .swapped = swapped, .value = value_of(key), .newest = contents_.newest};
+}
+
+bool Etcd::has(Store::WriteId write) const {
+  const auto latest = contents_.writers.find(write.writer);
+  return write.revision == 0 || (latest != contents_.writers.end() && latest->second >= write.revision);
+}
+
+void Etcd::let_swaps_through() {
+  stop_waylaying();
+  for (const Operation& operation : std::exchange(waylaid_, {})) operation();
+}
+
+bool Etcd::reachable(Process& process) const {
+  return !down_ && fabric_.passes(process.host(), host_) && fabric_.passes(host_, process.host());
+}
+
+void Etcd::request(Process& process, Operation operation, Store::Done done) {
+  World& world = fabric_.world();
+  const auto reply = [this, &world, &process, done](Duration delay, Store::Answer answer) {
+    // A process whose request fails cannot tell that from a restart of etcd.
+    if (!answer.reached) ++failures_[&process];
+    answer.interruptions = interruptions_ + failures_[&process];
+    world.after(delay, [&process, done, answer] { process.post([done, answer] { done(answer); }); });
+  };
+  world.after(fabric_.latency(process.host(), host_), [=, this, &world, &process] {
+    Random& random = world.random();
+    if (!reachable(process)) return reply(random.scaled(1ms, 1s), {});
+    if (!random.percent(flaky_percent_)) return reply(fabric_.latency(host_, process.host()), operation());
+    world.count("etcd.outcome_unknown");
+    if (random.percent(70)) world.after(random.scaled(100us, 2s), operation);
+    reply(random.scaled(1ms, 1s), {});
+  });
+}
+
+Store::Value Etcd::value_of(const std::string& key) const {
+  const auto found = contents_.keys.find(key);
+  return found == contents_.keys.end() ? Store::Value{} : found->second;
+}
+
+void Etcd::write(const std::string& key, const std::string& bytes) {
+  if (bytes.empty()) return void(contents_.keys.erase(key));
+  contents_.keys[key] = {bytes, contents_.revision};
+  for (Watch& watch : watches_)
+    if (key.starts_with(watch.prefix)) schedule(watch);
+}
+
+void Etcd::schedule(Watch& watch, Duration at_least) {
+  if (!watch.process->alive() || std::exchange(watch.scheduled, true)) return;
+  World& world = fabric_.world();
+  world.after(at_least + world.random().between(0ns, watch_lag_), [this, &watch] { tell(watch); });
+}
+
+void Etcd::tell(Watch& watch) {
+  World& world = fabric_.world();
+  if (!reachable(*watch.process)) return watch.scheduled = false, schedule(watch, 100ms);
+  if (world.random().percent(2)) watch.told = 0;  // As after a broken stream: it starts again with all the keys.
+  std::vector<std::pair<std::string, Store::Value>> news;
+  for (auto key = contents_.keys.lower_bound(watch.prefix);
+       key != contents_.keys.end() && key->first.starts_with(watch.prefix); ++key)
+    if (key->second.revision > watch.told) news.emplace_back(*key);
+  watch.told = contents_.revision;
+  world.after(fabric_.latency(host_, watch.process->host()), [this, &watch, news = std::move(news)] {
+    if (!news.empty())
+      watch.process->post([&watch, news] {
+        for (const auto& [key, value] : news) watch.changed(key, value);
+      });
+    watch.scheduled = false;
+    if (watch.told != contents_.revision) schedule(watch);
+  });
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,102 @@
+#pragma once
+
+#include "ports/store.h"
+#include "tests/sim/world/process.h"
+
+namespace weir::sim {
+
+/// etcd: a map on a host of its own, which can be cut off or slowed like any other. It is linearizable until it is made
+/// to go back in time.
+class Etcd {
+ public:
+  explicit Etcd(Fabric& fabric) : fabric_(fabric), host_(fabric.add_host("etcd", 0)) {}
+
+  Host& host() { return host_; }
+  const std::map<std::string, Store::Value>& keys() const { return contents_.keys; }
+  /// Rises by one with each write.
+  Store::Revision revision() const { return contents_.revision; }
+  /// How many reads and swaps it has been sent, apart from reads of the root, which even an idle broker makes.
+  std::uint64_t requests() const { return requests_; }
+  std::uint64_t root_reads() const { return root_reads_; }
+
+  // ---- Faults ----
+
+  /// Its clients count an interruption when it is back.
+  void set_down(bool down);
+  bool is_down() const { return down_; }
+  /// So many operations in a hundred time out. Such a swap may have happened, may happen later, or may never.
+  void set_flaky(unsigned percent) { flaky_percent_ = percent; }
+  /// Swaps from that host time out, and wait somewhere on the way until they are let through.
+  void waylay_swaps(const Host& from) { waylaid_host_ = &from; }
+  void stop_waylaying() { waylaid_host_ = nullptr; }
+  std::size_t waylaid() const { return waylaid_.size(); }
+  void let_swaps_through();
+  void back_up() { backup_ = contents_; }
+  /// Goes back to the last backup, or to nothing if there is none. Revisions go back too, and are handed out again.
+  void restore() { go_back_to(backup_); }
+  void lose_data() { go_back_to({}); }
+  void set_watch_lag(Duration lag) { watch_lag_ = lag; }
+
+  /// What one process sees of it. It lasts until the run ends.
+  Store& connect(Process& process) { return clients_.emplace_back(*this, process); }
+
+ private:
+  struct Contents {
+    std::map<std::string, Store::Value> keys;
+    Store::Revision revision = 1;
+    std::map<std::uint64_t, Store::Revision> writers;  ///< The revision of each one's latest write.
+    Store::WriteId newest;
+  };
+
+  using Changed = std::function<void(const std::string& key, const Store::Value&)>;
+  using Operation = std::function<Store::Answer()>;
+
+  class Client : public Store {
+   public:
+    Client(Etcd& etcd, Process& process) : etcd_(etcd), process_(process) {}
+    void get(std::string key, WriteId required, Done done) override;
+    void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) override;
+    void watch(std::string prefix, Changed changed) override;
+
+   private:
+    Etcd& etcd_;
+    Process& process_;
+    /// The last write of each. As in the real client, a writer's ID is used again only if etcd has its last write.
+    std::vector<WriteId> idle_writers_;
+  };
+
+  struct Watch {
+    Process* process;
+    std::string prefix;
+    Changed changed;
+    Store::Revision told = 0;
+    bool scheduled = false;
+  };
+
+  bool reachable(Process& process) const;
+  void request(Process& process, Operation operation, Store::Done done);
+  Store::Value value_of(const std::string& key) const;
+  Store::Answer answer(const std::string& key, bool swapped) const;
+  bool has(Store::WriteId write) const;
+  void write(const std::string& key, const std::string& bytes);
+  void go_back_to(Contents contents);
+  void schedule(Watch& watch, Duration at_least = {});
+  void tell(Watch& watch);
+
+  Fabric& fabric_;
+  Host& host_;
+  Contents contents_, backup_;
+  std::uint64_t interruptions_ = 1;  ///< Those that every client counts.
+  std::map<const Process*, std::uint64_t> failures_;
+  std::uint64_t writers_made_ = 0;
+  std::deque<Client> clients_;
+  std::deque<Watch> watches_;
+  const Host* waylaid_host_ = nullptr;
+  std::vector<Operation> waylaid_;
+  std::uint64_t requests_ = 0, root_reads_ = 0;
+  bool down_ = false;
+  unsigned flaky_percent_ = 0;
+  Duration watch_lag_{};
+};
+
+}  // namespace weir::sim

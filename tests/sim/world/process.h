@@ -1,0 +1,86 @@
+#pragma once
+
+#include "ports/network.h"
+#include "tests/sim/world/fabric.h"
+
+namespace weir::sim {
+
+/// The simulator's shell around a core that works in turns: one run of one program, with its sockets and its clock.
+/// Scheduled actions point at it, so it is kept, dead, until the run ends.
+class Process : public Network {
+ public:
+  Process(Fabric& fabric, Host& host);
+  Process(const Process&) = delete;
+
+  Host& host() { return host_; }
+  World& world() { return fabric_.world(); }
+  bool alive() const { return alive_; }
+  bool running() const { return alive_ && !paused_; }
+  std::uint64_t turns() const { return turns_; }
+  Instant clock() const;
+
+  // ---- Faults ----
+
+  /// Its host closes its sockets, unless that has lost power.
+  void kill();
+  /// As SIGSTOP and SIGCONT: its host goes on taking connections and bytes.
+  void pause() { paused_ = true; }
+  void resume() { paused_ = false, wake(); }
+  void jump_clock(Duration forward) { clock_base_ += forward, wake(); }
+  void set_clock_rate(int percent);
+  /// After each frame it reads nothing for this long a byte. Meanwhile partial_bytes() grows, as on a slow link.
+  void set_reading_time(Duration per_byte) { reading_time_ = per_byte, next_read_ = {}, wake(); }
+  bool reads_slowly() const { return reading_time_ > Duration{}; }
+
+  // ---- For the fabric and the other ports ----
+
+  /// Asks for a turn soon.
+  void wake();
+  /// Runs `task` in a turn, unless the process dies first.
+  void post(std::function<void()> task);
+  void accept(Socket& socket);
+  /// Whether it has read all that it can from the socket, and would read more.
+  bool awaits_more(const Socket& socket) const;
+
+  // ---- Network ----
+
+  ConnectionId dial(std::string_view address) override;
+  Buffer& output(ConnectionId connection) override;
+  std::size_t backlog(ConnectionId connection) const override;
+  std::size_t partial_bytes(ConnectionId connection) const override;
+  Duration round_trip(ConnectionId connection) const override;
+  void pause_input(ConnectionId connection, bool paused) override;
+  void close(ConnectionId connection) override;
+
+ protected:
+  virtual void begin_turn(Instant now) = 0;
+  virtual Instant end_turn() = 0;
+  virtual void on_accepted(ConnectionId, std::string_view /*address*/) {}
+  virtual void on_frame(ConnectionId connection, Bytes frame) = 0;
+  virtual void on_closed(ConnectionId connection) = 0;
+  virtual void on_killed() = 0;
+
+  /// Takes a turn now, with `task` in it.
+  void turn(const std::function<void()>& task = {});
+
+ private:
+  Socket* find(ConnectionId connection) const;
+  ConnectionId adopt(Socket& socket);
+  void read(Socket& socket);
+  void schedule_turn(Duration delay);
+
+  Fabric& fabric_;
+  Host& host_;
+  bool alive_ = true, paused_ = false;
+  Instant clock_base_;
+  int clock_percent_ = 100;
+  Duration next_turn_ = Duration::max();
+  Duration reading_time_{}, last_read_{}, next_read_{};
+  std::uint64_t turns_ = 0;
+  std::vector<Socket*> by_id_{nullptr};
+  std::vector<Socket*> open_;
+  std::vector<std::function<void()>> tasks_;
+  Buffer discarded_;
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "core/flow/switchboard.h"
+
+namespace weir {
+
+struct Nowhere : Network, Directory {
+  ConnectionId dial(std::string_view) override { return {}; }
+  Buffer& output(ConnectionId) override { return discarded; }
+  std::size_t backlog(ConnectionId) const override { return 0; }
+  std::size_t partial_bytes(ConnectionId) const override { return 0; }
+  void pause_input(ConnectionId, bool) override {}
+  void close(ConnectionId) override {}
+  void get(std::string, Done) override {}
+  void swap(std::string, Revision, std::string, Done) override {}
+  void watch(std::string, std::function<void(const std::string&, const Value&)>) override {}
+  Buffer discarded;
+};
+
+/// For tests: a cluster of one, in which whatever is sent can be read back.
+struct TestBroker {
+  TestBroker() {
+    context.roster.members.resize(1);
+    self = peers.reach(context.self = BrokerId{0});
+  }
+
+  /// Visits the messages of that type that have been sent since the last call, and forgets the rest.
+  template <class Message, class Visit>
+  void read_sent(Visit&& visit) {
+    Buffer sent;
+    peers.take_loopback(sent);
+    Bytes frames = sent.view();
+    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
+      wire::dispatch<Message>(frame, visit);
+  }
+
+  Nowhere nowhere;
+  Context context;
+  Peers peers{context, nowhere};
+  Placements placements{context, nowhere};
+  Switchboard board{context, peers, placements};
+  Link self;
+};
+
+}  // namespace weir
