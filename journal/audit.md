@@ -104,7 +104,7 @@ Faults had been tested thoroughly, and clients that are merely rude had not. Eac
 
 | One client could | Because | Fix |
 |---|---|---|
-| **Stop a stream**, with one 4 MB frame of 800,000 empty events | Each gains its publisher's name in the log. The entry outgrew a peer's largest frame, so the backup dropped the link each time it was sent | At most 65,536 events in a frame. Entries end at a size, also during a hand-over (`core/log/scribe.h`) |
+| **Stop a stream**, with one 4 MB frame of 800,000 empty events | Each gains its publisher's name in the log. The entry outgrew a peer's largest frame, so the backup dropped the link each time it was sent | At most 65,536 events in a frame. Entries end at a size, also during a hand-over (`core/log/append_queue.h`) |
 | **Stop a session group**, with 200 filters of 500 KB confirmed at once | The same: a turn's changes made one entry | A window has at most about 1 MiB, and entries end between windows |
 | Hold a broker in turns of 11 to 14 s, by never collecting its refusals | Each request went through all of them | Binary search |
 | Grow a broker's memory without limit, by asking and never reading | Only deliveries were limited | A client with twice `client_backlog_bytes` unread is not read |

@@ -105,5 +105,5 @@ By `build/bench/disk/disk_loop_waits`, the first reader of 192 MB gets 700-1,000
 *Wrong guess:* that it had nothing to do with it. Linux takes a killed process's memory down before it closes its sockets, and an AIO
 context makes that take 55-105 ms instead of 1. The longest delay after a SIGKILL rose from 390 and 398 ms to 495 and 473, against a limit of
 500. io_uring has no such wait, but costs more on every flush. So an idle process shares the broker's memory and outlives it, and the wait
-falls to that one (`src/runtime/os/undertaker.h`): 347 and 286 ms, beside 258 and 286 without AIO. It holds the folder's lock meanwhile, so that no
+falls to that one (`src/runtime/os/exit_helper.h`): 347 and 286 ms, beside 258 and 286 without AIO. It holds the folder's lock meanwhile, so that no
 successor reads a segment while a write is still under way.

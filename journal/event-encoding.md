@@ -23,7 +23,7 @@ The price is a fifth more bytes than the first option.
 
 With its ID and position a Tidewater event took 128 bytes on a link, and at 80 brokers 1.7 GB/s went to edges and clients.
 Now a batch, or a frame to a client, leaves out the shape and the publisher's name where they are those of the event before
-(`src/protocol/abridge.h`). No state outlives the frame, so nothing has to survive a failover, and logs and readers still see
+(`src/protocol/delta_encoding.h`). No state outlives the frame, so nothing has to survive a failover, and logs and readers still see
 whole events. A feed that never repeats a shape gains nothing and loses nothing.
 
 | At full load on 80 brokers, single runs on a busy machine | Before | After |

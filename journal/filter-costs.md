@@ -133,7 +133,7 @@ broker in each of four runs, in seconds. The attacker made 100 changes in every 
 | Before | 0.55, 0.21, 0.30, 0.27 | 0.16, 0.15, 0.08, 0.10 |
 | After | 0.25, 0.28, 0.20, 0.17 | 0.12, 0.13, 0.10, 0.10 |
 
-The ranges overlap, so on an idle machine the gain is small at best. A story in `tests/sim/stories/heavy_firms_test.cpp` checks the order of the work.
+The ranges overlap, so on an idle machine the gain is small at best. A story in `tests/sim/stories/heavy_tenants_test.cpp` checks the order of the work.
 
 **Replays.** Two replays of long ranges ran at once, and one firm could keep both busy. A pair for each firm would have multiplied the work of
 an ordinary failover, in which all firms want the same range. So firms still share, but one that is in no replay gets its own after 250 ms.

@@ -45,7 +45,7 @@ Whole-system figures here and below that are not in the next table are from sing
 - **Boxes on different attributes stay apart** at an edge, up to 64 a key. With 27 edges `listings` pulls 1.4 times instead of 2.8, for
   the same updates. On 9 brokers, where it pulls everything anyway, this costs 2 GB and nearly doubles the time to load.
 - **A set in a box stops growing at six values.** `adverts` loaded in 37 s, and now in 8 to 10.
-- **A parent stops matching** when all its children take over four fifths of the events, but for a sample (`core/flow/appetite.h`).
+- **A parent stops matching** when all its children take over four fifths of the events, but for a sample (`core/flow/match_bypass.h`).
 
 ## The whole system
 

@@ -47,12 +47,13 @@ Frame random_frame(std::mt19937& random, std::size_t sessions, std::size_t fan_o
   Buffer& out = frame.bytes;
   out.append_fixed(wire::ClientType::deliveries);
   const Event event = sample_event();
-  wire::Abridger abridger;
-  for (wire::Kin kin{1, 1, std::uint32_t(event.view().shape().size())}; kin.publisher <= events; ++kin.publisher) {
+  wire::DeltaEncoder delta_encoder;
+  for (wire::DictionaryIds dictionary_ids{1, 1, std::uint32_t(event.view().shape().size())};
+       dictionary_ids.publisher <= events; ++dictionary_ids.publisher) {
     const std::string name = fmt::format("feed-{:02}", random() % kPublishers);
     const wire::Publication next{name, Frame::kFirstNumber, event.bytes()};
     const std::size_t start = out.size();
-    out.commit_to(abridger.write(out.room(abridger.most_bytes(next)), next, kin));
+    out.commit_to(delta_encoder.write(out.room(delta_encoder.most_bytes(next)), next, dictionary_ids));
     frame.numbers_at.push_back(out.view().find(name, start) + name.size());
     for (std::size_t first = random(), count = 0; count < fan_out; ++count) {
       Recipient recipient{wire::Channel((first + count * 7) % sessions + 1), {1}};

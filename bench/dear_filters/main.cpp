@@ -1,5 +1,5 @@
 // Compares the cost model (src/matching/filter/cost.h) with what filters really take, for as many of each kind as a new
-// firm's quotas admit. The event is chosen to reach as many of them as it can.
+// tenant's quotas admit. The event is chosen to reach as many of them as it can.
 //
 //     build/bench/dear_filters/dear_filters_bench
 
@@ -9,7 +9,7 @@
 #include <ctime>
 #include <functional>
 
-#include "core/tenant/firm.h"
+#include "core/tenant/tenant.h"
 #include "matching/index/index.h"
 #include "matching/summary/summary.h"
 

@@ -71,7 +71,7 @@ void run(int client_count) {
   for (const int count : {9, 80, client_count}) {
     while (std::ssize(clients) < count) {
       clients.push_back(connect(inventory, clients.size()));
-      for (const char* prefix : {"roster", "placement/"}) clients.back()->watch(prefix, [](auto&, auto&) {});
+      for (const char* prefix : {"membership", "placement/"}) clients.back()->watch(prefix, [](auto&, auto&) {});
     }
     fmt::print("{} names from {} clients: {:.0f} ms\n", kNames, count, time_claims(clients, kNames));
   }

@@ -56,10 +56,10 @@ Result<std::vector<BrokerAddress>> brokers_in_file(const std::string& path) {
 }
 
 Result<std::vector<BrokerAddress>> brokers_known_to(const std::vector<std::string>& servers) {
-  const auto roster = admin::Health::from_roster(admin::ask({servers}, {{"op", "roster"}}, 20s));
-  if (!roster.problems.empty()) return Error{Code::unavailable, roster.problems.front().text};
+  const auto membership = admin::Health::from_membership(admin::ask({servers}, {{"op", "membership"}}, 20s));
+  if (!membership.problems.empty()) return Error{Code::unavailable, membership.problems.front().text};
   std::vector<BrokerAddress> brokers;
-  for (const admin::BrokerHealth& member : roster.brokers)
+  for (const admin::BrokerHealth& member : membership.brokers)
     if (!member.draining && !member.retired)
       brokers.push_back({member.name, member.client, static_cast<int>(member.site)});
   if (brokers.empty()) return Error{Code::unavailable, "every broker is draining or retired"};

@@ -9,7 +9,7 @@ namespace weir::bench {
 
 /// Reads a cluster.json, as `weir up` and `weir plan` write it.
 Result<std::vector<BrokerAddress>> brokers_in_file(const std::string& path);
-/// Asks one of these for the roster.
+/// Asks one of these for the membership.
 Result<std::vector<BrokerAddress>> brokers_known_to(const std::vector<std::string>& servers);
 
 /// Follows what the brokers do and cost: from their own reports, and from /proc for those on this machine.

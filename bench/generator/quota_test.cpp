@@ -1,4 +1,4 @@
-// A new firm's quotas admit every named shape of load, with room to spare.
+// A new tenant's quotas admit every named shape of load, with room to spare.
 
 #include <gtest/gtest.h>
 
@@ -7,13 +7,13 @@
 #include "bench/generator/workload/shape.h"
 #include "core/edge/form_counts.h"
 #include "core/edge/key_counts.h"
-#include "core/tenant/firm.h"
+#include "core/tenant/tenant.h"
 #include "matching/filter/filter.h"
 
 namespace weir::bench {
 namespace {
 
-TEST(DefaultQuotas, AdmitFarMoreThanAFirmHasOfEveryShape) {
+TEST(DefaultQuotas, AdmitFarMoreThanATenantHasOfEveryShape) {
   constexpr int kSample = 20'000;
   for (const std::string& shape : shape_names()) {
     const auto workload = make_workload({.shape = shape, .subscribers = 300, .subscriptions = kSample, .recorders = 0});

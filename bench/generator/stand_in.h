@@ -10,8 +10,8 @@
 #include "bench/generator/drive/placement.h"
 #include "bench/generator/shards/socket.h"
 #include "matching/filter/filter.h"
-#include "protocol/abridge.h"
 #include "protocol/client_messages.h"
+#include "protocol/delta_encoding.h"
 
 namespace weir::bench {
 
@@ -125,7 +125,7 @@ class StandIn {
     Buffer& out = session.connection->out;
     const wire::Publication publication{publisher, ++delivered_, event};
     const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
-    wire::Abridger::write_alone(out, publication);
+    wire::DeltaEncoder::write_alone(out, publication);
     encode(out, session.channel), encode(out, ids), out.append_varint(0);
     wire::end_frame(out, start);
   }

@@ -100,7 +100,7 @@ enum class Checkpoint : std::uint64_t {};
 
 struct ClientOptions {
   std::vector<std::string> servers;  ///< HOST:PORT of one or more brokers, best first. Others are learned from them.
-  /// For a secure cluster: the firm's credential, and the PEM file of the authority that vouches for the brokers.
+  /// For a secure cluster: the tenant's credential, and the PEM file of the authority that vouches for the brokers.
   /// Left empty, they are taken from WEIR_CREDENTIAL (which may also be @FILE) and WEIR_CA.
   std::string credential, ca;
   std::uint64_t seed = 0;  ///< For simulations. It must differ between processes; 0 draws one at random.

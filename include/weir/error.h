@@ -34,7 +34,7 @@ enum class Code : std::uint8_t {
   unauthenticated = 21,
   forbidden = 22,
   quota_exceeded = 23,
-  entitlement_changed = 24,  ///< The session was made under an entitlement that its firm no longer has.
+  entitlement_changed = 24,  ///< The session was made under an entitlement that its tenant no longer has.
 };
 
 /// The name by which scripts know a code, such as "invalid_filter".

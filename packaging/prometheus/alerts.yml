@@ -74,12 +74,12 @@ groups:
         expr: weir_memory_used_bytes / weir_memory_limit_bytes > 0.75
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} will soon have to shed a firm to keep within its memory"}
+        annotations: {summary: "{{ $labels.instance }} will soon have to shed a tenant to keep within its memory"}
 
-      - alert: WeirFirmShed
-        expr: max_over_time(weir_firms_shed[5m]) > 0
+      - alert: WeirTenantShed
+        expr: max_over_time(weir_tenants_shed[5m]) > 0
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} has refused or disconnected a firm that took too much"}
+        annotations: {summary: "{{ $labels.instance }} has refused or disconnected a tenant that took too much"}
 
       - alert: WeirSessionQuarantined
         expr: max_over_time(weir_sessions_quarantined[5m]) > 0

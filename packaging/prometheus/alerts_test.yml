@@ -70,17 +70,17 @@ tests:
           - exp_labels: {severity: warning, instance: a1, what: session_expired}
             exp_annotations: {summary: Sessions on a1 were ended with session_expired}
 
-  - name: a firm that was shed for a moment is noticed
+  - name: a tenant that was shed for a moment is noticed
     interval: 1m
     input_series:
-      - {series: 'weir_firms_shed{instance="a1"}', values: 0 1 0 0}
-      - {series: 'weir_firms_shed{instance="a2"}', values: 0 0 0 0}
+      - {series: 'weir_tenants_shed{instance="a1"}', values: 0 1 0 0}
+      - {series: 'weir_tenants_shed{instance="a2"}', values: 0 0 0 0}
     alert_rule_test:
       - eval_time: 3m
-        alertname: WeirFirmShed
+        alertname: WeirTenantShed
         exp_alerts:
           - exp_labels: {severity: critical, instance: a1}
-            exp_annotations: {summary: a1 has refused or disconnected a firm that took too much}
+            exp_annotations: {summary: a1 has refused or disconnected a tenant that took too much}
 
   - name: an absent session is a warning at half of the room, and urgent before it is ended
     interval: 1m

@@ -5,7 +5,7 @@
 
 namespace weir {
 
-/// A broker's place in the roster. Never reused.
+/// A broker's place in the membership. Never reused.
 enum class BrokerId : std::uint32_t {};
 inline constexpr BrokerId kNoBroker{0xffffffff};
 

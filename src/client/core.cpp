@@ -88,7 +88,7 @@ struct Core::Parts {
 
 bool Core::Parts::on_frame(Link& link, Bytes frame) {
   if (frame.empty()) return false;
-  link.vigil.heard(now);
+  link.liveness_timer.heard(now);
   const auto type = static_cast<wire::ClientType>(frame.front());
   if (!link.welcomed && type != wire::ClientType::welcome && type != wire::ClientType::ended) return false;
   if (type == wire::ClientType::deliveries) return inbox.deliver(link, frame.substr(1));

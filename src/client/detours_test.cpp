@@ -157,7 +157,7 @@ TEST_F(Detouring, IsNotTriedForABrokerThatAnswersWithARefusal) {
   session();
   for (int round = 0; round < 40; ++round) {
     redirect_for(250ms);
-    if (stage.connected("far")) stage.say("far", wire::Ended{0, Code::unavailable, "the firm is unloaded"});
+    if (stage.connected("far")) stage.say("far", wire::Ended{0, Code::unavailable, "the tenant is unloaded"});
   }
   EXPECT_EQ(forwards.size(), 0u);
   EXPECT_EQ(complaint, "");

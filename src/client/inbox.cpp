@@ -1,7 +1,7 @@
 #include "client/inbox.h"
 
 #include "client/channel.h"
-#include "protocol/abridge.h"
+#include "protocol/delta_encoding.h"
 
 namespace weir::client {
 namespace {
@@ -68,7 +68,7 @@ struct Inbox::Batch {
   };
 
   // What runs on from one batch to the next.
-  wire::Abridged run;
+  wire::DeltaDecoder run;
   std::uint32_t row = 0, shape_bytes = 0;
   Delivery delivery;
   Scratch<char, 1024> whole_event;
@@ -93,7 +93,7 @@ bool Inbox::deliver(Link& link, Bytes body) {
 /// An event's own bytes need no check: a view is safe on any.
 [[gnu::always_inline]] inline bool Inbox::read(const Link& link, Reader& frame, Batch& batch) const {
   Reader in = frame;  // Copies that can stay in registers.
-  wire::Abridged run = batch.run;
+  wire::DeltaDecoder run = batch.run;
   std::uint32_t recipients = 0, ids = 0;
   for (batch.event_count = 0; batch.event_count < Batch::kMostEvents && !in.empty(); ++batch.event_count) {
     if (!run.read_next(in)) return false;

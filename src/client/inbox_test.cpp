@@ -34,14 +34,14 @@ TEST(Inbox, AgreesWithAPlainTableOfHighestNumbers) {
     link.sessions.add({added, listener.column, &listener});
 
     Buffer body;
-    wire::Kinship kinship;
-    wire::Abridger abridger;
+    wire::Dictionary dictionary;
+    wire::DeltaEncoder delta_encoder;
     std::string name = names[0];
     for (int count = random() % 100; count > 0; --count) {
       if (random() % 2) name = names[random() % names.size()];
       const Event event = Event().set(random() % 4 ? "x" : "other", 1.0).set_payload(std::string(random() % 2000, 'p'));
       const wire::Publication next{name, 1 + round + random() % 10, event.bytes()};
-      body.commit_to(abridger.write(body.room(abridger.most_bytes(next)), next, kinship.of(next)));
+      body.commit_to(delta_encoder.write(body.room(delta_encoder.most_bytes(next)), next, dictionary.of(next)));
       for (int recipients = random() % 30; recipients > 0; --recipients) {
         Recipient to{channels[random() % channels.size()], std::vector<SubscriptionId>(1 + random() % 5)};
         for (SubscriptionId& id : to.subscriptions) id = static_cast<std::int32_t>(random()) >> random() % 32;

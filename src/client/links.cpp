@@ -34,7 +34,7 @@ Link& Links::dial(std::string_view address, std::string_view via, Instant now) {
   link.via = via;
   link.connection = network_.dial(via.empty() ? address : via);
   link.dialled_at = now;
-  link.vigil.restart(now, kLatestWelcome);
+  link.liveness_timer.restart(now, kLatestWelcome);
   if (paused_) network_.pause_input(link.connection, true);
   const wire::Hello hello{.credential = credential_};
   if (via.empty()) {
@@ -140,7 +140,7 @@ void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
   // The kernel knows only the first leg of a detour. The call took at least two round trips of the whole path.
   const Duration longest =
       link.via.empty() ? 0s : std::min((link.welcomed_at - link.dialled_at) / 2, 2 * kLongestRoundTrip);
-  link.vigil.restart(now, allowed_silence(silence, std::max(round_trip(link), longest)));
+  link.liveness_timer.restart(now, allowed_silence(silence, std::max(round_trip(link), longest)));
   book_.note_success(link.address);
   for (const Bytes neighbour : welcome.neighbours) book_.learn(neighbour);
 }
@@ -168,10 +168,11 @@ Link* Links::find_overdue(Instant now) {
 Link* Links::find_silent(Instant now) {
   if (paused_) return nullptr;
   for (const auto& link : links_) {
-    if (now < link->vigil.due()) continue;
+    if (now < link->liveness_timer.due()) continue;
     const std::size_t partial_bytes = network_.partial_bytes(link->connection);
-    if (std::exchange(link->partial_bytes, partial_bytes) != partial_bytes && partial_bytes) link->vigil.heard(now);
-    if (link->vigil.expired(now)) return link.get();
+    if (std::exchange(link->partial_bytes, partial_bytes) != partial_bytes && partial_bytes)
+      link->liveness_timer.heard(now);
+    if (link->liveness_timer.expired(now)) return link.get();
   }
   return nullptr;
 }
@@ -187,8 +188,8 @@ Instant Links::tidy(Instant now) {
     if (now >= close_at) {
       remove(link);
     } else {
-      due =
-          std::min({due, close_at, link.waiting_until, paused_ ? kNever : std::min(link.vigil.due(), link.overdue_at)});
+      due = std::min(
+          {due, close_at, link.waiting_until, paused_ ? kNever : std::min(link.liveness_timer.due(), link.overdue_at)});
     }
   }
   if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed))
@@ -200,7 +201,7 @@ void Links::pause(bool paused, Instant now) {
   if (std::exchange(paused_, paused) == paused) return;
   for (const auto& link : links_) {
     network_.pause_input(link->connection, paused);
-    link->vigil.heard(now);
+    link->liveness_timer.heard(now);
   }
 }
 

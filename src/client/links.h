@@ -19,7 +19,7 @@ class Channel;
 
 /// Decides when a broker has been quiet for too long. It takes several looks, each timed from the one before, so
 /// that however long this process is paused or stuck, the broker is charged for one look at most.
-class Vigil {
+class LivenessTimer {
  public:
   void restart(Instant now, Duration limit) { limit_ = limit, heard(now); }
   void heard(Instant now) { looks_ = 0, due_ = now + limit_ / 2; }
@@ -47,7 +47,7 @@ struct Link {
   };
 
   ConnectionId connection{};
-  Vigil vigil;
+  LivenessTimer liveness_timer;
   bool welcomed = false;
   /// It has not been welcomed as soon as a near broker would have done it. The broker may be dead, swamped or far away,
   /// so the call stays open while others are tried too.
@@ -59,7 +59,7 @@ struct Link {
   boost::unordered_flat_map<wire::Channel, Channel*> channels;  ///< Open, or being opened.
   wire::Channel last_channel = 0;
   std::size_t questions = 0;
-  std::size_t partial_bytes = 0;  ///< At the vigil's last look.
+  std::size_t partial_bytes = 0;  ///< At the liveness timer's last look.
   std::vector<Unconfirmed> unconfirmed;
   Instant unused_since = kNever;
 

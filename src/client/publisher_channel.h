@@ -19,7 +19,7 @@ class PublisherChannel final : public Channel {
     return outbox_.can_send(wire::kMaxUnansweredEvents) && outbox_.sent_bytes() < wire::kPublishWindowBytes;
   }
   void send(Buffer& out, wire::Channel number) override;
-  /// A stream keeps a refusal, against the firm's limit, until a Publish says that it was heard. If no event follows
+  /// A stream keeps a refusal, against the tenant's limit, until a Publish says that it was heard. If no event follows
   /// the last refusal, an empty Publish must say so before the channel closes.
   bool has_unreported_refusal() const { return last_refused_ > reported_; }
   void report_refusals(Buffer& out, wire::Channel number) const;

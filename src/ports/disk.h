@@ -18,10 +18,10 @@ class Disk {
 
   /// Up to `length` bytes, and fewer at the segment's end. Only for bytes found at start or since flushed.
   /// Anything may follow the last byte written (zeros, or a recycled file's old contents), and any byte may be damaged.
-  virtual std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) = 0;
+  virtual std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) = 0;
 
   /// Whether read() would now return these bytes without waiting for the device. If not, it soon will.
-  virtual bool fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length) = 0;
+  virtual bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) = 0;
 
   /// A number for the piece that fetch() has the device working on, which differs from one piece to the next. It is
   /// zero if there is none. Cheap to call.

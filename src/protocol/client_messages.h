@@ -64,7 +64,7 @@ struct Hello {
 struct Forward {
   static constexpr auto kType = ClientType::forward;
   Hello hello;
-  Bytes address;  ///< A broker's client address, exactly as a Redirect or the roster gave it.
+  Bytes address;  ///< A broker's client address, exactly as a Redirect or the membership gave it.
 };
 
 enum class Role : std::uint8_t { publisher, subscriber };
@@ -177,7 +177,8 @@ struct Refused {
   Bytes message;
 };
 
-// A `deliveries` frame is laid out by hand. It is an abridged run of events (protocol/abridge.h), and after each event:
+// A `deliveries` frame is laid out by hand. It is an abridged run of events (protocol/delta_encoding.h), and after each
+// event:
 //   for each session: varint channel, varint count, and that many zigzag subscription ids
 //   a zero, which is no channel
 // After a channel is reopened events may come again: drop any whose number is not above the highest that the session

@@ -13,7 +13,7 @@ enum class PeerType : std::uint8_t {
   // core/directory/peer_poll.h
   poll_query,
   poll_reply,
-  // core/broker/tally.h
+  // core/broker/usage_aggregator.h
   usage = 72,
   // core/cluster/crash_report.h
   crash_report = 76,
@@ -35,13 +35,13 @@ enum class PeerType : std::uint8_t {
   // core/flow/messages.h, from child to parent
   attach = 112,
   entries,
-  steered,
+  summary_synced,
   fence,
   more,
-  floors,
+  low_watermarks,
   detach,
-  strands,
-  rerun,
+  sublanes,
+  relay_replay,
   pause,
   // core/flow/messages.h, from parent to child
   batch = 128,

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "core/cluster/roster.h"
+#include "core/cluster/membership.h"
 #include "core/cluster/settings.h"
 #include "runtime/os/socket.h"
 #include "runtime/tls/context.h"
@@ -37,9 +37,10 @@ struct Place {
 
 /// The settings that only the shell has. Each needs a line in tools/deploy/tuning.cpp, which does not compile without
 /// it.
-struct ShellSettings {
+struct RuntimeSettings {
   std::uint32_t turn_pace_us = 1000;  ///< Least time between the turns of a busy event loop.
-  std::uint32_t courier_writes = 12;  ///< A turn with this many clients or peers to write to leaves that to a thread.
+  std::uint32_t socket_writer_writes =
+      12;                             ///< A turn with this many clients or peers to write to leaves that to a thread.
   std::uint32_t strain_percent = 70;  ///< A loop that works for more of the time lets events go first.
   std::uint32_t client_pace_us = 12'000;  ///< Least time between writes to clients, when there are many to write to.
   std::uint64_t stomp_bytes = 1 << 30;    ///< Of the STOMP gateway's connections, subscriptions and buffers.
@@ -47,7 +48,7 @@ struct ShellSettings {
   std::uint32_t brokers_on_host = 1;      ///< They share the machine's memory, unless `memory_limit` is set.
 };
 
-struct Tuning : Settings, ShellSettings {};
+struct Tuning : Settings, RuntimeSettings {};
 
 struct Security {
   tls::Files files;
@@ -61,7 +62,7 @@ struct Config {
   std::filesystem::path data;
   std::string cluster = "weir";   ///< Sets this cluster's keys apart from others' in the same etcd.
   std::vector<os::Address> etcd;  ///< Nearest first.
-  Roster founders;                ///< No members if the broker may only join a cluster that exists.
+  Membership founders;            ///< No members if the broker may only join a cluster that exists.
   Tuning tuning;
   std::optional<Security> security;
   bool insecure = false;  ///< It may listen beyond loopback even without security.

@@ -17,7 +17,7 @@ struct Connection {
   Buffer input;           ///< Only what could not be reported when read: part of a frame, or frames after a pause.
   std::unique_ptr<tls::Stream> tls;  ///< Null for plain TCP.
 
-  std::size_t with_courier = 0;  ///< Bytes that go before `output`.
+  std::size_t with_socket_writer = 0;  ///< Bytes that go before `output`.
 
   bool readable = false;  ///< The kernel may hold bytes, or an end, that it will not announce again.
   bool writable = false;  ///< The kernel took all of the last write, or has since announced room.
@@ -28,7 +28,7 @@ struct Connection {
   bool unreported = false;  ///< `input` may hold whole frames.
   bool queued_to_read = false, queued_to_write = false;
 
-  std::size_t backlog() const { return with_courier + output.size() + (tls ? tls->outgoing().size() : 0); }
+  std::size_t backlog() const { return with_socket_writer + output.size() + (tls ? tls->outgoing().size() : 0); }
   bool has_to_send() const { return tls ? tls->has_to_send(output) : !output.empty(); }
 
   /// Appends one read of at most `most` bytes. Returns false at the end of the stream.

@@ -34,7 +34,7 @@ class Endpoints {
 };
 
 /// Adds what the process, its event loop and its gateway have done to a broker's report.
-void add_shell_figures(const EventLoop& loop, const accept::Figures& acceptor, const gateway::Figures& stomp,
-                       boost::json::object& report);
+void add_runtime_figures(const EventLoop& loop, const accept::Figures& acceptor, const gateway::Figures& stomp,
+                         boost::json::object& report);
 
 }  // namespace weir::server

@@ -90,8 +90,8 @@ class EventLoopTest : public testing::Test, public Protocol {
   std::map<ConnectionId, std::vector<std::string>> frames;
 };
 
-TEST_F(EventLoopTest, TheCourierKeepsOrderWhenSocketsFillAndClose) {
-  start({.client_pace = 0us, .courier_writes = 1});
+TEST_F(EventLoopTest, TheSocketWriterKeepsOrderWhenSocketsFillAndClose) {
+  start({.client_pace = 0us, .socket_writer_writes = 1});
   std::vector<std::pair<ConnectionId, ConnectionId>> pairs;
   for (int n = 0; n < 4; ++n) pairs.push_back(connect());
   std::mt19937 random(1);
@@ -111,8 +111,8 @@ TEST_F(EventLoopTest, TheCourierKeepsOrderWhenSocketsFillAndClose) {
   EXPECT_TRUE(run_until([&] { return closed.contains(pairs[3].first) && closed.contains(pairs[2].second); }));
 }
 
-TEST_F(EventLoopTest, PeersHaveACourierToo) {
-  start({.courier_writes = 1});
+TEST_F(EventLoopTest, PeersHaveASocketWriterToo) {
+  start({.socket_writer_writes = 1});
   const auto [kept, kept_reader] = connect();
   const auto [ended, ended_reader] = connect();
   std::vector<std::string> sent;
@@ -149,8 +149,8 @@ TEST_F(EventLoopTest, AnExpeditedPeerCutsARestShortButClientsWaitForTheirTurn) {
   EXPECT_EQ(frames[client].size(), 1);
 }
 
-TEST_F(EventLoopTest, TheCourierEncryptsInOrderWhileTheLoopDecryptsAndSocketsFill) {
-  start({.client_pace = 0us, .courier_writes = 1, .tls = make_tls()});
+TEST_F(EventLoopTest, TheSocketWriterEncryptsInOrderWhileTheLoopDecryptsAndSocketsFill) {
+  start({.client_pace = 0us, .socket_writer_writes = 1, .tls = make_tls()});
   std::vector<std::pair<ConnectionId, ConnectionId>> pairs;
   for (int n = 0; n < 4; ++n) pairs.push_back(connect());
   std::mt19937 random(1);

@@ -27,12 +27,13 @@ FileDisk::~FileDisk() {
   for (take_flushed(); with_ != With::nobody; take_flushed()) std::this_thread::sleep_for(1ms);
 }
 
-std::string FileDisk::read(std::uint64_t segment, std::uint64_t offset, std::size_t length) {
-  return recent_.holds(segment, offset) ? recent_.read(segment, offset, length) : reader_.read(segment, offset, length);
+std::string FileDisk::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
+  return recent_.holds(segment, byte_offset) ? recent_.read(segment, byte_offset, length)
+                                             : reader_.read(segment, byte_offset, length);
 }
 
-bool FileDisk::fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length) {
-  return recent_.holds(segment, offset) || reader_.fetch(segment, offset, length);
+bool FileDisk::fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
+  return recent_.holds(segment, byte_offset) || reader_.fetch(segment, byte_offset, length);
 }
 
 void FileDisk::append(std::uint64_t segment, Buffer bytes) { appends_.emplace_back(segment, std::move(bytes)); }

@@ -24,8 +24,8 @@ class FileDisk final : public Disk {
   ~FileDisk() override;
 
   std::vector<std::uint64_t> segments() override { return writer_.found_at_start(); }
-  std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
-  bool fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
+  std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
+  bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
   std::uint64_t read_in_progress() const override { return reader_.read_in_progress(); }
   void append(std::uint64_t segment, Buffer bytes) override;
   void remove(std::uint64_t segment) override;

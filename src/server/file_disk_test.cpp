@@ -142,10 +142,10 @@ TEST_F(FileDiskTest, WhatWasFlushedIsInTheFileAndCanBeReadWhateverTheSizes) {
     if (random() % 2) disk->flush(++asked);  // The next append then meets a write under way.
     if (random() % 2) continue;
     flush();
-    const std::uint64_t earlier = 1 + random() % segment, offset = random() % written[earlier].size();
-    const std::string expected = written[earlier].substr(offset, random() % (1 << 19));
-    while (!disk->fetch(earlier, offset, expected.size())) std::this_thread::yield();
-    ASSERT_TRUE(disk->read(earlier, offset, expected.size()) == expected) << step;
+    const std::uint64_t earlier = 1 + random() % segment, byte_offset = random() % written[earlier].size();
+    const std::string expected = written[earlier].substr(byte_offset, random() % (1 << 19));
+    while (!disk->fetch(earlier, byte_offset, expected.size())) std::this_thread::yield();
+    ASSERT_TRUE(disk->read(earlier, byte_offset, expected.size()) == expected) << step;
   }
   disk.reset();
   for (const auto& [segment, bytes] : written) EXPECT_TRUE(file_of(segment).starts_with(bytes)) << segment;

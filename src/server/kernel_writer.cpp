@@ -33,7 +33,7 @@ bool KernelWriter::start(int file, const Write& write) {
   order.aio_fildes = file;
   order.aio_buf = reinterpret_cast<std::uintptr_t>(write.parts.data());
   order.aio_nbytes = write.parts.size();
-  order.aio_offset = write.offset;
+  order.aio_offset = write.byte_offset;
   order.aio_flags = IOCB_FLAG_RESFD;
   order.aio_resfd = bell_;
   // Some file systems make the caller wait after all, and any may when its device is overloaded. That is allowed a

@@ -7,14 +7,14 @@
 
 namespace weir::server {
 
-/// A small file in a data folder that says whose it is. Logs and positions have the same numbers in every cluster, so
+/// A small file in a data folder that says whose it is. Logs and offsets have the same numbers in every cluster, so
 /// nothing in the journal itself would keep a stranger's from passing for an old copy of our own.
 struct Label {
   /// Rises whenever a journal can no longer be read as it was written.
   static constexpr std::uint32_t kFormat = 3;
 
   std::uint32_t format = kFormat;
-  std::uint64_t cluster = 0;  ///< Roster::identity
+  std::uint64_t cluster = 0;  ///< Membership::identity
   std::string broker;
 };
 

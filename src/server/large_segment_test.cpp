@@ -37,24 +37,24 @@ TEST(TheLargestSegment, IsReadBackWholeAfterARestart) {
   const os::ScratchFolder folder;
   const std::string filler(9 << 20, 'x');
   // Some records are larger than the pieces in which a segment is loaded, and the others straddle them.
-  const auto body_of = [&](Position position) { return Bytes(filler).substr(0, position * 999'983 % filler.size()); };
-  Position written = 0;
+  const auto body_of = [&](Offset offset) { return Bytes(filler).substr(0, offset * 999'983 % filler.size()); };
+  Offset written = 0;
   {
     Process process(folder);
     process.journal.load([](const Record&, Location) {});
     for (Location last; last.segment < 2; process.flush()) {
       ++written;
-      last = process.journal.write({.position = written, .body = body_of(written)});
+      last = process.journal.write({.offset = written, .body = body_of(written)});
     }
   }
 
   Process process(folder);
-  Position found = 0;
+  Offset found = 0;
   std::uint64_t furthest = 0;
   process.journal.load([&](const Record& record, Location location) {
-    EXPECT_EQ(record.position, ++found);
+    EXPECT_EQ(record.offset, ++found);
     EXPECT_TRUE(record.body == body_of(found));
-    furthest = std::max<std::uint64_t>(furthest, location.offset + location.length);
+    furthest = std::max<std::uint64_t>(furthest, location.byte_offset + location.length);
   });
   EXPECT_EQ(found, written);
   EXPECT_GT(furthest, kLargestSegmentBytes - filler.size());

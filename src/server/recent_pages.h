@@ -16,10 +16,10 @@ inline constexpr std::size_t kBlockBytes = 4096;
 
 /// Whole blocks of one segment, to be written at once.
 struct Write {
-  std::uint64_t segment = 0, offset = 0, length = 0;
+  std::uint64_t segment = 0, byte_offset = 0, length = 0;
   std::vector<iovec> parts;
 
-  std::uint64_t end() const { return offset + length; }
+  std::uint64_t end() const { return byte_offset + length; }
 };
 
 /// The newest bytes of the newest segments. The device takes them straight from here, and since that bypasses the
@@ -36,9 +36,11 @@ class RecentPages {
   /// What it held is then written over with the same bytes, so a torn write leaves them whole (docs/disk.md).
   std::vector<Write> take_writes();
 
-  bool holds(std::uint64_t segment, std::uint64_t offset) const { return find(segment, offset) != pages_.end(); }
+  bool holds(std::uint64_t segment, std::uint64_t byte_offset) const {
+    return find(segment, byte_offset) != pages_.end();
+  }
   /// Up to `length` bytes, from a place that it holds.
-  std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) const;
+  std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) const;
   /// Readers no longer find this segment.
   void forget(std::uint64_t segment);
 
@@ -47,14 +49,14 @@ class RecentPages {
     char bytes[kPageBytes];
   };
   struct Page {
-    std::uint64_t segment, offset;
+    std::uint64_t segment, byte_offset;
     std::unique_ptr<Memory> memory;
     std::size_t filled = 0, taken = 0;
     bool forgotten = false;
   };
 
-  void add_page(std::uint64_t segment, std::uint64_t offset);
-  std::deque<Page>::const_iterator find(std::uint64_t segment, std::uint64_t offset) const;
+  void add_page(std::uint64_t segment, std::uint64_t byte_offset);
+  std::deque<Page>::const_iterator find(std::uint64_t segment, std::uint64_t byte_offset) const;
 
   const std::size_t keep_pages_;
   std::deque<Page> pages_;

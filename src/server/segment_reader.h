@@ -16,9 +16,9 @@ class SegmentReader {
   explicit SegmentReader(int folder) : folder_(folder) {}
 
   /// Bytes that cannot be read are, to the caller, a segment that has been cut short.
-  std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length);
+  std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
   /// Whether these bytes have lately been fetched. Sends for them if not, and in any case for what follows.
-  bool fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length);
+  bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
   /// The number of the request that the thread is working on, or zero.
   std::uint64_t read_in_progress() const {
     const std::uint64_t fetched = fetched_;

@@ -103,10 +103,10 @@ bool SegmentWriter::was_whole(const Write& write, std::int64_t outcome) {
 bool SegmentWriter::write(const Write& write, bool is_busy) {
   if ((!file_ || write.segment != segment_) && !open_segment(write.segment)) return false;
   allocate(write.end(), is_busy);
-  ssize_t count = pwritev(*file_, write.parts.data(), write.parts.size(), write.offset);
+  ssize_t count = pwritev(*file_, write.parts.data(), write.parts.size(), write.byte_offset);
   if (count < 0 && errno == EINVAL && std::exchange(is_direct_, false)) {  // Its blocks are larger than ours.
     must(fcntl(*file_, F_SETFL, 0) == 0, "cannot give up direct writes");
-    count = pwritev(*file_, write.parts.data(), write.parts.size(), write.offset);
+    count = pwritev(*file_, write.parts.data(), write.parts.size(), write.byte_offset);
   }
   must(count >= 0 || disk_is_full(), "cannot write a segment");
   return static_cast<std::uint64_t>(count) == write.length;

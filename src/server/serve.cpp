@@ -8,10 +8,10 @@
 
 #include "gateway/service/gateway.h"
 #include "runtime/etcd/etcd_store.h"
+#include "runtime/os/exit_helper.h"
 #include "runtime/os/files.h"
 #include "runtime/os/memory.h"
 #include "runtime/os/process.h"
-#include "runtime/os/undertaker.h"
 #include "server/crash_reporter.h"
 #include "server/endpoints.h"
 #include "server/file_disk.h"
@@ -66,7 +66,7 @@ TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& 
           .more_for_peers = reserve * 5 / 16,
           .client_pace = 1us * tuning.client_pace_us,
           .most_extra_client_rest = tuning.heartbeat * 2 / 3,  // Or clients might take it for silence.
-          .courier_writes = tuning.courier_writes,
+          .socket_writer_writes = tuning.socket_writer_writes,
           .most_unread_bytes = 2 * tuning.client_backlog_bytes,
           .tls = std::move(tls)};
 }
@@ -84,7 +84,7 @@ Settings with_memory_limit(const Tuning& tuning) {
   return settings;
 }
 
-/// The gateway keeps its own limit. Shedding a firm's native sessions for what another holds there would not help.
+/// The gateway keeps its own limit. Shedding a tenant's native sessions for what another holds there would not help.
 std::uint64_t memory_besides_stomp(const gateway::Figures& stomp) {
   const std::uint64_t all = os::memory_in_use();
   return all - std::min(all, stomp.held_bytes.load());
@@ -111,15 +111,15 @@ std::uint64_t random_number() {
 }
 
 BrokerOptions broker_options(const Config& config, const EventLoop& loop, const accept::Figures& acceptor,
-                             const gateway::Figures& stomp, directory::Shell shell, etcd::EtcdStore& store) {
+                             const gateway::Figures& stomp, directory::Runtime runtime, etcd::EtcdStore& store) {
   return {.self = config.place.member(),
           .founders = config.founders,
           .settings = with_memory_limit(config.tuning),
           .seed = random_number(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
-          .add_to_report = std::bind_front(add_shell_figures, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
-          .shell = std::move(shell),
+          .add_to_report = std::bind_front(add_runtime_figures, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
+          .runtime = std::move(runtime),
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
           .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
 }
@@ -154,21 +154,21 @@ CrashReporter::Options reporter_options(const Tuning& tuning, const TcpNetwork::
 }
 
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
-class Shell final : public Protocol {
+class Runtime final : public Protocol {
  public:
-  Shell(const Config& config, Claims claims, const TcpNetwork::Options& network, std::optional<std::uint64_t> cluster)
+  Runtime(const Config& config, Claims claims, const TcpNetwork::Options& network, std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source, std::bind_front(&EventLoop::post, &loop_),
                 os::log, network.tls.as_caller, random_number()}),
-        broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, shell_for_directory(config, cluster),
+        broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, runtime_for_directory(config, cluster),
                                store_),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config.tuning, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config, network)),
-        http_(std::bind_front(&Shell::answer_http, this)),
-        gateway_(gateway_options(config, network, std::bind_front(&Shell::authenticate, this)), stomp_figures_),
+        http_(std::bind_front(&Runtime::answer_http, this)),
+        gateway_(gateway_options(config, network, std::bind_front(&Runtime::authenticate, this)), stomp_figures_),
         acceptor_(listeners(claims, network.tls), acceptor_options(loop_.network(), stomp_figures_),
                   acceptor_figures_) {}
 
@@ -214,7 +214,7 @@ class Shell final : public Protocol {
     });
   }
 
-  directory::Shell shell_for_directory(const Config& config, std::optional<std::uint64_t> labelled) {
+  directory::Runtime runtime_for_directory(const Config& config, std::optional<std::uint64_t> labelled) {
     const auto label = [&config, labelled](std::uint64_t cluster) {
       if (labelled) return;
       // A full disk is no reason to stay away. The next start tries again.
@@ -265,19 +265,19 @@ Result<Ending> run_broker(const Config& config, const Tls& tls) {
   const auto cluster = check_label(config.data, config.place.name);
   if (!cluster) return cluster.error();
   const TcpNetwork::Options network = network_options(config.tuning, claims->peer, tls);
-  const os::Undertaker undertaker(*claims->folder);  // No successor may load the folder while a write is under way.
+  const os::ExitHelper exit_helper(*claims->folder);  // No successor may load the folder while a write is under way.
   const os::LoggingInBackground logging;
-  Shell shell(config, std::move(*claims), network, *cluster);
+  Runtime runtime(config, std::move(*claims), network, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
                                  network.most_connections, config.place.address.text()));
   if (const std::uint64_t limit = with_memory_limit(config.tuning).memory_limit; limit < config.tuning.memory_limit)
     os::log("memory_limit_lowered", fmt::format("to {} MiB, two thirds of what this process may have", limit >> 20));
-  running_loop = &shell.loop();
-  shell.loop().run(shell);
+  running_loop = &runtime.loop();
+  runtime.loop().run(runtime);
   const bool was_signalled = running_loop.exchange(nullptr) == nullptr;
   os::log("stopped", config.place.name);
-  if (shell.failure()) return *shell.failure();
-  return shell.must_restart() && !was_signalled ? Ending::restart : Ending::stopped;
+  if (runtime.failure()) return *runtime.failure();
+  return runtime.must_restart() && !was_signalled ? Ending::restart : Ending::stopped;
 }
 
 }  // namespace

@@ -12,9 +12,9 @@
 #include "server/buffer_pool.h"
 #include "server/client_pace.h"
 #include "server/connection.h"
-#include "server/courier.h"
 #include "server/poller.h"
 #include "server/security.h"
+#include "server/socket_writer.h"
 
 namespace weir::server {
 
@@ -39,7 +39,7 @@ class TcpNetwork final : public Network {
     Duration client_read_budget = 2ms;
     Duration client_pace = 12ms;  ///< Least time between writes to clients, when there are many to write to.
     Duration most_extra_client_rest = 100ms;  ///< When the machine cannot keep up with those writes.
-    std::size_t courier_writes = 12;
+    std::size_t socket_writer_writes = 12;
     std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
     Tls tls;
   };
@@ -110,9 +110,9 @@ class TcpNetwork final : public Network {
   void write_queued(Port port);
   void write(Connection& connection);
   /// Returns false if it had better be written here.
-  bool hand_to_courier(Connection& connection);
+  bool hand_to_socket_writer(Connection& connection);
   /// Returns false if it is still out.
-  bool collect_from_courier(Port port, Instant now);
+  bool collect_from_socket_writer(Port port, Instant now);
 
   Poller& poller_;
   os::Inbox& inbox_;
@@ -135,7 +135,7 @@ class TcpNetwork final : public Network {
   Instant next_client_writes_, next_collection_ = kNever;
   Counters counters_;
   os::LogLimiter tls_complaints_;
-  std::array<Courier, 2> couriers_;  ///< By port. Last, so that they are back before any socket closes.
+  std::array<SocketWriter, 2> couriers_;  ///< By port. Last, so that they are back before any socket closes.
 };
 
 }  // namespace weir::server

@@ -1,4 +1,4 @@
-// The network: writing, on this thread or by way of the courier.
+// The network: writing, on this thread or by way of the socket writer.
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -8,7 +8,7 @@
 namespace weir::server {
 namespace {
 
-constexpr Duration kCourierPoll = 200us;
+constexpr Duration kSocketWriterPoll = 200us;
 constexpr std::size_t kMostParcelBytes = 1 << 20;
 
 /// Leaves `earlier` as a spare.
@@ -56,40 +56,40 @@ void TcpNetwork::queue_to_write(Connection& connection) {
 
 void TcpNetwork::send_output(Instant now) {
   discarded_.release();
-  collect_from_courier(Port::peer, now);
+  collect_from_socket_writer(Port::peer, now);
   write_queued(Port::peer);
-  next_collection_ = couriers_[raw(Port::peer)].has_parcels() ? now + kCourierPoll : kNever;
-  if (!collect_from_courier(Port::client, now))
-    return void(next_client_writes_ = std::max(next_client_writes_, now + kCourierPoll));
+  next_collection_ = couriers_[raw(Port::peer)].has_parcels() ? now + kSocketWriterPoll : kNever;
+  if (!collect_from_socket_writer(Port::client, now))
+    return void(next_client_writes_ = std::max(next_client_writes_, now + kSocketWriterPoll));
   if (now < next_client_writes_) return;
 
   next_client_writes_ = now + client_pace_.rest_after(to_write_[raw(Port::client)].size());
   write_queued(Port::client);
 }
 
-bool TcpNetwork::hand_to_courier(Connection& connection) {
-  Courier& courier = couriers_[raw(connection.port)];
+bool TcpNetwork::hand_to_socket_writer(Connection& connection) {
+  SocketWriter& socket_writer = couriers_[raw(connection.port)];
   // One that is far behind is left to this thread, so that its backlog is never copied.
   if (connection.closed || connection.broken || !connection.writable || connection.output.empty() ||
       connection.output.size() > kMostParcelBytes || (connection.tls && !connection.tls->outgoing().empty()))
     return false;
   // Cleared now and not afterwards, or the kernel's word that there is room again could be overwritten.
   connection.queued_to_write = connection.writable = false;
-  connection.with_courier = connection.output.size();
-  courier.parcels().push_back(
+  connection.with_socket_writer = connection.output.size();
+  socket_writer.parcels().push_back(
       {connection.id, *connection.socket, connection.tls.get(), std::exchange(connection.output, {})});
   return true;
 }
 
-bool TcpNetwork::collect_from_courier(Port port, Instant now) {
-  Courier& courier = couriers_[raw(port)];
-  if (courier.is_out()) return false;
-  if (port == Port::client && courier.has_parcels()) client_pace_.on_round(courier.last_round(), now);
-  for (Courier::Parcel& parcel : courier.parcels()) {
+bool TcpNetwork::collect_from_socket_writer(Port port, Instant now) {
+  SocketWriter& socket_writer = couriers_[raw(port)];
+  if (socket_writer.is_out()) return false;
+  if (port == Port::client && socket_writer.has_parcels()) client_pace_.on_round(socket_writer.last_round(), now);
+  for (SocketWriter::Parcel& parcel : socket_writer.parcels()) {
     Connection& connection = *slots_[slot_of(parcel.connection)];
     counters_.writes += parcel.sent > 0;
     counters_.bytes_written += parcel.sent;
-    connection.with_courier = 0;
+    connection.with_socket_writer = 0;
     connection.writable |= !parcel.is_full;
     if (parcel.is_broken) connection.broken = connection.readable = true;
     put_back(parcel.bytes, connection.output);
@@ -98,21 +98,21 @@ bool TcpNetwork::collect_from_courier(Port port, Instant now) {
     pool_.give(std::move(parcel.bytes));
     if (!connection.closed) queue_to_read(connection);
   }
-  courier.parcels().clear();
+  socket_writer.parcels().clear();
   return true;
 }
 
 void TcpNetwork::write_queued(Port port) {
   auto& queue = to_write_[raw(port)];
-  Courier& courier = couriers_[raw(port)];
+  SocketWriter& socket_writer = couriers_[raw(port)];
 
-  if (queue.size() >= options_.courier_writes && !courier.has_parcels()) {
-    std::erase_if(queue, [this](Connection* next) { return hand_to_courier(*next); });
-    if (courier.has_parcels()) courier.set_out();
+  if (queue.size() >= options_.socket_writer_writes && !socket_writer.has_parcels()) {
+    std::erase_if(queue, [this](Connection* next) { return hand_to_socket_writer(*next); });
+    if (socket_writer.has_parcels()) socket_writer.set_out();
   }
-  // One that is with the courier keeps its place in the queue, and its socket, until the courier is back.
+  // One that is with the socket writer keeps its place in the queue, and its socket, until the socket writer is back.
   std::erase_if(queue, [this](Connection* next) {
-    const bool is_here = !next->with_courier;
+    const bool is_here = !next->with_socket_writer;
     if (is_here) write(*next);
     return is_here;
   });

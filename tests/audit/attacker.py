@@ -1,4 +1,4 @@
-"""attacker.py ATTACK WEIR SEED ADDRESS...: one firm does its worst, until this program's input is closed.
+"""attacker.py ATTACK WEIR SEED ADDRESS...: one tenant does its worst, until this program's input is closed.
 
 It has only the credential in WEIR_CREDENTIAL. Whenever a connection fails it comes back through any broker. Twice a
 second it prints a tally of what it has done and been told, so that the audit knows when the attack has taken hold."""
@@ -150,10 +150,10 @@ def flood_handshakes():
 
 
 def trespass():
-    """Takes and deletes the honest firms' names, however they may be spelt, and gives an operator's orders. The honest
+    """Takes and deletes the honest tenants' names, however they may be spelt, and gives an operator's orders. The honest
     clients' records show whether any of them was fenced or deleted."""
-    orders = [{"op": "report"}, {"op": "drain", "broker": "a1", "state": "retired"}, {"op": "firm", "action": "list"},
-              {"op": "firm", "action": "revoke", "name": "acme", "id": ""}, {"op": "rebuild", "replace": 0},
+    orders = [{"op": "report"}, {"op": "drain", "broker": "a1", "state": "retired"}, {"op": "tenant", "action": "list"},
+              {"op": "tenant", "action": "revoke", "name": "acme", "id": ""}, {"op": "rebuild", "replace": 0},
               {"op": "recover", "log": "stream-0", "empty": True}]
 
     def take_names():

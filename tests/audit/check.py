@@ -137,15 +137,15 @@ class Judge:
                 if answer["type"] == "ack":
                     event.acknowledged = at
                     self.name_event(process, answer["id"], attributes["serial"])
-                    self.require(not process.secure or process.name not in answer["id"], "firms", process, answer)
+                    self.require(not process.secure or process.name not in answer["id"], "tenants", process, answer)
                 event.is_void |= answer["type"] == "error"
                 self.seen["events acknowledged" if answer["type"] == "ack" else "events refused"] += 1
 
-    def check_rate(self, firm, per_second, slack):
-        events = [event for event in self.events.values() if event.publisher[0] == firm]
+    def check_rate(self, tenant, per_second, slack):
+        events = [event for event in self.events.values() if event.publisher[0] == tenant]
         began = min((event.sent for event in events), default=0)
         for count, at in enumerate(sorted(event.acknowledged for event in events if event.acknowledged < math.inf), 1):
-            self.require(count <= per_second * (at - began) + slack, "quota", None, firm, count, "in", at - began)
+            self.require(count <= per_second * (at - began) + slack, "quota", None, tenant, count, "in", at - began)
             self.seen["events acknowledged under a quota"] += 1
 
     @staticmethod
@@ -163,7 +163,7 @@ class Judge:
             self.require(last.get(publisher, 0) < number_of(event_id), "ids", None, event_id, "does not rise")
             last[publisher] = number_of(event_id)
             self.require(owners.setdefault(event_id.rpartition(":")[0], publisher) == publisher,
-                         "firms", None, event_id, "has another publisher's name")
+                         "tenants", None, event_id, "has another publisher's name")
 
     # ---- Subscribers ----
 
@@ -182,7 +182,7 @@ class Judge:
                 if not event:
                     continue
                 self.name_event(process, message["id"], serial)
-                self.require(self.entitles(process, event.attributes), "firms", process, at, message)
+                self.require(self.entitles(process, event.attributes), "tenants", process, at, message)
                 self.require(serial not in mine, "once", process, at, message)
                 self.require(serial not in finished, "clean close", process, at, message)
                 self.require(newest_here.get(event.publisher, ()) <= event.rank, "order", process, at, message)

@@ -1,4 +1,4 @@
-"""Judges what a record says about `weir status`, hosts, revocations, full disks, STOMP's headers and a hostile firm, and
+"""Judges what a record says about `weir status`, hosts, revocations, full disks, STOMP's headers and a hostile tenant, and
 forges the record to show that each of those checks can fail."""
 
 import bisect
@@ -83,9 +83,9 @@ class HalfJudge:
             self.require(note["seconds"] < MOVING, "failing disk", at, note)
         for at, note in notes["etcd_members_compared"]:
             self.require(len(set(note["contents"])) == 1, "one etcd", at, note)
-        revoked = {note["firm"] for _, note in notes["revoked"]}
+        revoked = {note["tenant"] for _, note in notes["revoked"]}
         for process in itertools.chain(*self.history.sessions.values()):
-            if process.firm in revoked:
+            if process.tenant in revoked:
                 self.require(not process.lines("ack", "event"), "revoked", process.actor, "was let in")
                 self.seen["revoked credentials tried"] += 1
         self.check_revocations()
@@ -128,12 +128,12 @@ class HalfJudge:
 
     def check_attacks(self):
         for at, note in self.history.notes["attack"]:
-            self.require(set(note["shed"]) <= {note["firm"]}, "only the heaviest firm is shed", at, note)
+            self.require(set(note["shed"]) <= {note["tenant"]}, "only the heaviest tenant is shed", at, note)
             self.require(note["peak_bytes"] <= MEMORY_SLACK * note["memory_limit"], "memory", at, note)
             self.require(not note["tally"].get("trespasses allowed"), "rights", at, note)
             self.seen["attacks that took hold"] += 1
             self.seen["trespasses refused"] += note["tally"].get("trespasses refused", 0)
-            self.seen["times that the hostile firm was shed"] += note["firm"] in note["shed"]
+            self.seen["times that the hostile tenant was shed"] += note["tenant"] in note["shed"]
 
     def check_status(self):
         notes = self.history.notes
@@ -214,8 +214,8 @@ def let_etcd_members_differ(history):
     return True
 
 
-def let_a_revoked_firm_in(history):
-    history.notes["revoked"].append(Line(0, {"firm": "zenith"}))
+def let_a_revoked_tenant_in(history):
+    history.notes["revoked"].append(Line(0, {"tenant": "zenith"}))
     return True
 
 
@@ -269,9 +269,9 @@ def shorten_the_path(history):
     return alter(first(history, "round_trip"), measured_ms=1)
 
 
-def shed_an_honest_firm(history):
-    sound = first(history, "attack", lambda note: set(note["shed"]) <= {note["firm"]})
-    return any(alter([note], shed=[note["firm"], "acme"]) for note in sound)
+def shed_an_honest_tenant(history):
+    sound = first(history, "attack", lambda note: set(note["shed"]) <= {note["tenant"]})
+    return any(alter([note], shed=[note["tenant"], "acme"]) for note in sound)
 
 
 def outgrow_the_memory_limit(history):
@@ -285,13 +285,13 @@ def allow_a_trespass(history):
 FORGERIES = {call_a_failure_healthy: "status while unsafe", blame_something_else: "status names the cause",
              fail_without_a_cause: "status has a cause", call_a_stall_healthy: "status during a stall",
              keep_both_copies_on_a_host: "copies apart", cling_to_a_failing_disk: "failing disk",
-             let_a_revoked_firm_in: "revoked", give_way_on_an_empty_disk: "room", give_way_without_warning: "warning",
+             let_a_revoked_tenant_in: "revoked", give_way_on_an_empty_disk: "room", give_way_without_warning: "warning",
              let_etcd_members_differ: "one etcd", miss_a_numeric_header: "headers", take_another_spelling: "headers",
              blame_a_healthy_broker_for_a_revocation: "revoke names the broker",
              fail_a_revocation_and_name_nobody: "revoke names the broker", confirm_for_a_dead_broker: "revoke names the broker",
              leave_a_revoked_connection_open: "revoking cuts connections", welcome_a_revoked_credential: "revoked",
              keep_unflushed_writes: "the fault was real", shorten_the_path: "the fault was real",
-             shed_an_honest_firm: "only the heaviest firm is shed", outgrow_the_memory_limit: "memory",
+             shed_an_honest_tenant: "only the heaviest tenant is shed", outgrow_the_memory_limit: "memory",
              allow_a_trespass: "rights"}
 
 

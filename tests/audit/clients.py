@@ -19,14 +19,14 @@ serials, processes = itertools.count(), itertools.count()
 @dataclass
 class Name:
     """A publisher's or session's name, which outlives its processes. `life` counts how often it was deleted."""
-    firm: str
+    tenant: str
     name: str
     credential: str | None = None
     entitlement: str | None = None
     life: int = 0
 
     def describe(self, kind):
-        return {"kind": kind, "firm": self.firm, "name": self.name, "life": self.life, "entitlement": self.entitlement,
+        return {"kind": kind, "tenant": self.tenant, "name": self.name, "life": self.life, "entitlement": self.entitlement,
                 "secure": bool(self.credential)}
 
 
@@ -35,7 +35,7 @@ class Client:
 
     def __init__(self, cluster, name, via, seed, arguments, only=False):
         self.cluster, self.record, self.name, self.dice = cluster, cluster.record, name, random.Random(seed)
-        self.actor = f"{name.firm}/{name.name}#{next(processes)}"
+        self.actor = f"{name.tenant}/{name.name}#{next(processes)}"
         self.sent = self.answered = self.events = self.extra = self.refused_for_room = 0
         self.broker = self.fatal = self.last_request = None
         self.busy = True

@@ -269,7 +269,7 @@ class Cluster:
         return status
 
     def await_two_copies(self):
-        """As good as it gets while a dead broker is still on the roster."""
+        """As good as it gets while a dead broker is still on the membership."""
         return self.await_status(lambda status: 0 < status["logs"] == status["sound_logs"], "two copies of every log")
 
     def etcd_contents(self, member):

@@ -1,4 +1,4 @@
-"""All the clients of a run: two firms, which under security use the very same names."""
+"""All the clients of a run: two tenants, which under security use the very same names."""
 
 import signal
 import subprocess
@@ -9,23 +9,23 @@ from clients import Name, Publisher, Subscriber
 from record import PATIENCE, Stuck, wait_until
 from stomp_client import StompSubscriber
 
-FIRMS = {"acme": "venue = 'north'", "zenith": None}
+TENANTS = {"acme": "venue = 'north'", "zenith": None}
 
 
 class Crowd:
     def __init__(self, cluster, dice):
         self.cluster, self.record, self.dice = cluster, cluster.record, dice
         self.everyone, self.stomp, self.bench = [], [], None
-        self.credentials = {firm: self.enrol(firm) for firm in FIRMS if cluster.secure}
+        self.credentials = {tenant: self.enrol(tenant) for tenant in TENANTS if cluster.secure}
 
-    def enrol(self, firm):
-        entitlement = ["--entitlement", FIRMS[firm]] if FIRMS[firm] else []
-        return self.cluster.order("firm", "add", firm, "--rights", "publish,subscribe", *entitlement)
+    def enrol(self, tenant):
+        entitlement = ["--entitlement", TENANTS[tenant]] if TENANTS[tenant] else []
+        return self.cluster.order("tenant", "add", tenant, "--rights", "publish,subscribe", *entitlement)
 
-    def name(self, firm, name):
+    def name(self, tenant, name):
         if self.cluster.secure:
-            return Name(firm, name, self.credentials[firm], FIRMS[firm])
-        return Name(firm, f"{firm}-{name}")
+            return Name(tenant, name, self.credentials[tenant], TENANTS[tenant])
+        return Name(tenant, f"{tenant}-{name}")
 
     def add(self, kind, name, via=None, **options):
         via = via or self.dice.choice(self.cluster.brokers())
@@ -42,12 +42,12 @@ class Crowd:
     def gather(self, suffix=""):
         brokers = self.cluster.brokers()
         for index, via in enumerate(brokers):
-            firm = list(FIRMS)[index % 2]
-            self.add(Publisher, self.name(firm, f"feed{index // 2}{suffix}"), via)
-            self.add(Subscriber, self.name(firm, f"desk{index // 2}{suffix}"), via, standing=filters.draw(self.dice))
+            tenant = list(TENANTS)[index % 2]
+            self.add(Publisher, self.name(tenant, f"feed{index // 2}{suffix}"), via)
+            self.add(Subscriber, self.name(tenant, f"desk{index // 2}{suffix}"), via, standing=filters.draw(self.dice))
         self.recorder = self.add(Subscriber, self.name("zenith", "recorder" + suffix), standing=filters.EVERYTHING).name
-        self.stomp = [StompSubscriber(self.cluster, self.name(firm, "web" + suffix), self.dice.random(), "level < 30")
-                      for firm in FIRMS]
+        self.stomp = [StompSubscriber(self.cluster, self.name(tenant, "web" + suffix), self.dice.random(), "level < 30")
+                      for tenant in TENANTS]
         wait_until(lambda: all(client.is_subscribed for client in self.stomp), "STOMP's receipts")
         self.await_progress()
 

@@ -83,7 +83,7 @@ FORGERIES = {drop_an_event: "no loss", repeat_an_event: "once", swap_two_events:
              list_a_wrong_subscription: "exact", refuse_a_delivered_event: "genuine", use_an_id_twice: "ids",
              acknowledge_changes_early: "exact", answer_another_change: "answers",
              expire_without_cause: "no needless end",
-             let_two_processes_share_a_name: "fencing", deliver_beyond_the_entitlement: "firms"}
+             let_two_processes_share_a_name: "fencing", deliver_beyond_the_entitlement: "tenants"}
 
 
 def note_a_refused_folder(part, **forged):
@@ -91,13 +91,13 @@ def note_a_refused_folder(part, **forged):
 
 
 def note_a_quota(part, share):
-    """With no slack, and a rate that is `share` of the least that the first publisher's firm kept within."""
-    firm = next(iter(part.publishers))[0]
-    processes = [lineage[0] for (its_firm, _, _), lineage in part.publishers.items() if its_firm == firm]
+    """With no slack, and a rate that is `share` of the least that the first publisher's tenant kept within."""
+    tenant = next(iter(part.publishers))[0]
+    processes = [lineage[0] for (its_tenant, _, _), lineage in part.publishers.items() if its_tenant == tenant]
     began = min(line.at for process in processes for line in process.sent)
     times = sorted(line.at for process in processes for line in process.lines("ack"))
     fastest = max(count / (at - began) for count, at in enumerate(times, 1))
-    part.notes["publishing_quota"] = [Line(0, {"firm": firm, "per_second": share * fastest, "slack": 0})]
+    part.notes["publishing_quota"] = [Line(0, {"tenant": tenant, "per_second": share * fastest, "slack": 0})]
 
 
 def start_on_a_foreign_folder(part):

@@ -18,22 +18,22 @@ visits = itertools.count()
 
 
 class Visitors:
-    """A new firm, publisher and session, which are used and left at once, so that etcd has only just heard of them.
-    Under security, the credential of another new firm is revoked too."""
+    """A new tenant, publisher and session, which are used and left at once, so that etcd has only just heard of them.
+    Under security, the credential of another new tenant is revoked too."""
 
     def __init__(self, cluster, crowd, dice):
         self.cluster, self.crowd, self.dice = cluster, crowd, dice
-        firm, credential, self.revoked = f"visitor{next(visits)}", None, None
+        tenant, credential, self.revoked = f"visitor{next(visits)}", None, None
         if cluster.secure:
-            credential = cluster.order("firm", "add", firm, "--rights", "publish,subscribe")
-            self.revocation = Revocation(cluster, f"{firm}-gone")
-            self.revoked = Name(self.revocation.firm, "desk", self.revocation.credential)
-        prefix = "" if cluster.secure else f"{firm}-"
+            credential = cluster.order("tenant", "add", tenant, "--rights", "publish,subscribe")
+            self.revocation = Revocation(cluster, f"{tenant}-gone")
+            self.revoked = Name(self.revocation.tenant, "desk", self.revocation.credential)
+        prefix = "" if cluster.secure else f"{tenant}-"
         self.home = dice.choice([name for name in cluster.brokers() if name in cluster.running])
-        self.clients = [crowd.add(Publisher, Name(firm, f"{prefix}feed", credential), self.home),
-                        crowd.add(Subscriber, Name(firm, f"{prefix}desk", credential), self.home,
+        self.clients = [crowd.add(Publisher, Name(tenant, f"{prefix}feed", credential), self.home),
+                        crowd.add(Subscriber, Name(tenant, f"{prefix}desk", credential), self.home,
                                   standing=filters.draw(dice))]
-        wait_until(lambda: all(client.answered or client.fatal for client in self.clients), f"{firm}'s first answers")
+        wait_until(lambda: all(client.answered or client.fatal for client in self.clients), f"{tenant}'s first answers")
         for client in self.clients:
             client.stop()
 
@@ -42,8 +42,8 @@ class Visitors:
         elsewhere = [name for name in self.cluster.brokers() if self.cluster.site_of(name) != self.cluster.site_of(self.home)]
         self.clients = [self.crowd.add(type(client), client.name, self.dice.choice(elsewhere)) for client in self.clients]
         if self.revoked:
-            self.crowd.record.note("may_end", firm=self.revoked.firm, code="unauthenticated")
-            self.crowd.record.note("revoked", firm=self.revoked.firm)
+            self.crowd.record.note("may_end", tenant=self.revoked.tenant, code="unauthenticated")
+            self.crowd.record.note("revoked", tenant=self.revoked.tenant)
             # A broker that did not confirm may go on with what it knew. It is tried when the scenario has ended.
             via = self.dice.choice(self.revocation.confirmed) if self.revocation.unconfirmed else None
             self.intruder = self.crowd.add(Subscriber, self.revoked, via, standing=filters.EVERYTHING, only=bool(via))
@@ -90,7 +90,7 @@ COMPANIONS = ["alone", "crash", "lost_disk", "pause", "cut", "all_restart"]
 
 
 def etcd_goes_back(cluster, crowd, dice, loss, companion):
-    """etcd forgets a failover, new names and new firms, while something else may befall the brokers."""
+    """etcd forgets a failover, new names and new tenants, while something else may befall the brokers."""
     behind, old, newest = dice.sample(cluster.etcd, 3)
     _, victim, backup = any_stream(cluster, dice)
     for member in cluster.etcd:
@@ -394,7 +394,7 @@ def disks_fill(cluster, crowd, dice, when_full, with_crash):
     ballast = crowd.add(Ballast, crowd.name("zenith", f"ballast{number}"))
     wait_until(lambda: time.sleep(0.5) or is_full() or is_named(cluster.status()), "a warning", patience=180)
     if when_full == "end-sessions":
-        crowd.record.note("may_end", firm=oldest.name.firm, name=oldest.name.name, code="session_expired")
+        crowd.record.note("may_end", tenant=oldest.name.tenant, name=oldest.name.name, code="session_expired")
     if with_crash or when_full == "refuse-publishes":
         crowd.record.note("may_refuse")
     if with_crash:

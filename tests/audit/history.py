@@ -13,7 +13,7 @@ Line = collections.namedtuple("Line", "at message")
 class Process:
     actor: str
     kind: str
-    firm: str
+    tenant: str
     name: str
     life: int
     entitlement: str | None
@@ -52,7 +52,7 @@ class History:
         self.publishers, self.sessions = collections.defaultdict(list), collections.defaultdict(list)
         for process in processes.values():
             names = self.publishers if process.kind == "publisher" else self.sessions
-            names[process.firm, process.name, process.life].append(process)
+            names[process.tenant, process.name, process.life].append(process)
         for lineage in self.sessions.values():
             if lineage[0].kind == "stomp":
                 translate_stomp(lineage)
@@ -60,8 +60,8 @@ class History:
     def may_end(self, process, line):
         """Whether something had been done that allows this `fatal` line."""
         return any(note.at < line.at and note.message["code"] == line.message["code"]
-                   and (note.message.get("firm", process.firm), note.message.get("name", process.name))
-                   == (process.firm, process.name) for note in self.notes["may_end"])
+                   and (note.message.get("tenant", process.tenant), note.message.get("name", process.name))
+                   == (process.tenant, process.name) for note in self.notes["may_end"])
 
     def may_refuse(self, at):
         """Whether disks were being filled on purpose at that time."""

@@ -10,21 +10,21 @@ from record import PATIENCE, Stuck, wait_until
 
 
 class Revocation:
-    """Of the credential of a new firm, which has a connection open at a healthy broker. The command must name the
+    """Of the credential of a new tenant, which has a connection open at a healthy broker. The command must name the
     brokers that are dead or `cut_off` from etcd. It may name one whose disk is failing, and no other."""
 
-    def __init__(self, cluster, firm, cut_off=()):
-        self.cluster, self.firm, began = cluster, firm, time.monotonic()
-        self.credential = cluster.order("firm", "add", firm)
+    def __init__(self, cluster, tenant, cut_off=()):
+        self.cluster, self.tenant, began = cluster, tenant, time.monotonic()
+        self.credential = cluster.order("tenant", "add", tenant)
         unreachable = [name for name in cluster.brokers() if name not in cluster.running or name in cut_off]
         failed = unreachable + sorted(cluster.failing_disks)
         witness = next(name for name in cluster.brokers() if name not in failed)
-        with wait_until(lambda: self._let_in(witness), f"{witness} to take the credential of {firm}") as connection:
-            result = cluster.run("firm", "revoke", firm, "--json")
+        with wait_until(lambda: self._let_in(witness), f"{witness} to take the credential of {tenant}") as connection:
+            result = cluster.run("tenant", "revoke", tenant, "--json")
             if not result.stdout:
-                raise Stuck(f"weir firm revoke {firm} failed: {result.stderr}")
+                raise Stuck(f"weir tenant revoke {tenant} failed: {result.stderr}")
             self.unconfirmed = json.loads(result.stdout)["unconfirmed"]
-            cluster.record.note("revocation", firm=firm, exit=result.returncode, unconfirmed=self.unconfirmed,
+            cluster.record.note("revocation", tenant=tenant, exit=result.returncode, unconfirmed=self.unconfirmed,
                                 unreachable=unreachable, failed=failed, was_cut=self._is_cut(connection))
         self.confirmed = [name for name in cluster.brokers() if name not in self.unconfirmed]
         self.try_at(self.confirmed)
@@ -64,4 +64,4 @@ class Revocation:
     def try_at(self, brokers):
         with ThreadPoolExecutor(len(brokers)) as pool:
             answers = dict(zip(brokers, pool.map(self._answer_of, brokers)))
-        self.cluster.record.note("revoked_credential_offered", firm=self.firm, answers=answers)
+        self.cluster.record.note("revoked_credential_offered", tenant=self.tenant, answers=answers)

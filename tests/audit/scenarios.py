@@ -18,7 +18,7 @@ def linger(dice, least, most):
 
 def known_as(cluster, name):
     """To the operator."""
-    return f"{name.firm}/{name.name}" if cluster.secure else name.name
+    return f"{name.tenant}/{name.name}" if cluster.secure else name.name
 
 
 def falls_of(cluster, client):
@@ -289,16 +289,16 @@ def foreign_folders(cluster, crowd, dice):
 
 
 def publishing_quota_through_faults(cluster, crowd, dice):
-    """Two publishers of a firm, in two sites, are being slowed. One's broker dies and the other's pauses."""
+    """Two publishers of a tenant, in two sites, are being slowed. One's broker dies and the other's pauses."""
     if not cluster.secure:
         return
     rate, events_in_a_frame = 300, (64 << 10) // 250
-    credential = cluster.order("firm", "add", "trickle", "--rights", "publish", "--max-events", str(rate))
+    credential = cluster.order("tenant", "add", "trickle", "--rights", "publish", "--max-events", str(rate))
     feeds = [crowd.add(Publisher, Name("trickle", f"feed{site}", credential), dice.choice(cluster.brokers(site)))
              for site in dice.sample(range(3), 2)]
     crowd.await_progress(feeds)
     # By docs/security.md: a second's worth at each broker, and a frame on each connection. Each feed has three of both.
-    crowd.record.note("publishing_quota", firm="trickle", per_second=rate, slack=2 * 3 * (rate + events_in_a_frame))
+    crowd.record.note("publishing_quota", tenant="trickle", per_second=rate, slack=2 * 3 * (rate + events_in_a_frame))
     for feed in feeds:
         feed.busy, feed.extra = False, 3000
     slowing = lambda status: [b["name"] for b in status["brokers"]
@@ -343,7 +343,7 @@ def blackouts_among_many_filters(cluster, crowd, dice):
 def start_afresh(cluster, crowd, name, holder=None):
     """`holder` is a process that still has the session. It must hear of the deletion before the name is used again:
     if it is between two brokers just then, it finds the new session, and is rightly told that it has been fenced."""
-    crowd.record.note("may_end", firm=name.firm, name=name.name, code="session_deleted")
+    crowd.record.note("may_end", tenant=name.tenant, name=name.name, code="session_deleted")
     cluster.order("session", "delete", known_as(cluster, name))
     if holder:
         holder.await_end()
@@ -354,7 +354,7 @@ def expiry_and_deletion(cluster, crowd, dice):
     """One session stays away and one stops reading. Each must be told, even through a failover. A third is deleted."""
     away, stopped, deleted = dice.sample([c for c in crowd.live(Subscriber) if c.name != crowd.recorder], 3)
     for client in (away, stopped):
-        crowd.record.note("may_end", firm=client.name.firm, name=client.name.name, code="session_expired")
+        crowd.record.note("may_end", tenant=client.name.tenant, name=client.name.name, code="session_expired")
     away.stop()
     stopped.send(signal.SIGSTOP)
     start_afresh(cluster, crowd, deleted.name, holder=deleted)
@@ -376,7 +376,7 @@ def temporary_session_expires(cluster, crowd, dice):
     """Its own process must be told, even through a failover. A later one must find none of its subscriptions."""
     name = dataclasses.replace(crowd.name("zenith", ""), name="~passer-by")
     crowd.await_progress([sleeper := crowd.add(Subscriber, name, standing=filters.EVERYTHING)])
-    crowd.record.note("may_end", firm=name.firm, name=name.name, code="session_expired")
+    crowd.record.note("may_end", tenant=name.tenant, name=name.name, code="session_expired")
     sleeper.send(signal.SIGSTOP)
     wait_until(lambda: cluster.logged("session_expired", name.name), "the temporary session to expire")
     cluster.await_health()
@@ -388,10 +388,10 @@ def temporary_session_expires(cluster, crowd, dice):
 
 
 def quota_through_a_failover(cluster, crowd, dice):
-    """A firm has all the sessions that it may. A failover must neither end one nor make room for another."""
+    """A tenant has all the sessions that it may. A failover must neither end one nor make room for another."""
     if not cluster.secure:
         return
-    credential = cluster.order("firm", "add", "minnow", "--rights", "subscribe", "--max-sessions", "2")
+    credential = cluster.order("tenant", "add", "minnow", "--rights", "subscribe", "--max-sessions", "2")
     names = [Name("minnow", f"desk{number}", credential) for number in range(3)]
     homes = [dice.choice(cluster.brokers(site)) for site in range(3)]
     allowed = [crowd.add(Subscriber, name, via, standing=filters.draw(dice)) for name, via in zip(names[:2], homes)]
@@ -399,7 +399,7 @@ def quota_through_a_failover(cluster, crowd, dice):
     cluster.kill(edge := allowed[0].broker)
     cluster.await_two_copies()
     time.sleep(3)  # The slack that docs/security.md allows after a move, and some.
-    crowd.record.note("may_end", firm="minnow", name="desk2", code="quota_exceeded")
+    crowd.record.note("may_end", tenant="minnow", name="desk2", code="quota_exceeded")
     crowd.add(Subscriber, names[2], homes[2], standing=filters.draw(dice)).await_end()
     cluster.start(edge)
 

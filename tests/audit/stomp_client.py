@@ -50,7 +50,7 @@ class StompSubscriber:
             time.sleep(0.2)
 
     def _converse(self, wire):
-        actor = f"{self.name.firm}/{self.name.name}#{next(processes)}"
+        actor = f"{self.name.tenant}/{self.name.name}#{next(processes)}"
         self.record.write(actor, "began", self.name.describe("stomp"))
         self.actor = actor
         wire.sendall(frame("CONNECT", {"accept-version": "1.2", "host": "weir", "client-id": self.name.name,

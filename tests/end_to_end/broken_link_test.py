@@ -81,13 +81,13 @@ class OneBrokenLink(SecureTest):
         self.up_secure(6, 2, "--streams", 2)
         self.await_health()
         with self.break_link(*self.primary_and_far_relay()):
-            acme = self.firm("add", "acme", "--max-subscriptions", 1)
+            acme = self.tenant("add", "acme", "--max-subscriptions", 1)
             self.listen(acme, "first", via="a2")
             second = self.session(acme, "second", via="b2")
 
             def known_at_b2():
-                listed = json.loads(weir("firm", "list", "--json", "--server", self.brokers["b2"]["client"]).stdout)
-                return next(firm for firm in listed["firms"] if firm["name"] == "acme")["used"]["subscriptions"]
+                listed = json.loads(weir("tenant", "list", "--json", "--server", self.brokers["b2"]["client"]).stdout)
+                return next(tenant for tenant in listed["tenants"] if tenant["name"] == "acme")["used"]["subscriptions"]
 
             wait_until(lambda: known_at_b2() == 1, "site b to hear of the subscription")
             self.assertEqual(second.change("subscribe", 1, "TRUE").get("code"), "quota_exceeded")

@@ -205,10 +205,10 @@ class Operating(Case):
     def setUp(self):
         super().setUp()
         self.members = {name: Broker(self) for name in "abc"}
-        self.roster = {"logs": 1, "members": [{"name": name, "client": it.address} for name, it in self.members.items()]}
+        self.membership = {"logs": 1, "members": [{"name": name, "client": it.address} for name, it in self.members.items()]}
 
     def answer_survey(self, primary, backup):
-        self.broker.reply(self.roster)
+        self.broker.reply(self.membership)
         self.answer_reports(primary, backup)
 
     def answer_reports(self, primary, backup, number=1):
@@ -226,7 +226,7 @@ class Operating(Case):
         self.expect_exit(0)
 
     def answer_with_a_check_unfinished(self, names):
-        self.broker.reply(self.roster)
+        self.broker.reply(self.membership)
         for name in names:
             report = {"broker": name, "ready": True, "check_unfinished": True, "problems": ["it waits"]}
             self.assertFalse(self.members[name].reply(report)["same_check"])
@@ -250,7 +250,7 @@ class Operating(Case):
     def test_status_fails_without_etcd(self):
         self.start("status", "--json", "--timeout", str(PATIENCE))
         self.broker.reply({"error": {"code": "unavailable", "message": "no quorum"}})
-        self.expect(healthy=False, problems=["no roster: no quorum"])
+        self.expect(healthy=False, problems=["no membership: no quorum"])
         self.expect_exit(1)
 
     def test_a_broker_is_retired_only_once_its_logs_have_moved(self):

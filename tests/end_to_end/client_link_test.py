@@ -65,7 +65,7 @@ class ClientLink(SecureTest):
     def start(self, is_secure=False):
         if is_secure:
             self.up_secure(6, 2, "--streams", 2)
-            self.passcode = self.firm("add", "acme", "--rights", "publish,subscribe")
+            self.passcode = self.tenant("add", "acme", "--rights", "publish,subscribe")
         else:
             self.up("--brokers", 6, "--sites", 2, "--streams", 2)
         self.await_health()
@@ -177,16 +177,16 @@ class ClientLink(SecureTest):
     def test_a_websocket_under_tls_when_packets_are_dropped_one_way(self):
         self.check_stomp(is_secure=True, is_websocket=True, both_ways=False)
 
-    def test_a_firm_at_its_quota_is_not_kept_out_by_its_own_lost_connections(self):
+    def test_a_tenant_at_its_quota_is_not_kept_out_by_its_own_lost_connections(self):
         self.start(is_secure=True)
         publisher, subscriber = self.far_publisher_and_subscriber()
 
         def in_use():
-            listed = json.loads(weir("firm", "list", "--json", "--server", self.server).stdout)
-            return next(firm for firm in listed["firms"] if firm["name"] == "acme")["used"]["connections"]
+            listed = json.loads(weir("tenant", "list", "--json", "--server", self.server).stdout)
+            return next(tenant for tenant in listed["tenants"] if tenant["name"] == "acme")["used"]["connections"]
 
         wait_until(lambda: in_use() == 2, "the connections that are not needed to close")
-        self.firm("set", "acme", "--max-connections", 3)
+        self.tenant("set", "acme", "--max-connections", 3)
         with self.break_link("b1"):
             publisher.request("SEND", {"destination": "/topic/n", "n": 1})
             self.assertEqual(subscriber.expect("MESSAGE")["n"], "1")
@@ -249,7 +249,7 @@ class ClientLink(SecureTest):
         self.assertEqual(subscriber.expect("MESSAGE")["n"], "1")
         self.await_health()
 
-    def test_only_a_firm_is_forwarded_and_only_to_a_broker(self):
+    def test_only_a_tenant_is_forwarded_and_only_to_a_broker(self):
         self.start(is_secure=True)
         welcome, ended = 32, 39
 
@@ -275,7 +275,7 @@ class ClientLink(SecureTest):
 
         frames, first = forward(self.passcode, b1["client"])
         self.assertEqual(first[:4], bytes([welcome, 2]) + b"b1")
-        self.firm("revoke", "acme")
+        self.tenant("revoke", "acme")
         self.assertIn(b"revoked", frames.read())
         wait_until(lambda: self.forwarded() == 0, "the connection to be forgotten")
 

@@ -1,4 +1,4 @@
-"""A firm's quotas hold across all brokers together."""
+"""A tenant's quotas hold across all brokers together."""
 
 import json
 import time
@@ -17,15 +17,15 @@ class ClusterWideQuotas(SecureTest):
         self.up_secure(6, 2, "--set", "relay_fanout=2")
 
     def used(self, via, resource):
-        listed = json.loads(weir("firm", "list", "--json", "--server", self.brokers[via]["client"]).stdout)
-        return next(firm for firm in listed["firms"] if firm["name"] == "acme")["used"][resource]
+        listed = json.loads(weir("tenant", "list", "--json", "--server", self.brokers[via]["client"]).stdout)
+        return next(tenant for tenant in listed["tenants"] if tenant["name"] == "acme")["used"][resource]
 
     def await_use(self, resource, amount):
         for name in self.brokers:
             wait_until(lambda: self.used(name, resource) == amount, f"{name} to know of {amount} {resource}")
 
     def test_subscriptions_and_sessions(self):
-        acme = self.firm("add", "acme", "--max-subscriptions", 2, "--max-sessions", 3)
+        acme = self.tenant("add", "acme", "--max-subscriptions", 2, "--max-sessions", 3)
         first, _ = self.listen(acme, "first", via="a2"), self.listen(acme, "second", via="b2")
         self.await_use("subscriptions", 2)
         third = self.session(acme, "third", via="b3")
@@ -41,7 +41,7 @@ class ClusterWideQuotas(SecureTest):
         self.listen(acme, "fourth", via="a3")
 
     def test_they_still_hold_once_the_broker_that_adds_them_up_has_died(self):
-        acme = self.firm("add", "acme", "--max-subscriptions", 2)
+        acme = self.tenant("add", "acme", "--max-subscriptions", 2)
         self.listen(acme, "first", via="a1"), self.listen(acme, "second", via="b2")
         self.await_use("subscriptions", 2)
         self.await_health()
@@ -53,7 +53,7 @@ class ClusterWideQuotas(SecureTest):
         self.assertEqual(third.change("subscribe", 1, "TRUE").get("code"), "quota_exceeded")
 
     def test_publishers_names(self):
-        acme = self.firm("add", "acme", "--rights", "publish", "--max-publishers", 2)
+        acme = self.tenant("add", "acme", "--rights", "publish", "--max-publishers", 2)
         for name, via in (("one", "a2"), ("two", "b2")):
             self.assertEqual(self.answers(acme, [{"n": 1}], name, via)[0]["type"], "ack")
         self.await_use("publishers", 2)
@@ -62,7 +62,7 @@ class ClusterWideQuotas(SecureTest):
             self.assertEqual(self.answers(acme, [{"n": 1}], "one", via)[0]["type"], "ack")
 
     def test_a_connection_waits_for_one_elsewhere_to_go(self):
-        acme = self.firm("add", "acme", "--max-connections", 1)
+        acme = self.tenant("add", "acme", "--max-connections", 1)
         first = self.listen(acme, "first", via="a2")
         self.await_use("connections", 1)
         second = self.session(acme, "second", via="b2")
@@ -72,7 +72,7 @@ class ClusterWideQuotas(SecureTest):
         self.assertEqual(second.change("subscribe", 1, "TRUE")["type"], "ack")
 
     def test_publishers_at_every_broker_share_one_rate(self):
-        acme = self.firm("add", "acme", "--rights", "publish", "--max-events", 1000)
+        acme = self.tenant("add", "acme", "--rights", "publish", "--max-events", 1000)
         events, began = [{"pad": "x" * 1000}] * 3000, time.monotonic()
         with ThreadPoolExecutor() as pool:
             answers = list(pool.map(lambda name: self.answers(acme, events, name=name, via=name), self.brokers))
@@ -81,7 +81,7 @@ class ClusterWideQuotas(SecureTest):
         self.assertGreater(time.monotonic() - began, 1.5 * len(self.brokers))
 
     def test_changes_that_were_overdrawn_at_some_brokers_are_owed_at_all(self):
-        acme = self.firm("add", "acme", "--max-changes", 20)
+        acme = self.tenant("add", "acme", "--max-changes", 20)
         sessions = [self.session(acme, name, via=name) for name in self.brokers]
         for session in sessions:
             self.assertEqual(session.change("unsubscribe", 1)["code"], "unknown_subscription")

@@ -92,7 +92,7 @@ class SecureConsole(SecureTest):
 
     def test_it_gives_nobody_more_rights_than_they_have(self):
         self.up_secure()
-        member, auditor = self.firm("add", "member"), self.firm("add", "auditor", "--rights", "administer")
+        member, auditor = self.tenant("add", "member"), self.tenant("add", "auditor", "--rights", "administer")
         for path in ("/api/pulse", "/api/explain", "/api/trial/open"):
             self.assertEqual([self.post(who, path)[0] for who in (None, member)], [401, 403], path)
         self.listen(member, "desk")

@@ -138,15 +138,15 @@ class EtcdLoss(EtcdDisks, WeirTest):
 
 
 class EtcdLossWithSecurity(EtcdDisks, SecureTest):
-    def test_firms_and_revocations_outlive_a_restore_and_a_restart_of_every_broker(self):
+    def test_tenants_and_revocations_outlive_a_restore_and_a_restart_of_every_broker(self):
         self.up_secure(brokers=3)
         self.assertEqual(weir("drain", "a3", "--server", self.server).returncode, 0)
-        revoked = self.firm("add", "leaver")
+        revoked = self.tenant("add", "leaver")
         self.back_up_etcd()
         self.start(self.etcd)
         self.await_health()
-        self.firm("revoke", "leaver")
-        newcomer = self.firm("add", "newcomer")
+        self.tenant("revoke", "leaver")
+        newcomer = self.tenant("add", "newcomer")
         stop(self.listen(newcomer, "away").process)
         self.publish("a1", [{"n": 1}])
 

@@ -17,14 +17,14 @@ from load_harness import LoadTest, members, next_status, subscribe_all
 
 class Cluster(LoadTest):
     def neighbours(self):
-        """Opens the session acme/fatal, and one of another firm at the same broker."""
-        self.acme = self.firm("add", "acme")
+        """Opens the session acme/fatal, and one of another tenant at the same broker."""
+        self.acme = self.tenant("add", "acme")
         self.await_health()
         fatal = self.session(self.acme, "fatal")
         self.home = next_status(fatal, "connected")["broker"]
         self.other = next(name for name in self.brokers if name != self.home)
         self.server = self.brokers[self.other]["client"]
-        return fatal, self.listen(self.firm("add", "rival"), "innocent", via=self.home)
+        return fatal, self.listen(self.tenant("add", "rival"), "innocent", via=self.home)
 
     def restart(self, name, *wrapper):
         if is_running(self.brokers[name]["pid"]):
@@ -171,7 +171,7 @@ class Memory(Cluster):
     def test_a_session_that_outgrew_one_broker_is_left_unloaded_by_the_next(self):
         self.up_secure(4, 1, "--set", "memory_limit=64GiB", "--set", "settle=1s")
         fatal, innocent = self.neighbours()
-        self.firm("set", "acme", "--max-filter-work", 0, "--max-filter-bytes", 0)
+        self.tenant("set", "acme", "--max-filter-work", 0, "--max-filter-bytes", 0)
         # Only the first broker does not know what it may have.
         for name in sorted(set(self.brokers) - {self.home}):
             self.restart(name, "prlimit", f"--rss={self.LIMIT}")
@@ -185,15 +185,15 @@ class Memory(Cluster):
 
         def has_been_unloaded_twice():
             self.assertLessEqual(self.dead(), {self.home}, "the session was handed on")
-            return len(self.notices("firm_unloaded")) >= 2
+            return len(self.notices("tenant_unloaded")) >= 2
 
-        wait_until(has_been_unloaded_twice, "the firm to be unloaded, come back, and be unloaded again")
+        wait_until(has_been_unloaded_twice, "the tenant to be unloaded, come back, and be unloaded again")
         while "short of memory" not in next_status(fatal, "disconnected")["reason"]:
             pass
-        wait_until(lambda: "disconnected the sessions of the firm acme" in self.status(), "a finding")
+        wait_until(lambda: "disconnected the sessions of the tenant acme" in self.status(), "a finding")
         self.publish(self.other, [{"x": 7}])
         self.assertEqual(innocent.events(1), [{"x": 7}])
-        self.assertEqual({detail.split(":")[0] for detail in self.notices("firm_unloaded")}, {"acme"})
+        self.assertEqual({detail.split(":")[0] for detail in self.notices("tenant_unloaded")}, {"acme"})
         self.assertEqual(self.dead(), {self.home})
 
 

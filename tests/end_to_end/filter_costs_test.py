@@ -12,12 +12,12 @@ class Quotas(LoadTest):
         super().setUp()
         self.up_secure(brokers=3)
 
-    def used(self, firm, via):
-        listing = weir("firm", "list", "--json", "--server", self.brokers[via]["client"]).stdout
-        return next((each["used"] for each in json.loads(listing or "{}").get("firms", []) if each["name"] == firm), {})
+    def used(self, tenant, via):
+        listing = weir("tenant", "list", "--json", "--server", self.brokers[via]["client"]).stdout
+        return next((each["used"] for each in json.loads(listing or "{}").get("tenants", []) if each["name"] == tenant), {})
 
     def test_a_short_filter_that_compiles_large_is_charged_for_it_through_a_failover(self):
-        acme = self.firm("add", "acme", "--max-filter-bytes", 32 << 20)
+        acme = self.tenant("add", "acme", "--max-filter-bytes", 32 << 20)
         subscriber = self.session(acme, "s")
         home = next_status(subscriber, "connected")["broker"]
         alternatives = " AND ".join(f"(a{n} = 1 OR b{n} = 1)" for n in range(5))
@@ -28,7 +28,7 @@ class Quotas(LoadTest):
         before = self.used("acme", home)["filter_bytes"]
         stop(subscriber.process)
 
-        self.firm("set", "acme", "--max-filter-bytes", 1000)
+        self.tenant("set", "acme", "--max-filter-bytes", 1000)
         self.await_health()
         self.kill(home)
         other = next(name for name in self.brokers if name != home)
@@ -42,7 +42,7 @@ class Quotas(LoadTest):
         self.assertEqual(subscriber.change("modify", 1, "x = 1")["type"], "ack")
 
     def test_filters_that_every_event_must_be_run_against_are_limited(self):
-        subscriber = self.session(self.firm("add", "acme"), "s")
+        subscriber = self.session(self.tenant("add", "acme"), "s")
         patterns = lambda count: " OR ".join(f"s LIKE '%{'_' * (3 + n % 3)}%'" for n in range(count))
         self.assert_over_quota(subscriber.change("subscribe", 1, patterns(4000)), "for one event")
         answers = subscribe_all(subscriber, [patterns(200)] * 40)
@@ -52,18 +52,18 @@ class Quotas(LoadTest):
         self.assertEqual(subscriber.change("subscribe", 100, patterns(200))["type"], "ack")
 
     def test_so_are_filters_that_each_have_a_form_of_their_own(self):
-        subscriber = self.session(self.firm("add", "acme"), "s")
+        subscriber = self.session(self.tenant("add", "acme"), "s")
         answers = subscribe_all(subscriber, [f"k = {n} AND a{n} > 0" for n in range(8193)])
         self.assert_all_acknowledged(answers[:-1])
         self.assert_over_quota(answers[-1], "forms")
         self.assertEqual(subscriber.change("subscribe", 9000, "k = 0 AND a7 > 100")["type"], "ack")
 
     def test_a_refused_modify_costs_no_more_in_a_large_session_than_in_a_small_one(self):
-        def processor_seconds(firm, subscriptions):
-            subscriber = self.session(self.firm("add", firm), "s")
+        def processor_seconds(tenant, subscriptions):
+            subscriber = self.session(self.tenant("add", tenant), "s")
             home = next_status(subscriber, "connected")["broker"]
             self.assert_all_acknowledged(subscribe_all(subscriber, [f"q = {n}" for n in range(subscriptions)]))
-            self.firm("set", firm, "--max-filter-bytes", 1000)
+            self.tenant("set", tenant, "--max-filter-bytes", 1000)
             before = self.report(home)["shell"]["processor_us"]
             answers = change_all(subscriber, [("modify", subscriptions, f"q = '{'x' * 150}'")] * 8000)
             self.assertEqual({answer.get("code") for answer in answers}, {"quota_exceeded"})

@@ -154,7 +154,7 @@ class Limits(RawClient):
         wait_until(lambda: self.ties() == 1, "the names to go")
 
 
-class HostileFirm(RawClient, SecureTest):
+class HostileTenant(RawClient, SecureTest):
     def greet(self, credential):
         self.wire = self.enterContext(self.tls().wrap_socket(connect(self.server), server_hostname=self.server.split(":")[0]))
         self.input = self.enterContext(self.wire.makefile("rb"))
@@ -163,7 +163,7 @@ class HostileFirm(RawClient, SecureTest):
 
     def test_the_largest_of_its_unfinished_frames_is_cut_off_once_together_they_are_too_much(self):
         self.up_secure(2, 1, "--set", "edge_backlog_bytes=1MiB")
-        bystander, acme = self.listen(self.firm("add", "rival"), "s"), self.firm("add", "acme")
+        bystander, acme = self.listen(self.tenant("add", "rival"), "s"), self.tenant("add", "acme")
         for size in (700_000, 700_000, 900_000):
             self.greet(acme)
             self.wire.sendall(struct.pack("<I", 1_000_000) + bytes(size))
@@ -173,7 +173,7 @@ class HostileFirm(RawClient, SecureTest):
 
     def test_publishers_names_that_it_abandons_count_too(self):
         self.up_secure(2, 1, "--streams", 1)
-        self.greet(self.firm("add", "acme", "--rights", "publish", "--max-publishers", 5))
+        self.greet(self.tenant("add", "acme", "--rights", "publish", "--max-publishers", 5))
         self.wire.sendall(b"".join(opening(n, PUBLISHER, b"p%d" % n) + frame(CLOSE, n, 0) for n in range(1, 50)))
         self.wire.sendall(opening(50, PUBLISHER, b"last"))
         self.assertIn(b"at most 5 publishers", self.next(OPENED, ENDED)[1])

@@ -55,7 +55,7 @@ class FarSite(SecureTest):
         self.publish("a1", [{"n": 7}], name="feed-a1")
         self.assertEqual(self.resume("a1", "far").events(1), [{"n": 7}])
 
-        added = weir("firm", "add", "acme", "--server", self.brokers["b1"]["client"])
+        added = weir("tenant", "add", "acme", "--server", self.brokers["b1"]["client"])
         self.assertEqual(added.returncode, 0, added.stderr)
         address = self.brokers["b3"]["stomp"]
         with self.tls().wrap_socket(connect(address), server_hostname=address.split(":")[0]) as stomp:

@@ -62,7 +62,7 @@ class Top(WeirTest):
         self.assertIn("took_over", [item["what"] for item in after["news"]])
 
     def test_it_and_status_name_the_session_that_is_behind(self):
-        self.up("--brokers", 3, "--set", "floor_tick=100ms")
+        self.up("--brokers", 3, "--set", "watermark_interval=100ms")
         stop(self.subscribe("a1", "gone-fishing", "n > 0").process)
         self.publish("b1", [{"n": 1}])
         server = self.brokers["c1"]["client"]

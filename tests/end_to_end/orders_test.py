@@ -21,27 +21,27 @@ class Orders(SecureTest):
         super().setUp()
         self.up_secure(brokers=3, sites=3)
 
-    def firms(self):
-        return {firm["name"]: firm for firm in json.loads(self.firm("list", "--json"))["firms"]}
+    def tenants(self):
+        return {tenant["name"]: tenant for tenant in json.loads(self.tenant("list", "--json"))["tenants"]}
 
     def give_orders_during(self, fault, then=lambda: None):
         for name in ("revoked", "reset"):
-            self.firm("add", name)
-        credential = self.firms()["revoked"]["credentials"][0]
+            self.tenant("add", name)
+        credential = self.tenants()["revoked"]["credentials"][0]
         self.await_health()
         fault()
-        orders = [["firm", "add", f"new-{name}", "--server", broker["client"]] for name, broker in self.brokers.items()]
+        orders = [["tenant", "add", f"new-{name}", "--server", broker["client"]] for name, broker in self.brokers.items()]
         orders += [[*order, "--server", self.server] for order in (
-            ["firm", "revoke", "revoked", credential], ["firm", "set", "reset", "--max-sessions", 7], ["drain", "a1", "--undo"])]
+            ["tenant", "revoke", "revoked", credential], ["tenant", "set", "reset", "--max-sessions", 7], ["drain", "a1", "--undo"])]
         commands = [self.spawn(WEIR, *order, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) for order in orders]
         then()
         outputs = [command.communicate(timeout=PATIENCE)[0] for command in commands]
         for order, command, output in zip(orders, commands, outputs):
             self.assertEqual(command.returncode, 0, f"{order}: {output}")
-        wait_until(lambda: all(f"new-{name}" in self.firms() for name in self.brokers), "a1 to hear of the new firms")
-        firms = self.firms()
-        self.assertEqual([len(firms[f"new-{name}"]["credentials"]) for name in self.brokers], [1, 1, 1])
-        self.assertEqual((firms["revoked"]["credentials"], firms["reset"]["sessions"]), ([], 7))
+        wait_until(lambda: all(f"new-{name}" in self.tenants() for name in self.brokers), "a1 to hear of the new tenants")
+        tenants = self.tenants()
+        self.assertEqual([len(tenants[f"new-{name}"]["credentials"]) for name in self.brokers], [1, 1, 1])
+        self.assertEqual((tenants["revoked"]["credentials"], tenants["reset"]["sessions"]), ([], 7))
 
     def signal_etcd(self, number, members):
         for member in self.etcd[:members]:
@@ -58,19 +58,19 @@ class Orders(SecureTest):
         self.give_orders_during(lambda: self.signal_etcd(signal.SIGSTOP, 3), resume)
 
     def test_a_revocation_may_be_repeated_but_a_mistyped_id_is_refused(self):
-        self.firm("add", "acme")
-        self.assert_refused(weir("firm", "revoke", "acme", "00000000", "--server", self.server), "no credential 00000000")
-        order = {"op": "firm", "action": "revoke", "name": "acme", "id": self.firms()["acme"]["credentials"][0]}
+        self.tenant("add", "acme")
+        self.assert_refused(weir("tenant", "revoke", "acme", "00000000", "--server", self.server), "no credential 00000000")
+        order = {"op": "tenant", "action": "revoke", "name": "acme", "id": self.tenants()["acme"]["credentials"][0]}
         with wire.Connection(self.server, os.environ["WEIR_CA"], self.operator, PATIENCE) as connection:
             def ask(**more):
                 connection.send(wire.frame(wire.ASK, 1, json.dumps(order | more).encode()))
                 return connection.next(wire.REPLY)[1]
 
             self.assertNotIn(b"error", ask(dry_run=True))
-            self.assertEqual(self.firms()["acme"]["credentials"], [order["id"]])
+            self.assertEqual(self.tenants()["acme"]["credentials"], [order["id"]])
             for _ in range(2):
                 self.assertNotIn(b"error", ask(checked=True))
-        self.assertEqual(self.firms()["acme"]["credentials"], [])
+        self.assertEqual(self.tenants()["acme"]["credentials"], [])
 
 
 if __name__ == "__main__":

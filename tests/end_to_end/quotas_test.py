@@ -1,4 +1,4 @@
-"""Each firm keeps to its quotas."""
+"""Each tenant keeps to its quotas."""
 
 import json
 import re
@@ -8,24 +8,24 @@ import time
 import unittest
 
 from harness import PATIENCE, WEIR, stop, wait_until, weir
-from secure_harness import FirmTest
+from secure_harness import TenantTest
 
 
-class Quotas(FirmTest):
+class Quotas(TenantTest):
     def test_subscriptions_count_across_sessions_even_when_away(self):
-        acme = self.firm("add", "acme", "--max-subscriptions", 3)
+        acme = self.tenant("add", "acme", "--max-subscriptions", 3)
         stop(self.listen(acme, "away").process)
         subscriber = self.listen(acme, "present")
         steps = [("subscribe", 2, None), ("subscribe", 3, "quota_exceeded"), ("modify", 2, None),
                  ("unsubscribe", 2, None), ("subscribe", 3, None), ("subscribe", 4, "quota_exceeded")]
         for op, number, code in steps:
             self.assertEqual(subscriber.change(op, number, op != "unsubscribe" and "n > 0").get("code"), code)
-        self.listen(self.firm("add", "rival", "--max-subscriptions", 3), "s")
+        self.listen(self.tenant("add", "rival", "--max-subscriptions", 3), "s")
         self.assertEqual(weir("session", "delete", "acme/away", "--server", self.server).returncode, 0)
         self.assertEqual(subscriber.change("subscribe", 4, "n > 0")["type"], "ack")
 
     def test_changes_beyond_the_rate_are_refused_and_leave_the_filter_alone(self):
-        subscriber = self.listen(self.firm("add", "acme", "--max-changes", 5), "s", "n = 0")
+        subscriber = self.listen(self.tenant("add", "acme", "--max-changes", 5), "s", "n = 0")
         numbers = range(1, 1001)
         subscriber.process.stdin.writelines(
             json.dumps({"op": "modify", "id": 1, "filter": f"n = {n}"}) + "\n" for n in numbers)
@@ -40,15 +40,15 @@ class Quotas(FirmTest):
         events = [{"n": n, "pad": "x" * 1000} for n in range(600)]
         subscriber = self.listen(self.operator, "s")
         for name, option, most in (("chatty", "--max-events", 150), ("bulky", "--max-event-bytes", 150_000)):
-            credential = self.firm("add", name, "--rights", "publish", option, most)
+            credential = self.tenant("add", name, "--rights", "publish", option, most)
             began = time.monotonic()
             self.assertEqual([answer["type"] for answer in self.answers(credential, events)], ["ack"] * len(events))
             # Four seconds' worth, less the second and the frame of 64 KiB that may come at once.
             self.assertGreater(time.monotonic() - began, 2.5)
             self.assertEqual(subscriber.events(len(events)), events)
 
-    def test_a_firm_deep_in_debt_holds_up_nobody_else_and_gains_nothing_by_calling_again(self):
-        acme = self.firm("add", "acme", "--rights", "publish", "--max-event-bytes", 10)
+    def test_a_tenant_deep_in_debt_holds_up_nobody_else_and_gains_nothing_by_calling_again(self):
+        acme = self.tenant("add", "acme", "--rights", "publish", "--max-event-bytes", 10)
         subscriber = self.listen(self.operator, "s")
         self.assertEqual(self.answers(acme, [{"pad": "x" * 50_000}])[0]["type"], "ack")
         subscriber.events(1)
@@ -62,12 +62,12 @@ class Quotas(FirmTest):
         wait_until(lambda: slowed() >= 2, "its second connection to be slowed")
         self.publish("a1", [{"from": "house"}])
         self.assertEqual(subscriber.events(1), [{"from": "house"}])
-        self.firm("set", "acme", "--max-event-bytes", 0)
+        self.tenant("set", "acme", "--max-event-bytes", 0)
         self.assertEqual(subscriber.events(1), [{"from": "acme"}])
         self.assertEqual(again.wait(PATIENCE), 0)
 
     def test_refusals_stay_true_through_a_failover(self):
-        subscriber = self.session(self.firm("add", "acme", "--max-subscriptions", 2000), "s")
+        subscriber = self.session(self.tenant("add", "acme", "--max-subscriptions", 2000), "s")
         home = self.home_of(subscriber)
         self.await_health()
         numbers = range(1, 6001)
@@ -81,20 +81,20 @@ class Quotas(FirmTest):
         self.publish(next(name for name in self.brokers if name != home), [{"n": 1}])
         self.assertEqual(subscriber.next()["subscriptions"], list(numbers[:2000]))
 
-    def test_a_new_firm_has_limits_on_all_that_takes_memory(self):
-        self.firm("add", "acme")
-        self.assertIn("most sessions: 1000 (0 in use)", self.firm("list"))
+    def test_a_new_tenant_has_limits_on_all_that_takes_memory(self):
+        self.tenant("add", "acme")
+        self.assertIn("most sessions: 1000 (0 in use)", self.tenant("list"))
 
     def test_a_session_without_a_name_stops_counting_when_it_expires(self):
-        acme = self.firm("add", "acme", "--max-sessions", 1, "--max-lag", 1)
+        acme = self.tenant("add", "acme", "--max-sessions", 1, "--max-lag", 1)
         nameless = self.listen(acme, "")
         self.assert_fatal(self.session(acme, "next"), "quota_exceeded")
         nameless.process.kill()
-        wait_until(lambda: "most sessions: 1 (0 in use)" in self.firm("list"), "it to be deleted")
+        wait_until(lambda: "most sessions: 1 (0 in use)" in self.tenant("list"), "it to be deleted")
         self.listen(acme, "next")
 
     def test_bytes_of_filters(self):
-        subscriber = self.session(self.firm("add", "acme", "--max-filter-bytes", 125_000), "s")  # A byte of these costs five.
+        subscriber = self.session(self.tenant("add", "acme", "--max-filter-bytes", 125_000), "s")  # A byte of these costs five.
         steps = [("subscribe", 1, 10_000, None), ("subscribe", 2, 10_000, None), ("subscribe", 3, 10_000, "quota_exceeded"),
                  ("modify", 1, 20_000, "quota_exceeded"), ("modify", 1, 9_000, None), ("modify", 2, 0, None),
                  ("subscribe", 3, 10_000, None)]
@@ -102,16 +102,16 @@ class Quotas(FirmTest):
             self.assertEqual(subscriber.change(op, number, f"s = '{'x' * size}'").get("code"), code, (op, number))
 
     def test_connections(self):
-        acme = self.firm("add", "acme", "--max-connections", 1)
+        acme = self.tenant("add", "acme", "--max-connections", 1)
         first = self.listen(acme, "first")
         self.assert_fatal(self.session(acme, "second"), "quota_exceeded")
         stop(first.process)
         self.listen(acme, "second")
 
     def test_a_session_that_lags_or_stays_away_too_long_is_ended(self):
-        acme = self.firm("add", "acme", "--max-lag", 2)
+        acme = self.tenant("add", "acme", "--max-lag", 2)
         keen, frozen, away = (self.listen(acme, name) for name in ("keen", "frozen", "away"))
-        patient = self.listen(self.firm("add", "rival"), "patient")
+        patient = self.listen(self.tenant("add", "rival"), "patient")
         stop(patient.process)
         stop(away.process)
         frozen.process.send_signal(signal.SIGSTOP)
@@ -126,7 +126,7 @@ class Quotas(FirmTest):
         self.assertEqual(expired(), {"acme/frozen", "acme/away"})
         self.assert_fatal(self.session(acme, "away"), "session_expired")
         self.assertEqual(keen.events(1), [{"n": 1}])
-        self.assertEqual(self.session(self.firm("issue", "rival"), "patient").events(1), [{"n": 1}])
+        self.assertEqual(self.session(self.tenant("issue", "rival"), "patient").events(1), [{"n": 1}])
 
 
 if __name__ == "__main__":

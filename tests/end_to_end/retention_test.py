@@ -7,7 +7,7 @@ import unittest
 import hostile_client_test as raw
 from harness import http_get, stop, wait_until, weir
 
-SMALL_DISKS = ("--set", "retention_bytes=4MiB", "--set", "segment_bytes=64KiB", "--set", "floor_tick=100ms")
+SMALL_DISKS = ("--set", "retention_bytes=4MiB", "--set", "segment_bytes=64KiB", "--set", "watermark_interval=100ms")
 BATCH = [{"n": 1, "$payload": "x" * 10_000}] * 5
 
 

@@ -1,4 +1,4 @@
-"""A secure cluster, and ways to act as each of its firms."""
+"""A secure cluster, and ways to act as each of its tenants."""
 
 import json
 import os
@@ -28,9 +28,9 @@ class SecureTest(WeirTest):
         self.trust(self.folder / "cluster")
         self.server = self.brokers["a1"]["client"]
 
-    def firm(self, *arguments):
-        """Runs `weir firm`, which must succeed, and returns what it printed."""
-        result = weir("firm", *arguments, "--server", self.server)
+    def tenant(self, *arguments):
+        """Runs `weir tenant`, which must succeed, and returns what it printed."""
+        result = weir("tenant", *arguments, "--server", self.server)
         self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
         return result.stdout.strip()
 
@@ -78,7 +78,7 @@ class SecureTest(WeirTest):
             return refusal.code, refusal.read().decode()
 
 
-class FirmTest(SecureTest):
+class TenantTest(SecureTest):
     def setUp(self):
         super().setUp()
         self.up_secure(brokers=3)

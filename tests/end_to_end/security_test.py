@@ -36,7 +36,7 @@ class Strangers(PlanningTest):
         return self.folder / "other" / "hosts" / "127.7.1.1" / "tls"
 
     def test_a_client_needs_tls_and_a_good_credential(self):
-        acme = self.firm("add", "acme")
+        acme = self.tenant("add", "acme")
         for credential in (acme[:-4] + "0000", "nobody" + acme[4:], "operator" + acme[4:], "nonsense"):
             self.assert_fatal(self.session(credential, "s"), "unauthenticated")
         with acting_as(""):
@@ -73,14 +73,14 @@ class Strangers(PlanningTest):
                     heard += more
                 return heard
 
-        self.assertIn(b"CONNECTED", greet(self.firm("add", "acme")))
+        self.assertIn(b"CONNECTED", greet(self.tenant("add", "acme")))
         for passcode in ("", "acme." + "0" * 32, "@" + str(self.plan / "private" / "operator.credential")):
             self.assertIn(b"code:unauthenticated", greet(passcode))
         with connect(address) as plain:
             plain.sendall(upgrade)
             self.assertNotIn(b" 101 ", plain.recv(4096))
 
-    def test_a_firms_nameless_stomp_publishers_use_up_no_more_names_than_it_has_had_at_once(self):
+    def test_a_tenants_nameless_stomp_publishers_use_up_no_more_names_than_it_has_had_at_once(self):
         address = self.brokers["a1"]["stomp"]
 
         def say(caller, frame):
@@ -95,7 +95,7 @@ class Strangers(PlanningTest):
 
         for caller in [publish(self.operator) for _ in range(3)]:
             say(caller, "DISCONNECT\nreceipt:r")
-        acme = self.firm("add", "acme", "--rights", "publish", "--max-publishers", 1)
+        acme = self.tenant("add", "acme", "--rights", "publish", "--max-publishers", 1)
         for _ in range(3):
             say(publish(acme), "DISCONNECT\nreceipt:r")
 
@@ -117,7 +117,7 @@ class Strangers(PlanningTest):
         self.assertEqual(json.loads(status)["shell"]["tls_failures"], 3)
 
     def test_etcd_needs_a_certificate_of_this_cluster_and_holds_no_secret(self):
-        acme = self.firm("add", "acme")
+        acme = self.tenant("add", "acme")
         host, port = self.etcd[0]["client"].split(":")
         stranger, member = self.other_cluster() / "east-1", self.plan / "tls" / "a1"
         for address in (f"{host}:{port}", f"{host}:{int(port) + 1}"):
@@ -126,11 +126,11 @@ class Strangers(PlanningTest):
         everything = json.dumps({"key": "AA==", "range_end": "AA=="}).encode()
         reply = json.loads(self.https(f"{host}:{port}", "/v3/kv/range", identity=member, body=everything)[1])
         stored = b"".join(base64.b64decode(pair["key"]) + base64.b64decode(pair.get("value", "")) for pair in reply["kvs"])
-        self.assertIn(b"firms/acme", stored)
+        self.assertIn(b"tenants/acme", stored)
         self.assertNotIn(acme.partition(".")[2].encode(), stored)
 
     def test_http_tells_only_administrators_more_than_health(self):
-        acme = self.firm("add", "acme", "--rights", "publish,subscribe")
+        acme = self.tenant("add", "acme", "--rights", "publish,subscribe")
         address = self.brokers["a1"]["http"]
         self.assertRaises(Exception, http_get, address, "/healthz")
         self.assertEqual(self.https(address, "/healthz"), (200, "ok\n"))

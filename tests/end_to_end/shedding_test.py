@@ -1,4 +1,4 @@
-"""A broker sheds the firm that takes too much of its memory or time, and keeps out a session that brings brokers down."""
+"""A broker sheds the tenant that takes too much of its memory or time, and keeps out a session that brings brokers down."""
 
 import os
 import unittest
@@ -11,10 +11,10 @@ class Shedding(LoadTest):
     def status(self):
         return weir("status", "--server", self.server)
 
-    def test_near_its_memory_limit_it_refuses_the_heaviest_firm_and_beyond_it_unloads_it(self):
+    def test_near_its_memory_limit_it_refuses_the_heaviest_tenant_and_beyond_it_unloads_it(self):
         self.up_secure(2, 1, "--set", "memory_limit=200MiB")
         self.await_health()
-        heavy, light = (self.firm("add", name, "--max-filter-work", 0) for name in ("heavy", "light"))
+        heavy, light = (self.tenant("add", name, "--max-filter-work", 0) for name in ("heavy", "light"))
         small, large, other = self.listen(heavy, "small", "n > 0"), self.session(heavy, "large"), self.session(light, "s")
 
         def grow(subscriber, number):
@@ -26,21 +26,21 @@ class Shedding(LoadTest):
 
         refusal = next(answer for number in range(1, 1000) if (answer := grow(large, number))["type"] != "ack")
         self.assert_over_quota(refusal, "short of memory")
-        self.assertIn("refuses new filters and sessions from the firm heavy", self.status().stdout)
+        self.assertIn("refuses new filters and sessions from the tenant heavy", self.status().stdout)
 
         for number in range(1, 1000):
             self.assertEqual(grow(other, number)["type"], "ack")
-            if self.notices("firm_unloaded"):
+            if self.notices("tenant_unloaded"):
                 break
         self.assertIn("short of memory", next_status(small, "disconnected")["reason"])
-        self.assertIn("weir_firms_shed", self.https(self.brokers["a1"]["http"], "/metrics", f"Bearer {self.operator}")[1])
+        self.assertIn("weir_tenants_shed", self.https(self.brokers["a1"]["http"], "/metrics", f"Bearer {self.operator}")[1])
 
         stop(large.process)
         self.assertEqual(weir("session", "delete", "heavy/large", "--server", self.server).returncode, 0)
         events = [{"n": n} for n in range(1, 100)]
         self.publish("a1", events)
         self.assertEqual(small.events(len(events)), events)
-        self.assertEqual({detail.split(":")[0] for detail in self.notices("firm_unloaded")}, {"heavy"})
+        self.assertEqual({detail.split(":")[0] for detail in self.notices("tenant_unloaded")}, {"heavy"})
         self.await_health()
 
     def test_brokers_on_one_host_share_its_memory(self):
@@ -49,46 +49,46 @@ class Shedding(LoadTest):
         machine = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGESIZE")
         self.assertTrue(0 < self.report("a1")["gauges"]["memory_limit_bytes"] < machine / 2)
 
-    def test_a_firm_whose_filters_only_look_selective_is_unloaded_and_loses_nothing(self):
+    def test_a_tenant_whose_filters_only_look_selective_is_unloaded_and_loses_nothing(self):
         self.up_secure(2, 1, "--set", "settle=8s")
-        sly = self.firm("add", "sly")
+        sly = self.tenant("add", "sly")
         modest, dear = self.listen(sly, "modest", "n >= 0"), self.session(sly, "dear")
         self.assert_all_acknowledged(subscribe_all(dear, [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 5001)]))
-        honest = self.listen(self.firm("add", "honest"), "s")
+        honest = self.listen(self.tenant("add", "honest"), "s")
         events = [{"n": n, "s": "b" * 254 + "aa"} for n in range(1000)]
         self.publish("a1", events)
         self.assertEqual(honest.events(len(events)), events)
-        self.assertEqual({detail.split(":")[0] for detail in self.notices("firm_unloaded")}, {"sly"})
-        wait_until(lambda: "disconnected the sessions of the firm sly" in self.status().stdout, "a finding")
+        self.assertEqual({detail.split(":")[0] for detail in self.notices("tenant_unloaded")}, {"sly"})
+        wait_until(lambda: "disconnected the sessions of the tenant sly" in self.status().stdout, "a finding")
 
         stop(dear.process)
         self.assertEqual(weir("session", "delete", "dear", "--server", self.server, "--credential", sly).returncode, 0)
         self.assertEqual(modest.events(len(events)), events)
 
-    def test_long_strings_from_another_firm_only_slow_the_firm_that_searches_them(self):
+    def test_long_strings_from_another_tenant_only_slow_the_tenant_that_searches_them(self):
         # Under ThreadSanitizer a turn can take a second, and a client that reconnects begins its event again.
         self.up_secure(2, 1, "--set", "silence=10s")
-        searcher = self.session(self.firm("add", "searcher"), "s")
+        searcher = self.session(self.tenant("add", "searcher"), "s")
         selectors = [f"n > -{n} AND s LIKE '%a_{n % 100}z%'" for n in range(1, 2001)]
         self.assert_all_acknowledged(subscribe_all(searcher, selectors))
-        bystander = self.listen(self.firm("add", "bystander"), "s", "s LIKE '%b_b%'")
+        bystander = self.listen(self.tenant("add", "bystander"), "s", "s LIKE '%b_b%'")
         # Each of these is estimated to take more than three turns. Its index passes over no filter for them.
         everything = "".join(f" {n}z" for n in range(100))
         events = [{"n": n, "s": "b" * 64_000 + everything + f"a-{n}z"} for n in range(6)]
-        self.assertEqual([answer["type"] for answer in self.answers(self.firm("add", "sender", "--rights", "publish"), events)],
+        self.assertEqual([answer["type"] for answer in self.answers(self.tenant("add", "sender", "--rights", "publish"), events)],
                          ["ack"] * len(events))
         self.assertEqual(bystander.events(len(events)), events)
         for event in events:
             line = searcher.next()
-            self.assertEqual(self.notices("firm_unloaded"), [])
+            self.assertEqual(self.notices("tenant_unloaded"), [])
             self.assertEqual(line["attributes"], event)
             self.assertEqual(line["subscriptions"], [n for n in range(1, 2001) if n % 100 == event["n"]])
 
-    def test_one_firms_long_replays_do_not_keep_another_firm_from_catching_up(self):
+    def test_one_tenants_long_replays_do_not_keep_another_tenant_from_catching_up(self):
         # Turns are measured in estimated work, which under ThreadSanitizer takes a hundred times as long.
         self.up_secure(2, 1, "--set", "matching_per_turn=2ms")
-        greedy, honest = self.firm("add", "greedy"), self.firm("add", "honest")
-        away = [self.listen(firm, name, "last = TRUE") for firm, name in ((greedy, "one"), (greedy, "two"), (honest, "s"))]
+        greedy, honest = self.tenant("add", "greedy"), self.tenant("add", "honest")
+        away = [self.listen(tenant, name, "last = TRUE") for tenant, name in ((greedy, "one"), (greedy, "two"), (honest, "s"))]
         for subscriber in away[:2]:
             selectors = [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 151)]
             self.assert_all_acknowledged(subscribe_all(subscriber, selectors, first_id=2))
@@ -104,14 +104,14 @@ class Shedding(LoadTest):
             wait_until(lambda: len(self.notices("catch_up_started")) > before, "a replay to start")
         self.assertEqual(self.session(honest, "s").events(1), [{"last": True}])
         lines = [line for subscriber in replaying for line in list(subscriber.lines.queue) if line["type"] != "status"]
-        self.assertEqual(lines, [], "it had to wait for one of the other firm's replays to end")
+        self.assertEqual(lines, [], "it had to wait for one of the other tenant's replays to end")
 
 
 class Quarantine(LoadTest):
     def setUp(self):
         super().setUp()
         self.up_secure(3, 1, "--set", "quarantine=10s", "--set", "settle=1s")
-        self.acme = self.firm("add", "acme")
+        self.acme = self.tenant("add", "acme")
         self.await_health()
 
     def crash(self, name):
@@ -122,9 +122,9 @@ class Quarantine(LoadTest):
     def test_a_heavy_session_whose_loading_is_fatal_twice_is_kept_out_for_a_while(self):
         heavy = self.session(self.acme, "heavy")
         home = next_status(heavy, "connected")["broker"]
-        # A firm has only a share of a broker's time, so loading these takes over two seconds on any machine.
+        # A tenant has only a share of a broker's time, so loading these takes over two seconds on any machine.
         self.assert_all_acknowledged(subscribe_all(heavy, [members(8000)] * 80))
-        innocent = self.listen(self.firm("add", "rival"), "innocent", via=home)
+        innocent = self.listen(self.tenant("add", "rival"), "innocent", via=home)
         self.await_health()
         self.crash(home)
         crashes = 1

@@ -95,7 +95,7 @@ class Headers(SecureTest):
         live = open_session("live", self.operator, "b1")
         stop(open_session("away", self.operator, "b1").process)
         # Nobody else is in this site, so its summary is as narrow as the entitlement.
-        entitled = open_session("s", self.firm("add", "acme", "--entitlement", "c LIKE '72%' AND c > 100"), "c1")
+        entitled = open_session("s", self.tenant("add", "acme", "--entitlement", "c LIKE '72%' AND c > 100"), "c1")
 
         writer = self.call("a1")
         for event in events:

@@ -1,4 +1,4 @@
-"""One firm's STOMP clients cannot exhaust a broker's memory, or leave no room for another firm's."""
+"""One tenant's STOMP clients cannot exhaust a broker's memory, or leave no room for another tenant's."""
 
 import json
 import unittest
@@ -15,8 +15,8 @@ class StompMemory(SecureTest):
     def setUp(self):
         super().setUp()
         self.up_secure(2, 1, "--set", "stomp_bytes=32MiB")
-        self.greedy = self.firm("add", "greedy", "--rights", "publish,subscribe")
-        self.honest = self.firm("add", "honest", "--rights", "publish,subscribe")
+        self.greedy = self.tenant("add", "greedy", "--rights", "publish,subscribe")
+        self.honest = self.tenant("add", "honest", "--rights", "publish,subscribe")
 
     def call(self, credential, headers=None):
         return StompSocket(self, self.brokers["a1"]["stomp"], credential, headers)
@@ -93,7 +93,7 @@ class StompMemory(SecureTest):
         self.assertEqual({(reply[""], reply.get("code")) for reply in replies},
                          {("ERROR", "quota_exceeded"), ("RECEIPT", None)})
 
-    def test_subscriptions_and_idle_connections_are_refused_beyond_the_firms_share(self):
+    def test_subscriptions_and_idle_connections_are_refused_beyond_the_tenants_share(self):
         refusal = self.subscribe(self.call(self.greedy), 12_000, id_bytes=500)
         self.assertEqual(refusal.get("code"), "quota_exceeded", refusal)
         self.assertIn("stomp_bytes", refusal["message"])

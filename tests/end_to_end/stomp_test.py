@@ -143,8 +143,8 @@ class OneCluster(StompTest):
 
     def check_that_headers_come_through_unchanged_and_numbers_compare_as_numbers(self):
         reader, writer = self.call("b1", auto_decode=False), self.call("c2")
-        reader.subscribe("/topic/quotes", "price > 100 AND account = '007' AND order = '42' AND firm = TRUE")
-        headers = {"price": "101.50", "account": "007", "order": "42", "firm": "true", "odd": "a:b\nc\\ é"}
+        reader.subscribe("/topic/quotes", "price > 100 AND account = '007' AND order = '42' AND tenant = TRUE")
+        headers = {"price": "101.50", "account": "007", "order": "42", "tenant": "true", "odd": "a:b\nc\\ é"}
         writer.send("/topic/quotes", "too low", **headers | {"price": "99.75"})
         writer.send("/topic/quotes", "another account", **headers | {"account": "7"})
         writer.send("/topic/other", "elsewhere", **headers)
@@ -337,9 +337,9 @@ class Secure(SecureTest, StompTest):
 
         return self.call("a1", passcode=credential, prepare=use_tls, **options)
 
-    def test_the_port_needs_tls_and_the_passcode_is_the_credential_of_a_firm(self):
+    def test_the_port_needs_tls_and_the_passcode_is_the_credential_of_a_tenant(self):
         self.up_secure()
-        acme = self.firm("add", "acme", "--rights", "subscribe", "--entitlement", "venue = 'X'")
+        acme = self.tenant("add", "acme", "--rights", "subscribe", "--entitlement", "venue = 'X'")
         self.assertIn(b"this port needs TLS", self.exchange(b"CONNECT\n\n\0"))
         for wrong in None, acme + "0":
             self.assertEqual(self.call_as(wrong).greeting.headers.get("code"), "unauthenticated")
@@ -353,7 +353,7 @@ class Secure(SecureTest, StompTest):
         trespasser = self.call_as(acme)
         trespasser.wire.send("/topic/q", "", venue="X")
         self.assertEqual(trespasser.next().headers["code"], "forbidden")
-        self.firm("revoke", "acme")
+        self.tenant("revoke", "acme")
         self.assertEqual(reader.next().headers["code"], "unauthenticated")
 
 

@@ -39,7 +39,7 @@ class StompJs(SecureTest):
 
     def test_over_secure_websocket_and_the_metrics_count_it(self):
         self.up_secure(brokers=2, sites=2)
-        self.run_node("wss", NODE_EXTRA_CA_CERTS=self.ca, WEIR_PASSCODE=self.firm("add", "acme", "--rights", "publish,subscribe"))
+        self.run_node("wss", NODE_EXTRA_CA_CERTS=self.ca, WEIR_PASSCODE=self.tenant("add", "acme", "--rights", "publish,subscribe"))
         wait_until(lambda: self.metric("connections") == 0, "the connections to end")
         expected = {"connections_accepted_total": 10, "turned_away_total": 0, "sends_total": 7, "messages_total": 5,
                     "errors_total": 2}

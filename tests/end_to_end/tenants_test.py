@@ -1,4 +1,4 @@
-"""A firm learns nothing from its frames about another's filters, and cannot keep etcd from doing its work."""
+"""A tenant learns nothing from its frames about another's filters, and cannot keep etcd from doing its work."""
 
 import json
 import struct
@@ -12,7 +12,7 @@ from secure_harness import SecureTest
 
 
 class Connection:
-    """Speaks the wire protocol by hand, as one firm."""
+    """Speaks the wire protocol by hand, as one tenant."""
 
     def __init__(self, test, credential, via="a1"):
         address = test.brokers[via]["client"]
@@ -50,8 +50,8 @@ class Tenants(SecureTest):
         return int(json.loads(body)["header"]["revision"])
 
     def test_checkpoints_are_numbered_without_gaps_whatever_a_rival_is_sent(self):
-        rival = self.listen(self.firm("add", "rival"), "algo", "price BETWEEN 3 AND 5")
-        spy = Connection(self, self.firm("add", "spy"))
+        rival = self.listen(self.tenant("add", "rival"), "algo", "price BETWEEN 3 AND 5")
+        spy = Connection(self, self.tenant("add", "spy"))
         spy.send(opening(1, SUBSCRIBER, b"spy"))
         spy.next(OPENED)
         spy.send(frame(CHANGE, 1, 1, 0, 0, 0, b"price > 0"))
@@ -67,7 +67,7 @@ class Tenants(SecureTest):
         self.assertEqual(numbers, list(range(1, 9)))
 
     def test_deleting_sessions_that_do_not_exist_writes_nothing(self):
-        mallory = Connection(self, self.firm("add", "mallory"))
+        mallory = Connection(self, self.tenant("add", "mallory"))
         before = self.etcd_revision()
         mallory.send(deletions(1, 500))
         for _ in range(500):
@@ -75,33 +75,33 @@ class Tenants(SecureTest):
         self.assertEqual(self.etcd_revision(), before)
 
     def test_a_flood_is_refused_with_its_reason_and_a_failover_goes_ahead_of_what_is_waiting(self):
-        honest = self.listen(self.firm("add", "honest"), "desk")
-        mallory = Connection(self, self.firm("add", "mallory"), via="a2")
+        honest = self.listen(self.tenant("add", "honest"), "desk")
+        mallory = Connection(self, self.tenant("add", "mallory"), via="a2")
         mallory.send(deletions(1, 30_000))
         self.assertTrue(any(b"at most 200 names a second" in mallory.next(ENDED) for _ in range(30_000)))
-        self.firm("set", "mallory", "--max-lookups", 1)  # Now its backlog outlasts this test.
+        self.tenant("set", "mallory", "--max-lookups", 1)  # Now its backlog outlasts this test.
         self.kill("a1")
         self.publish("a2", [{"n": 1}], name="a-new-name")
         self.assertEqual(honest.events(1), [{"n": 1}])
         report = json.loads(self.https(self.brokers["a2"]["http"], "/status", f"Bearer {self.operator}")[1])
         self.assertGreater(report["gauges"]["lookups_waiting"], 0)
 
-    def test_a_new_firm_opens_all_its_sessions_at_once(self):
-        acme = Connection(self, self.firm("add", "acme"))
+    def test_a_new_tenant_opens_all_its_sessions_at_once(self):
+        acme = Connection(self, self.tenant("add", "acme"))
         acme.send(b"".join(opening(n, SUBSCRIBER, b"algo-%d" % n) for n in range(1, 1001)))
         for _ in range(1000):
             acme.next(OPENED)
 
     def test_a_slowed_publisher_does_not_hold_up_a_session_on_its_connection(self):
-        acme = Connection(self, self.firm("add", "acme", "--rights", "publish,subscribe", "--max-events", 1))
+        acme = Connection(self, self.tenant("add", "acme", "--rights", "publish,subscribe", "--max-events", 1))
         for channel, role in ((1, PUBLISHER), (2, SUBSCRIBER)):
             acme.send(opening(channel, role, b"both"))
             acme.next(OPENED)
-        acme.send(frame(PUBLISH, 1, 1, 0, 0, EMPTY_EVENT * 1000))  # The firm now owes 1,000 seconds.
+        acme.send(frame(PUBLISH, 1, 1, 0, 0, EMPTY_EVENT * 1000))  # The tenant now owes 1,000 seconds.
         self.assertEqual(acme.next(ANSWERED), varint(1) + varint(1000))
         acme.send(frame(PUBLISH, 1, 1001, 0, 0, EMPTY_EVENT) + frame(CHANGE, 2, 1, 0, 0, 0, b"n > 0"))
         self.assertEqual(acme.next(ANSWERED), varint(2) + varint(1))
-        self.firm("set", "acme", "--max-events", 0)
+        self.tenant("set", "acme", "--max-events", 0)
         self.assertEqual(acme.next(ANSWERED), varint(1) + varint(1001))
 
 

@@ -10,10 +10,10 @@ namespace {
 
 using namespace sim;
 
-/// Replaces `removed` bytes at `offset` of the frame of that type that follows `skipped` others.
+/// Replaces `removed` bytes at `byte_offset` of the frame of that type that follows `skipped` others.
 struct Edit {
   char type;
-  std::uint8_t skipped, offset, removed;
+  std::uint8_t skipped, byte_offset, removed;
   Bytes inserted;
 };
 
@@ -56,7 +56,7 @@ void play(Cluster& cluster) {
 void fuzz(Bytes input) {
   World world(1);
   ClusterPlan plan{.brokers_in_site = {3}, .shape = {.groups_per_broker = 1}};
-  plan.settings.heartbeat = plan.settings.floor_tick = 50ms;
+  plan.settings.heartbeat = plan.settings.watermark_interval = 50ms;
   plan.settings.settle = 100ms;
   plan.settings.chunk_bytes = 128;
   Cluster cluster(world, plan);
@@ -67,7 +67,7 @@ void fuzz(Bytes input) {
     const int earlier = seen[type]++;
     for (const Edit& edit : edits)
       if (edit.type == type && edit.skipped == earlier)
-        frame.replace(edit.offset % frame.size(), edit.removed, edit.inserted),
+        frame.replace(edit.byte_offset % frame.size(), edit.removed, edit.inserted),
             frame.resize(std::max(frame.size(), 1ul));
   };
   play(cluster);

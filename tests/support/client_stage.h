@@ -9,7 +9,7 @@
 
 #include "base/check.h"
 #include "client/core.h"
-#include "protocol/abridge.h"
+#include "protocol/delta_encoding.h"
 
 namespace weir::client {
 
@@ -22,7 +22,7 @@ struct Recipient {
 
 inline void write_deliveries(Buffer& out, const wire::Publication& publication, const std::vector<Recipient>& to) {
   const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
-  wire::Abridger::write_alone(out, publication);
+  wire::DeltaEncoder::write_alone(out, publication);
   for (const Recipient& recipient : to) encode(out, recipient);
   out.append_varint(0);
   wire::end_frame(out, start);

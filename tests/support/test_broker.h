@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/flow/switchboard.h"
+#include "core/flow/flow_table.h"
 
 namespace weir {
 
@@ -20,7 +20,7 @@ struct Nowhere : Network, Directory {
 /// For tests: a cluster of one, in which whatever is sent can be read back.
 struct TestBroker {
   TestBroker() {
-    context.roster.members.resize(1);
+    context.membership.members.resize(1);
     self = peers.reach(context.self = BrokerId{0});
   }
 
@@ -38,7 +38,7 @@ struct TestBroker {
   Context context;
   Peers peers{context, nowhere};
   Placements placements{context, nowhere};
-  Switchboard board{context, peers, placements};
+  FlowTable board{context, peers, placements};
   Link self;
 };
 

@@ -34,8 +34,8 @@ admin::Reply Lookout::answer(const Call& call) {
 }
 
 admin::Reply Lookout::pulse(View& view) {
-  if (view.observer.roster().brokers.empty()) {
-    if (Error error = view.observer.refresh_roster(); error.code != Code::ok) return error;
+  if (view.observer.membership().brokers.empty()) {
+    if (Error error = view.observer.refresh_membership(); error.code != Code::ok) return error;
   }
   if (view.pulse.is_null() || view.used_at - view.looked_at >= kPulseLife) {
     admin::Health now = view.observer.look();

@@ -37,7 +37,7 @@ class Trials::Trial {
 
   /// As an operator would give it.
   std::string name() const {
-    return credential_.empty() ? session_.name() : fmt::format("{}/{}", firm_of(credential_), session_.name());
+    return credential_.empty() ? session_.name() : fmt::format("{}/{}", tenant_of(credential_), session_.name());
   }
   bool belongs_to(const Call& call) const { return call.cluster.credential == credential_; }
   bool is_abandoned() const { return Instant::clock::now() - read_at_ > kAbandonedAfter; }

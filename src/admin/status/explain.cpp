@@ -27,7 +27,7 @@ Result<Ends> locate(Observer& cluster, const Inquiry& inquiry, const json::objec
   Error trouble;
   cluster.ask_all(question, [&](std::size_t place, const Reply& reply) {
     if (!reply) return void(trouble = reply.error());
-    if (flag(*reply, "has_session")) ends.edge = &cluster.roster().brokers[place];
+    if (flag(*reply, "has_session")) ends.edge = &cluster.membership().brokers[place];
     for (const json::value& stream : list(*reply, "streams")) {
       const std::pair rank(!flag(stream, "advertises"), number(stream, "stream"));
       if ((inquiry.publisher.empty() || flag(stream, "has_publisher")) && (!best || rank < *best)) best = rank;
@@ -77,7 +77,7 @@ Result<std::vector<json::value>> climb(Observer& cluster, const BrokerHealth* br
     if (text(*hop, "role") == "stream") return hops;
     question["child"] = broker->name;
     question["flow"] = number(field(*hop, "parent"), "flow");
-    broker = cluster.roster().find(text(field(*hop, "parent"), "broker"));
+    broker = cluster.membership().find(text(field(*hop, "parent"), "broker"));
   }
   return Error{Code::unavailable, text(hops.back(), "broker") + " is looking for a new parent; try again"};
 }
@@ -158,7 +158,7 @@ json::value narrate(std::vector<json::value> hops, const Inquiry& inquiry, std::
 }  // namespace
 
 Reply explain(Observer& cluster, const Inquiry& inquiry) {
-  if (Error error = cluster.refresh_roster(); cluster.roster().brokers.empty()) return error;
+  if (Error error = cluster.refresh_membership(); cluster.membership().brokers.empty()) return error;
   json::object question{{"op", "explain"},
                         {"event", boost::algorithm::hex(inquiry.event)},
                         {"session", inquiry.session},

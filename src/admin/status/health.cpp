@@ -141,7 +141,7 @@ void BrokerHealth::take_report(const Result<json::value>& reply) {
   for (const json::value& copy : list(report, "logs")) {
     copies.push_back({text(copy, "log"), text(copy, "role"), text(copy, "partner"), text(copy, "state"),
                       number(copy, "epoch"), flag(copy, "complete"), flag(copy, "settled"),
-                      number(copy, "entries_kept"), text(copy, "recruit")});
+                      number(copy, "entries_kept"), text(copy, "learner")});
   }
 }
 
@@ -151,15 +151,15 @@ const BrokerHealth* Health::find(std::string_view name) const {
   return found == brokers.rend() ? nullptr : &*found;
 }
 
-Health Health::from_roster(const Result<json::value>& reply) {
+Health Health::from_membership(const Result<json::value>& reply) {
   Health health;
   if (!reply || list(*reply, "members").empty() || number(*reply, "logs") == 0) {
     const std::string why = reply ? "it names no brokers or no logs" : reply.error().message;
-    health.problems.push_back({Problem::About::roster, "", "no roster: " + why});
+    health.problems.push_back({Problem::About::membership, "", "no membership: " + why});
     return health;
   }
   health.logs = number(*reply, "logs");
-  health.roster_revision = number(*reply, "revision");
+  health.membership_revision = number(*reply, "revision");
   for (const json::value& member : list(*reply, "members")) {
     health.brokers.push_back({text(member, "name"), text(member, "client"), text(member, "http"),
                               number(member, "site"), flag(member, "draining"), flag(member, "retired")});
@@ -184,7 +184,8 @@ void Health::judge() {
     problems.push_back({Problem::About::risk, broker, text});
   for (const auto& [broker, text] : statements(brokers, "warnings")) warnings.push_back(text);
   judge_room_to_fail_over(*this);
-  if (has_outdated_roster()) problems.push_back({Problem::About::roster, "", "the roster changed during this look"});
+  if (has_outdated_membership())
+    problems.push_back({Problem::About::membership, "", "the membership changed during this look"});
   for (const auto& [log, its_claims] : claims) {
     const std::string flaw = flaw_in(its_claims);
     sound_logs += flaw.empty();
@@ -199,10 +200,10 @@ void Health::judge() {
 std::string Health::move_toward(std::string_view name) const {
   for (const BrokerHealth& broker : brokers) {
     if (!broker.up || broker.retired || broker.name == name) continue;
-    if (number(broker.report, "roster_revision") < roster_revision)
-      return fmt::format("{} has not heard of the latest change to the roster", broker.name);
+    if (number(broker.report, "membership_revision") < membership_revision)
+      return fmt::format("{} has not heard of the latest change to the membership", broker.name);
     for (const LogCopy& copy : broker.copies)
-      if (copy.recruit == name) return fmt::format("{} is moving {} to {}", broker.name, copy.log, name);
+      if (copy.learner == name) return fmt::format("{} is moving {} to {}", broker.name, copy.log, name);
   }
   return {};
 }
@@ -221,9 +222,9 @@ const Problem* Health::problem_apart_from(std::string_view broker) const {
   return nullptr;
 }
 
-bool Health::has_outdated_roster() const {
+bool Health::has_outdated_membership() const {
   return std::ranges::any_of(brokers, [this](const BrokerHealth& broker) {
-    return number(broker.report, "roster_revision") > roster_revision;
+    return number(broker.report, "membership_revision") > membership_revision;
   });
 }
 

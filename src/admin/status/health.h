@@ -14,12 +14,12 @@ struct LogCopy {
   std::uint64_t epoch = 0;
   bool complete = false, settled = false;
   std::uint64_t entries_kept = 0;
-  std::string recruit;  ///< The broker that this one is preparing to become a holder, if any.
+  std::string learner;  ///< The broker that this one is preparing to become a holder, if any.
 
   bool holds_role() const { return role == "primary" || role == "backup"; }
 };
 
-/// A member of the roster, and what it had to say.
+/// A member of the membership, and what it had to say.
 struct BrokerHealth {
   std::string name, client, http;
   std::uint64_t site = 0;
@@ -39,7 +39,7 @@ struct BrokerHealth {
 struct Problem {
   /// `broker` means that it is down or not ready, and `finding` that it is up and reports a problem itself. `risk`
   /// means that work goes on, but would not after one more failure.
-  enum class About { roster, broker, log, finding, risk } about;
+  enum class About { membership, broker, log, finding, risk } about;
   std::string subject;  ///< The broker or log, if it is one that has a name.
   std::string text;
 };
@@ -48,7 +48,7 @@ struct Problem {
 struct Health {
   std::uint64_t logs = 0;  ///< How many there should be.
   std::uint64_t sound_logs = 0;
-  std::uint64_t roster_revision = 0;
+  std::uint64_t membership_revision = 0;
   std::vector<BrokerHealth> brokers;
   std::vector<Problem> problems;
   std::vector<std::string> warnings;  ///< These do not make the cluster unhealthy.
@@ -60,12 +60,12 @@ struct Health {
   /// Says how a log might yet arrive at that draining broker, though its own report shows none. Empty if none can.
   std::string move_toward(std::string_view name) const;
 
-  /// Takes the reply to {"op":"roster"}. If that is of no use there is a problem, and there are no brokers.
-  static Health from_roster(const Result<boost::json::value>& reply);
+  /// Takes the reply to {"op":"membership"}. If that is of no use there is a problem, and there are no brokers.
+  static Health from_membership(const Result<boost::json::value>& reply);
   /// Finds the problems, once every broker that is not retired has had take_report().
   void judge();
-  /// Whether some broker knows a later roster than the one that this look went by.
-  bool has_outdated_roster() const;
+  /// Whether some broker knows a later membership than the one that this look went by.
+  bool has_outdated_membership() const;
 
   /// The cluster is whole without this broker, which holds no role or is down.
   bool can_spare(std::string_view broker) const;

@@ -25,7 +25,7 @@ class Judging : public testing::Test {
   json::value& field_of_copy(const char* broker, const char* field) { return reports[broker]["logs"].at(0).at(field); }
 
   Health judged() {
-    Health health = Health::from_roster(roster);
+    Health health = Health::from_membership(membership);
     for (BrokerHealth& broker : health.brokers) {
       const bool up = reports.contains(broker.name);
       broker.take_report(up ? Result<json::value>(reports[broker.name]) : Error{Code::unavailable, "no answer"});
@@ -35,7 +35,7 @@ class Judging : public testing::Test {
   }
   std::string first_problem() { return judged().problems.at(0).text; }
 
-  json::value roster = json::parse(
+  json::value membership = json::parse(
       R"({"logs": 1, "members": [{"name": "a"}, {"name": "b"}, {"name": "c"}, {"name": "d", "retired": true}]})");
   std::map<std::string, json::object> reports{{"a", report("a", {copy("primary", 4, "b")})},
                                               {"b", report("b", {copy("backup", 4, "a")})},
@@ -66,8 +66,8 @@ TEST_F(Judging, ALinkIsNotBlamedForABrokerThatIsDownOrHasJustStarted) {
 }
 
 TEST_F(Judging, WithoutEtcdNothingIsHealthy) {
-  EXPECT_FALSE(Health::from_roster(Error{Code::unavailable, "etcd has no quorum"}).healthy());
-  EXPECT_FALSE(Health::from_roster(json::parse("{}")).healthy());
+  EXPECT_FALSE(Health::from_membership(Error{Code::unavailable, "etcd has no quorum"}).healthy());
+  EXPECT_FALSE(Health::from_membership(json::parse("{}")).healthy());
 }
 
 TEST_F(Judging, EvenAnIdleBrokerMustBeUpReadyAndItself) {
@@ -105,7 +105,7 @@ TEST_F(Judging, APairThatHasBeenSupersededDoesNotCount) {
 }
 
 TEST_F(Judging, ALogThatNobodyHoldsIsMissed) {
-  roster.at("logs") = 2;
+  membership.at("logs") = 2;
   EXPECT_THAT(first_problem(), HasSubstr("1 logs, not 2"));
 }
 
@@ -119,14 +119,14 @@ TEST_F(Judging, ABrokerCanBeSparedOnlyIfTheRestIsWholeWithoutIt) {
 }
 
 TEST_F(Judging, ABrokerCannotBeSparedWhileALogMayBeOnItsWayThere) {
-  reports["a"]["logs"].at(0).as_object()["recruit"] = "c";
+  reports["a"]["logs"].at(0).as_object()["learner"] = "c";
   EXPECT_FALSE(judged().can_spare("c"));
-  field_of_copy("a", "recruit") = "";
-  roster.as_object()["revision"] = 7;
-  reports["b"]["roster_revision"] = 7;
+  field_of_copy("a", "learner") = "";
+  membership.as_object()["revision"] = 7;
+  reports["b"]["membership_revision"] = 7;
   EXPECT_THAT(judged().move_toward("c"), HasSubstr("a has not heard"));
   EXPECT_FALSE(judged().can_spare("c"));
-  reports["a"]["roster_revision"] = 7;
+  reports["a"]["membership_revision"] = 7;
   EXPECT_TRUE(judged().can_spare("c"));
 }
 
@@ -143,18 +143,18 @@ TEST_F(Judging, AStallHoldsUpADrainUnlessItIsAtTheDrainedBroker) {
   EXPECT_FALSE(judged().can_spare("c"));
 }
 
-TEST_F(Judging, ALookByAnOldRosterIsNotHealthy) {
-  roster.as_object()["revision"] = 7;
-  reports["b"]["roster_revision"] = 7;
+TEST_F(Judging, ALookByAnOldMembershipIsNotHealthy) {
+  membership.as_object()["revision"] = 7;
+  reports["b"]["membership_revision"] = 7;
   EXPECT_TRUE(judged().healthy());
-  reports["b"]["roster_revision"] = 8;
-  EXPECT_THAT(first_problem(), HasSubstr("roster changed"));
+  reports["b"]["membership_revision"] = 8;
+  EXPECT_THAT(first_problem(), HasSubstr("membership changed"));
 }
 
 TEST_F(Judging, AThirdBrokerThatIsFullIsAProblemAndOneThatWasRetiredOnlyAWarning) {
   reports["c"]["gauges"] = json::object{{"disk_nearly_full", 1}};
   EXPECT_THAT(first_problem(), HasSubstr("nearly full on c"));
-  roster.at("members").at(2).as_object()["retired"] = true;
+  membership.at("members").at(2).as_object()["retired"] = true;
   EXPECT_TRUE(judged().healthy());
   EXPECT_THAT(judged().warnings, testing::ElementsAre(HasSubstr("no third broker")));
 }
@@ -162,7 +162,7 @@ TEST_F(Judging, AThirdBrokerThatIsFullIsAProblemAndOneThatWasRetiredOnlyAWarning
 TEST_F(Judging, WhatManyBrokersSayIsGivenOnce) {
   for (int number = 0; number < 100; ++number) {
     const std::string name = "x" + std::to_string(number);
-    roster.at("members").as_array().push_back(json::object{{"name", name}});
+    membership.at("members").as_array().push_back(json::object{{"name", name}});
     reports[name] = report(name.c_str(), {});
     reports[name]["problems"] = json::array{"it waits"};
   }

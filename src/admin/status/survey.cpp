@@ -66,7 +66,7 @@ Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
 
 Health survey(const ClientOptions& cluster, Timeout timeout, std::string_view may_be_down) {
   Observer observer(cluster, timeout);
-  if (const Error error = observer.refresh_roster(); error.code != Code::ok) return Health::from_roster(error);
+  if (const Error error = observer.refresh_membership(); error.code != Code::ok) return Health::from_membership(error);
   const Health first = observer.look(timeout / 7);
 
   const auto is_down = [&](const BrokerHealth& broker) {
@@ -74,61 +74,62 @@ Health survey(const ClientOptions& cluster, Timeout timeout, std::string_view ma
   };
   const auto needs_time = [](const BrokerHealth& broker) { return flag(broker.report, "check_unfinished"); };
   if (std::ranges::any_of(first.brokers, is_down)) return first;  // Waiting could not make it healthy.
-  if (first.has_outdated_roster())
-    return observer.refresh_roster().code == Code::ok ? observer.look(timeout * 5 / 7) : first;
+  if (first.has_outdated_membership())
+    return observer.refresh_membership().code == Code::ok ? observer.look(timeout * 5 / 7) : first;
   return std::ranges::any_of(first.brokers, needs_time) ? observer.wait_longer(timeout * 5 / 7) : first;
 }
 
-void Observer::ask_for_roster() {
-  if (std::exchange(awaits_roster_, true)) return;
+void Observer::ask_for_membership() {
+  if (std::exchange(awaits_membership_, true)) return;
   if (!any_) {
     ClientOptions options = cluster_;
-    for (const BrokerHealth& broker : roster_.brokers) options.servers.push_back(broker.client);
+    for (const BrokerHealth& broker : membership_.brokers) options.servers.push_back(broker.client);
     any_.emplace(loop_, std::move(options));
   }
-  const bool is_fresh = std::exchange(wants_fresh_roster_, false);
+  const bool is_fresh = std::exchange(wants_fresh_membership_, false);
   // A fresh one gets twice as long, because the broker must in turn ask etcd, which may be far away.
-  any_->ask(json::serialize(json::object{{"op", "roster"}, {"cached", !is_fresh}}), is_fresh ? 2 * timeout_ : timeout_,
-            [this](Result<std::string> reply) { new_roster_ = interpret(reply); });
+  any_->ask(json::serialize(json::object{{"op", "membership"}, {"cached", !is_fresh}}),
+            is_fresh ? 2 * timeout_ : timeout_,
+            [this](Result<std::string> reply) { new_membership_ = interpret(reply); });
 }
 
-Error Observer::take_roster() {
-  awaits_roster_ = false;
-  const Reply reply = *std::exchange(new_roster_, std::nullopt);
-  Health fresh = Health::from_roster(reply);
-  if (fresh.brokers.size() != roster_.brokers.size()) any_.reset();
+Error Observer::take_membership() {
+  awaits_membership_ = false;
+  const Reply reply = *std::exchange(new_membership_, std::nullopt);
+  Health fresh = Health::from_membership(reply);
+  if (fresh.brokers.size() != membership_.brokers.size()) any_.reset();
   if (!reply) return reply.error();
   if (fresh.brokers.empty()) return {Code::protocol_error, "it names no brokers or no logs"};
-  roster_ = std::move(fresh);
+  membership_ = std::move(fresh);
   return {};
 }
 
-Error Observer::refresh_roster() {
-  ask_for_roster();
-  while (!new_roster_) loop_.poll(timeout_);
-  return take_roster();
+Error Observer::refresh_membership() {
+  ask_for_membership();
+  while (!new_membership_) loop_.poll(timeout_);
+  return take_membership();
 }
 
 Health Observer::look(Timeout check) {
-  if (new_roster_) take_roster();
-  if (std::exchange(has_looked_, true)) ask_for_roster();
+  if (new_membership_) take_membership();
+  if (std::exchange(has_looked_, true)) ask_for_membership();
   return gather_reports(check, /*same_check=*/false);
 }
 
 Health Observer::gather_reports(Timeout check, bool same_check) {
-  Health health = roster_;
+  Health health = membership_;
   const auto check_ms = std::chrono::ceil<std::chrono::milliseconds>(check).count();
   ask_all(json::object{{"op", "report"}, {"check_ms", check_ms}, {"same_check", same_check}},
           [&](std::size_t place, const Reply& reply) { health.brokers[place].take_report(reply); });
   health.judge();
-  wants_fresh_roster_ = health.has_outdated_roster();
+  wants_fresh_membership_ = health.has_outdated_membership();
   return health;
 }
 
-/// Those that follow it in the roster, which are mostly in its site.
+/// Those that follow it in the membership, which are mostly in its site.
 std::vector<std::string> Observer::forwarders_to(const BrokerHealth& broker) const {
   constexpr std::size_t kMostForwarders = 4;
-  const std::vector<BrokerHealth>& all = roster_.brokers;
+  const std::vector<BrokerHealth>& all = membership_.brokers;
   const std::size_t place = std::ranges::find(all, broker.client, &BrokerHealth::client) - all.begin();
   std::vector<std::string> addresses;
   for (std::size_t step = 1; step < all.size() && addresses.size() < kMostForwarders; ++step) {
@@ -153,14 +154,14 @@ Reply Observer::ask(const BrokerHealth& broker, const json::value& question) {
 void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& heard,
                        Timeout patience) {
   const std::string written = json::serialize(question);
-  const bool keeps_connections = roster_.brokers.size() <= kMaxConnections;
+  const bool keeps_connections = membership_.brokers.size() <= kMaxConnections;
   const Instant deadline = Instant::clock::now() + patience;
-  std::vector<std::size_t> to_ask(roster_.brokers.size());
+  std::vector<std::size_t> to_ask(membership_.brokers.size());
   std::iota(to_ask.begin(), to_ask.end(), 0);
   while (!to_ask.empty()) {
     std::size_t unanswered = 0;
     for (const std::size_t place : std::exchange(to_ask, {})) {
-      const BrokerHealth& broker = roster_.brokers[place];
+      const BrokerHealth& broker = membership_.brokers[place];
       if (broker.retired) continue;
       while (unanswered == kMaxConnections) loop_.poll(timeout_);
       ++unanswered;

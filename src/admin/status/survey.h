@@ -18,13 +18,13 @@ using Reply = Result<boost::json::value>;
 /// must be safe to carry out twice.
 Reply ask(ClientOptions cluster, const boost::json::value& question, Timeout timeout);
 
-/// Gets the roster from one of the servers, and then asks all its brokers at once to check their progress and report.
-/// Each question has `timeout`. The checks are given a seventh of that. If some need longer, they are given five
-/// sevenths more, unless a broker other than `may_be_down` is down, which settles the matter. Nothing is remembered
-/// between calls. The checks read the roster afresh from etcd, so one that is out of date is noticed.
+/// Gets the membership from one of the servers, and then asks all its brokers at once to check their progress and
+/// report. Each question has `timeout`. The checks are given a seventh of that. If some need longer, they are given
+/// five sevenths more, unless a broker other than `may_be_down` is down, which settles the matter. Nothing is
+/// remembered between calls. The checks read the membership afresh from etcd, so one that is out of date is noticed.
 Health survey(const ClientOptions& cluster, Timeout timeout = kSurveyTimeout, std::string_view may_be_down = {});
 
-/// For asking a cluster again and again. It keeps its connections and the last roster, so that it goes on working
+/// For asking a cluster again and again. It keeps its connections and the last membership, so that it goes on working
 /// while etcd or the servers that it was given are down. Calls wait for their answers.
 class Observer {
  public:
@@ -34,20 +34,20 @@ class Observer {
   Observer(ClientOptions cluster, Timeout timeout, Paths paths = Paths::direct)
       : cluster_(std::move(cluster)), timeout_(timeout), paths_(paths) {}
 
-  /// Asks for the roster again. If there is no answer the last one stays, and this says why.
-  Error refresh_roster();
+  /// Asks for the membership again. If there is no answer the last one stays, and this says why.
+  Error refresh_membership();
   /// Its brokers have no reports.
-  const Health& roster() const { return roster_; }
+  const Health& membership() const { return membership_; }
 
-  /// Every broker's report, judged. Needs a roster. From the second call on, the roster is refreshed on the side,
-  /// without waiting for it. Brokers wait up to `check` for their health checks before they report. If that is zero,
-  /// they report only what earlier checks have found.
+  /// Every broker's report, judged. Needs a membership. From the second call on, the membership is refreshed on the
+  /// side, without waiting for it. Brokers wait up to `check` for their health checks before they report. If that is
+  /// zero, they report only what earlier checks have found.
   Health look(Timeout check = {});
   /// Asks for the reports again, and gives the checks that the last look() began this much longer.
   Health wait_longer(Timeout check) { return gather_reports(check, /*same_check=*/true); }
 
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
-  /// Asks all brokers that are not retired, at once. `heard` is told where each is in the roster.
+  /// Asks all brokers that are not retired, at once. `heard` is told where each is in the membership.
   /// Those that answer `unavailable` are asked again, until `patience` is up.
   void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& heard,
                Timeout patience = {});
@@ -56,16 +56,16 @@ class Observer {
   Client& client_for(const BrokerHealth& broker);
   std::vector<std::string> forwarders_to(const BrokerHealth& broker) const;
   Health gather_reports(Timeout check, bool same_check);
-  void ask_for_roster();
-  Error take_roster();
+  void ask_for_membership();
+  Error take_membership();
 
   const ClientOptions cluster_;
   const Timeout timeout_;
   const Paths paths_;
-  Health roster_;
-  bool wants_fresh_roster_ = false;  ///< From etcd. Otherwise the server's own copy will do.
-  bool has_looked_ = false, awaits_roster_ = false;
-  std::optional<Reply> new_roster_;
+  Health membership_;
+  bool wants_fresh_membership_ = false;  ///< From etcd. Otherwise the server's own copy will do.
+  bool has_looked_ = false, awaits_membership_ = false;
+  std::optional<Reply> new_membership_;
   Loop loop_;
   std::optional<Client> any_;
   std::map<std::string, Client> clients_;  ///< By address.

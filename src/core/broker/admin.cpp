@@ -4,8 +4,8 @@
 #include <boost/json.hpp>
 
 #include "core/broker/explain.h"
-#include "core/broker/firm_admin.h"
 #include "core/broker/report.h"
+#include "core/broker/tenant_admin.h"
 #include "matching/filter/event.h"
 
 namespace weir {
@@ -26,9 +26,9 @@ std::string text(const json::object& request, std::string_view field) {
 }
 
 json::object describe(const Context& context) {
-  const Roster& roster = context.roster;
+  const Membership& membership = context.membership;
   json::array members;
-  for (const Member& member : roster.members) {
+  for (const Member& member : membership.members) {
     members.push_back({{"name", member.name},
                        {"site", member.site},
                        {"client", member.client_address},
@@ -36,10 +36,10 @@ json::object describe(const Context& context) {
                        {"draining", member.draining},
                        {"retired", member.retired}});
   }
-  return {{"revision", context.roster_revision}, {"logs", roster.log_count()}, {"members", std::move(members)}};
+  return {{"revision", context.membership_revision}, {"logs", membership.log_count()}, {"members", std::move(members)}};
 }
 
-void drain(const json::object& request, Membership& membership, Reply reply) {
+void drain(const json::object& request, MembershipWatcher& membership_watcher, Reply reply) {
   const std::string state = text(request, "state");
   if (state != "draining" && state != "active" && state != "retired")
     return reply(outcome({Code::invalid_request, "state must be draining, active or retired"}));
@@ -47,14 +47,14 @@ void drain(const json::object& request, Membership& membership, Reply reply) {
     member.draining = state != "active";
     member.retired = state == "retired";
   };
-  membership.amend(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
+  membership_watcher.amend(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
 }
 
 void recover(const json::object& request, Roles& roles, Reply reply) {
-  const Roster& roster = roles.host.context.roster;
+  const Membership& membership = roles.host.context.membership;
   std::uint32_t log = 0;
-  while (log < roster.log_count() && roster.name_of(LogId{log}) != text(request, "log")) ++log;
-  if (log == roster.log_count())
+  while (log < membership.log_count() && membership.name_of(LogId{log}) != text(request, "log")) ++log;
+  if (log == membership.log_count())
     return reply(outcome({Code::invalid_request, "there is no log named " + text(request, "log")}));
   // The operator's word holds for one placement, and this broker may never have had reason to read the current one.
   const bool empty = request.contains("empty") && request.at("empty") == true;
@@ -64,11 +64,12 @@ void recover(const json::object& request, Roles& roles, Reply reply) {
   });
 }
 
-void firms(const json::object& request, Roles& roles, Reply reply) {
-  if (!roles.door.firms()) return reply(outcome({Code::invalid_request, "a cluster without security has no firms"}));
-  administer_firms(request, *roles.door.firms(), roles.host.context.accounts, [reply](Result<json::object> answer) {
-    reply(answer ? json::serialize(*answer) : outcome(answer.error()));
-  });
+void tenants(const json::object& request, Roles& roles, Reply reply) {
+  if (!roles.front_end.tenants())
+    return reply(outcome({Code::invalid_request, "a cluster without security has no tenants"}));
+  administer_tenants(
+      request, *roles.front_end.tenants(), roles.host.context.accounts,
+      [reply](Result<json::object> answer) { reply(answer ? json::serialize(*answer) : outcome(answer.error())); });
 }
 
 std::uint64_t number(const json::object& request, std::string_view field) {
@@ -102,7 +103,7 @@ Result<json::object> explain(const json::object& request, Roles& roles) {
   if (Error error = validate_event(bytes); error.code != Code::ok) return error;
   const EventView event(bytes);
   if (!request.contains("stream")) return locate(roles, event, session, text(request, "publisher"));
-  if (number(request, "stream") >= roles.host.context.roster.shape.streams)
+  if (number(request, "stream") >= roles.host.context.membership.shape.streams)
     return Error{Code::invalid_request, "there is no such stream"};
   const Probe probe{event, flow::Stream(number(request, "stream")), Summary::EntryId(number(request, "first_entry"))};
   if (!request.contains("flow")) return explain_at_edge(roles, probe, session);
@@ -129,8 +130,8 @@ void check_and_report(const json::object& request, Roles& roles, const AddToRepo
 
 }  // namespace
 
-void answer_operator(std::string_view question, directory::Guard& directory, Membership& membership, Roles* roles,
-                     const AddToReport& add_to_report, Reply reply) {
+void answer_operator(std::string_view question, directory::Guard& directory, MembershipWatcher& membership_watcher,
+                     Roles* roles, const AddToReport& add_to_report, Reply reply) {
   json::error_code malformed;
   const json::value parsed = json::parse(question, malformed);
   if (!parsed.is_object()) return reply(outcome({Code::invalid_request, "expected a JSON object"}));
@@ -145,18 +146,18 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
   };
   if (!roles) return reply(unavailable("this broker has not reached etcd yet"));
   if (op == "rebuild") return reply(rebuild(request, *roles));
-  if (op == "firm") return firms(request, *roles, std::move(reply));
+  if (op == "tenant") return tenants(request, *roles, std::move(reply));
   if (op == "explain") {
     const Result<json::object> hop = explain(request, *roles);
     return reply(hop ? json::serialize(*hop) : outcome(hop.error()));
   }
-  if (op == "drain") return drain(request, membership, std::move(reply));
+  if (op == "drain") return drain(request, membership_watcher, std::move(reply));
   if (op == "recover") return recover(request, *roles, std::move(reply));
-  if (op != "roster") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
+  if (op != "membership") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
   if (request.contains("cached") && request.at("cached") == true)
     return reply(json::serialize(describe(roles->host.context)));
   if (!directory.trouble().empty()) return reply(unavailable({}));
-  membership.refresh([roles, unavailable, reply = std::move(reply)](bool reached) {
+  membership_watcher.refresh([roles, unavailable, reply = std::move(reply)](bool reached) {
     reply(reached ? json::serialize(describe(roles->host.context)) : unavailable("etcd did not answer"));
   });
 }

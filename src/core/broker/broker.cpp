@@ -3,7 +3,7 @@
 #include <set>
 
 #include "core/broker/admin.h"
-#include "core/broker/ties.h"
+#include "core/broker/name_bindings.h"
 
 namespace weir {
 namespace {
@@ -25,17 +25,17 @@ struct Broker::Parts {
         network(network),
         peers(context, network),
         journal(context, disk),
-        directory(context, store, peers, journal, options.self.name, std::move(options.shell),
+        directory(context, store, peers, journal, options.self.name, std::move(options.runtime),
                   [this] { return names(); }),
-        membership(context, directory, std::move(options.self), std::move(options.founders)),
+        membership_watcher(context, directory, std::move(options.self), std::move(options.founders)),
         placements(context, directory),
         add_to_report(std::move(options.add_to_report)),
         inspect_directory(std::move(options.inspect_directory)),
-        next_chores(now) {}
+        next_housekeeping(now) {}
 
   /// The directory's entries for the names in this broker's logs, once all of those have been read.
   std::optional<directory::Entries> names() {
-    if (roles) return ties_in(roles->logs, context.roster, directory.local_copy());
+    if (roles) return bindings_in(roles->logs, context.membership, directory.local_copy());
     return found.empty() ? std::optional(directory::Entries{}) : std::nullopt;
   }
 
@@ -44,7 +44,7 @@ struct Broker::Parts {
   Peers peers;
   Journal journal;
   directory::Guard directory;
-  Membership membership;
+  MembershipWatcher membership_watcher;
   Placements placements;
   Host host{context, peers, placements, journal};
   AddToReport add_to_report;
@@ -54,7 +54,7 @@ struct Broker::Parts {
   std::optional<Roles> roles;  ///< Once enrolled.
   /// Clients that came before that. Each is told why not once it speaks, since under TLS it can hear nothing sooner.
   std::set<ConnectionId> too_early;
-  Instant next_chores;
+  Instant next_housekeeping;
   Buffer loopback;
 };
 
@@ -62,11 +62,11 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store
     : parts_(std::make_unique<Parts>(std::move(options), network, disk, store, now)) {
   parts_->journal.load([&](const Record& record, Location location) {
     if (record.log == directory::LocalCopy::kLog) return parts_->directory.local_copy().restore(record, location);
-    std::unique_ptr<Chain>& chain = parts_->found[record.log];
-    if (!chain) chain = std::make_unique<Chain>(parts_->journal, record.log);
-    chain->restore(record, location);
+    std::unique_ptr<LocalLog>& local_log = parts_->found[record.log];
+    if (!local_log) local_log = std::make_unique<LocalLog>(parts_->journal, record.log);
+    local_log->restore(record, location);
   });
-  for (auto& [log, chain] : parts_->found) chain->end_restoring();
+  for (auto& [log, local_log] : parts_->found) local_log->end_restoring();
 }
 
 Broker::~Broker() = default;
@@ -76,7 +76,7 @@ void Broker::begin_turn(Instant now, Pressure pressure) {
   if (context.priority.events_first()) context.counters.events_first_us += (now - context.now) / 1us;
   context.priority.on_turn(now, pressure, context.settings.events_first);
   context.now = now;
-  if (now > parts_->next_chores) parts_->peers.excuse(now - parts_->next_chores);
+  if (now > parts_->next_housekeeping) parts_->peers.excuse(now - parts_->next_housekeeping);
   context.next_turn = kNever;
   if (parts_->roles) parts_->roles->board.replay_allowance.begin_turn();
 }
@@ -85,24 +85,24 @@ Instant Broker::end_turn() {
   Parts& parts = *parts_;
   Context& context = parts.context;
   if (parts.directory.must_restart()) return kNever;
-  if (!parts.roles && parts.membership.enrolled()) {
+  if (!parts.roles && parts.membership_watcher.enrolled()) {
     parts.roles.emplace(
-        parts.host, parts.network, parts.directory, parts.membership, std::move(parts.found),
+        parts.host, parts.network, parts.directory, parts.membership_watcher, std::move(parts.found),
         [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory);
   }
-  context.chores = context.now >= parts.next_chores;
-  if (context.chores) parts.next_chores = context.now + context.settings.heartbeat;
+  context.housekeeping = context.now >= parts.next_housekeeping;
+  if (context.housekeeping) parts.next_housekeeping = context.now + context.settings.heartbeat;
   // This comes before anything that may dial, or the first greeting would say that the disk is full.
   if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
   if (parts.roles) parts.peers.set_disk_health(parts.journal.disk_health());
   parts.directory.work();
-  parts.membership.work();
+  parts.membership_watcher.work();
   parts.peers.work();
 
   // What one role here tells another need not wait for the next turn.
   for (int pass = 0; parts.roles; ++pass) {
     parts.roles->work();
-    context.chores = false;
+    context.housekeeping = false;
     parts.loopback.clear();
     parts.peers.take_loopback(parts.loopback);
     Bytes frames = parts.loopback.view();
@@ -114,18 +114,18 @@ Instant Broker::end_turn() {
       break;
     }
   }
-  context.chores = false;
+  context.housekeeping = false;
   if (parts.roles) parts.roles->edge.end_turn();
   // Until this broker has enrolled, the folder may yet turn out to be another cluster's.
   if (parts.roles) parts.journal.probe_idle_disk();
   parts.journal.work();
-  return std::min(context.next_turn, parts.next_chores);
+  return std::min(context.next_turn, parts.next_housekeeping);
 }
 
 bool Broker::holds_a_stream() const {
   if (!parts_->roles) return false;
   const auto& replicas = parts_->roles->logs.replicas();
-  return !replicas.empty() && parts_->context.roster.is_stream(replicas.begin()->first);
+  return !replicas.empty() && parts_->context.membership.is_stream(replicas.begin()->first);
 }
 
 bool Broker::awaits_the_disk() const { return parts_->journal.is_hurrying(); }
@@ -136,7 +136,7 @@ std::uint64_t Broker::filter_progress() const { return parts_->roles ? parts_->r
 
 void Broker::on_accepted(ConnectionId connection, Port port) {
   if (parts_->roles)
-    port == Port::peer ? parts_->peers.on_accepted(connection) : parts_->roles->door.on_accepted(connection);
+    port == Port::peer ? parts_->peers.on_accepted(connection) : parts_->roles->front_end.on_accepted(connection);
   else if (port == Port::peer)
     parts_->network.close(connection);
   else
@@ -149,28 +149,29 @@ void Broker::on_frame(ConnectionId connection, Bytes frame) {
     return parts_->network.close(connection);
   }
   if (!parts_->roles || parts_->directory.must_restart()) return;
-  if (!parts_->peers.owns(connection)) return parts_->roles->door.on_frame(connection, frame);
+  if (!parts_->peers.owns(connection)) return parts_->roles->front_end.on_frame(connection, frame);
   if (const Link link = parts_->peers.on_frame(connection, frame)) parts_->roles->on_peer_frame(link, frame);
 }
 
 void Broker::on_closed(ConnectionId connection) {
   if (parts_->too_early.erase(connection) || !parts_->roles) return;
-  parts_->peers.owns(connection) ? parts_->peers.on_closed(connection) : parts_->roles->door.on_closed(connection);
+  parts_->peers.owns(connection) ? parts_->peers.on_closed(connection) : parts_->roles->front_end.on_closed(connection);
 }
 
 void Broker::on_flushed(std::uint64_t token) { parts_->journal.on_flushed(token); }
 
 void Broker::ask(std::string_view json, std::function<void(std::string)> reply) {
-  answer_operator(json, parts_->directory, parts_->membership, parts_->roles ? &*parts_->roles : nullptr,
+  answer_operator(json, parts_->directory, parts_->membership_watcher, parts_->roles ? &*parts_->roles : nullptr,
                   parts_->add_to_report, std::move(reply));
 }
 
 void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> verdict) {
   if (parts_->context.operator_hash.empty()) return verdict(Rights{true, true, true, true});
   if (!parts_->roles) return verdict(kNotEnrolled);
-  parts_->roles->door.firms()->check(std::move(credential), [verdict = std::move(verdict)](Result<Account*> account) {
-    account ? verdict((*account)->firm.rights) : verdict(account.error());
-  });
+  parts_->roles->front_end.tenants()->check(std::move(credential),
+                                            [verdict = std::move(verdict)](Result<Account*> account) {
+                                              account ? verdict((*account)->tenant.rights) : verdict(account.error());
+                                            });
 }
 
 }  // namespace weir

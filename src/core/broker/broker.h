@@ -7,8 +7,8 @@
 #include "core/cluster/crash_report.h"
 #include "core/cluster/priority.h"
 #include "core/directory/guard.h"
-#include "core/tenant/firm.h"
 #include "core/tenant/load_shedder.h"
+#include "core/tenant/tenant.h"
 #include "ports/directory_health.h"
 #include "ports/disk.h"
 #include "ports/network.h"
@@ -19,8 +19,8 @@ namespace weir {
 
 struct BrokerOptions {
   Member self;
-  /// Becomes the cluster's roster if the directory has none yet. A broker that is not in the roster joins it.
-  Roster founders;
+  /// Becomes the cluster's membership if the directory has none yet. A broker that is not in the membership joins it.
+  Membership founders;
   Settings settings;
   std::uint64_t seed = 0;  ///< Different for every start of a process.
   /// Hears of everything rare, such as a takeover or a repaired gap: `what` is a stable snake_case name.
@@ -30,7 +30,7 @@ struct BrokerOptions {
   std::string operator_hash;
   /// Adds what only the shell knows, such as processor time, to each report.
   std::function<void(boost::json::object& report)> add_to_report;
-  directory::Shell shell;
+  directory::Runtime runtime;
   InspectDirectory inspect_directory;  ///< May be null.
   /// How many bytes the process is using. It is called once in each heartbeat, if there is a `memory_limit`.
   std::function<std::uint64_t()> read_memory;

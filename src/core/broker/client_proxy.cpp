@@ -12,41 +12,42 @@ ClientProxy::ClientProxy(Context& context, Network& network, Forwarder::OnClosed
       forwarder_(context, network, Forwarder::Callers::clients, std::bind_front(&ClientProxy::forget, this)) {}
 
 BrokerId ClientProxy::broker_at(std::string_view address) const {
-  for (std::uint32_t id = 0; id < context_.roster.members.size(); ++id) {
-    const Member& member = context_.roster[BrokerId{id}];
+  for (std::uint32_t id = 0; id < context_.membership.members.size(); ++id) {
+    const Member& member = context_.membership[BrokerId{id}];
     if (member.client_address == address && !member.retired && BrokerId{id} != context_.self) return BrokerId{id};
   }
   return kNoBroker;
 }
 
-/// A firm may take no more than it leaves free, so there is always room for the next.
-bool ClientProxy::has_room(const Account* account, const FirmUse& firm) const {
+/// A tenant may take no more than it leaves free, so there is always room for the next.
+bool ClientProxy::has_room(const Account* account, const TenantUse& tenant) const {
   const std::size_t free = kMostConnections - callers_.size();
   if (!account) return free > 0;
-  const std::uint64_t quota = account->firm.quotas.most.connections;
-  return firm.connections < free && (quota == 0 || firm.connections < quota);
+  const std::uint64_t quota = account->tenant.quotas.most.connections;
+  return tenant.connections < free && (quota == 0 || tenant.connections < quota);
 }
 
 Error ClientProxy::open(ConnectionId caller, BrokerId target, Bytes credential, const Account* account) {
-  WEIR_CHECK(context_.roster.has(target) && target != context_.self);
-  FirmUse& firm = firms_[account];
-  if (!has_room(account, firm)) return {Code::unavailable, "it forwards as many of the firm's connections as it may"};
-  if (firm.opening.solvent_at() > context_.now)
-    return {Code::unavailable, "the firm asks too often for connections to be forwarded"};
-  firm.opening.owe(Meter::price_of(1, kOpensPerSecond), context_.now);
-  ++firm.connections;
-  callers_.emplace(caller, Caller{&firm, target});
+  WEIR_CHECK(context_.membership.has(target) && target != context_.self);
+  TenantUse& tenant = tenants_[account];
+  if (!has_room(account, tenant))
+    return {Code::unavailable, "it forwards as many of the tenant's connections as it may"};
+  if (tenant.opening.solvent_at() > context_.now)
+    return {Code::unavailable, "the tenant asks too often for connections to be forwarded"};
+  tenant.opening.owe(Meter::price_of(1, kOpensPerSecond), context_.now);
+  ++tenant.connections;
+  callers_.emplace(caller, Caller{&tenant, target});
 
   Buffer hello;
   wire::write(hello, wire::Hello{.credential = credential});
-  forwarder_.open(caller, context_.roster[target].client_address, hello.view().substr(wire::kLengthBytes));
+  forwarder_.open(caller, context_.membership[target].client_address, hello.view().substr(wire::kLengthBytes));
   return {};
 }
 
 void ClientProxy::forget(ConnectionId caller) {
   const auto entry = callers_.extract(caller);
-  WEIR_CHECK(entry && entry.mapped().firm->connections > 0);
-  --entry.mapped().firm->connections;
+  WEIR_CHECK(entry && entry.mapped().tenant->connections > 0);
+  --entry.mapped().tenant->connections;
   on_closed_(caller);
 }
 

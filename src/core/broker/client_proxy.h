@@ -8,12 +8,13 @@ namespace weir {
 /// Passes clients' connections on to brokers that they cannot reach (wire::Forward). The broker at the far end checks
 /// the client's credential for itself and applies every quota, so a client gains nothing but a path.
 ///
-/// The door owns it, and has checked the credential before it calls open(). It dials only brokers of the roster. It
-/// bounds how many connections each firm has here, and how fast it opens them, since each costs a TLS handshake.
+/// The front end owns it, and has checked the credential before it calls open(). It dials only brokers of the
+/// membership. It bounds how many connections each tenant has here, and how fast it opens them, since each costs a TLS
+/// handshake.
 class ClientProxy {
  public:
   static constexpr std::size_t kMostConnections = 4096;
-  static constexpr std::uint64_t kOpensPerSecond = 200;  ///< For each firm.
+  static constexpr std::uint64_t kOpensPerSecond = 200;  ///< For each tenant.
 
   /// `on_closed` is told of every caller that open() took on, once its connection has been closed.
   ClientProxy(Context& context, Network& network, Forwarder::OnClosed on_closed);
@@ -36,23 +37,23 @@ class ClientProxy {
   std::map<BrokerId, std::size_t> by_target() const;
 
  private:
-  struct FirmUse {
+  struct TenantUse {
     std::size_t connections = 0;
     Meter opening;
   };
   struct Caller {
-    FirmUse* firm;
+    TenantUse* tenant;
     BrokerId target;
   };
 
-  bool has_room(const Account* account, const FirmUse& firm) const;
+  bool has_room(const Account* account, const TenantUse& tenant) const;
   void forget(ConnectionId caller);
 
   Context& context_;
   Network& network_;
   const Forwarder::OnClosed on_closed_;
   Forwarder forwarder_;
-  std::map<const Account*, FirmUse> firms_;
+  std::map<const Account*, TenantUse> tenants_;
   std::map<ConnectionId, Caller> callers_;
 };
 

@@ -14,7 +14,7 @@ class Proxying : public testing::Test, protected Network {
   Proxying() {
     context.now = Instant{1h};
     context.self = BrokerId{0};
-    context.roster.members = {
+    context.membership.members = {
         {.client_address = "self:1"}, {.client_address = "far:1"}, {.client_address = "gone:1", .retired = true}};
   }
 
@@ -69,8 +69,8 @@ TEST_F(Proxying, ChargesTheCallerForWhatWaitsAndStopsReadingIt) {
   EXPECT_TRUE(paused[caller]);
 }
 
-TEST_F(Proxying, AFirmIsHeldToItsQuotaOfConnectionsAndGetsBackThoseThatClose) {
-  acme.firm.quotas.most.connections = 2;
+TEST_F(Proxying, ATenantIsHeldToItsQuotaOfConnectionsAndGetsBackThoseThatClose) {
+  acme.tenant.quotas.most.connections = 2;
   ASSERT_TRUE(open(&acme));
   const ConnectionId first = caller, its_onward = onward;
   EXPECT_EQ(open_until_refused(&acme, 1s), 1u);
@@ -79,8 +79,8 @@ TEST_F(Proxying, AFirmIsHeldToItsQuotaOfConnectionsAndGetsBackThoseThatClose) {
   EXPECT_EQ(open_until_refused(&acme, 1s), 1u);
 }
 
-TEST_F(Proxying, AFirmWithNoQuotaLeavesRoomForTheNext) {
-  acme.firm.quotas.most.connections = rival.firm.quotas.most.connections = 0;
+TEST_F(Proxying, ATenantWithNoQuotaLeavesRoomForTheNext) {
+  acme.tenant.quotas.most.connections = rival.tenant.quotas.most.connections = 0;
   EXPECT_EQ(open_until_refused(&acme, 1s), ClientProxy::kMostConnections / 2);
   EXPECT_EQ(open_until_refused(&rival, 1s), ClientProxy::kMostConnections / 4);
 }
@@ -89,7 +89,7 @@ TEST_F(Proxying, WithoutSecurityAllClientsShareTheLimit) {
   EXPECT_EQ(open_until_refused(nullptr, 1s), ClientProxy::kMostConnections);
 }
 
-TEST_F(Proxying, AFirmThatOpensTooFastSlowsOnlyItself) {
+TEST_F(Proxying, ATenantThatOpensTooFastSlowsOnlyItself) {
   EXPECT_NEAR(open_until_refused(&acme, 0s), ClientProxy::kOpensPerSecond, 1);
   EXPECT_TRUE(open(&rival));
   context.now += 100ms;

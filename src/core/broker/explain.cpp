@@ -16,25 +16,26 @@ constexpr Summary::EntryId kEntriesReadAtOnce = 1024;
 constexpr std::size_t kMostMatchesShown = 20, kMostSelectorBytesShown = 1000;
 
 struct Found {
-  const Registry::Session* record = nullptr;
+  const SessionTable::Session* record = nullptr;
   const Session* attached = nullptr;
 };
 
 Found find_session(Roles& roles, std::string_view name) {
   for (const auto& [log, group] : roles.edge.groups())
-    if (const Registry::Session* record = group.registry().find(name)) return {record, group.attached(record->number)};
+    if (const SessionTable::Session* record = group.session_table().find(name))
+      return {record, group.attached(record->number)};
   return {};
 }
 
-bool advertises(const Ledger& ledger, EventView event) {
+bool advertises(const PublisherTable& publisher_table, EventView event) {
   Term term;
-  for (Reader in(ledger.advertisement()); !in.empty() && decode_term(in, term);)
+  for (Reader in(publisher_table.advertisement()); !in.empty() && decode_term(in, term);)
     if (term.accepts(event)) return true;
   return false;
 }
 
-const Ledger& ledger_of(Roles& roles, LogId stream) {
-  return static_cast<const Ledger&>(roles.logs.replica(stream)->machine());
+const PublisherTable& publisher_table_of(Roles& roles, LogId stream) {
+  return static_cast<const PublisherTable&>(roles.logs.replica(stream)->machine());
 }
 
 /// Of one slice of the summary, the entry that admits the event, or else the one that comes nearest.
@@ -55,15 +56,15 @@ json::object judge_summary(const Summary& summary, const Probe& probe) {
   return verdict;
 }
 
-void add_upstream(json::object& hop, const Context& context, const Intake& intake, const Probe& probe) {
-  hop["summary"] = judge_summary(intake.summary(), probe);
-  intake.uplinks().for_each([&](const Uplink& uplink) {
+void add_upstream(json::object& hop, const Context& context, const Upstream& upstream, const Probe& probe) {
+  hop["summary"] = judge_summary(upstream.summary(), probe);
+  upstream.uplinks().for_each([&](const Uplink& uplink) {
     if (uplink.carries(probe.stream) && uplink.is_attached())
       hop["parent"] = json::object{{"broker", context.name_of(uplink.link().peer)}, {"flow", uplink.id()}};
   });
 }
 
-json::object describe_subscription(const Registry::Session& record, wire::SubscriptionId id) {
+json::object describe_subscription(const SessionTable::Session& record, wire::SubscriptionId id) {
   const std::string_view selector = record.selectors.find(id).value_or(Bytes());
   const std::string_view cut = selector.size() > kMostSelectorBytesShown ? "..." : "";
   return {{"id", id}, {"filter", std::string(selector.substr(0, kMostSelectorBytesShown)).append(cut)}};
@@ -71,7 +72,7 @@ json::object describe_subscription(const Registry::Session& record, wire::Subscr
 
 /// Reads the session's logged selectors: for the nearest miss and, as a session that is away is not in the index, for
 /// those that will accept the event when it is replayed.
-std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Registry::Session& record,
+std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const SessionTable::Session& record,
                                                  const Account* account, EventView event) {
   std::vector<wire::SubscriptionId> accepting;
   Nearest nearest(event);
@@ -90,7 +91,7 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Regist
   return accepting;
 }
 
-/// An operator may give a publisher as FIRM/NAME, or as it appears in event IDs.
+/// An operator may give a publisher as TENANT/NAME, or as it appears in event IDs.
 std::string known_name(Accounts& accounts, std::string_view publisher) {
   const std::size_t slash = publisher.find('/');
   const Account* account = slash == publisher.npos ? nullptr : accounts.named(publisher.substr(0, slash));
@@ -99,8 +100,8 @@ std::string known_name(Accounts& accounts, std::string_view publisher) {
   return name ? *name : "";
 }
 
-const Child* find_child(Audience& audience, BrokerId broker, flow::Id flow) {
-  for (const auto& child : audience.children())
+const Child* find_child(Downstream& downstream, BrokerId broker, flow::Id flow) {
+  for (const auto& child : downstream.children())
     if (child && child->link.peer == broker && child->flow == flow) return child.get();
   return nullptr;
 }
@@ -112,15 +113,15 @@ json::object locate(Roles& roles, EventView event, std::string_view session, std
   json::array streams;
   for (const auto& [log, stream] : roles.logs.streams()) {
     streams.push_back({{"stream", raw(log)},
-                       {"advertises", advertises(ledger_of(roles, log), event)},
-                       {"has_publisher", stream.inlet.knows(known_as)}});
+                       {"advertises", advertises(publisher_table_of(roles, log), event)},
+                       {"has_publisher", stream.stream_writer.knows(known_as)}});
   }
   return {{"has_session", find_session(roles, session).record != nullptr}, {"streams", std::move(streams)}};
 }
 
 Result<json::object> explain_at_edge(Roles& roles, const Probe& probe, std::string_view session) {
   const EventView event = probe.event;
-  if (probe.first_entry > 0) return json::object{{"summary", judge_summary(roles.edge.intake().summary(), probe)}};
+  if (probe.first_entry > 0) return json::object{{"summary", judge_summary(roles.edge.upstream().summary(), probe)}};
   const auto [record, attached] = find_session(roles, session);
   if (!record) return Error{Code::unavailable, "the session has just moved"};
   json::object hop{{"role", "edge"},
@@ -138,31 +139,31 @@ Result<json::object> explain_at_edge(Roles& roles, const Probe& probe, std::stri
   hop["passes"] = !accepting.empty();
   hop["accepting"] = accepting.size();
   hop["matches"] = std::move(matches);
-  add_upstream(hop, roles.host.context, roles.edge.intake(), probe);
+  add_upstream(hop, roles.host.context, roles.edge.upstream(), probe);
   return hop;
 }
 
 Result<json::object> explain_at_parent(Roles& roles, const Probe& probe, std::string_view child_name, flow::Id flow) {
   const EventView event = probe.event;
   const Context& context = roles.host.context;
-  const BrokerId broker = context.roster.find(child_name);
+  const BrokerId broker = context.membership.find(child_name);
   for (auto& [tier, relay] : roles.relays) {
-    const Child* child = find_child(relay.audience(), broker, flow);
+    const Child* child = find_child(relay.downstream(), broker, flow);
     if (!child) continue;
     json::object hop{{"role", "relay"},
-                     {"lane", probe.stream % context.roster.shape.lanes},
-                     {"passes", relay.audience().wants(*child, event)}};
-    add_upstream(hop, context, relay.intake(), probe);
+                     {"lane", probe.stream % context.membership.shape.lanes},
+                     {"passes", relay.downstream().wants(*child, event)}};
+    add_upstream(hop, context, relay.upstream(), probe);
     return hop;
   }
   for (auto& [log, led] : roles.logs.streams()) {
-    const Child* child = find_child(led.outlet.audience(), broker, flow);
+    const Child* child = find_child(led.stream_sender.downstream(), broker, flow);
     if (!child) continue;
-    const bool is_filtered = led.outlet.is_filtered(*child);
+    const bool is_filtered = led.stream_sender.is_filtered(*child);
     return json::object{{"role", "stream"},
-                        {"advertises", advertises(ledger_of(roles, log), event)},
+                        {"advertises", advertises(publisher_table_of(roles, log), event)},
                         {"filtered", is_filtered},
-                        {"passes", !is_filtered || led.outlet.audience().wants(*child, event)}};
+                        {"passes", !is_filtered || led.stream_sender.downstream().wants(*child, event)}};
   }
   return Error{Code::unavailable, "the flow to " + std::string(child_name) + " has just moved"};
 }

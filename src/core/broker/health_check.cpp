@@ -17,7 +17,9 @@ constexpr std::size_t kLinksNeeded = 2;
 constexpr Duration kTimeToLink = 5 * kLongestRoundTrip;
 
 /// However often status is polled, all the brokers together read etcd at most a thousand times a second.
-Duration least_between_checks(const Roster& roster) { return std::max<Duration>(10ms, 1ms * roster.members.size()); }
+Duration least_between_checks(const Membership& membership) {
+  return std::max<Duration>(10ms, 1ms * membership.members.size());
+}
 
 /// Collects the names of things by what holds them up, so that one cause makes one sentence.
 using NamesByCause = std::map<std::string, std::vector<std::string>>;
@@ -32,14 +34,14 @@ std::string list_of(const std::vector<std::string>& names) {
 }  // namespace
 
 HealthCheck::HealthCheck(Host& host, Logs& logs, Edge& edge, const Relays& relays, Directory& directory,
-                         Membership& membership, InspectDirectory inspect)
+                         MembershipWatcher& membership_watcher, InspectDirectory inspect)
     : host_(host),
       context_(host.context),
       logs_(logs),
       edge_(edge),
       relays_(relays),
       directory_(directory),
-      membership_(membership),
+      membership_watcher_(membership_watcher),
       inspect_(std::move(inspect)) {}
 
 HealthCheck::Number HealthCheck::request() {
@@ -54,14 +56,14 @@ void HealthCheck::await(Number check, Duration patience, std::function<void()> d
 }
 
 void HealthCheck::work() {
-  if (context_.chores && is_idle_ && context_.now >= next_check_ + kRecheck) {
+  if (context_.housekeeping && is_idle_ && context_.now >= next_check_ + kRecheck) {
     const auto is_troubled = [](const DirectoryMember& member) { return !member.trouble.empty(); };
     if (!unreachable_.empty() || std::ranges::any_of(members_, is_troubled)) request();
   }
   if (is_idle_) return;
   if (requested_ > begun_ && context_.due(next_check_)) {
     begun_ = requested_;
-    next_check_ = context_.now + least_between_checks(context_.roster);
+    next_check_ = context_.now + least_between_checks(context_.membership);
   }
   probe_logs();
   probe_disk();
@@ -121,14 +123,14 @@ void HealthCheck::probe_logs() {
     if (!probe.is_running() || goal || !replica->can_append()) continue;
     // An entry in a stream would put every absent session behind, and be kept for it, so a stream gets none. Its two
     // disks are tested by their own brokers' checks.
-    if (!context_.roster.is_stream(id)) replica->append({});
+    if (!context_.membership.is_stream(id)) replica->append({});
     goal = replica->set_goal();
     context_.wake_at(context_.now);
   }
 }
 
 void HealthCheck::probe_fence() {
-  if (fence_.is_running() && edge_.intake().passed() >= fence_number_) fence_.finish();
+  if (fence_.is_running() && edge_.upstream().passed() >= fence_number_) fence_.finish();
   if (begin(fence_)) fence_number_ = edge_.request_fence();
 }
 
@@ -148,12 +150,12 @@ void HealthCheck::probe_etcd() {
   is_reading_etcd_ = true;
   const auto on_answer = [this](bool reached) {
     is_reading_etcd_ = false;
-    next_etcd_read_ = context_.now + std::max(context_.settings.heartbeat, least_between_checks(context_.roster));
+    next_etcd_read_ = context_.now + std::max(context_.settings.heartbeat, least_between_checks(context_.membership));
     if (reached) etcd_.finish();
   };
-  // The roster can be large, so only a few read it. That is enough to show if the asker's is out of date.
+  // The membership can be large, so only a few read it. That is enough to show if the asker's is out of date.
   if (inspects_etcd()) {
-    membership_.refresh(on_answer);
+    membership_watcher_.refresh(on_answer);
   } else {
     directory_.get(kProbeKey, [on_answer](const Directory::Answer& answer) { on_answer(answer.reached); });
   }
@@ -161,13 +163,13 @@ void HealthCheck::probe_etcd() {
 
 /// The first brokers of each site do. If one of them is down, the cluster is unhealthy anyway.
 bool HealthCheck::inspects_etcd() const {
-  const Roster& roster = context_.roster;
+  const Membership& membership = context_.membership;
   const auto is_ahead = [&](const Member& member) {
-    return !member.retired && member.site == roster[context_.self].site;
+    return !member.retired && member.site == membership[context_.self].site;
   };
   const std::size_t ahead =
-      std::count_if(roster.members.begin(), roster.members.begin() + raw(context_.self), is_ahead);
-  return ahead < std::max(1u, kInspectors / roster.shape.sites);
+      std::count_if(membership.members.begin(), membership.members.begin() + raw(context_.self), is_ahead);
+  return ahead < std::max(1u, kInspectors / membership.shape.sites);
 }
 
 void HealthCheck::probe_etcd_members() {
@@ -186,12 +188,13 @@ void HealthCheck::probe_etcd_members() {
 void HealthCheck::probe_links() {
   begin(links_);
   if (!links_.is_running()) return;
-  const Roster& roster = context_.roster;
+  const Membership& membership = context_.membership;
   std::vector<BrokerId> candidates = context_.layout.neighbours(context_.self);
   // A draining broker takes a log if no other can.
-  for (std::uint32_t id = 0; id < roster.members.size(); ++id) {
+  for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
     const BrokerId broker{id};
-    if (broker != context_.self && roster[broker].draining && !roster[broker].retired) candidates.push_back(broker);
+    if (broker != context_.self && membership[broker].draining && !membership[broker].retired)
+      candidates.push_back(broker);
   }
 
   std::size_t linked = 0, dialling = 0;
@@ -248,17 +251,17 @@ void HealthCheck::add_late_logs(Number check, Findings& findings) const {
     const auto replica = logs_.replicas().find(id);
     if (replica == logs_.replicas().end() || !log.probe.is_late(check, context_.now)) continue;
     const std::string cause = log.goal ? replica->second->obstacle_to(*log.goal) : "a handover to the backup";
-    late[cause].push_back(context_.roster.name_of(id));
+    late[cause].push_back(context_.membership.name_of(id));
   }
   for (const auto& [cause, names] : late)
     findings.problems.push_back(fmt::format("writes to {} are waiting for {}", list_of(names), cause));
 }
 
 void HealthCheck::add_late_streams(Findings& findings) const {
-  const auto source_of = [this](const Intake& intake, flow::Stream stream) -> std::string {
-    const bool is_direct = intake.uplinks().tier() == 0;
+  const auto source_of = [this](const Upstream& upstream, flow::Stream stream) -> std::string {
+    const bool is_direct = upstream.uplinks().tier() == 0;
     const std::string kind = is_direct ? "primary" : "relay";
-    if (const Link link = intake.uplinks().source_of(stream))
+    if (const Link link = upstream.uplinks().source_of(stream))
       return fmt::format("nothing new arrives from the {} {}", kind, context_.name_of(link.peer));
     const std::string primary = context_.name_of(host_.placements.of(LogId{stream}).primary);
     if (!is_direct || primary.empty()) return "it has no link to a " + kind;
@@ -266,13 +269,13 @@ void HealthCheck::add_late_streams(Findings& findings) const {
   };
 
   NamesByCause at_edge, at_relay;
-  for (flow::Stream stream = 0; stream < context_.roster.shape.streams; ++stream) {
-    const std::string name = context_.roster.name_of(LogId{stream});
-    if (edge_.intake().awaits(stream, fence_number_)) at_edge[source_of(edge_.intake(), stream)].push_back(name);
+  for (flow::Stream stream = 0; stream < context_.membership.shape.streams; ++stream) {
+    const std::string name = context_.membership.name_of(LogId{stream});
+    if (edge_.upstream().awaits(stream, fence_number_)) at_edge[source_of(edge_.upstream(), stream)].push_back(name);
     for (const auto& [tier, relay] : relays_) {
-      const Intake& intake = relay.intake();
-      if (intake.wants(stream) && !intake.uplinks().source_of(stream))
-        at_relay[source_of(intake, stream)].push_back(name);
+      const Upstream& upstream = relay.upstream();
+      if (upstream.wants(stream) && !upstream.uplinks().source_of(stream))
+        at_relay[source_of(upstream, stream)].push_back(name);
     }
   }
   for (const auto& [cause, names] : at_relay)
@@ -289,7 +292,7 @@ void HealthCheck::add_late_replays(Findings& findings) const {
                                                     : "it has no link to a relay or to the primary " +
                                                           context_.name_of(host_.placements.of(stream).primary);
     std::vector<std::string>& names = late[cause];
-    const std::string name = context_.roster.name_of(stream);
+    const std::string name = context_.membership.name_of(stream);
     if (std::ranges::count(names, name) == 0) names.push_back(name);
   }
   for (const auto& [cause, names] : late)

@@ -27,8 +27,8 @@ class HealthCheck {
   using Relays = std::map<std::uint32_t, Relay>;
 
   /// `inspect` is null where etcd has no members to test, as in the simulator.
-  HealthCheck(Host& host, Logs& logs, Edge& edge, const Relays& relays, Directory& directory, Membership& membership,
-              InspectDirectory inspect);
+  HealthCheck(Host& host, Logs& logs, Edge& edge, const Relays& relays, Directory& directory,
+              MembershipWatcher& membership_watcher, InspectDirectory inspect);
 
   /// Asks for a check that begins after this call.
   Number request();
@@ -78,7 +78,7 @@ class HealthCheck {
   Edge& edge_;
   const Relays& relays_;
   Directory& directory_;
-  Membership& membership_;
+  MembershipWatcher& membership_watcher_;
   const InspectDirectory inspect_;
 
   Number requested_ = 0, begun_ = 0;

@@ -4,29 +4,29 @@
 
 namespace weir {
 
-Logs::Logs(Host& host, Network& network, Membership& membership, Edge& edge, Found found)
-    : host_(host), network_(network), membership_(membership), edge_(edge), found_(std::move(found)) {}
+Logs::Logs(Host& host, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found)
+    : host_(host), network_(network), membership_watcher_(membership_watcher), edge_(edge), found_(std::move(found)) {}
 
 Replica* Logs::replica(LogId log) {
-  const Roster& roster = host_.context.roster;
-  if (raw(log) >= roster.log_count()) return nullptr;
+  const Membership& membership = host_.context.membership;
+  if (raw(log) >= membership.log_count()) return nullptr;
   std::unique_ptr<Replica>& replica = replicas_[log];
   if (replica) return replica.get();
-  std::unique_ptr<Machine> machine;
-  if (roster.is_stream(log))
-    machine = std::make_unique<Ledger>();
+  std::unique_ptr<StateMachine> machine;
+  if (membership.is_stream(log))
+    machine = std::make_unique<PublisherTable>();
   else
-    machine = std::make_unique<Registry>();
-  auto chain = found_.extract(log);
-  replica = std::make_unique<Replica>(host_, log, chain ? std::move(chain.mapped()) : nullptr, std::move(machine),
-                                      [this, log](bool leading) { on_leading(log, leading); });
+    machine = std::make_unique<SessionTable>();
+  auto local_log = found_.extract(log);
+  replica = std::make_unique<Replica>(host_, log, local_log ? std::move(local_log.mapped()) : nullptr,
+                                      std::move(machine), [this, log](bool leading) { on_leading(log, leading); });
   return replica.get();
 }
 
 /// Those on our disk, and those that we may have to found. Any other that involves us, its holders tell us of.
 void Logs::take_up_ours() {
   const Context& context = host_.context;
-  for (; logs_considered_ < context.roster.log_count(); ++logs_considered_) {
+  for (; logs_considered_ < context.membership.log_count(); ++logs_considered_) {
     const LogId log{logs_considered_};
     std::vector<BrokerId> founders = context.layout.holders(log);
     founders.resize(std::min(founders.size(), kPossibleFounders));
@@ -37,7 +37,7 @@ void Logs::take_up_ours() {
 /// For when the directory does not answer. Whoever hears old news replies with newer.
 void Logs::ask_holders(LogId log) {
   constexpr std::size_t kAsked = 3;
-  if (raw(log) >= host_.context.roster.log_count()) return;
+  if (raw(log) >= host_.context.membership.log_count()) return;
   std::size_t asked = 0;
   for (const BrokerId holder : host_.context.layout.holders(log)) {
     if (holder == host_.context.self) continue;
@@ -51,24 +51,24 @@ void Logs::on_leading(LogId log, bool leading) {
   Replica& replica = *replicas_.at(log);
   WEIR_CHECK(leading != (streams_.contains(log) || edge_.groups().contains(log)));
   if (leading) host_.context.accounts.in_doubt_until = host_.context.now + 2 * host_.context.settings.silence;
-  if (!host_.context.roster.is_stream(log)) return leading ? edge_.lead(replica) : edge_.stop_leading(log);
+  if (!host_.context.membership.is_stream(log)) return leading ? edge_.lead(replica) : edge_.stop_leading(log);
   if (leading)
-    streams_.try_emplace(log, host_, network_, membership_, replica);
+    streams_.try_emplace(log, host_, network_, membership_watcher_, replica);
   else
     streams_.erase(log);
 }
 
 void Logs::work() {
   take_up_ours();
-  for (auto& [log, stream] : streams_) stream.inlet.work();
+  for (auto& [log, stream] : streams_) stream.stream_writer.work();
   for (const auto& [log, replica] : replicas_) replica->work();
-  for (auto& [log, stream] : streams_) stream.outlet.work();
-  if (!host_.context.chores) return;
+  for (auto& [log, stream] : streams_) stream.stream_sender.work();
+  if (!host_.context.housekeeping) return;
   for (const LogId log : host_.placements.take_unanswered()) ask_holders(log);
   std::erase_if(replicas_, [this](const auto& held) {
     if (!held.second->is_finished()) return false;
     WEIR_CHECK(!streams_.contains(held.first) && !edge_.groups().contains(held.first));  // They refer to the replica.
-    held.second->chain().discard();  // A damaged disk can leave entries that lead to no head.
+    held.second->local_log().discard();  // A damaged disk can leave entries that lead to no head.
     return true;
   });
 }

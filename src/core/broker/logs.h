@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/edge/edge.h"
-#include "core/transit/stream/inlet.h"
-#include "core/transit/stream/outlet.h"
+#include "core/transit/stream/stream_sender.h"
+#include "core/transit/stream/stream_writer.h"
 
 namespace weir {
 
@@ -10,15 +10,16 @@ namespace weir {
 class Logs {
  public:
   struct Stream {
-    Stream(Host& host, Network& network, Membership& membership, Replica& replica)
-        : inlet(host.context, network, replica), outlet(host.context, host.peers, membership, replica) {}
-    Inlet inlet;
-    Outlet outlet;
+    Stream(Host& host, Network& network, MembershipWatcher& membership_watcher, Replica& replica)
+        : stream_writer(host.context, network, replica),
+          stream_sender(host.context, host.peers, membership_watcher, replica) {}
+    StreamWriter stream_writer;
+    StreamSender stream_sender;
   };
-  using Found = std::map<LogId, std::unique_ptr<Chain>>;
+  using Found = std::map<LogId, std::unique_ptr<LocalLog>>;
 
   /// `found` is what the disk held.
-  Logs(Host& host, Network& network, Membership& membership, Edge& edge, Found found);
+  Logs(Host& host, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found);
 
   /// Takes up the log if need be. Null if there is no such log.
   Replica* replica(LogId log);
@@ -36,7 +37,7 @@ class Logs {
 
   Host& host_;
   Network& network_;
-  Membership& membership_;
+  MembershipWatcher& membership_watcher_;
   Edge& edge_;
   Found found_;
   std::map<LogId, std::unique_ptr<Replica>> replicas_;

@@ -17,19 +17,19 @@ json::array logs_of(Roles& roles) {
   for (const auto& [log, replica] : roles.logs.replicas()) {
     if (replica->is_finished()) continue;
     const Replica::Standing standing = replica->standing();
-    const Chain& chain = replica->chain();
-    logs.push_back({{"log", context.roster.name_of(log)},
+    const LocalLog& local_log = replica->local_log();
+    logs.push_back({{"log", context.membership.name_of(log)},
                     {"role", standing.role},
                     {"epoch", replica->placement().epoch},
                     {"partner", context.name_of(standing.partner)},
-                    {"recruit", context.name_of(replica->recruit())},
+                    {"learner", context.name_of(replica->learner())},
                     {"complete", standing.complete},
                     {"settled", standing.settled},
                     {"state", standing.state},
-                    {"head", chain.head()},
-                    {"trimmed", chain.trimmed()},
-                    {"snapshot_bytes", chain.snapshot_bytes()},
-                    {"entries_kept", chain.end() - chain.after(chain.trimmed())}});
+                    {"head", local_log.head()},
+                    {"trimmed", local_log.trimmed()},
+                    {"snapshot_bytes", local_log.snapshot_bytes()},
+                    {"entries_kept", local_log.end() - local_log.after(local_log.trimmed())}});
   }
   return logs;
 }
@@ -37,8 +37,8 @@ json::array logs_of(Roles& roles) {
 json::array links_of(Roles& roles) {
   const Context& context = roles.host.context;
   json::array links;
-  const auto add = [&](Audience& audience, std::string_view role, auto lane_of) {
-    for (const auto& child : audience.children()) {
+  const auto add = [&](Downstream& downstream, std::string_view role, auto lane_of) {
+    for (const auto& child : downstream.children()) {
       if (!child) continue;
       links.push_back({{"peer", context.name_of(child->link.peer)},
                        {"role", role},
@@ -50,11 +50,11 @@ json::array links_of(Roles& roles) {
     }
   };
   for (auto& [log, stream] : roles.logs.streams())
-    add(stream.outlet.audience(), "stream",
-        [&, log = log](const Child&) { return raw(log) % context.roster.shape.lanes; });
+    add(stream.stream_sender.downstream(), "stream",
+        [&, log = log](const Child&) { return raw(log) % context.membership.shape.lanes; });
   for (auto& [tier, relay] : roles.relays)  // A flow that carries several lanes is listed under the first.
-    add(relay.audience(), "relay", [&, &relay = relay](const Child& child) {
-      return std::countr_zero(relay.strands_of(child)) % context.roster.shape.lanes;
+    add(relay.downstream(), "relay", [&, &relay = relay](const Child& child) {
+      return std::countr_zero(relay.sublanes_of(child)) % context.membership.shape.lanes;
     });
   return links;
 }
@@ -89,7 +89,7 @@ json::object counters_of(const Context& context) {
 std::set<std::string> quarantined_at(Roles& roles) {
   std::set<std::string> names;
   for (const auto& [log, group] : roles.edge.groups())
-    for (const auto& [number, record] : group.registry().sessions())
+    for (const auto& [number, record] : group.session_table().sessions())
       if (record.is_reported && record.ended == Code::ok) names.insert(record.name);
   for (const auto& [name, end] : roles.edge.quarantine().sessions())
     if (roles.host.context.now < end) names.insert(name);
@@ -98,28 +98,28 @@ std::set<std::string> quarantined_at(Roles& roles) {
 
 json::object gauges_of(Roles& roles) {
   const LoadShedder& shedder = roles.host.context.shedder;
-  std::size_t sessions = 0, publishers = 0, awaiting_room = 0, entries = roles.edge.intake().summary().entries();
-  for (const auto& [log, group] : roles.edge.groups()) sessions += group.registry().sessions().size();
+  std::size_t sessions = 0, publishers = 0, awaiting_room = 0, entries = roles.edge.upstream().summary().entries();
+  for (const auto& [log, group] : roles.edge.groups()) sessions += group.session_table().sessions().size();
   for (const auto& [log, stream] : roles.logs.streams()) {
-    publishers += stream.inlet.publishers();
-    awaiting_room += stream.inlet.publishers_awaiting_room();
+    publishers += stream.stream_writer.publishers();
+    awaiting_room += stream.stream_writer.publishers_awaiting_room();
   }
-  for (const auto& [place, relay] : roles.relays) entries += relay.intake().summary().entries();
+  for (const auto& [place, relay] : roles.relays) entries += relay.upstream().summary().entries();
   return {{"sessions", sessions},
           {"publishers", publishers},
           {"publishers_awaiting_room", awaiting_room},
           {"subscriptions", roles.edge.filters()},
           {"summary_entries", entries},
-          {"edge_summary_entries", roles.edge.intake().summary().entries()},
+          {"edge_summary_entries", roles.edge.upstream().summary().entries()},
           {"relays", roles.relays.size()},
-          {"client_connections", roles.door.connections()},
-          {"forwarded_clients", roles.door.proxy().connections()},
-          {"lookups_waiting", roles.door.lookups_waiting()},
+          {"client_connections", roles.front_end.connections()},
+          {"forwarded_clients", roles.front_end.proxy().connections()},
+          {"lookups_waiting", roles.front_end.lookups_waiting()},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
-          {"recording_bytes", roles.edge.recorded_bytes()},
+          {"catch_up_buffer_bytes", roles.edge.recorded_bytes()},
           {"memory_used_bytes", shedder.reading().used},
           {"memory_limit_bytes", roles.host.context.settings.memory_limit},
-          {"firms_shed", shedder.shed().size()},
+          {"tenants_shed", shedder.shed().size()},
           {"sessions_quarantined", quarantined_at(roles).size()},
           {"etcd_generation", roles.directory.generation()},
           {"etcd_rebuilding", roles.directory.rebuild() ? 1 : 0},
@@ -140,7 +140,7 @@ json::array slowest_of(const Edge& edge) {
   constexpr std::size_t kShown = 5;
   std::vector<std::tuple<Duration, std::string_view, std::string_view>> lagging;
   for (const auto& [log, group] : edge.groups())
-    for (const auto& [number, record] : group.registry().sessions())
+    for (const auto& [number, record] : group.session_table().sessions())
       if (const Duration lag = edge.retention().lag_of(Retention::held_by(group, record)); lag > Duration{})
         lagging.emplace_back(lag, record.name, state_of(group.attached(number)));
   std::ranges::sort(lagging, std::greater<>{});
@@ -181,15 +181,15 @@ json::array news_of(const Context& context) {
   return news;
 }
 
-/// A firm that is unloaded gets no deliveries, which is a problem even if it has only itself to blame.
+/// A tenant that is unloaded gets no deliveries, which is a problem even if it has only itself to blame.
 void add_shedding(Findings& findings, Roles& roles) {
   const LoadShedder& shedder = roles.host.context.shedder;
   const LoadShedder::Reading reading = shedder.reading();
   if (reading.is_near_limit())
     findings.warnings.push_back("it uses " + std::to_string(reading.used >> 20) + " MiB of its memory_limit of " +
                                 std::to_string(reading.limit >> 20) + " MiB");
-  for (const auto& [firm, shed] : shedder.shed()) {
-    const std::string who = firm.empty() ? "all clients" : "the firm " + firm;
+  for (const auto& [tenant, shed] : shedder.shed()) {
+    const std::string who = tenant.empty() ? "all clients" : "the tenant " + tenant;
     const std::string why = shed.cause == LoadShedder::Cause::memory
                                 ? " to keep within its memory_limit"
                                 : ", whose filters took more than its share of the time for matching";
@@ -228,10 +228,10 @@ json::array unreachable_of(Roles& roles) {
 void add_refusing_streams(Roles& roles, Findings& findings) {
   const Context& context = roles.host.context;
   for (const auto& [log, replica] : roles.logs.replicas()) {
-    if (!context.roster.is_stream(log) || !replica->is_leading() || !replica->is_disk_nearly_full()) continue;
+    if (!context.membership.is_stream(log) || !replica->is_leading() || !replica->is_disk_nearly_full()) continue;
     const BrokerId full = roles.host.journal.is_nearly_full() ? context.self : replica->placement().backup;
     findings.problems.push_back(fmt::format("{} refuses publishes, because the disk of {} is nearly full",
-                                            context.roster.name_of(log), context.name_of(full)));
+                                            context.membership.name_of(log), context.name_of(full)));
   }
 }
 
@@ -239,10 +239,10 @@ void add_refusing_streams(Roles& roles, Findings& findings) {
 /// so, and one broker gives a warning for all.
 void note_shared_machines(Roles& roles, Findings& findings) {
   const Context& context = roles.host.context;
-  const std::string& machine = context.roster[context.self].machine;
+  const std::string& machine = context.membership[context.self].machine;
   if (!context.layout.can_keep_copies_apart()) {
-    const auto first = std::ranges::find(context.roster.members, false, &Member::draining);
-    if (first - context.roster.members.begin() == raw(context.self)) {
+    const auto first = std::ranges::find(context.membership.members, false, &Member::draining);
+    if (first - context.membership.members.begin() == raw(context.self)) {
       findings.warnings.push_back("every broker in service is on the host " + machine +
                                   ", so copies cannot be kept apart, and losing that host would be unsafe");
     }
@@ -252,7 +252,7 @@ void note_shared_machines(Roles& roles, Findings& findings) {
   for (const auto& [log, replica] : roles.logs.replicas()) {
     const Placement& placement = replica->placement();
     if (placement.primary == context.self && context.layout.share_a_machine(placement.primary, placement.backup))
-      logs += (logs.empty() ? "" : ", ") + context.roster.name_of(log);
+      logs += (logs.empty() ? "" : ", ") + context.membership.name_of(log);
   }
   if (!logs.empty())
     findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
@@ -264,7 +264,7 @@ void note_logs_without_room(Roles& roles, Findings& findings) {
     if (const auto bytes = replica->room_that_nobody_has())
       findings.warnings.push_back(
           fmt::format("a copy of {} ought to move, but no broker has room for it: it needs {} KiB",
-                      roles.host.context.roster.name_of(log), *bytes / 1024 + 1));
+                      roles.host.context.membership.name_of(log), *bytes / 1024 + 1));
 }
 
 Findings findings_of(Roles& roles) {
@@ -285,7 +285,7 @@ Findings findings_of(Roles& roles) {
   if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)
     findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
                                 "% of its room in memory; more disk will not help, but raising log_index_bytes will");
-  for (const auto& [target, count] : roles.door.proxy().by_target())
+  for (const auto& [target, count] : roles.front_end.proxy().by_target())
     findings.warnings.push_back(fmt::format("it forwards connections for clients that cannot reach {}: {} in all",
                                             roles.host.context.name_of(target), count));
   roles.edge.retention().add_to(findings);
@@ -310,7 +310,7 @@ json::object empty_report() {
 
 json::object report_of(Roles& roles, HealthCheck::Number check) {
   const Context& context = roles.host.context;
-  const Member& self = context.roster[context.self];
+  const Member& self = context.membership[context.self];
   const bool logs_are_settled = std::ranges::all_of(roles.logs.replicas(), [](const auto& held) {
     const Replica::Standing standing = held.second->standing();
     return standing.settled || (standing.role == "spare" && held.second->placement().revision != 0);
@@ -320,11 +320,11 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
   roles.health_check.add_findings(check, findings);
   return {{"broker", self.name},
           {"site", self.site},
-          {"ready", logs_are_settled && roles.edge.intake().is_attached()},
+          {"ready", logs_are_settled && roles.edge.upstream().is_attached()},
           {"draining", self.draining},
           {"incarnation", std::to_string(roles.host.peers.incarnation())},
           {"check_unfinished", !roles.health_check.has_finished(check)},
-          {"roster_revision", context.roster_revision},
+          {"membership_revision", context.membership_revision},
           {"uptime_ms", (context.now - context.started) / 1ms},
           {"problems", json::value_from(findings.problems)},
           {"risks", json::value_from(findings.risks)},

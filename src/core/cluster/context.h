@@ -17,7 +17,7 @@ namespace weir {
 struct Counters {
   std::uint64_t events_published = 0;
   std::uint64_t events_refused = 0;
-  std::uint64_t publishers_slowed = 0;  ///< Each time that a connection is made to wait for its firm's rate.
+  std::uint64_t publishers_slowed = 0;  ///< Each time that a connection is made to wait for its tenant's rate.
   std::uint64_t events_forwarded = 0;   ///< By streams and relays here, once for each child that was sent one.
   std::uint64_t bytes_rewritten = 0;    ///< Copied out of sparse segments of the journal.
   std::uint64_t events_withheld = 0;    ///< Once for each child whose summary spared it one.
@@ -50,20 +50,20 @@ struct Timings {
 struct Context {
   Settings settings;
   BrokerId self = kNoBroker;
-  Roster roster;
+  Membership membership;
   Layout layout;
-  std::uint64_t roster_revision = 0;
+  std::uint64_t membership_revision = 0;
 
   std::string operator_hash;  ///< Empty in a cluster without security.
   Accounts accounts;
-  double least_share_to_shed = LoadShedder::kLeastShare;  ///< Without security there is no other firm to blame.
+  double least_share_to_shed = LoadShedder::kLeastShare;  ///< Without security there is no other tenant to blame.
   LoadShedder shedder{settings.settle, operator_hash.empty() ? 0 : least_share_to_shed};
   std::function<std::uint64_t()> read_memory;  ///< See BrokerOptions.
   std::uint64_t audiences_spare_bytes = 0;     ///< What the indexes of relays and primaries have freed, and keep.
 
   Instant started, now;
   Instant next_turn = kNever;
-  bool chores = false;  ///< True once in each heartbeat: the time for work that is never urgent.
+  bool housekeeping = false;  ///< True once in each heartbeat: the time for work that is never urgent.
 
   Priority priority;
 
@@ -91,10 +91,10 @@ struct Context {
     if (notices.add(what, detail, now) && listener) listener(what, detail);
   }
 
-  /// Without security all clients count as one firm, so it is a large one.
+  /// Without security all clients count as one tenant, so it is a large one.
   std::uint64_t most_pending_bytes() const { return settings.pending_bytes * (operator_hash.empty() ? 8 : 1); }
 
-  std::string name_of(BrokerId broker) const { return roster.has(broker) ? roster[broker].name : ""; }
+  std::string name_of(BrokerId broker) const { return membership.has(broker) ? membership[broker].name : ""; }
 };
 
 }  // namespace weir

@@ -18,7 +18,7 @@ struct CrashReport {
   };
 
   static constexpr auto kType = wire::PeerType::crash_report;
-  std::uint64_t cluster = 0;  ///< The roster's identity.
+  std::uint64_t cluster = 0;  ///< The membership's identity.
   BrokerId from = kNoBroker;
   Kind kind = Kind::crashed;
   Bytes session;

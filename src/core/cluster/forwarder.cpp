@@ -75,7 +75,7 @@ void Forwarder::close_idle_pairs() {
 std::vector<BrokerId> possible_forwarders(const Context& context, BrokerId peer) {
   std::vector<BrokerId> list;
   const auto add = [&](BrokerId broker) {
-    const bool is_third = broker != context.self && broker != peer && !context.roster[broker].retired;
+    const bool is_third = broker != context.self && broker != peer && !context.membership[broker].retired;
     if (is_third && list.size() < kMostForwarders && !std::ranges::count(list, broker)) list.push_back(broker);
   };
   const std::vector<BrokerId> ours = context.layout.neighbours(context.self), theirs = context.layout.neighbours(peer);
@@ -84,7 +84,7 @@ std::vector<BrokerId> possible_forwarders(const Context& context, BrokerId peer)
     if (rank < theirs.size()) add(theirs[rank]);
   }
   // A small cluster may have nobody else but a broker that is draining, which is nobody's neighbour.
-  for (std::uint32_t id = 0; id < context.roster.members.size(); ++id) add(BrokerId{id});
+  for (std::uint32_t id = 0; id < context.membership.members.size(); ++id) add(BrokerId{id});
   return list;
 }
 

@@ -67,11 +67,11 @@ TEST_F(Forwarding, ClosesBothSidesWhenNeitherHasSpokenForLong) {
 TEST(PossibleForwarders, AreNearEachEndInTurnAndThenAnyThatHasNotRetired) {
   Context context;
   context.self = BrokerId{0};
-  context.roster.shape = {.sites = 2, .streams = 2};
-  for (const std::uint32_t site : {0, 0, 0, 1, 1, 1}) context.roster.members.push_back({.site = site});
-  context.roster.members[1].draining = true;
-  context.roster.members[5].retired = true;
-  context.layout = Layout(context.roster, 40);
+  context.membership.shape = {.sites = 2, .streams = 2};
+  for (const std::uint32_t site : {0, 0, 0, 1, 1, 1}) context.membership.members.push_back({.site = site});
+  context.membership.members[1].draining = true;
+  context.membership.members[5].retired = true;
+  context.layout = Layout(context.membership, 40);
   EXPECT_THAT(possible_forwarders(context, BrokerId{3}), ElementsAre(BrokerId{2}, BrokerId{4}, BrokerId{1}));
 }
 

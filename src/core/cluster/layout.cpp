@@ -15,14 +15,16 @@ namespace {
 constexpr std::size_t kLocalChoices = 5, kChoicesInEachOtherSite = 2;
 }
 
-Layout::Layout(Roster roster, std::uint32_t relay_fanout)
-    : roster_(std::move(roster)), relay_fanout_(relay_fanout == 1 ? 2 : relay_fanout), sites_(roster_.shape.sites) {
-  const std::uint32_t count = roster_.members.size();
+Layout::Layout(Membership membership, std::uint32_t relay_fanout)
+    : membership_(std::move(membership)),
+      relay_fanout_(relay_fanout == 1 ? 2 : relay_fanout),
+      sites_(membership_.shape.sites) {
+  const std::uint32_t count = membership_.members.size();
   std::map<std::string_view, std::uint32_t> first_on_machine;
   std::vector<std::uint32_t> brokers_on_machine(count), nth_on_machine(count);
   std::set<std::uint32_t> machines_in_service;
   for (std::uint32_t id = 0; id < count; ++id) {
-    const Member& member = roster_.members[id];
+    const Member& member = membership_.members[id];
     const std::uint32_t machine =
         member.machine.empty() ? id : first_on_machine.try_emplace(member.machine, id).first->second;
     machines_.push_back(machine);
@@ -40,7 +42,9 @@ Layout::Layout(Roster roster, std::uint32_t relay_fanout)
   }
 }
 
-std::uint32_t Layout::streams_in_site() const { return std::max(1u, roster_.shape.streams / roster_.shape.sites); }
+std::uint32_t Layout::streams_in_site() const {
+  return std::max(1u, membership_.shape.streams / membership_.shape.sites);
+}
 
 /// Adds up to `count` brokers that may take roles and are not on the list yet. Each is the first, going round `ring`
 /// from `start`, of those whose machine has the fewest on the list.
@@ -68,27 +72,27 @@ void Layout::add_other_sites(std::vector<BrokerId>& list, std::uint32_t site, st
 }
 
 BrokerId Layout::home_of(LogId group) const {
-  return BrokerId{(raw(group) - roster_.shape.streams) / roster_.shape.groups_per_broker};
+  return BrokerId{(raw(group) - membership_.shape.streams) / membership_.shape.groups_per_broker};
 }
 
 /// Those who may take over another's sessions. Relays are left out if they are few: when one fails, the others have its
 /// lane to carry.
-std::vector<BrokerId> Layout::heirs_in_site(BrokerId broker) const {
+std::vector<BrokerId> Layout::failover_targets_in_site(BrokerId broker) const {
   std::vector<BrokerId> ring = site_of(broker);
-  const std::size_t first_relay = 2 * streams_in_site(), relays = roster_.shape.lanes;
+  const std::size_t first_relay = 2 * streams_in_site(), relays = membership_.shape.lanes;
   if (ring.size() >= std::max(first_relay + relays, 5 * relays))
     ring.erase(ring.begin() + first_relay, ring.begin() + first_relay + relays);
   return ring;
 }
 
 std::vector<BrokerId> Layout::holders(LogId log) const {
-  std::vector<BrokerId> list = roster_.is_stream(log) ? stream_holders(log) : group_holders(log);
+  std::vector<BrokerId> list = membership_.is_stream(log) ? stream_holders(log) : group_holders(log);
   put_backup_on_another_machine(list);
   return list;
 }
 
 std::vector<BrokerId> Layout::stream_holders(LogId stream) const {
-  const Shape& shape = roster_.shape;
+  const Shape& shape = membership_.shape;
   const std::uint32_t site = raw(stream) % shape.sites, slot = raw(stream) / shape.sites, streams = streams_in_site();
   const auto& ring = sites_[site];
   std::vector<BrokerId> list;
@@ -106,16 +110,16 @@ std::vector<BrokerId> Layout::stream_holders(LogId stream) const {
 
 /// Each of a broker's groups has a different backup, so that its crash spreads over several.
 std::vector<BrokerId> Layout::group_holders(LogId group) const {
-  const Shape& shape = roster_.shape;
+  const Shape& shape = membership_.shape;
   const BrokerId home = home_of(group);
-  const std::vector<BrokerId> ring = heirs_in_site(home);
+  const std::vector<BrokerId> ring = failover_targets_in_site(home);
   const std::size_t rank = rank_in_site(home), nth = (raw(group) - shape.streams) % shape.groups_per_broker;
   const auto own_place = std::ranges::find(ring, home);
   const std::size_t next = (own_place == ring.end() ? rank : own_place - ring.begin()) + 1;
 
   // The places of those on other machines, from the next one on. Where several brokers of one machine stand in a row,
   // as they do if it has more than the others, each starts further along, so that they do not all choose the same
-  // heirs.
+  // failover targets.
   std::vector<std::size_t> places;
   std::size_t own_in_a_row = 0;
   for (std::size_t place = next; place < next + ring.size(); ++place) {
@@ -130,7 +134,7 @@ std::vector<BrokerId> Layout::group_holders(LogId group) const {
   extend(list, ring, backup, kLocalChoices - 1);
   // The only brokers on a second machine may be relays.
   if (list.size() > 1 && share_a_machine(list[0], list[1])) extend(list, site_of(home), rank + nth, 1);
-  add_other_sites(list, roster_[home].site, rank + nth);
+  add_other_sites(list, membership_[home].site, rank + nth);
   return list;
 }
 
@@ -149,7 +153,7 @@ std::uint32_t Layout::relay_tiers(BrokerId broker) const {
 
 std::vector<BrokerId> Layout::relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const {
   const auto& ring = site_of(child);
-  const std::size_t lanes = roster_.shape.lanes, first_slot = 2 * streams_in_site();
+  const std::size_t lanes = membership_.shape.lanes, first_slot = 2 * streams_in_site();
   std::vector<BrokerId> list;
   if (tier == 1 || relay_fanout_ == 0) {
     extend(list, ring, first_slot + lane, 1);
@@ -170,13 +174,14 @@ std::vector<BrokerId> Layout::relays(BrokerId child, std::uint32_t lane, std::ui
 
 LogId Layout::stream_for(BrokerId broker, std::uint32_t nth) const {
   const std::uint32_t slot = (rank_in_site(broker) + nth) % streams_in_site();
-  return LogId{(slot * roster_.shape.sites + roster_[broker].site % roster_.shape.sites) % roster_.shape.streams};
+  return LogId{(slot * membership_.shape.sites + membership_[broker].site % membership_.shape.sites) %
+               membership_.shape.streams};
 }
 
 std::vector<BrokerId> Layout::neighbours(BrokerId broker) const {
   std::vector<BrokerId> list{broker};
   extend(list, site_of(broker), rank_in_site(broker), kLocalChoices - 1);
-  add_other_sites(list, roster_[broker].site, rank_in_site(broker));
+  add_other_sites(list, membership_[broker].site, rank_in_site(broker));
   list.erase(list.begin());
   return list;
 }

@@ -2,19 +2,19 @@
 
 #include <vector>
 
-#include "core/cluster/roster.h"
+#include "core/cluster/membership.h"
 
 namespace weir {
 
-/// Which brokers should hold each role, best first. A pure function of the roster, so brokers agree without talking:
-/// a role belongs with the first broker on its list that is up.
+/// Which brokers should hold each role, best first. A pure function of the membership, so brokers agree without
+/// talking: a role belongs with the first broker on its list that is up.
 ///
 /// Brokers on one machine may fail together. So each list takes in as many machines as it can before it repeats one,
 /// and a log's first two holders are on different machines unless every broker that may take roles is on the same one.
 class Layout {
  public:
   Layout() = default;
-  Layout(Roster roster, std::uint32_t relay_fanout);
+  Layout(Membership membership, std::uint32_t relay_fanout);
 
   /// The primary, the backup, and then stand-ins: the log's own site before the others. Only if that site has a
   /// single machine is the backup in another.
@@ -33,18 +33,20 @@ class Layout {
 
   /// Whether these are two brokers on one machine.
   bool share_a_machine(BrokerId one, BrokerId other) const {
-    return one != other && roster_.has(one) && roster_.has(other) && machine_of(one) == machine_of(other);
+    return one != other && membership_.has(one) && membership_.has(other) && machine_of(one) == machine_of(other);
   }
   /// Whether the brokers that may take roles are on two machines or more.
   bool can_keep_copies_apart() const { return can_keep_copies_apart_; }
 
  private:
   std::uint32_t machine_of(BrokerId broker) const { return machines_[raw(broker)]; }
-  bool may_take_roles(BrokerId broker) const { return !roster_[broker].draining && !roster_[broker].retired; }
-  const std::vector<BrokerId>& site_of(BrokerId broker) const { return sites_[roster_[broker].site % sites_.size()]; }
+  bool may_take_roles(BrokerId broker) const { return !membership_[broker].draining && !membership_[broker].retired; }
+  const std::vector<BrokerId>& site_of(BrokerId broker) const {
+    return sites_[membership_[broker].site % sites_.size()];
+  }
   std::size_t rank_in_site(BrokerId broker) const { return ranks_[raw(broker)]; }
   std::uint32_t streams_in_site() const;
-  std::vector<BrokerId> heirs_in_site(BrokerId broker) const;
+  std::vector<BrokerId> failover_targets_in_site(BrokerId broker) const;
   std::vector<BrokerId> stream_holders(LogId stream) const;
   std::vector<BrokerId> group_holders(LogId group) const;
   void put_backup_on_another_machine(std::vector<BrokerId>& holders) const;
@@ -52,7 +54,7 @@ class Layout {
               std::size_t count) const;
   void add_other_sites(std::vector<BrokerId>& list, std::uint32_t site, std::size_t start) const;
 
-  Roster roster_;
+  Membership membership_;
   std::uint32_t relay_fanout_ = 1;
   std::vector<std::vector<BrokerId>> sites_;
   // By broker: a number for its machine, and its place on its site's ring.

@@ -8,95 +8,97 @@
 namespace weir {
 namespace {
 
-Roster roster_of(std::uint32_t brokers) {
-  Roster roster{Shape::suggested(brokers, 3)};
-  for (std::uint32_t id = 0; id < brokers; ++id) roster.members.push_back({"b" + std::to_string(id), id % 3});
-  return roster;
+Membership membership_of(std::uint32_t brokers) {
+  Membership membership{Shape::suggested(brokers, 3)};
+  for (std::uint32_t id = 0; id < brokers; ++id) membership.members.push_back({"b" + std::to_string(id), id % 3});
+  return membership;
 }
 
 TEST(Layout, BothCopiesOfEveryLogAreInOneSite) {
   for (const std::uint32_t brokers : {6, 9, 80, 800}) {
-    const Roster roster = roster_of(brokers);
-    const Layout layout(roster, 40);
-    for (std::uint32_t log = 0; log < roster.log_count(); ++log) {
+    const Membership membership = membership_of(brokers);
+    const Layout layout(membership, 40);
+    for (std::uint32_t log = 0; log < membership.log_count(); ++log) {
       const auto holders = layout.holders(LogId{log});
       ASSERT_GE(holders.size(), 3u);
-      EXPECT_EQ(roster[holders[0]].site, roster[holders[1]].site);
+      EXPECT_EQ(membership[holders[0]].site, membership[holders[1]].site);
       EXPECT_EQ(std::set(holders.begin(), holders.end()).size(), holders.size());
     }
   }
 }
 
 TEST(Layout, WithAFanoutOfZeroEdgesAttachToTheStreams) {
-  EXPECT_EQ(Layout(roster_of(80), 0).relay_tiers(BrokerId{7}), 0u);
-  EXPECT_EQ(Layout(roster_of(80), 40).relay_tiers(BrokerId{7}), 1u);
+  EXPECT_EQ(Layout(membership_of(80), 0).relay_tiers(BrokerId{7}), 0u);
+  EXPECT_EQ(Layout(membership_of(80), 40).relay_tiers(BrokerId{7}), 1u);
 }
 
 TEST(Layout, NoneOfEightyBrokersHasTwoHeavyRoles) {
-  const Roster roster = roster_of(80);
-  const Layout layout(roster, 40);
+  const Membership membership = membership_of(80);
+  const Layout layout(membership, 40);
   std::map<BrokerId, int> roles;
-  for (std::uint32_t stream = 0; stream < roster.shape.streams; ++stream)
+  for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
     for (const int copy : {0, 1}) ++roles[layout.holders(LogId{stream})[copy]];
   for (std::uint32_t site = 0; site < 3; ++site)
-    for (std::uint32_t lane = 0; lane < roster.shape.lanes; ++lane) ++roles[layout.relays(BrokerId{site}, lane, 1)[0]];
+    for (std::uint32_t lane = 0; lane < membership.shape.lanes; ++lane)
+      ++roles[layout.relays(BrokerId{site}, lane, 1)[0]];
   for (const auto& [broker, count] : roles) EXPECT_EQ(count, 1);
 }
 
 TEST(Layout, NoRelayOfEightyBrokersInheritsSessions) {
-  const Roster roster = roster_of(80);
-  const Layout layout(roster, 40);
-  std::map<BrokerId, std::set<BrokerId>> heirs_of;
+  const Membership membership = membership_of(80);
+  const Layout layout(membership, 40);
+  std::map<BrokerId, std::set<BrokerId>> failover_targets_of;
   std::map<BrokerId, std::uint32_t> inherited;
-  for (std::uint32_t log = roster.shape.streams; log < roster.log_count(); ++log) {
+  for (std::uint32_t log = membership.shape.streams; log < membership.log_count(); ++log) {
     const auto holders = layout.holders(LogId{log});
-    heirs_of[holders[0]].insert(holders[1]);
+    failover_targets_of[holders[0]].insert(holders[1]);
     ++inherited[holders[1]];
   }
-  for (const auto& [home, heirs] : heirs_of) EXPECT_EQ(heirs.size(), roster.shape.groups_per_broker);
-  for (const auto& [heir, groups] : inherited) EXPECT_LE(groups, 2 * roster.shape.groups_per_broker);
+  for (const auto& [home, failover_targets] : failover_targets_of)
+    EXPECT_EQ(failover_targets.size(), membership.shape.groups_per_broker);
+  for (const auto& [failover_target, groups] : inherited) EXPECT_LE(groups, 2 * membership.shape.groups_per_broker);
   for (std::uint32_t site = 0; site < 3; ++site)
-    for (std::uint32_t lane = 0; lane < roster.shape.lanes; ++lane)
+    for (std::uint32_t lane = 0; lane < membership.shape.lanes; ++lane)
       EXPECT_FALSE(inherited.contains(layout.relays(BrokerId{site}, lane, 1)[0]));
 }
 
 TEST(Layout, NoRelayOfEightHundredBrokersHasMoreChildrenThanTheFanout) {
-  const Roster roster = roster_of(800);
-  const Layout layout(roster, 40);
+  const Membership membership = membership_of(800);
+  const Layout layout(membership, 40);
   std::map<BrokerId, int> children;
   for (std::uint32_t edge = 0; edge < 800; ++edge) {
     ASSERT_EQ(layout.relay_tiers(BrokerId{edge}), 2u);
-    for (std::uint32_t lane = 0; lane < roster.shape.lanes; ++lane)
+    for (std::uint32_t lane = 0; lane < membership.shape.lanes; ++lane)
       ++children[layout.relays(BrokerId{edge}, lane, 2)[0]];
   }
   for (const auto& [relay, count] : children) EXPECT_LE(count, 40);
 }
 
 TEST(Layout, ADrainingBrokerIsOnNoList) {
-  Roster roster = roster_of(9);
-  roster.members[4].draining = true;
-  const Layout layout(roster, 40);
-  for (std::uint32_t log = 0; log < roster.log_count(); ++log)
+  Membership membership = membership_of(9);
+  membership.members[4].draining = true;
+  const Layout layout(membership, 40);
+  for (std::uint32_t log = 0; log < membership.log_count(); ++log)
     for (const BrokerId holder : layout.holders(LogId{log})) EXPECT_NE(holder, BrokerId{4});
 }
 
 /// For each site, how many brokers each of its machines has. They are listed machine by machine.
-Roster roster_on(const std::vector<std::vector<std::uint32_t>>& sites) {
-  Roster roster;
+Membership membership_on(const std::vector<std::vector<std::uint32_t>>& sites) {
+  Membership membership;
   for (std::uint32_t site = 0; site < sites.size(); ++site) {
     for (std::size_t machine = 0; machine < sites[site].size(); ++machine) {
       Member member{.site = site, .machine = std::to_string(site) + "-" + std::to_string(machine)};
-      roster.members.insert(roster.members.end(), sites[site][machine], member);
+      membership.members.insert(membership.members.end(), sites[site][machine], member);
     }
   }
-  roster.shape = Shape::suggested(roster.members.size(), sites.size());
-  return roster;
+  membership.shape = Shape::suggested(membership.members.size(), sites.size());
+  return membership;
 }
 
-std::set<std::string> machines_of(const Roster& roster, std::vector<BrokerId> list, std::size_t first) {
+std::set<std::string> machines_of(const Membership& membership, std::vector<BrokerId> list, std::size_t first) {
   list.resize(std::min(first, list.size()));
   std::set<std::string> machines;
-  for (const BrokerId broker : list) machines.insert(roster[broker].machine);
+  for (const BrokerId broker : list) machines.insert(membership[broker].machine);
   return machines;
 }
 
@@ -104,15 +106,15 @@ TEST(Layout, CopiesAreOnTwoMachinesOfOneSiteWhicheverBrokerDrains) {
   for (const auto& machines :
        std::vector<std::vector<std::uint32_t>>{{4, 4, 4}, {2, 2}, {6, 1, 1}, {1, 9, 2}, {20, 2}}) {
     for (const std::size_t sites : {1, 3}) {
-      const Roster whole = roster_on(std::vector(sites, machines));
+      const Membership whole = membership_on(std::vector(sites, machines));
       for (std::size_t draining = 0; draining <= whole.members.size(); ++draining) {
-        Roster roster = whole;
-        if (draining < roster.members.size()) roster.members[draining].draining = true;
-        const Layout layout(roster, 40);
-        for (std::uint32_t log = 0; log < roster.log_count(); ++log) {
+        Membership membership = whole;
+        if (draining < membership.members.size()) membership.members[draining].draining = true;
+        const Layout layout(membership, 40);
+        for (std::uint32_t log = 0; log < membership.log_count(); ++log) {
           const auto holders = layout.holders(LogId{log});
-          ASSERT_NE(roster[holders[0]].machine, roster[holders[1]].machine) << log << " without " << draining;
-          ASSERT_EQ(roster[holders[0]].site, roster[holders[1]].site) << log << " without " << draining;
+          ASSERT_NE(membership[holders[0]].machine, membership[holders[1]].machine) << log << " without " << draining;
+          ASSERT_EQ(membership[holders[0]].site, membership[holders[1]].site) << log << " without " << draining;
         }
       }
     }
@@ -120,57 +122,57 @@ TEST(Layout, CopiesAreOnTwoMachinesOfOneSiteWhicheverBrokerDrains) {
 }
 
 TEST(Layout, ASiteWithOneMachineHasItsBackupsInAnother) {
-  const Roster roster = roster_on({{4}, {2, 2}});
-  const Layout layout(roster, 40);
-  for (std::uint32_t log = 0; log < roster.log_count(); ++log) {
+  const Membership membership = membership_on({{4}, {2, 2}});
+  const Layout layout(membership, 40);
+  for (std::uint32_t log = 0; log < membership.log_count(); ++log) {
     const auto holders = layout.holders(LogId{log});
-    EXPECT_EQ(roster[holders[1]].site, 1u);
-    EXPECT_NE(roster[holders[0]].machine, roster[holders[1]].machine);
+    EXPECT_EQ(membership[holders[1]].site, 1u);
+    EXPECT_NE(membership[holders[0]].machine, membership[holders[1]].machine);
   }
   EXPECT_TRUE(layout.can_keep_copies_apart());
-  EXPECT_FALSE(Layout(roster_on({{4}}), 40).can_keep_copies_apart());
+  EXPECT_FALSE(Layout(membership_on({{4}}), 40).can_keep_copies_apart());
 }
 
 TEST(Layout, StandInsRelaysAndNeighboursTakeInEveryMachineFirst) {
-  const Roster roster = roster_on({{4, 4, 4}, {7, 1, 2}});
-  const Layout layout(roster, 40);
-  for (std::uint32_t log = 0; log < roster.log_count(); ++log)
-    EXPECT_EQ(machines_of(roster, layout.holders(LogId{log}), 3).size(), 3u) << log;
-  for (std::uint32_t id = 0; id < roster.members.size(); ++id) {
-    const auto neighbours = machines_of(roster, layout.neighbours(BrokerId{id}), 2);
+  const Membership membership = membership_on({{4, 4, 4}, {7, 1, 2}});
+  const Layout layout(membership, 40);
+  for (std::uint32_t log = 0; log < membership.log_count(); ++log)
+    EXPECT_EQ(machines_of(membership, layout.holders(LogId{log}), 3).size(), 3u) << log;
+  for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
+    const auto neighbours = machines_of(membership, layout.neighbours(BrokerId{id}), 2);
     EXPECT_EQ(neighbours.size(), 2u);
-    EXPECT_FALSE(neighbours.contains(roster.members[id].machine));
-    for (std::uint32_t lane = 0; lane < roster.shape.lanes; ++lane)
-      EXPECT_EQ(machines_of(roster, layout.relays(BrokerId{id}, lane, 1), 3).size(), 3u);
+    EXPECT_FALSE(neighbours.contains(membership.members[id].machine));
+    for (std::uint32_t lane = 0; lane < membership.shape.lanes; ++lane)
+      EXPECT_EQ(machines_of(membership, layout.relays(BrokerId{id}, lane, 1), 3).size(), 3u);
   }
 }
 
 TEST(Layout, MachinesOfOneSizeShareTheLoadEvenly) {
   for (const std::uint32_t machines : {2, 3, 4, 6}) {
-    const Roster roster = roster_on({std::vector(machines, 12 / machines)});
-    const Layout layout(roster, 40);
+    const Membership membership = membership_on({std::vector(machines, 12 / machines)});
+    const Layout layout(membership, 40);
     std::map<BrokerId, std::uint32_t> heavy_roles{{layout.relays(BrokerId{0}, 0, 1)[0], 1}}, inherited;
     std::map<std::string, std::uint32_t> primaries;
-    for (std::uint32_t log = 0; log < roster.log_count(); ++log) {
+    for (std::uint32_t log = 0; log < membership.log_count(); ++log) {
       const auto holders = layout.holders(LogId{log});
-      if (!roster.is_stream(LogId{log})) {
-        EXPECT_LE(++inherited[holders[1]], 2 * roster.shape.groups_per_broker);
+      if (!membership.is_stream(LogId{log})) {
+        EXPECT_LE(++inherited[holders[1]], 2 * membership.shape.groups_per_broker);
         continue;
       }
-      EXPECT_LE(++primaries[roster[holders[0]].machine], (roster.shape.streams + machines - 1) / machines);
+      EXPECT_LE(++primaries[membership[holders[0]].machine], (membership.shape.streams + machines - 1) / machines);
       for (const int copy : {0, 1}) EXPECT_EQ(++heavy_roles[holders[copy]], 1u);
     }
   }
 }
 
 TEST(Layout, TheGroupsOfALargeMachineSpreadOverAllTheOthersBrokers) {
-  const Roster roster = roster_on({{12, 2, 2}});
-  const Layout layout(roster, 40);
+  const Membership membership = membership_on({{12, 2, 2}});
+  const Layout layout(membership, 40);
   std::map<BrokerId, std::uint32_t> inherited;
-  for (std::uint32_t log = roster.shape.streams; log < roster.log_count(); ++log)
+  for (std::uint32_t log = membership.shape.streams; log < membership.log_count(); ++log)
     ++inherited[layout.holders(LogId{log})[1]];
   // Its 24 groups have four brokers to go to, which have each other's groups too.
-  for (const auto& [heir, groups] : inherited) EXPECT_LE(groups, 8u);
+  for (const auto& [failover_target, groups] : inherited) EXPECT_LE(groups, 8u);
 }
 
 }  // namespace

@@ -1,35 +1,57 @@
 #pragma once
 
-#include "core/cluster/context.h"
-#include "ports/directory.h"
-#include "weir/error.h"
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
 
 namespace weir {
 
-/// Keeps the context's roster in step with the directory's, and enrols this broker in it. The roster is one key, so
-/// that a thousand brokers starting together cost one write and one watch each.
-class Membership {
- public:
-  Membership(Context& context, Directory& directory, Member self, Roster founders);
+struct Member {
+  std::string name;
+  std::uint32_t site = 0;
+  std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
+  std::string client_address;  ///< HOST:PORT at which clients reach it.
+  std::string http_address;
+  bool draining = false;  ///< It is given no roles, and hands on those it has.
+  bool retired = false;   ///< Drained and gone for good: it no longer counts as down.
+  /// Brokers with the same name here run on one machine, and so may fail together. Empty: it has a machine to itself.
+  std::string machine;
+};
 
-  /// Until then the context has no roster, and the broker can do nothing.
-  bool enrolled() const { return context_.self != kNoBroker; }
-  void work();
+/// Fixed when the cluster is made, so that "all streams" is never in doubt.
+struct Shape {
+  std::uint32_t sites = 1;
+  std::uint32_t streams = 1;  ///< Stream s lives in site s % sites.
+  std::uint32_t lanes = 1;    ///< Stream s travels in lane s % lanes.
+  std::uint32_t groups_per_broker = 4;
 
-  /// Reads the roster afresh, and says whether the directory answered.
-  void refresh(std::function<void(bool reached)> done);
-  /// Changes one member's entry.
-  void amend(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done);
+  /// A lane is two sublanes, if it has the streams for that. They part only while its relay is gone.
+  /// Stream s is in sublane s % sublanes(), and sublane t in lane t % lanes.
+  std::uint32_t sublanes() const { return 2 * lanes <= std::min(streams, 64u) ? 2 * lanes : lanes; }
 
- private:
-  void adopt(const Directory::Value& value);
-  void enrol(const Directory::Value& current);
+  /// What suits a cluster of this size.
+  static Shape suggested(std::uint32_t brokers, std::uint32_t sites);
+};
 
-  Context& context_;
-  Directory& directory_;
-  const Member self_;
-  const Roster founders_;
-  bool enrolling_ = false;
+/// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
+struct Membership {
+  static constexpr const char* kKey = "membership";  ///< In the directory.
+
+  Shape shape;
+  std::vector<Member> members;
+  /// Drawn when the membership is first written. Names, ids and addresses may all be those of another cluster too.
+  std::uint64_t identity = 0;
+
+  const Member& operator[](BrokerId id) const { return members[raw(id)]; }
+  bool has(BrokerId id) const { return raw(id) < members.size(); }
+  BrokerId find(std::string_view name) const;
+
+  std::uint32_t log_count() const { return shape.streams + members.size() * shape.groups_per_broker; }
+  bool is_stream(LogId log) const { return raw(log) < shape.streams; }
+  /// "stream-3" or "sessions-a1-0".
+  std::string name_of(LogId log) const;
 };
 
 }  // namespace weir

@@ -45,8 +45,8 @@ Peers::Peers(Context& context, Network& network)
     : context_(context), network_(network), incarnation_(context.random()) {}
 
 Peers::Slot& Peers::slot(BrokerId peer) {
-  if (slots_.size() < context_.roster.members.size()) {
-    slots_.resize(context_.roster.members.size());
+  if (slots_.size() < context_.membership.members.size()) {
+    slots_.resize(context_.membership.members.size());
     detours_.resize(slots_.size());
     slots_[raw(context_.self)].established = kLoopback;
   }
@@ -58,7 +58,7 @@ Peers::Slot& Peers::slot(Path path) {
   return path.is_detour ? detours_[raw(path.peer)] : direct;
 }
 
-Link Peers::reach(BrokerId peer) { return context_.roster.has(peer) ? reach(Path{peer}) : Link{}; }
+Link Peers::reach(BrokerId peer) { return context_.membership.has(peer) ? reach(Path{peer}) : Link{}; }
 
 Link Peers::reach(Path path) {
   Slot& state = slot(path);
@@ -70,7 +70,7 @@ Link Peers::reach(Path path) {
 
 Link Peers::reach_by_any_path(BrokerId peer) {
   const Link link = reach(peer);
-  if (!context_.roster.has(peer) || is_steady(peer)) return link;
+  if (!context_.membership.has(peer) || is_steady(peer)) return link;
   const Slot &direct = slots_[raw(peer)], &detour = detours_[raw(peer)];
   // A direct link that has only just come back may not last. If both have only just come up, the first will do.
   if (raw(detour.established) && (!link || detour.since < direct.since)) return reach(Path{peer, true});
@@ -185,7 +185,7 @@ void Peers::dial(Path path) {
   WEIR_CHECK(path.peer != context_.self && !raw(state.established) && !raw(state.dialling));
   const BrokerId via = path.is_detour ? next_forwarder(path.peer) : kNoBroker;
   if (path.is_detour && via == kNoBroker) return note_failure(state);
-  state.dialling = network_.dial(context_.roster[path.is_detour ? via : path.peer].peer_address);
+  state.dialling = network_.dial(context_.membership[path.is_detour ? via : path.peer].peer_address);
   state.dialled_at = context_.now;
   state.calls.push_back({state.dialling, context_.now});
   connections_[state.dialling] = path;
@@ -193,7 +193,7 @@ void Peers::dial(Path path) {
 }
 
 void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
-  const std::uint64_t links_made = context_.roster.has(path.peer) ? slot(path).links_made : 0;
+  const std::uint64_t links_made = context_.membership.has(path.peer) ? slot(path).links_made : 0;
   wire::write(network_.output(connection), Greeting{kMagic,
                                                     wire::kVersion,
                                                     context_.self,
@@ -203,7 +203,7 @@ void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
                                                     links_made,
                                                     incarnation_,
                                                     slot(context_.self).spare_bytes,
-                                                    context_.roster.identity,
+                                                    context_.membership.identity,
                                                     disk_of(context_.self),
                                                     {known_write_, confirmed_}});
 }
@@ -219,7 +219,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   const Path path = found->second;
   const BrokerId peer = path.peer;
   const auto take_report = [&](const CrashReport& report) {
-    if (report.cluster == context_.roster.identity && report.kind <= CrashReport::Kind::recovered)
+    if (report.cluster == context_.membership.identity && report.kind <= CrashReport::Kind::recovered)
       on_crash_report(report);
     hang_up(connection);
   };
@@ -231,7 +231,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   }
   Slot& state = slot(path);
   hear(state);
-  if (context_.roster[peer].site != context_.roster[context_.self].site)
+  if (context_.membership[peer].site != context_.membership[context_.self].site)
     context_.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
   if (wire::dispatch<NewKnownWrite>(frame,
                                     [this](const NewKnownWrite& news) { on_known_write(news.write, news.confirmed); }))
@@ -243,7 +243,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.now;
     if (!heartbeat.is_answer) beat(state, /*is_answer=*/true);
   });
-  frames_since_chores_ += !was_heartbeat;
+  frames_since_housekeeping_ += !was_heartbeat;
   return was_heartbeat ? Link{} : Link{peer, connection};
 }
 
@@ -254,15 +254,15 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
   const BrokerId peer = path.peer;
   const bool is_new_caller = expected.peer == kNoBroker;
   const bool can_talk =
-      greeting.magic == kMagic && greeting.version == wire::kVersion && context_.roster.has(context_.self);
-  if (can_talk && greeting.cluster != context_.roster.identity) return refuse_foreigner(connection, greeting);
+      greeting.magic == kMagic && greeting.version == wire::kVersion && context_.membership.has(context_.self);
+  if (can_talk && greeting.cluster != context_.membership.identity) return refuse_foreigner(connection, greeting);
   if (can_talk && is_new_caller && greeting.via == context_.self && greeting.to != context_.self &&
-      context_.roster.has(greeting.to))
+      context_.membership.has(greeting.to))
     return forward(connection, greeting);
-  // A broker that joined after our roster was written is refused below, but what it knows of etcd counts.
-  if (can_talk && is_new_caller && greeting.to == context_.self && !context_.roster.has(peer))
+  // A broker that joined after our membership was written is refused below, but what it knows of etcd counts.
+  if (can_talk && is_new_caller && greeting.to == context_.self && !context_.membership.has(peer))
     on_known_write(greeting.known.write, greeting.known.confirmed);
-  if (!can_talk || greeting.to != context_.self || !context_.roster.has(peer) || peer == context_.self ||
+  if (!can_talk || greeting.to != context_.self || !context_.membership.has(peer) || peer == context_.self ||
       (!is_new_caller && (peer != expected.peer || path.is_detour != expected.is_detour)))
     return fail(connection, "it is not who we expected");
 
@@ -287,7 +287,7 @@ void Peers::forward(ConnectionId connection, Greeting greeting) {
   Buffer frame;
   wire::write(frame, greeting);
   connections_.erase(connection);
-  forwarder_.open(connection, context_.roster[greeting.to].peer_address, frame.view().substr(wire::kLengthBytes));
+  forwarder_.open(connection, context_.membership[greeting.to].peer_address, frame.view().substr(wire::kLengthBytes));
 }
 
 void Peers::establish(ConnectionId connection, Path path, const Greeting& greeting) {
@@ -407,8 +407,8 @@ void Peers::excuse(Duration lateness) {
 
 void Peers::work() {
   forwarder_.work();
-  if (!context_.chores && !context_.due(next_verdict_)) return;
-  if (context_.chores) is_busy_ = std::exchange(frames_since_chores_, 0) > connections_.size();
+  if (!context_.housekeeping && !context_.due(next_verdict_)) return;
+  if (context_.housekeeping) is_busy_ = std::exchange(frames_since_housekeeping_, 0) > connections_.size();
   next_verdict_ = kNever;
   for (std::uint32_t id = 0; id < slots_.size(); ++id) {
     if (BrokerId{id} == context_.self) continue;

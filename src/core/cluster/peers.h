@@ -185,8 +185,9 @@ class Peers {
   boost::unordered_flat_map<ConnectionId, Path> connections_;
   Forwarder forwarder_{context_, network_};
   Buffer loopback_, discarded_;
-  std::size_t frames_since_chores_ = 0;  ///< Other than heartbeats.
-  Instant next_verdict_ = kNever;  ///< When a peer will have been silent too long. Failover need not wait for chores.
+  std::size_t frames_since_housekeeping_ = 0;  ///< Other than heartbeats.
+  Instant next_verdict_ =
+      kNever;  ///< When a peer will have been silent too long. Failover need not wait for housekeeping.
   bool is_busy_ = true;
   Instant suspect_until_;  ///< After a stall of our own, peers may have given us up.
   Instant next_foreigner_notice_;

@@ -12,9 +12,9 @@ struct OneBroker : Network {
   explicit OneBroker(std::uint32_t id) {
     context.now = Instant{1h};
     context.self = BrokerId{id};
-    context.roster.shape = {.sites = 1, .streams = 1};
-    for (const char* address : {"zero", "one", "two"}) context.roster.members.emplace_back().peer_address = address;
-    context.layout = Layout(context.roster, 40);
+    context.membership.shape = {.sites = 1, .streams = 1};
+    for (const char* address : {"zero", "one", "two"}) context.membership.members.emplace_back().peer_address = address;
+    context.layout = Layout(context.membership, 40);
   }
 
   ConnectionId dial(std::string_view address) override {

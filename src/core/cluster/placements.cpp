@@ -10,8 +10,8 @@ constexpr std::string_view kStreams = "streams/", kGroups = "groups/";
 constexpr Duration kLeastSpacing = 10ms, kMostSpacing = 200ms;
 }  // namespace
 
-std::string Placements::key_of(const Roster& roster, LogId log) {
-  return std::string(roster.is_stream(log) ? kStreams : kGroups) + std::to_string(raw(log));
+std::string Placements::key_of(const Membership& membership, LogId log) {
+  return std::string(membership.is_stream(log) ? kStreams : kGroups) + std::to_string(raw(log));
 }
 
 void Placements::watch_streams() {

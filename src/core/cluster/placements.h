@@ -4,7 +4,7 @@
 #include <set>
 #include <utility>
 
-#include "base/position.h"
+#include "base/offset.h"
 #include "core/cluster/context.h"
 #include "ports/directory.h"
 
@@ -15,10 +15,10 @@ struct Placement {
   Directory::Revision revision = 0;  ///< Zero: the log has never been placed, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
-  BrokerId former = kNoBroker;  ///< Held the log before, and keeps its copy until the backup's is complete.
-  std::uint64_t ticket = 0;     ///< Names the pairing in which the two were brought into step for this epoch.
-  Position saved = 0;           ///< A copy that ends before this has lost acknowledged entries.
-  std::uint32_t era = 0;        ///< How many times an operator has restarted the log from nothing.
+  BrokerId former = kNoBroker;       ///< Held the log before, and keeps its copy until the backup's is complete.
+  std::uint64_t replication_id = 0;  ///< Names the pairing in which the two were brought into step for this epoch.
+  Offset saved = 0;                  ///< A copy that ends before this has lost acknowledged entries.
+  std::uint32_t era = 0;             ///< How many times an operator has restarted the log from nothing.
 
   bool names(BrokerId broker) const { return broker == primary || broker == backup; }
   BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }
@@ -32,7 +32,7 @@ class Placements {
   Placements(Context& context, Directory& directory) : context_(context), directory_(directory) {}
 
   /// Where the directory keeps the log's placement.
-  static std::string key_of(const Roster& roster, LogId log);
+  static std::string key_of(const Membership& membership, LogId log);
 
   void watch_streams();
   /// The reference stays good, and shows whatever is learnt later.
@@ -65,7 +65,7 @@ class Placements {
     bool reading = false, swapping = false;
   };
 
-  std::string key_of(LogId log) const { return key_of(context_.roster, log); }
+  std::string key_of(LogId log) const { return key_of(context_.membership, log); }
   void learn(LogId log, const Directory::Value& value);
 
   Context& context_;

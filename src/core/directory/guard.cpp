@@ -6,12 +6,13 @@
 
 namespace weir::directory {
 
-Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Shell shell, Names names)
+Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Runtime runtime,
+             Names names)
     : context_(context),
       store_(store),
       peers_(peers),
       name_(std::move(name)),
-      shell_(std::move(shell)),
+      runtime_(std::move(runtime)),
       names_(std::move(names)),
       local_(journal),
       poll_(context, peers, local_),
@@ -23,7 +24,7 @@ void Guard::work() {
   if (must_restart_) return;
   if (!has_started_) start();
   for (const auto& callback : std::exchange(next_turn_, {})) callback();
-  if (context_.chores) {
+  if (context_.housekeeping) {
     unchecked_.expire(context_.now);
     unconfirmed_.expire(context_.now);
     local_.compact(context_.settings.segment_bytes);
@@ -90,7 +91,8 @@ Store::Done Guard::answering(const std::string& key, Done done) {
       begin_rebuilding();
       return done({});
     }
-    // A broker cannot poll its peers until it has the roster, and the roster is all that it asks for until then.
+    // A broker cannot poll its peers until it has the membership, and the membership is all that it asks for until
+    // then.
     if (!is_enrolled()) return done(answer);
 
     const auto deliver = [=, this](bool is_valid) {
@@ -174,7 +176,8 @@ void Guard::tell_watchers(const std::string& key, const Value& value) {
     if (key.starts_with(watch.prefix)) watch.changed(key, value);
 }
 
-/// This is how a broker that starts during a rebuild gets the roster, and the firms with which to let an operator in.
+/// This is how a broker that starts during a rebuild gets the membership, and the tenants with which to let an operator
+/// in.
 void Guard::tell_watchers_of_local_values() {
   const LocalCopy::Values values = local_.values();  // A watcher may add to them.
   for (const auto& [key, value] : values)

@@ -11,7 +11,7 @@
 namespace weir::directory {
 
 /// What the guard needs from whoever runs the broker.
-struct Shell {
+struct Runtime {
   std::optional<std::uint64_t> cluster;  ///< The identity of the cluster that the disk has served, if any.
   /// Hears the cluster's identity before the broker writes any log for it.
   std::function<void(std::uint64_t cluster)> on_joined = [](std::uint64_t) {};
@@ -42,7 +42,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   using Names = std::function<std::optional<Entries>()>;
 
   /// `name` is this broker's. `names` is as Rebuild::Owner::names().
-  Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Shell shell, Names names);
+  Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Runtime runtime, Names names);
 
   void get(std::string key, Done done) override;
   void swap(std::string key, Revision expected, std::string bytes, Done done) override;
@@ -129,7 +129,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   void start_or_stop_confirming();
   void keep_polling();
   void read_root_if_due();
-  void read_roster_if_it_lacks_a_witness();
+  void read_membership_if_it_lacks_a_witness();
   void keep_witnesses();
   void swap_witnesses(const Witnesses& next);
   std::vector<std::string> names_of(const std::vector<BrokerId>& brokers) const;
@@ -139,13 +139,13 @@ class Guard final : public Directory, private Rebuild::Owner {
   void on_foreign_root() override;
   void on_generation(std::uint64_t generation) override;
   void on_rebuild_joined() override;
-  void on_roster(const Value& roster) override;
+  void on_membership(const Value& membership) override;
 
   Context& context_;
   Store& store_;
   Peers& peers_;
   const std::string name_;
-  const Shell shell_;
+  const Runtime runtime_;
   const Names names_;
   LocalCopy local_;
   PeerPoll poll_;

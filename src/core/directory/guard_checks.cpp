@@ -8,7 +8,7 @@
 namespace weir::directory {
 namespace {
 
-constexpr std::string_view kMistakenRoster = "it got its roster from an etcd that had lost writes";
+constexpr std::string_view kMistakenMembership = "it got its membership from an etcd that had lost writes";
 
 std::string listed(const std::vector<std::string>& names) {
   constexpr std::size_t kMostListed = 10;
@@ -22,7 +22,7 @@ std::string listed(const std::vector<std::string>& names) {
 /// The journal has been loaded by the first turn.
 void Guard::start() {
   has_started_ = true;
-  if (shell_.cluster && !local_.header().has_cluster) local_.set_cluster(*shell_.cluster);
+  if (runtime_.cluster && !local_.header().has_cluster) local_.set_cluster(*runtime_.cluster);
   tell_peers();
 }
 
@@ -35,9 +35,9 @@ void Guard::note_write(const Store::WriteId& write) {
 /// A broker passes on only writes that it has checked, so a peer that knows of any belongs to a real cluster.
 void Guard::hear(const KnownWrite& theirs, Store::Revision confirmed) {
   if (must_restart_ || theirs == KnownWrite{} || theirs.generation < generation()) return;
-  if (local_.header().has_cluster && local_.header().identity != context_.roster.identity)
-    return restart_broker(kMistakenRoster);
-  local_.set_cluster(context_.roster.identity);
+  if (local_.header().has_cluster && local_.header().identity != context_.membership.identity)
+    return restart_broker(kMistakenMembership);
+  local_.set_cluster(context_.membership.identity);
   if (theirs.generation > generation()) on_generation(theirs.generation);
   note_write(theirs.write);
   note_confirmed(confirmed);
@@ -74,14 +74,14 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
     if (check.knew_cluster) return begin_rebuilding();
     // The cluster is being founded. It gets a root once enough of its founders have found each other.
     if (ends_poll && state_ == State::checking) {
-      const Root root{context_.roster.identity, 0, true, ideal_witnesses(context_.roster)};
+      const Root root{context_.membership.identity, 0, true, ideal_witnesses(context_.membership)};
       return store_.swap(Root::kKey, 0, encoded(root), required(), expect_root(check));
     }
   } else {
     const std::optional<Root> root = decoded<Root>(answer.value.bytes);
     if (!local_.header().has_cluster) {
       if (!root) return on_foreign_root();
-      if (is_enrolled() && root->cluster != context_.roster.identity) return restart_broker(kMistakenRoster);
+      if (is_enrolled() && root->cluster != context_.membership.identity) return restart_broker(kMistakenMembership);
       local_.set_cluster(root->cluster);
     }
     // If this broker took part in a rebuild that the root does not show, others may have finished it and gone on.
@@ -117,9 +117,9 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
 }
 
 void Guard::begin_using() {
-  if (!std::exchange(has_been_in_use_, true)) shell_.on_joined(local_.header().identity);
-  // The roster with which this broker enrolled was read before any check, and so was not remembered then.
-  local_.remember(Roster::kKey, {encoded(context_.roster), context_.roster_revision});
+  if (!std::exchange(has_been_in_use_, true)) runtime_.on_joined(local_.header().identity);
+  // The membership with which this broker enrolled was read before any check, and so was not remembered then.
+  local_.remember(Membership::kKey, {encoded(context_.membership), context_.membership_revision});
   enter(State::in_use);
 }
 
@@ -136,21 +136,21 @@ void Guard::order_rebuild(std::set<std::string> without) {
 }
 
 void Guard::on_foreign_root() {
-  if (!is_enrolled()) return shell_.on_foreign_etcd();
-  if (!std::exchange(is_etcd_foreign_, true)) context_.notice("foreign_roster", "etcd now holds another cluster");
+  if (!is_enrolled()) return runtime_.on_foreign_etcd();
+  if (!std::exchange(is_etcd_foreign_, true)) context_.notice("foreign_membership", "etcd now holds another cluster");
 }
 
 void Guard::on_rebuild_joined() {
   is_etcd_foreign_ = false;
   context_.notice("etcd_rebuilding", "failover and new names wait until every broker has written what it knows");
-  if (!has_been_in_use_ && context_.roster_revision > local_.revision_of(Roster::kKey))
-    return restart_broker(kMistakenRoster);
+  if (!has_been_in_use_ && context_.membership_revision > local_.revision_of(Membership::kKey))
+    return restart_broker(kMistakenMembership);
   tell_watchers_of_local_values();
 }
 
-void Guard::on_roster(const Value& roster) {
-  local_.remember(Roster::kKey, roster);
-  tell_watchers(Roster::kKey, roster);
+void Guard::on_membership(const Value& membership) {
+  local_.remember(Membership::kKey, membership);
+  tell_watchers(Membership::kKey, membership);
 }
 
 /// A broker that was left out of a rebuild may know of a placement that no other broker did. The cluster has gone on
@@ -170,7 +170,7 @@ void Guard::on_generation(std::uint64_t generation) {
 void Guard::restart_broker(std::string_view why) {
   if (std::exchange(must_restart_, true)) return;
   context_.notice("broker_restarting", why);
-  shell_.on_must_restart();
+  runtime_.on_must_restart();
 }
 
 std::string Guard::trouble() const {

@@ -36,14 +36,14 @@ void Guard::start_or_stop_confirming() {
   } else if (!announced_ || *announced_ <= confirmed_) {
     announced_ = required().revision;
     poll_.begin(PeerPoll::Purpose::confirm);
-    const Duration while_polling = routine_interval(context_.roster, context_.settings.heartbeat);
+    const Duration while_polling = routine_interval(context_.membership, context_.settings.heartbeat);
     next_root_check_ = std::min(next_root_check_, context_.now + while_polling);
   }
 }
 
 void Guard::keep_polling() {
   // Until the cluster has a root, its founders poll the witnesses that the root will name, all as one group.
-  if (is_enrolled() && witnesses_.current.empty()) witnesses_.current = {{ideal_witnesses(context_.roster).all()}};
+  if (is_enrolled() && witnesses_.current.empty()) witnesses_.current = {{ideal_witnesses(context_.membership).all()}};
   if (state_ == State::in_use) start_or_stop_confirming();
   if (is_polling()) poll_.ask(witnesses_);
   // This is how a broker soon learns that it has been made a witness.
@@ -65,18 +65,20 @@ void Guard::read_root_if_due() {
   if (state_ == State::starting || is_awaited)
     next_root_check_ = context_.now + heartbeat;
   else
-    next_root_check_ = context_.now + routine_interval(context_.roster, is_polling() ? heartbeat : kBetweenRootChecks);
+    next_root_check_ =
+        context_.now + routine_interval(context_.membership, is_polling() ? heartbeat : kBetweenRootChecks);
   // The read requires the newest write that this broker knows of. After a poll, that includes what the witnesses knew.
   last_root_check_ = {local_.header().has_cluster, finished_poll, confirmed_};
   store_.get(Root::kKey, required(), expect_root(last_root_check_));
-  if (is_polling() && !finished_poll) read_roster_if_it_lacks_a_witness();
+  if (is_polling() && !finished_poll) read_membership_if_it_lacks_a_witness();
 }
 
-/// A broker cannot poll a witness that joined while it was away. So it takes the roster unchecked, as at its start.
-void Guard::read_roster_if_it_lacks_a_witness() {
-  if (std::ranges::all_of(witnesses_.all(), [this](BrokerId witness) { return context_.roster.has(witness); })) return;
-  store_.get(prefix_of(generation()) + Roster::kKey, required(), screened([this](const Store::Answer& answer) {
-               if (answer.value.revision != 0) tell_watchers(Roster::kKey, value_from(generation(), answer.value));
+/// A broker cannot poll a witness that joined while it was away. So it takes the membership unchecked, as at its start.
+void Guard::read_membership_if_it_lacks_a_witness() {
+  if (std::ranges::all_of(witnesses_.all(), [this](BrokerId witness) { return context_.membership.has(witness); }))
+    return;
+  store_.get(prefix_of(generation()) + Membership::kKey, required(), screened([this](const Store::Answer& answer) {
+               if (answer.value.revision != 0) tell_watchers(Membership::kKey, value_from(generation(), answer.value));
              }));
 }
 
@@ -104,11 +106,11 @@ void Guard::swap_witnesses(const Witnesses& next) {
   });
 }
 
-/// An id that the roster does not have yet is left out.
+/// An id that the membership does not have yet is left out.
 std::vector<std::string> Guard::names_of(const std::vector<BrokerId>& brokers) const {
   std::vector<std::string> names;
   for (const BrokerId broker : brokers)
-    if (context_.roster.has(broker)) names.push_back(context_.name_of(broker));
+    if (context_.membership.has(broker)) names.push_back(context_.name_of(broker));
   return names;
 }
 
@@ -127,12 +129,12 @@ std::string Guard::trouble_with_poll() const {
 }
 
 std::string Guard::risk() const {
-  const Roster& roster = context_.roster;
-  const auto is_known = [&roster](BrokerId witness) { return roster.has(witness); };
+  const Membership& membership = context_.membership;
+  const auto is_known = [&membership](BrokerId witness) { return membership.has(witness); };
   if (!is_keeper_ || state_ != State::in_use || !std::ranges::all_of(witnesses_.all(), is_known)) return {};
-  const Tolerance ideal = tolerance_of(roster, ideal_witnesses(roster).current);
+  const Tolerance ideal = tolerance_of(membership, ideal_witnesses(membership).current);
   for (const WitnessSet& set : {witnesses_.current, witnesses_.former}) {
-    if (set.empty() || tolerance_of(roster, set) >= ideal) continue;
+    if (set.empty() || tolerance_of(membership, set) >= ideal) continue;
     return fmt::format("the only witnesses of etcd are {}, so one more failure could stop failover",
                        fmt::join(names_of(set.members()), ", "));
   }

@@ -15,7 +15,7 @@ namespace weir::directory {
 struct Root {
   static constexpr const char* kKey = "root";
 
-  std::uint64_t cluster = 0;  ///< Roster::identity
+  std::uint64_t cluster = 0;  ///< Membership::identity
   std::uint64_t generation = 0;
   bool is_complete = false;  ///< False while the brokers are still writing that generation.
   Witnesses witnesses;       ///< None until it is complete.

@@ -23,7 +23,7 @@ void Rebuild::work() {
   // Each look at the root leads to one further step, so a step that fails is simply tried again by the next look.
   if (attempt.in_flight > 0) return;
   const Duration heartbeat = context_.settings.heartbeat;
-  next_look_ = context_.now + (attempt.is_done ? routine_interval(context_.roster, heartbeat) : heartbeat);
+  next_look_ = context_.now + (attempt.is_done ? routine_interval(context_.membership, heartbeat) : heartbeat);
   get(Root::kKey, [this](const Store::Answer& answer) { on_root(answer.value); });
 }
 
@@ -71,8 +71,8 @@ void Rebuild::on_root(const Store::Value& stored) {
   if (root->is_complete) return owner_.on_generation(root->generation);
   if (root->generation > next) return owner_.on_generation(root->generation - 1);
   if (!has_joined()) return join(next);
-  get(prefix_of(next) + Roster::kKey,
-      [this, stored](const Store::Answer& answer) { on_roster(answer.value, stored.revision); });
+  get(prefix_of(next) + Membership::kKey,
+      [this, stored](const Store::Answer& answer) { on_membership(answer.value, stored.revision); });
 }
 
 void Rebuild::join(std::uint64_t generation) {
@@ -97,18 +97,18 @@ void Rebuild::write_entry(Entries::value_type entry) {
   store_.get(key, attempt_->newest, expect_answer(on_read, try_again));
 }
 
-void Rebuild::on_roster(const Store::Value& stored, Store::Revision root_revision) {
+void Rebuild::on_membership(const Store::Value& stored, Store::Revision root_revision) {
   const Directory::Value value = value_from(attempt_->generation, stored);
-  auto roster = decoded<Roster>(value.bytes);
-  if (!roster) return;  // This broker's disk is empty, and no other broker has got this far.
+  auto membership = decoded<Membership>(value.bytes);
+  if (!membership) return;  // This broker's disk is empty, and no other broker has got this far.
   if (attempt_->is_done)
-    wait_for_others(std::move(*roster), stored, root_revision);
+    wait_for_others(std::move(*membership), stored, root_revision);
   else
     finish_own_part();
-  owner_.on_roster(value);
+  owner_.on_membership(value);
 }
 
-/// A broker needs the roster to read its logs, so the names may have to wait for a later look.
+/// A broker needs the membership to read its logs, so the names may have to wait for a later look.
 void Rebuild::finish_own_part() {
   Attempt& attempt = *attempt_;
   if (!attempt.has_queued_names) {
@@ -130,26 +130,26 @@ void Rebuild::finish_own_part() {
   swap(done_key(attempt.generation, name_), 0, "done", [this](const Store::Answer&) { attempt_->is_done = true; });
 }
 
-/// The "done" keys that count here were read before this roster was. So no broker can still add a member to it.
-void Rebuild::wait_for_others(Roster roster, const Store::Value& stored, Store::Revision root_revision) {
+/// The "done" keys that count here were read before this membership was. So no broker can still add a member to it.
+void Rebuild::wait_for_others(Membership membership, const Store::Value& stored, Store::Revision root_revision) {
   Attempt& attempt = *attempt_;
   attempt.waiting_for.clear();
-  for (const Member& member : roster.members)
+  for (const Member& member : membership.members)
     if (!member.retired && !attempt.done.contains(member.name)) attempt.waiting_for.push_back(member.name);
 
   if (attempt.waiting_for.empty()) {
     // The old witnesses have no say in this, because every broker knows of the rebuild.
-    const Root complete{local_.header().identity, attempt.generation, true, ideal_witnesses(roster)};
+    const Root complete{local_.header().identity, attempt.generation, true, ideal_witnesses(membership)};
     return swap(Root::kKey, root_revision, encoded(complete),
                 [this](const Store::Answer& answer) { on_root(answer.value); });
   }
   const auto is_given_up = [this](const std::string& name) { return given_up_.contains(name); };
   if (std::ranges::all_of(attempt.waiting_for, is_given_up)) {
-    for (Member& member : roster.members)
+    for (Member& member : membership.members)
       if (std::ranges::count(attempt.waiting_for, member.name)) member.draining = member.retired = true;
     // Its revision stays in the old generation. If etcd loses this too, the brokers put it back like any other value.
-    const Directory::Value next{encoded(roster), value_from(attempt.generation, stored).revision + 1};
-    return swap(prefix_of(attempt.generation) + Roster::kKey, stored.revision, stored_as_restored(next),
+    const Directory::Value next{encoded(membership), value_from(attempt.generation, stored).revision + 1};
+    return swap(prefix_of(attempt.generation) + Membership::kKey, stored.revision, stored_as_restored(next),
                 [](const Store::Answer&) {});
   }
   for (const std::string& name : attempt.waiting_for) {

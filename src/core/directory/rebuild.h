@@ -17,7 +17,7 @@ using Entries = std::vector<std::pair<std::string, Directory::Value>>;
 ///  1. It marks the root as incomplete at the next generation, unless another has. That stops all other brokers too.
 ///  2. It writes every value that it knows, unless etcd has a newer one for that key by then.
 ///  3. It writes its "done" key.
-///  4. When every broker on the new roster is done or retired, it marks the root as complete.
+///  4. When every broker on the new membership is done or retired, it marks the root as complete.
 ///
 /// No broker uses the directory between its steps 1 and 4, so the new generation has all that any of them acted on.
 /// Every step may be repeated. If etcd may have gone back again meanwhile, the broker begins again at step 1.
@@ -33,8 +33,8 @@ class Rebuild {
     virtual void on_generation(std::uint64_t generation) = 0;
     /// The root now stops every broker that reads it.
     virtual void on_rebuild_joined() = 0;
-    /// The newest roster that any broker has written into the new generation so far.
-    virtual void on_roster(const Directory::Value& roster) = 0;
+    /// The newest membership that any broker has written into the new generation so far.
+    virtual void on_membership(const Directory::Value& membership) = 0;
 
    protected:
     ~Owner() = default;
@@ -75,9 +75,9 @@ class Rebuild {
   void on_root(const Store::Value& stored);
   void join(std::uint64_t generation);
   void write_entry(Entries::value_type entry);
-  void on_roster(const Store::Value& stored, Store::Revision root_revision);
+  void on_membership(const Store::Value& stored, Store::Revision root_revision);
   void finish_own_part();
-  void wait_for_others(Roster roster, const Store::Value& stored, Store::Revision root_revision);
+  void wait_for_others(Membership membership, const Store::Value& stored, Store::Revision root_revision);
 
   Context& context_;
   Store& store_;

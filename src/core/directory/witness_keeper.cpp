@@ -15,7 +15,7 @@ bool WitnessKeeper::is_review_due(const Witnesses& witnesses) {
   // It is urgent only at first, since a witness that cannot be replaced may stay down for ever.
   const bool is_fresh = lost_since_ == kNever || context_.now - lost_since_ < heartbeat;
   const bool is_urgent = is_fresh && std::ranges::any_of(witnesses.current.groups, has_one_down);
-  if (!context_.chores && !(is_urgent && context_.now - reviewed_at_ >= heartbeat / 16)) return false;
+  if (!context_.housekeeping && !(is_urgent && context_.now - reviewed_at_ >= heartbeat / 16)) return false;
   reviewed_at_ = context_.now;
   return true;
 }
@@ -38,14 +38,14 @@ bool WitnessKeeper::is_fit(BrokerId broker) {
 
 /// One that is still being dialled is neither fit nor lost.
 bool WitnessKeeper::is_lost(BrokerId broker) {
-  if (context_.roster[broker].retired) return true;
+  if (context_.membership[broker].retired) return true;
   return !is_fit(broker) && (peers_.is_down(broker) || has_slow_disk(broker));
 }
 
 bool WitnessKeeper::is_in_charge(const Witnesses& witnesses) {
   const std::vector<BrokerId> all = witnesses.all();
-  // One that is missing from this broker's roster cannot be judged until a newer roster has come.
-  const auto is_known = [this](BrokerId broker) { return context_.roster.has(broker); };
+  // One that is missing from this broker's membership cannot be judged until a newer membership has come.
+  const auto is_known = [this](BrokerId broker) { return context_.membership.has(broker); };
   if (witnesses.includes(context_.self) && std::ranges::all_of(all, is_known)) {
     const auto first = std::ranges::find_if(all, [this](BrokerId broker) { return !is_lost(broker); });
     // If all are lost, as when all have been retired, any of them may hand the task on.
@@ -56,16 +56,16 @@ bool WitnessKeeper::is_in_charge(const Witnesses& witnesses) {
 }
 
 std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& current) {
-  const Roster& roster = context_.roster;
+  const Membership& membership = context_.membership;
   std::vector<BrokerId> kept = current.members();
   const bool has_lost_any = std::erase_if(kept, [this](BrokerId broker) { return is_lost(broker); }) > 0;
   lost_since_ = has_lost_any ? std::min(lost_since_, context_.now) : kNever;
-  if (!has_lost_any && !is_better(roster, ideal_witnesses(roster).current, current)) {
+  if (!has_lost_any && !is_better(membership, ideal_witnesses(membership).current, current)) {
     searching_since_ = kNever;
     return std::nullopt;
   }
-  const WitnessSet choice = choose_witnesses(roster, find_candidates(kept));
-  if (!(has_lost_any ? is_worth_it(current, choice) : is_better(roster, choice, current))) return std::nullopt;
+  const WitnessSet choice = choose_witnesses(membership, find_candidates(kept));
+  if (!(has_lost_any ? is_worth_it(current, choice) : is_better(membership, choice, current))) return std::nullopt;
   const auto would_reply = [this](BrokerId broker) { return is_fit(broker); };
   if (!Witnesses{choice, current}.can_confirm(would_reply)) return std::nullopt;
   searching_since_ = kNever;
@@ -74,19 +74,20 @@ std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& curr
 
 /// A lost witness may soon be back. Without it the set may bear less, and another broker may then be the one to die.
 bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& choice) {
-  const Roster& roster = context_.roster;
-  const Tolerance tolerance = tolerance_of(roster, choice);
-  if (tolerance >= tolerance_of(roster, current)) return true;
+  const Membership& membership = context_.membership;
+  const Tolerance tolerance = tolerance_of(membership, choice);
+  if (tolerance >= tolerance_of(membership, current)) return true;
   if (context_.now - lost_since_ < context_.settings.settle) return false;
   // Two of three are no better off on their own than with a third that may yet return.
-  const bool has_retired = std::ranges::any_of(current.members(), [&](BrokerId one) { return roster[one].retired; });
+  const bool has_retired =
+      std::ranges::any_of(current.members(), [&](BrokerId one) { return membership[one].retired; });
   return tolerance.checks_without_any_broker || has_retired ||
          !current.can_check([this](BrokerId broker) { return !is_lost(broker); });
 }
 
 /// Returns the witnesses that are kept, followed by other brokers that are up.
 std::vector<BrokerId> WitnessKeeper::find_candidates(std::vector<BrokerId> kept) {
-  std::vector<BrokerId> others = spread_out(context_.roster, possible_witnesses(context_.roster));
+  std::vector<BrokerId> others = spread_out(context_.membership, possible_witnesses(context_.membership));
   std::erase_if(others, [&](BrokerId broker) { return std::ranges::count(kept, broker) > 0; });
   searching_since_ = std::min(searching_since_, context_.now);
   const std::size_t tried_before = (context_.now - searching_since_) / kTriedFor * kTriedAtOnce;

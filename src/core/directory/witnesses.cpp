@@ -19,10 +19,10 @@ bool has_quorum(const WitnessSet& set, const BrokerTest& has_replied, bool (*is_
   return is_enough(std::ranges::count_if(set.groups, group_has_quorum), set.groups.size());
 }
 
-std::size_t most_in_one_site(const Roster& roster, const std::vector<BrokerId>& brokers) {
+std::size_t most_in_one_site(const Membership& membership, const std::vector<BrokerId>& brokers) {
   std::map<std::uint32_t, std::size_t> in_site;
   std::size_t most = 0;
-  for (const BrokerId broker : brokers) most = std::max(most, ++in_site[roster[broker].site]);
+  for (const BrokerId broker : brokers) most = std::max(most, ++in_site[membership[broker].site]);
   return most;
 }
 
@@ -57,15 +57,16 @@ std::vector<BrokerId> Witnesses::all() const {
   return all;
 }
 
-Tolerance tolerance_of(const Roster& roster, const WitnessSet& set) {
+Tolerance tolerance_of(const Membership& membership, const WitnessSet& set) {
   if (set.empty()) return {};
   Tolerance tolerance{true, true, true, true, true};
   for (const BrokerId lost : set.members()) {
     const auto is_another = [&](BrokerId broker) { return broker != lost; };
     const auto is_on_another_host = [&](BrokerId broker) {
-      return broker != lost && (roster[lost].machine.empty() || roster[broker].machine != roster[lost].machine);
+      return broker != lost &&
+             (membership[lost].machine.empty() || membership[broker].machine != membership[lost].machine);
     };
-    const auto is_in_another_site = [&](BrokerId broker) { return roster[broker].site != roster[lost].site; };
+    const auto is_in_another_site = [&](BrokerId broker) { return membership[broker].site != membership[lost].site; };
     tolerance.checks_without_any_broker &= set.can_check(is_another);
     tolerance.confirms_without_any_host &= set.can_confirm(is_on_another_host);
     tolerance.checks_without_any_host &= set.can_check(is_on_another_host);
@@ -75,27 +76,28 @@ Tolerance tolerance_of(const Roster& roster, const WitnessSet& set) {
   return tolerance;
 }
 
-bool is_better(const Roster& roster, const WitnessSet& one, const WitnessSet& other) {
+bool is_better(const Membership& membership, const WitnessSet& one, const WitnessSet& other) {
   const auto merit_of = [&](const WitnessSet& set) {
     const std::vector<BrokerId> members = set.members();
-    return std::tuple(tolerance_of(roster, set), members.size(), members.size() - most_in_one_site(roster, members));
+    return std::tuple(tolerance_of(membership, set), members.size(),
+                      members.size() - most_in_one_site(membership, members));
   };
   return merit_of(one) > merit_of(other);
 }
 
-std::vector<BrokerId> possible_witnesses(const Roster& roster) {
+std::vector<BrokerId> possible_witnesses(const Membership& membership) {
   std::vector<BrokerId> brokers;
-  for (std::uint32_t id = 0; id < roster.members.size(); ++id)
-    if (!roster.members[id].retired) brokers.push_back(BrokerId{id});
+  for (std::uint32_t id = 0; id < membership.members.size(); ++id)
+    if (!membership.members[id].retired) brokers.push_back(BrokerId{id});
   return brokers;
 }
 
-std::vector<BrokerId> spread_out(const Roster& roster, const std::vector<BrokerId>& candidates) {
+std::vector<BrokerId> spread_out(const Membership& membership, const std::vector<BrokerId>& candidates) {
   std::map<std::string_view, int> turns_of_host;
   std::map<std::pair<std::uint32_t, int>, int> turns_of_site;  // Counted afresh for each turn of the hosts.
   std::map<std::tuple<int, int, std::uint32_t>, BrokerId> ranked;
   for (const BrokerId broker : candidates) {
-    const Member& member = roster[broker];
+    const Member& member = membership[broker];
     const int host_turn = member.machine.empty() ? 0 : turns_of_host[member.machine]++;
     const int site_turn = turns_of_site[{member.site, host_turn}]++;
     ranked[{host_turn, site_turn, member.site}] = broker;
@@ -105,15 +107,15 @@ std::vector<BrokerId> spread_out(const Roster& roster, const std::vector<BrokerI
   return order;
 }
 
-WitnessSet choose_witnesses(const Roster& roster, const std::vector<BrokerId>& candidates) {
+WitnessSet choose_witnesses(const Membership& membership, const std::vector<BrokerId>& candidates) {
   WitnessSet best;
   const auto consider = [&](const WitnessSet& set) {
-    if (is_better(roster, set, best)) best = set;
+    if (is_better(membership, set, best)) best = set;
   };
   std::vector<BrokerId> first_few;
   std::map<std::uint32_t, std::vector<BrokerId>> first_in_site;
-  for (const BrokerId broker : spread_out(roster, candidates)) {
-    if (auto& group = first_in_site[roster[broker].site]; group.size() < kMostInEachOfTwoGroups)
+  for (const BrokerId broker : spread_out(membership, candidates)) {
+    if (auto& group = first_in_site[membership[broker].site]; group.size() < kMostInEachOfTwoGroups)
       group.push_back(broker);
     if (first_few.size() == kMostInOneGroup) continue;
     first_few.push_back(broker);

@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "core/cluster/roster.h"
+#include "core/cluster/membership.h"
 
 namespace weir::directory {
 
@@ -51,24 +51,24 @@ struct Tolerance {
   friend auto operator<=>(const Tolerance&, const Tolerance&) = default;
 };
 
-Tolerance tolerance_of(const Roster& roster, const WitnessSet& set);
+Tolerance tolerance_of(const Membership& membership, const WitnessSet& set);
 
 /// Whether `one` bears more than `other`, or else is larger, or else is spread more evenly over the sites.
-bool is_better(const Roster& roster, const WitnessSet& one, const WitnessSet& other);
+bool is_better(const Membership& membership, const WitnessSet& one, const WitnessSet& other);
 
 /// Every broker that is not retired.
-std::vector<BrokerId> possible_witnesses(const Roster& roster);
+std::vector<BrokerId> possible_witnesses(const Membership& membership);
 
 /// Orders the candidates so that the sites take turns, and no host has a second turn before all have had one. Otherwise
 /// their order is kept.
-std::vector<BrokerId> spread_out(const Roster& roster, const std::vector<BrokerId>& candidates);
+std::vector<BrokerId> spread_out(const Membership& membership, const std::vector<BrokerId>& candidates);
 
 /// The best of these sets: the first one to five of spread_out(), or the first three in each site if there are two.
-WitnessSet choose_witnesses(const Roster& roster, const std::vector<BrokerId>& candidates);
+WitnessSet choose_witnesses(const Membership& membership, const std::vector<BrokerId>& candidates);
 
 /// The best set if every broker is up.
-inline Witnesses ideal_witnesses(const Roster& roster) {
-  return {.current = choose_witnesses(roster, possible_witnesses(roster))};
+inline Witnesses ideal_witnesses(const Membership& membership) {
+  return {.current = choose_witnesses(membership, possible_witnesses(membership))};
 }
 
 }  // namespace weir::directory

@@ -8,18 +8,18 @@ namespace {
 using testing::ElementsAre;
 
 /// Each site is a list of hosts, and each host a number of brokers.
-Roster roster_of(const std::vector<std::vector<int>>& sites) {
-  Roster roster;
+Membership membership_of(const std::vector<std::vector<int>>& sites) {
+  Membership membership;
   for (std::uint32_t site = 0; site < sites.size(); ++site)
     for (const int brokers : sites[site])
-      roster.members.insert(roster.members.end(), brokers,
-                            {.site = site, .machine = std::to_string(roster.members.size())});
-  return roster;
+      membership.members.insert(membership.members.end(), brokers,
+                                {.site = site, .machine = std::to_string(membership.members.size())});
+  return membership;
 }
 
 Tolerance tolerance_in(const std::vector<std::vector<int>>& sites) {
-  const Roster roster = roster_of(sites);
-  return tolerance_of(roster, ideal_witnesses(roster).current);
+  const Membership membership = membership_of(sites);
+  return tolerance_of(membership, ideal_witnesses(membership).current);
 }
 
 /// Bit n stands for broker n.
@@ -55,9 +55,9 @@ TEST(Witnesses, ThatAreBeingReplacedNeedBothSets) {
 }
 
 TEST(Witnesses, AreAllOfASmallClusterButTheRetired) {
-  Roster roster = roster_of({{1, 1, 1, 1}});
-  roster.members[0].retired = true;
-  EXPECT_THAT(ideal_witnesses(roster).all(), ElementsAre(BrokerId{1}, BrokerId{2}, BrokerId{3}));
+  Membership membership = membership_of({{1, 1, 1, 1}});
+  membership.members[0].retired = true;
+  EXPECT_THAT(ideal_witnesses(membership).all(), ElementsAre(BrokerId{1}, BrokerId{2}, BrokerId{3}));
 }
 
 TEST(Witnesses, BearTheLossOfAnyOneOfThreeSitesHoweverUnequal) {
@@ -77,12 +77,12 @@ TEST(Witnesses, OnTwoHostsCanConfirmWithoutEitherAndCheckWithoutAnyOneBroker) {
 }
 
 TEST(Witnesses, InTwoSitesCanConfirmInEitherAloneEvenWithoutOneOfItsBrokers) {
-  const Roster roster = roster_of({std::vector(4, 1), std::vector(5, 1)});
-  for (std::uint32_t lost = 0; lost < roster.members.size(); ++lost) {
+  const Membership membership = membership_of({std::vector(4, 1), std::vector(5, 1)});
+  for (std::uint32_t lost = 0; lost < membership.members.size(); ++lost) {
     const auto is_near = [&](BrokerId broker) {
-      return raw(broker) != lost && roster[broker].site == roster.members[lost].site;
+      return raw(broker) != lost && membership[broker].site == membership.members[lost].site;
     };
-    EXPECT_TRUE(ideal_witnesses(roster).can_confirm(is_near));
+    EXPECT_TRUE(ideal_witnesses(membership).can_confirm(is_near));
   }
 }
 

@@ -105,8 +105,8 @@ void Dispatcher::sort_by_session(const Matches::Tags& matches) {
     session.first_match = match;
   }
   if (sessions_.size() < 2 || context_.operator_hash.empty()) return;
-  // The index finds matches in an order that all firms' filters have shaped, so a client must not be shown that order.
-  // Only sessions that share a connection could show it.
+  // The index finds matches in an order that all tenants' filters have shaped, so a client must not be shown that
+  // order. Only sessions that share a connection could show it.
   const auto is_alone = [](const Session* session) { return session->line->sessions.size() == 1; };
   const auto sharing = std::partition(sessions_.begin(), sessions_.end(), is_alone);
   std::ranges::sort(sharing, sessions_.end(), {}, &Session::channel);
@@ -159,7 +159,7 @@ void Dispatcher::begin_frame(Line& line) {
   Buffer& out = output(line);
   line.frame_start == Line::kNoFrame ? open_frames_.push_back(&line) : wire::end_frame(out, line.frame_start);
   line.frame_start = wire::begin_frame(out, wire::ClientType::deliveries);
-  line.abridger = {};
+  line.delta_encoder = {};
 }
 
 [[gnu::always_inline]] inline void Dispatcher::send(Session& session, const flow::Event& event, Chosen ids) {
@@ -179,15 +179,15 @@ void Dispatcher::begin_frame(Line& line) {
   if (line.frame_start == Line::kNoFrame || line.output->size() - line.frame_start > kLongFrameBytes) begin_frame(line);
   room_ -= event.publication.event.size();
   Buffer& out = *line.output;
-  char* const to = out.room(wire::Abridger::most_bytes(event.publication) + recipient_bytes);
-  out.commit_to(write_recipient(line.abridger.write(to, event.publication, event.kin), channel, ids));
+  char* const to = out.room(wire::DeltaEncoder::most_bytes(event.publication) + recipient_bytes);
+  out.commit_to(write_recipient(line.delta_encoder.write(to, event.publication, event.dictionary_ids), channel, ids));
 }
 
 Account* Dispatcher::account_of(Version version) const {
   return versions_[version].phase == Phase::retired ? nullptr : versions_[version].session->account;
 }
 
-/// Replays stop between events well before this, so only a single event can take a firm beyond it.
+/// Replays stop between events well before this, so only a single event can take a tenant beyond it.
 Work Dispatcher::most_work_of_a_replay() const {
   return std::max<Duration>(2 * context_.settings.matching_per_turn, 160ms) / 1ns;
 }
@@ -209,7 +209,7 @@ bool Dispatcher::on_check(std::uint32_t version, Work work, std::size_t event) {
   return work_of_removable <= most_work_of_a_replay();
 }
 
-/// All sessions share the index, so a replay would otherwise go at the pace of the dearest firm's filters.
+/// All sessions share the index, so a replay would otherwise go at the pace of the dearest tenant's filters.
 bool Dispatcher::wants(std::uint32_t version) const {
   if (versions_[version].phase == Phase::retired) return false;
   const Session& session = *versions_[version].session;
@@ -217,7 +217,7 @@ bool Dispatcher::wants(std::uint32_t version) const {
   return is_served && !session.has_overflowed;
 }
 
-/// A search is left out if its session would not be sent the event anyway, so a firm that has fallen behind through
+/// A search is left out if its session would not be sent the event anyway, so a tenant that has fallen behind through
 /// long strings costs the live events no more than short strings would.
 Dispatcher::Verdict Dispatcher::before_long_check(std::uint32_t version, Work extra, std::size_t event) {
   if (!wants(version)) return Verdict::reject;
@@ -229,7 +229,8 @@ Dispatcher::Verdict Dispatcher::before_long_check(std::uint32_t version, Work ex
   Effort& effort = is_replaying_ ? replay_ : live_;
   const Work live_share = context_.settings.matching_per_turn / 1ns / LongSearchShares::kShares;
   if (effort.long_searches.is_used_up(session.account, is_replaying_ ? replaying_.share : live_share)) {
-    // A replay for one firm can wait for the next turn. Live events, and a replay that others are in, go on without it.
+    // A replay for one tenant can wait for the next turn. Live events, and a replay that others are in, go on without
+    // it.
     if (is_replaying_ && !replaying_.is_shared) return Verdict::stop;
     session.needs_own_replay = true;
     overflow(session);
@@ -315,7 +316,7 @@ bool Dispatcher::deliver_live() {
   std::size_t arrived = 0;
   for (Reader in(gathered_.view()); !in.empty(); events_.clear_within_run()) {
     while (!in.empty() && events_.bytes() < kSliceBytes)
-      events_.add({.from = in.fixed<Position>(), .events = in.sized_bytes()});
+      events_.add({.from = in.fixed<Offset>(), .events = in.sized_bytes()});
     arrived += events_.size();
     dispatch(events_, 0, [&](const flow::Event& event, Session& session) { deliver_live(session, event); });
   }
@@ -329,17 +330,17 @@ bool Dispatcher::deliver_live() {
   return event_ - events == arrived;
 }
 
-void Dispatcher::begin_replay(std::size_t cohorts, bool is_shared) {
+void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
   const Work per_turn = context_.settings.matching_per_turn / 1ns;
-  replaying_ = {.is_shared = is_shared, .share = std::max<Work>(per_turn / 8 / cohorts, 1)};
+  replaying_ = {.is_shared = is_shared, .share = std::max<Work>(per_turn / 8 / replay_groups, 1)};
   replay_.long_searches.clear();
   // More than the live events took, so that a replay gains on them.
-  replay_work_limit_ = replay_.work.total() + std::min(per_turn / cohorts, per_turn / 8 + 2 * live_.work.total());
-  replay_bytes_limit_ = replay_.bytes + bytes_per_turn() / 4 / cohorts;
+  replay_work_limit_ = replay_.work.total() + std::min(per_turn / replay_groups, per_turn / 8 + 2 * live_.work.total());
+  replay_bytes_limit_ = replay_.bytes + bytes_per_turn() / 4 / replay_groups;
 }
 
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
-                                         const Positions& cursor, LongSearchResults& results) {
+                                         const Offsets& cursor, LongSearchResults& results) {
   WEIR_CHECK(gathered_.empty());
   replaying_.cursor = &cursor;
   replaying_.results = &results;
@@ -348,7 +349,7 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
   work_limit_ = replay_work_limit_;
   room_ = bytes_per_turn();
   const std::size_t next = dispatch(events, first, [&](const flow::Event& event, Session& session) {
-    if (session.replayed != &cursor || session.has_overflowed || event.position <= (*session.sent)[stream]) return;
+    if (session.replayed != &cursor || session.has_overflowed || event.offset <= (*session.sent)[stream]) return;
     collect(session, Phase::leaving, ids_);
     send(session, event, collected());
   });
@@ -358,13 +359,13 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
   return next;
 }
 
-/// A replay runs as fast as it can, so its work says nothing of a firm's rate. Only single events that overran the turn
-/// count against the firm, and they do even if it is alone, since they could have the broker taken for dead.
-void Dispatcher::charge_firms() {
+/// A replay runs as fast as it can, so its work says nothing of a tenant's rate. Only single events that overran the
+/// turn count against the tenant, and they do even if it is alone, since they could have the broker taken for dead.
+void Dispatcher::charge_tenants() {
   work_since_clearing_ += live_.work.total() + replay_.work.total();
-  for (const Account* account : live_.work.charge_firms(context_.now))
+  for (const Account* account : live_.work.charge_tenants(context_.now))
     if (context_.accounts.has_several_in_use) context_.shedder.on_overwork(account->name, context_.now);
-  for (const Account* account : replay_.work.take_firms_beyond(most_work_of_a_replay()))
+  for (const Account* account : replay_.work.take_tenants_beyond(most_work_of_a_replay()))
     context_.shedder.on_overwork(account->name, context_.now);
   live_.bytes = replay_.bytes = 0;
   live_.long_searches.clear();
@@ -375,7 +376,7 @@ void Dispatcher::hold(Session& session, const flow::Event& event) {
   Buffer& out = session.held;
   if (out.size() > settings.hold_bytes || held_bytes_ > settings.edge_backlog_bytes) return overflow(session);
   const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
-  wire::Abridger::write_alone(out, event.publication);
+  wire::DeltaEncoder::write_alone(out, event.publication);
   out.commit_to(write_recipient(out.room(most_recipient_bytes(ids_.size())), session.channel, collected()));
   ++context_.counters.deliveries;
   wire::end_frame(out, start);
@@ -384,7 +385,7 @@ void Dispatcher::hold(Session& session, const flow::Event& event) {
 }
 
 void Dispatcher::release(Session& session) {
-  WEIR_CHECK(session.window == 0 && (session.held.empty() || session.state == State::live));
+  WEIR_CHECK(session.change_batch == 0 && (session.held.empty() || session.state == State::live));
   if (!session.held.empty()) output(*session.line).append(session.held.view());
   discard_held(session);
 }

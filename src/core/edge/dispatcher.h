@@ -63,14 +63,14 @@ class Dispatcher final : private CheckObserver {
   /// Returns false if the turn's work ran out, so that any session may have missed some of the events.
   [[nodiscard]] bool deliver_live();
   /// Gives the replays that follow, until the next call, an equal share of the turn with so many others.
-  /// `is_shared` says that they are for the sessions of several firms.
-  void begin_replay(std::size_t cohorts, bool is_shared);
+  /// `is_shared` says that they are for the sessions of several tenants.
+  void begin_replay(std::size_t replay_groups, bool is_shared);
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
   /// Returns the index of the first that is left for a later turn.
   std::size_t deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
-                               const Positions& cursor, LongSearchResults& results);
-  /// Charges firms for this turn's matching, and tells the LoadShedder of those that have had more than their share.
-  void charge_firms();
+                               const Offsets& cursor, LongSearchResults& results);
+  /// Charges tenants for this turn's matching, and tells the LoadShedder of those that have had more than their share.
+  void charge_tenants();
 
   /// Sends what was held for the session, and lets its events flow again.
   void release(Session& session);
@@ -139,7 +139,7 @@ class Dispatcher final : private CheckObserver {
   Index index_;
   std::vector<Entry> versions_;
   std::vector<Version> free_, retired_;
-  FormCounts forms_;  ///< Of the versions that belong to a firm, until they are cleared away.
+  FormCounts forms_;  ///< Of the versions that belong to a tenant, until they are cleared away.
   KeyCounts keys_;    ///< Of the same, until they are retired.
 
   std::uint64_t event_ = 0, events_matched_ = 0;
@@ -165,8 +165,8 @@ class Dispatcher final : private CheckObserver {
   /// Of the replay under way.
   struct Replaying {
     bool is_shared = false;
-    Work share = 0;  ///< Of long searches in this turn, for each of its firms.
-    const Positions* cursor = nullptr;
+    Work share = 0;  ///< Of long searches in this turn, for each of its tenants.
+    const Offsets* cursor = nullptr;
     LongSearchResults* results = nullptr;
     std::uint64_t first_event = 0;  ///< What `event_` would be at the start of the batch.
   } replaying_;

@@ -7,20 +7,20 @@
 namespace weir {
 namespace {
 
-/// Filters parsed or indexed in one beat. It keeps turns short when a whole firm arrives at once.
+/// Filters parsed or indexed in one beat. It keeps turns short when a whole tenant arrives at once.
 constexpr int kFiltersPerTurn = 600;
 constexpr std::size_t kArrivalsWorthTaking = 32;
 
 }  // namespace
 
-Edge::Edge(Switchboard& board, Network& network, OnErased on_erased)
+Edge::Edge(FlowTable& board, Network& network, OnErased on_erased)
     : context_(board.context),
       network_(network),
       on_erased_(std::move(on_erased)),
-      intake_(board, *this),
-      dispatcher_(context_, network, intake_.summary()),
-      catch_up_(board, dispatcher_, intake_, *this),
-      retention_(board, intake_, *this) {}
+      upstream_(board, *this),
+      dispatcher_(context_, network, upstream_.summary()),
+      catch_up_(board, dispatcher_, upstream_, *this),
+      retention_(board, upstream_, *this) {}
 
 void Edge::lead(Replica& replica) {
   WEIR_CHECK(!groups_.contains(replica.id()));
@@ -38,26 +38,26 @@ void Edge::stop_leading(LogId group) {
   retention_.forget(group);
 }
 
-Session* Edge::find(Seat seat) const {
-  const auto found = seats_.find(seat);
-  return found == seats_.end() ? nullptr : found->second;
+Session* Edge::find(ChannelKey channel_key) const {
+  const auto found = channel_keys_.find(channel_key);
+  return found == channel_keys_.end() ? nullptr : found->second;
 }
 
-const Cut& Edge::cut() {
-  if (cut_) return cut_;
-  Positions positions(context_.roster.shape.streams);
-  for (flow::Stream stream = 0; stream < positions.size(); ++stream) positions[stream] = intake_.cursor(stream);
-  return cut_ = cut_at(std::move(positions));
+const OffsetVector& Edge::offset_vector() {
+  if (offset_vector_) return offset_vector_;
+  Offsets offsets(context_.membership.shape.streams);
+  for (flow::Stream stream = 0; stream < offsets.size(); ++stream) offsets[stream] = upstream_.cursor(stream);
+  return offset_vector_ = offset_vector_at(std::move(offsets));
 }
 
 /// The cut up to which the session has been sent all that it is owed.
-Cut Edge::reached(const Session& session) {
-  if (session.state == State::live && !session.is_holding) return cut();
+OffsetVector Edge::reached(const Session& session) {
+  if (session.state == State::live && !session.is_holding) return offset_vector();
   if (!session.replayed) return session.sent;
   WEIR_CHECK(session.state == State::catching_up && session.sent);
-  Positions positions = *session.sent;
-  raise(positions, *session.replayed);
-  return cut_at(std::move(positions));
+  Offsets offsets = *session.sent;
+  raise(offsets, *session.replayed);
+  return offset_vector_at(std::move(offsets));
 }
 
 void Edge::consume(const flow::Batch& batch) {
@@ -66,7 +66,7 @@ void Edge::consume(const flow::Batch& batch) {
       for (auto& [channel, session] : line.sessions)
         if ((session->state == State::live && session->sent) || session->replayed) on_events_lost(*session);
   }
-  if (cut_ && (*cut_)[batch.stream] != batch.to) cut_ = nullptr;
+  if (offset_vector_ && (*offset_vector_)[batch.stream] != batch.to) offset_vector_ = nullptr;
   catch_up_.record(batch);
   dispatcher_.gather_live(batch);
   if (dispatcher_.gathered_bytes() <= 2 * context_.settings.chunk_bytes) return;
@@ -74,7 +74,7 @@ void Edge::consume(const flow::Batch& batch) {
   next_beat_ = context_.now;  // It must see what has been written.
 }
 
-/// Until this has been called, cut() is ahead of what sessions have been sent.
+/// Until this has been called, offset_vector() is ahead of what sessions have been sent.
 void Edge::deliver() {
   const bool is_complete = dispatcher_.deliver_live();
   for (const SessionRef& session : dispatcher_.take_overflowed()) {
@@ -82,7 +82,7 @@ void Edge::deliver() {
     fall_behind_partly_sent(*session, session->is_holding ? session->sent : delivered_);
   }
   if (!is_complete) leave_all_to_catch_up();
-  delivered_ = cut();
+  delivered_ = offset_vector();
 }
 
 bool Edge::has_much_to_deliver() const {
@@ -92,28 +92,28 @@ bool Edge::has_much_to_deliver() const {
 /// All that makes a packet is done together, so that each client, relay and backup gets one for each beat. An edge that
 /// has delivered nothing lately does not wait.
 void Edge::work() {
-  intake_.pull();
+  upstream_.pull();
   release_paced();
-  if (context_.chores || context_.due(next_beat_))
+  if (context_.housekeeping || context_.due(next_beat_))
     beat();
   else if (int budget = kFiltersPerTurn; !to_admit_.empty())
     admit_changes(budget);
-  context_.wake_at(std::min(pacer_.next_release(), window_pacer_.next_release()));
+  context_.wake_at(std::min(pacer_.next_release(), change_batch_pacer_.next_release()));
 }
 
 void Edge::beat() {
-  close_windows(to_close_);
+  close_change_batches(to_close_);
   to_close_.clear();
   deliver();
   catch_up_.work();
-  dispatcher_.charge_firms();
+  dispatcher_.charge_tenants();
   int budget = kFiltersPerTurn;
-  open_windows(budget);
+  open_change_batches(budget);
   // Sessions that have failed over are already late, but the changes of the others must not starve meanwhile.
   budget = kFiltersPerTurn;
   join(budget);
   // A change can go nowhere before the next fence, and a few together cost far less than each alone.
-  if (!arrivals_.empty() && !context_.puts_off() && (arrivals_.size() >= kArrivalsWorthTaking || intake_.may_fence()))
+  if (!arrivals_.empty() && !context_.puts_off() && (arrivals_.size() >= kArrivalsWorthTaking || upstream_.may_fence()))
     take_arrivals();
   budget = std::max(budget, kFiltersPerTurn / 2);
   admit_changes(budget);
@@ -123,13 +123,13 @@ void Edge::beat() {
   next_beat_ = context_.now + (rests ? context_.priority.stretched(context_.settings.edge_tick) : 0s);
 
   for (Line* line : dispatcher_.written()) check_backlog(*line);
-  if (catch_up_.has_waiting() && !crowd_) catch_up_.start(cut());
-  if (context_.chores) do_chores();
-  if (context_.chores) tidy_quarantine();
+  if (catch_up_.has_waiting() && !join_batch_) catch_up_.start(offset_vector());
+  if (context_.housekeeping) do_housekeeping();
+  if (context_.housekeeping) tidy_quarantine();
   if (!context_.puts_off()) checkpoint_lines();
   send_checkpoints();
   for (auto& [id, group] : groups_) group.flush();
-  intake_.push(context_.counters.events_pulled, context_.counters.events_wanted);
+  upstream_.push(context_.counters.events_pulled, context_.counters.events_wanted);
 }
 
 }  // namespace weir

@@ -9,30 +9,30 @@
 namespace weir {
 namespace {
 using Phase = Dispatcher::Phase;
-constexpr std::size_t kMostChangesInAWindow = 256;
+constexpr std::size_t kMostChangesInAChangeBatch = 256;
 /// No more than this many are fetched into the cache at once.
 constexpr std::size_t kMostArrivals = 256;
 constexpr std::size_t kAdmissionsFetchedTogether = 32;
-/// One longer is counted against its firm at once.
+/// One longer is counted against its tenant at once.
 constexpr std::size_t kLongSelectorBytes = 4096;
 /// A window is logged in one entry, which has to fit in a frame.
-constexpr std::size_t kMostBytesInAWindow = 1 << 20;
+constexpr std::size_t kMostBytesInAChangeBatch = 1 << 20;
 /// It is also indexed in one turn, so a filter that is large once compiled counts as if it were long.
 constexpr std::size_t kBytesForAShareOfTheTurn = 1024;
 }  // namespace
 
-void Edge::change(Seat seat, const wire::Change& change) {
+void Edge::change(ChannelKey channel_key, const wire::Change& change) {
   // One byte too many is enough for the parser to refuse it.
   const Bytes selector = change.selector.substr(0, kMaxSelectorBytes + 1);
   arrivals_.push_back(
-      {seat, change.number, change.answered, {change.op, change.id, std::string(selector), context_.now}});
+      {channel_key, change.number, change.answered, {change.op, change.id, std::string(selector), context_.now}});
   if (arrivals_.size() == kMostArrivals || selector.size() > kLongSelectorBytes) take_arrivals();
 }
 
 /// Each loop follows one pointer for all the changes, and asks for what the next will need.
 void Edge::take_arrivals() {
   for (Arrival& arrival : arrivals_)
-    if ((arrival.session = find(arrival.seat))) arrival.session->prefetch();
+    if ((arrival.session = find(arrival.channel_key))) arrival.session->prefetch();
   for (Arrival& arrival : arrivals_)
     if (arrival.session) prefetch_current_version(*arrival.session, arrival.change.id);
   for (Arrival& arrival : arrivals_)
@@ -106,7 +106,7 @@ void Edge::admit_changes(int& budget) {
       const Cost cost = admit(*session, change);
       budget -= charge_for_loading(*session, cost) + change.selector.size() / 256;
     }
-    fenced_.emplace_back(intake_.request_fence(), session);
+    fenced_.emplace_back(upstream_.request_fence(), session);
     if (context_.settings.planted.acknowledge_covered_change_locally) wake(*session);
     if (session->admitted < session->changes.size() && !std::exchange(session->is_queued_to_admit, true))
       to_admit_.push_back(session);
@@ -118,7 +118,7 @@ Cost Edge::admit(Session& session, Change& change) {
   const PlantedBugs& planted = context_.settings.planted;
   ++context_.counters.changes;
   const bool is_covered = change.op == wire::Op::unsubscribe;
-  change.fence = planted.acknowledge_covered_change_locally && is_covered ? 0 : intake_.request_fence();
+  change.fence = planted.acknowledge_covered_change_locally && is_covered ? 0 : upstream_.request_fence();
 
   const auto current = session.versions.find(change.id);
   const bool exists = current != session.versions.end();
@@ -159,7 +159,7 @@ Cost Edge::admit(Session& session, Change& change) {
   return cost;
 }
 
-/// A version counts against its firm until it is retired, since until then it is in memory.
+/// A version counts against its tenant until it is retired, since until then it is in memory.
 void Edge::retire(Session& session, Version version) {
   if (Account* account = session.account) {
     const Cost cost = dispatcher_.cost(version);
@@ -171,12 +171,12 @@ void Edge::retire(Session& session, Version version) {
 }
 
 void Edge::note_cost(Session& session, Cost cost) {
-  if (std::exchange(session.charged, cost) != cost) session.group->note(Registry::Charged{session.number, cost});
+  if (std::exchange(session.charged, cost) != cost) session.group->note(SessionTable::Charged{session.number, cost});
 }
 
-void Edge::open_windows(int& budget) {
-  if (context_.chores && (catch_up_.has_waiting() || catch_up_.has_cohorts())) wake_those_behind();
-  const flow::FenceNumber passed = fenced_.empty() ? 0 : intake_.passed();
+void Edge::open_change_batches(int& budget) {
+  if (context_.housekeeping && (catch_up_.has_waiting() || catch_up_.has_replay_groups())) wake_those_behind();
+  const flow::FenceNumber passed = fenced_.empty() ? 0 : upstream_.passed();
   for (; !fenced_.empty() && fenced_.front().first <= passed; fenced_.pop_front())
     to_wake_.emplace_back(std::move(fenced_.front().second))->prefetch();
   const auto soon = to_wake_.begin() + std::min(to_wake_.size(), kMostArrivals);
@@ -186,21 +186,24 @@ void Edge::open_windows(int& budget) {
     if (session->admitted == 0) return;
     const Change& change = session->changes.front();
     prefetch_versions(change);
-    if (!session->window && change.fence <= passed && change.brings != kNoVersion && change.replaces != kNoVersion)
+    if (!session->change_batch && change.fence <= passed && change.brings != kNoVersion &&
+        change.replaces != kNoVersion)
       replaced.push_back(change.replaces);
   });
   dispatcher_.prefetch_index({replaced.data(), replaced.size()});
   for (; !to_wake_.empty() && budget > 0; to_wake_.pop_front()) {
     Session& session = *to_wake_.front();
-    if (!session.is_active() || session.state == State::opening || session.window || session.is_within_batch) continue;
-    if (session.admitted > 0 && window_pacer_.must_wait(session, context_.now)) {
-      window_pacer_.hold(&session, context_.now);
+    if (!session.is_active() || session.state == State::opening || session.change_batch || session.is_within_batch)
+      continue;
+    if (session.admitted > 0 && change_batch_pacer_.must_wait(session, context_.now)) {
+      change_batch_pacer_.hold(&session, context_.now);
       continue;
     }
-    if (session.state == State::live && session.admitted > 0) open_window(session, intake_.passed(), cut(), budget);
-    if (session.is_behind()) check_landmark(session, budget);
+    if (session.state == State::live && session.admitted > 0)
+      open_change_batch(session, upstream_.passed(), offset_vector(), budget);
+    if (session.is_behind()) check_barrier(session, budget);
     if (!session.wants_to_close || !session.changes.empty() || session.is_ahead_of_sent) continue;
-    const Cut last = reached(session);
+    const OffsetVector last = reached(session);
     stop_delivering(session);
     claim(session, Claim::Kind::farewell, last);
   }
@@ -210,33 +213,34 @@ void Edge::wake_those_behind() {
   for (const auto& [connection, line] : lines_)
     for (const auto& [channel, session] : line.sessions)
       if (session->is_behind() &&
-          (session->awaits_landmark(context_) || (session->is_ahead_of_sent && !session->landmark.cut)))
+          (session->awaits_barrier(context_) || (session->is_ahead_of_sent && !session->barrier.offset_vector)))
         to_wake_.push_back(session);
 }
 
 /// One that reads more slowly than its events come will never be live, and must still be able to narrow its filters,
-/// or close. Either can be done as soon as its replay is beyond its landmark, and it sets out again from there.
-void Edge::check_landmark(Session& session, int& budget) {
+/// or close. Either can be done as soon as its replay is beyond its barrier, and it sets out again from there.
+void Edge::check_barrier(Session& session, int& budget) {
   const flow::FenceNumber fence = session.admitted ? session.changes.front().fence : 0;
-  Session::Landmark& landmark = session.landmark;
-  if (!landmark.cut || landmark.fence < fence) landmark = {intake_.passed(), cut()};
-  if (landmark.fence < fence || !session.awaits_landmark(context_)) return;
-  const Cut at = reached(session);
-  if (is_short_of(*at, *landmark.cut)) return;
+  Session::Barrier& barrier = session.barrier;
+  if (!barrier.offset_vector || barrier.fence < fence) barrier = {upstream_.passed(), offset_vector()};
+  if (barrier.fence < fence || !session.awaits_barrier(context_)) return;
+  const OffsetVector at = reached(session);
+  if (is_short_of(*at, *barrier.offset_vector)) return;
   if (std::exchange(session.is_ahead_of_sent, false)) context_.notice("landmark_reached", session.record().name);
   if (!session.admitted) return;
   catch_up_.fall_behind(session, at);
-  open_window(session, landmark.fence, at, budget);
+  open_change_batch(session, barrier.fence, at, budget);
   context_.notice("window_opened_behind", session.record().name);
 }
 
-void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at, int& budget) {
-  WEIR_CHECK(session.window == 0 && session.admitted <= session.changes.size());
+void Edge::open_change_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget) {
+  WEIR_CHECK(session.change_batch == 0 && session.admitted <= session.changes.size());
   WEIR_CHECK(session.state == State::live || session.state == State::behind);
-  const std::size_t most = std::min(session.admitted, kMostChangesInAWindow);
+  const std::size_t most = std::min(session.admitted, kMostChangesInAChangeBatch);
   Work work = 0;
-  for (std::size_t bytes = 0; session.window < most && bytes < kMostBytesInAWindow; ++session.window, --budget) {
-    Change& change = session.changes[session.window];
+  for (std::size_t bytes = 0; session.change_batch < most && bytes < kMostBytesInAChangeBatch;
+       ++session.change_batch, --budget) {
+    Change& change = session.changes[session.change_batch];
     if (change.fence > passed) break;
     bytes += change.selector.size() + change.error.message.size();
     if (change.brings != kNoVersion) {
@@ -257,43 +261,43 @@ void Edge::open_window(Session& session, flow::FenceNumber passed, const Cut& at
       dispatcher_.set_phase(change.replaces, Phase::leaving);
     }
   }
-  if (!session.window) return;
-  if (context_.accounts.has_several_in_use) window_pacer_.charge(session, work, context_.now);
-  if (!session.logged) session.first_window = at;
-  claim(session, Claim::Kind::window, session.sent = at);
+  if (!session.change_batch) return;
+  if (context_.accounts.has_several_in_use) change_batch_pacer_.charge(session, work, context_.now);
+  if (!session.logged) session.first_change_batch = at;
+  claim(session, Claim::Kind::change_batch, session.sent = at);
 }
 
-void Edge::log_window(Session& session, const Cut& cut) {
-  WEIR_CHECK(session.window > 0 && session.window <= session.admitted);
+void Edge::log_change_batch(Session& session, const OffsetVector& offset_vector) {
+  WEIR_CHECK(session.change_batch > 0 && session.change_batch <= session.admitted);
   Group& group = *session.group;
-  const Registry::Number number = session.number;
-  group.note_reached(session, cut);
+  const SessionTable::Number number = session.number;
+  group.note_reached(session, offset_vector);
   std::uint64_t request = session.answered;
   Cost cost = session.charged;
-  for (std::size_t index = 0; index < session.window; ++index) {
+  for (std::size_t index = 0; index < session.change_batch; ++index) {
     const Change& change = session.changes[index];
     ++request;
     if (change.brings != kNoVersion) cost += dispatcher_.cost_to_log(change.brings);
     if (change.replaces != kNoVersion) cost -= dispatcher_.cost_to_log(change.replaces);
     if (change.error.code != Code::ok)
-      group.note(Registry::Refused{number, {request, request, change.error.code, change.error.message}});
+      group.note(SessionTable::Refused{number, {request, request, change.error.code, change.error.message}});
     else if (change.op == wire::Op::unsubscribe)
-      group.note(Registry::Removed{number, change.id});
+      group.note(SessionTable::Removed{number, change.id});
     else
-      group.note(Registry::Put{number, change.id, change.selector});
+      group.note(SessionTable::Put{number, change.id, change.selector});
   }
   note_cost(session, cost);
-  group.note(Registry::Took{number, request, session.client_has});
-  group.await_window(session);
+  group.note(SessionTable::Took{number, request, session.client_has});
+  group.await_change_batch(session);
   group.limit_entry(context_.settings.chunk_bytes);
 }
 
-void Edge::close_windows(const std::vector<SessionRef>& sessions) {
+void Edge::close_change_batches(const std::vector<SessionRef>& sessions) {
   for (const SessionRef& session : sessions) session->prefetch();
   for (const SessionRef& session : sessions) session->prefetch_changes();
   for (const SessionRef& session : sessions)
-    if (session->window) prefetch_versions(session->changes.front());
-  for (const SessionRef& session : sessions) close_window(*session);
+    if (session->change_batch) prefetch_versions(session->changes.front());
+  for (const SessionRef& session : sessions) close_change_batch(*session);
 }
 
 void Edge::prefetch_versions(const Change& change) {
@@ -302,14 +306,14 @@ void Edge::prefetch_versions(const Change& change) {
     if (version != kNoVersion) dispatcher_.prefetch(version);
 }
 
-void Edge::close_window(Session& session) {
+void Edge::close_change_batch(Session& session) {
   if (!session.is_active()) return;
-  WEIR_CHECK(session.window > 0 && session.window <= session.admitted && session.logged);
+  WEIR_CHECK(session.change_batch > 0 && session.change_batch <= session.admitted && session.logged);
   const std::uint64_t after = session.answered;
-  session.admitted -= session.window;
-  const std::span window(session.changes.data(), std::exchange(session.window, 0));
+  session.admitted -= session.change_batch;
+  const std::span change_batch(session.changes.data(), std::exchange(session.change_batch, 0));
   Outcomes outcomes;
-  for (const Change& change : window) {
+  for (const Change& change : change_batch) {
     const std::uint64_t request = ++session.answered;
     if (change.error.code != Code::ok)
       outcomes.refusals.push_back({request, request, change.error.code, change.error.message});
@@ -319,17 +323,17 @@ void Edge::close_window(Session& session) {
   }
   if (!outcomes.refusals.empty()) session.was_refused = true;
   outcomes.answer(network_.output(session.line->connection), session.channel, after, session.answered);
-  session.changes.erase(session.changes.begin(), session.changes.begin() + window.size());
+  session.changes.erase(session.changes.begin(), session.changes.begin() + change_batch.size());
   // The next change of any session is then given this memory, which is still in the cache.
   if (session.changes.empty()) std::vector<Change>().swap(session.changes);
   dispatcher_.release(session);
   wake(session);
 }
 
-void Edge::claim(Session& session, Claim::Kind kind, Cut cut) {
+void Edge::claim(Session& session, Claim::Kind kind, OffsetVector offset_vector) {
   Line& line = *session.line;
   if (line.gathering.empty()) to_checkpoint_.push_back(line.connection);
-  line.gathering.push_back({kind, &session, std::move(cut)});
+  line.gathering.push_back({kind, &session, std::move(offset_vector)});
 }
 
 void Edge::send_checkpoints() {
@@ -360,20 +364,21 @@ void Edge::confirm(ConnectionId connection, std::uint64_t checkpoint) {
 
 void Edge::settle(const std::vector<Claim>& claims) {
   for (const Claim& claim : claims)
-    claim.kind == Claim::Kind::window ? claim.session->prefetch() : prefetch(claim.session.get());
+    claim.kind == Claim::Kind::change_batch ? claim.session->prefetch() : prefetch(claim.session.get());
   for (const Claim& claim : claims)
-    if (claim.kind == Claim::Kind::window) claim.session->prefetch_changes();
+    if (claim.kind == Claim::Kind::change_batch) claim.session->prefetch_changes();
   for (const Claim& claim : claims)
-    if (claim.kind == Claim::Kind::window && claim.session->window) prefetch_versions(claim.session->changes.front());
+    if (claim.kind == Claim::Kind::change_batch && claim.session->change_batch)
+      prefetch_versions(claim.session->changes.front());
   for (const Claim& claim : claims) settle(claim);
 }
 
 void Edge::settle(const Claim& claim) {
   Session& session = *claim.session;
   if (!session.number) return;
-  if (claim.kind == Claim::Kind::window) return log_window(session, claim.cut);
+  if (claim.kind == Claim::Kind::change_batch) return log_change_batch(session, claim.offset_vector);
   WEIR_CHECK(claim.kind == Claim::Kind::routine || session.state == State::ending);
-  if (claim.cut && session.logged) session.group->note_reached(session, claim.cut);
+  if (claim.offset_vector && session.logged) session.group->note_reached(session, claim.offset_vector);
   if (claim.answered) forget_refusals(session, claim.answered);
   if (claim.kind == Claim::Kind::farewell) end(session, {Code::closed, "closed"});
 }

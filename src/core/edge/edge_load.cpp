@@ -1,16 +1,16 @@
-// The edge: keeping heavy firms and sessions from taking the broker's memory and time.
+// The edge: keeping heavy tenants and sessions from taking the broker's memory and time.
 
 #include "core/edge/edge.h"
 
 namespace weir {
 
 /// A session that is away holds only the text of its filters. One that is being loaded counts in full already, so that
-/// lighter firms are not shed to make room for it.
-void Edge::weigh_firms(LoadShedder::Weights& weights) const {
+/// lighter tenants are not shed to make room for it.
+void Edge::weigh_tenants(LoadShedder::Weights& weights) const {
   for (const auto& [id, group] : groups_) {
-    for (const auto& [number, record] : group.registry().sessions()) {
+    for (const auto& [number, record] : group.session_table().sessions()) {
       const Session* session = group.attached(number);
-      weights[firm_of(context_.accounts.owner_of(record.name))] +=
+      weights[tenant_of(context_.accounts.owner_of(record.name))] +=
           session ? sizeof(Session) + std::max(session->loaded.bytes, record.cost.bytes) + session->held.size()
                   : record.selectors.text_bytes();
     }
@@ -36,13 +36,13 @@ int Edge::charge_for_loading(const Session& session, Cost cost) {
 
 /// The sessions that were joining with it do not wait for it.
 void Edge::postpone_loading(Session& session) {
-  if (crowd_ && crowd_->last == &session) crowd_->last = nullptr;
+  if (join_batch_ && join_batch_->last == &session) join_batch_->last = nullptr;
   pacer_.hold(&session, context_.now);
 }
 
 void Edge::release_paced() {
-  if (context_.due(window_pacer_.next_release()))
-    for (SessionRef& session : window_pacer_.release(context_.now)) to_wake_.push_back(std::move(session));
+  if (context_.due(change_batch_pacer_.next_release()))
+    for (SessionRef& session : change_batch_pacer_.release(context_.now)) to_wake_.push_back(std::move(session));
   if (!context_.due(pacer_.next_release())) return;
   for (const SessionRef& session : pacer_.release(context_.now)) {
     if (!session->is_active()) continue;
@@ -54,10 +54,10 @@ void Edge::release_paced() {
 }
 
 /// The session has been sent everything up to `sent`, and some of what came after.
-void Edge::fall_behind_partly_sent(Session& session, Cut sent) {
+void Edge::fall_behind_partly_sent(Session& session, OffsetVector sent) {
   catch_up_.fall_behind(session, std::move(sent));
   session.is_ahead_of_sent = true;
-  session.landmark = {};
+  session.barrier = {};
 }
 
 /// For when a turn had no time to match all that had arrived. Replays are made in slices, so they are the way to match
@@ -66,7 +66,7 @@ void Edge::leave_all_to_catch_up() {
   bool has_any = false;
   for (const auto& [connection, line] : lines_) {
     for (const auto& [channel, session] : line.sessions) {
-      if (session->state != State::live || (!session->logged && !session->window)) continue;
+      if (session->state != State::live || (!session->logged && !session->change_batch)) continue;
       fall_behind_partly_sent(*session, session->is_holding ? session->sent : delivered_);
       has_any = true;
     }
@@ -74,7 +74,7 @@ void Edge::leave_all_to_catch_up() {
   if (has_any) context_.notice("matching_cut_short");
 }
 
-bool Edge::check_quarantine(Session& session, const Registry::Session& record) {
+bool Edge::check_quarantine(Session& session, const SessionTable::Session& record) {
   // One that is attached was let in, and its own attempt is among those counted.
   if (session.group->attached(record.number)) return true;
   if (quarantine_.awaits_verdict(record.name, context_.now)) {
@@ -85,7 +85,7 @@ bool Edge::check_quarantine(Session& session, const Registry::Session& record) {
   }
   const bool was_held = quarantine_.holds(record.name, context_.now);
   if (quarantine_.admits(record.name, record.failed_loads, context_.now, record.is_reported)) {
-    if (record.is_reported) session.group->note(Registry::Reported{record.number, false});
+    if (record.is_reported) session.group->note(SessionTable::Reported{record.number, false});
     return true;
   }
   if (!was_held) context_.notice("session_quarantined", record.name);
@@ -93,7 +93,7 @@ bool Edge::check_quarantine(Session& session, const Registry::Session& record) {
   return false;
 }
 
-Error Edge::reason_for_quarantine(const Registry::Session& record) {
+Error Edge::reason_for_quarantine(const SessionTable::Session& record) {
   if (record.is_reported)
     return {Code::quota_exceeded,
             "the session is in quarantine: a broker crashed or hung in one of its filters; it has lost nothing, so "
@@ -106,9 +106,9 @@ Error Edge::reason_for_quarantine(const Registry::Session& record) {
 std::optional<Suspect> Edge::suspect() const {
   const Session* session = dispatcher_.session_at_work();
   if (!session) return std::nullopt;
-  Suspect suspect{{.cluster = context_.roster.identity, .from = context_.self, .session = session->name}};
-  if (const BrokerId backup = session->group->replica().placement().backup; context_.roster.has(backup))
-    suspect.successor_address = context_.roster[backup].peer_address;
+  Suspect suspect{{.cluster = context_.membership.identity, .from = context_.self, .session = session->name}};
+  if (const BrokerId backup = session->group->replica().placement().backup; context_.membership.has(backup))
+    suspect.successor_address = context_.membership[backup].peer_address;
   return suspect;
 }
 
@@ -125,11 +125,11 @@ void Edge::on_crash_report(const CrashReport& report) {
 void Edge::log_crash_reports() {
   quarantine_.log_reports(context_.now, [this](const std::string& name, bool is_guilty) {
     for (auto& [id, group] : groups_) {
-      const Registry::Session* record = group.is_accepting() ? group.registry().find(name) : nullptr;
+      const SessionTable::Session* record = group.is_accepting() ? group.session_table().find(name) : nullptr;
       if (!record) continue;
-      group.note(Registry::Reported{record->number, is_guilty});
+      group.note(SessionTable::Reported{record->number, is_guilty});
       group.flush();
-      record = group.registry().find(name);
+      record = group.session_table().find(name);
       // If the report is late, the session is here already, and may not have come to the fatal filter yet.
       Session* session = record && is_guilty ? group.attached(record->number) : nullptr;
       if (session) end(*session, reason_for_quarantine(*record));
@@ -140,24 +140,24 @@ void Edge::log_crash_reports() {
 }
 
 /// The note is saved with the session's claim, and so before any of its filters is loaded.
-void Edge::note_load_begun(Session& session, Registry::Number number) {
-  const Registry::Session& record = session.group->registry().at(number);
+void Edge::note_load_begun(Session& session, SessionTable::Number number) {
+  const SessionTable::Session& record = session.group->session_table().at(number);
   if (record.cost.bytes < context_.settings.heavy_session_bytes && record.failed_loads == 0) return;
   session.failed_loads_before = record.failed_loads;
-  session.group->note(Registry::Loading{number, record.failed_loads + 1});
+  session.group->note(SessionTable::Loading{number, record.failed_loads + 1});
 }
 
 /// The broker has survived the attempt. If it was not finished, it proves nothing about the earlier ones.
 void Edge::note_load_ended(Session& session, bool is_finished) {
   const std::optional<std::uint32_t> before = std::exchange(session.failed_loads_before, std::nullopt);
-  if (before && session.number) session.group->note(Registry::Loading{session.number, is_finished ? 0 : *before});
+  if (before && session.number) session.group->note(SessionTable::Loading{session.number, is_finished ? 0 : *before});
 }
 
 void Edge::tidy_quarantine() {
   log_crash_reports();
   quarantine_.forget_if([this](const std::string& name) {
     return std::ranges::none_of(groups_, [&](const auto& group) {
-      const Registry::Session* record = group.second.registry().find(name);
+      const SessionTable::Session* record = group.second.session_table().find(name);
       return record && (record->is_reported || record->failed_loads > 0);
     });
   });

@@ -1,4 +1,4 @@
-// The edge: holding firms to their entitlements and quotas.
+// The edge: holding tenants to their entitlements and quotas.
 
 #include "core/edge/edge.h"
 
@@ -8,7 +8,7 @@ namespace {
 constexpr std::size_t kOrdinaryFilterBytes = 4096;
 
 /// `session` is null if it is away.
-Usage usage_of(const Registry::Session& record, const Session* session) {
+Usage usage_of(const SessionTable::Session& record, const Session* session) {
   const bool is_loaded = session && session->join_fence;
   const Cost cost = is_loaded ? session->loaded : record.cost;
   return {.sessions = 1,
@@ -33,8 +33,8 @@ Error too_dear(Work work) {
 
 /// A session lives under one entitlement. Under another, a replay would bring events that it was never entitled to or
 /// pass over some that it was owed, so it is ended in a way that its owner cannot miss.
-bool Edge::check_entitlement(Session& session, const Registry::Session& record) {
-  const std::uint64_t current = session.account->firm.entitlement_version;
+bool Edge::check_entitlement(Session& session, const SessionTable::Session& record) {
+  const std::uint64_t current = session.account->tenant.entitlement_version;
   if (record.entitlement == current) return true;
   Group& group = *session.group;
   if (record.entitlement > current) {  // It is this broker that is behind.
@@ -66,7 +66,8 @@ bool Edge::queue_change(Session& session, Change request) {
   const bool is_refused = !is_modest && pending + selector.size() > most;
   Change& change = session.changes.emplace_back(std::move(request));
   if (is_refused) change.error = kTooMuch, std::string().swap(change.selector);
-  change.loan = Loan(pending, sizeof(Change) + change.selector.size() + change.error.message.size());
+  change.reservation =
+      MemoryReservation(pending, sizeof(Change) + change.selector.size() + change.error.message.size());
   return true;
 }
 
@@ -80,7 +81,7 @@ void Edge::count_usage() {
     account.here.filter_bytes = account.summary_bytes;
   }
   for (const auto& [id, group] : groups_)
-    for (const auto& [number, record] : group.registry().sessions())
+    for (const auto& [number, record] : group.session_table().sessions())
       if (Account* account = context_.accounts.owner_of(record.name))
         account->here += usage_of(record, group.attached(number));
 }
@@ -92,7 +93,7 @@ Error Edge::check_room(const Account& account, const Resource& resource, std::ui
   return has_room() ? Error{} : account.refusal(resource);
 }
 
-/// A modify that makes nothing dearer is allowed at any quota, since that is how a firm gets back within it.
+/// A modify that makes nothing dearer is allowed at any quota, since that is how a tenant gets back within it.
 Error Edge::charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces) {
   const bool is_new = replaces == kNoVersion;
   const Cost before = is_new ? Cost{} : dispatcher_.cost(replaces);
@@ -100,7 +101,7 @@ Error Edge::charge(const Session& session, Change& change, const Filter& filter,
   const bool takes_more_bytes = std::int64_t(cost.bytes) + in_summaries > std::int64_t(before.bytes);
   const bool takes_more_work = cost.work > before.work;
   if (takes_more_work && cost.work > kMostWorkOfAFilter) return too_dear(cost.work);
-  if (const auto* shed = context_.shedder.find(firm_of(session.account)); shed && takes_more_bytes)
+  if (const auto* shed = context_.shedder.find(tenant_of(session.account)); shed && takes_more_bytes)
     return {Code::quota_exceeded, shed->reason()};
   if (!session.account) return {};
 
@@ -117,10 +118,10 @@ Error Edge::charge(const Session& session, Change& change, const Filter& filter,
   if (borrows && (takes_more_bytes || !may_borrow)) return error;
   if (takes_more_work && (error = check_room(account, kFilterWork, cost.work)).code != Code::ok) return error;
   if (!account.spend_change(context_.now)) {
-    const std::string most = std::to_string(account.firm.quotas.changes_per_second);
+    const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
   }
-  if (borrows && piles_up) change.loan = Loan(account.pending_bytes, sizeof(Change) + cost.bytes);
+  if (borrows && piles_up) change.reservation = MemoryReservation(account.pending_bytes, sizeof(Change) + cost.bytes);
   account.here += {.subscriptions = is_new, .filter_bytes = cost.bytes, .filter_work = cost.work};
   return {};
 }

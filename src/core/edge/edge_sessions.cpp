@@ -17,7 +17,7 @@ Error Edge::reason_for(Code code) {
     case Code::data_lost:
       return {code, "both copies of a log that the session needs were lost; delete it to start afresh"};
     case Code::entitlement_changed:
-      return {code, "the firm's entitlement has changed since the session was made; delete it to start afresh"};
+      return {code, "the tenant's entitlement has changed since the session was made; delete it to start afresh"};
     case Code::fenced:
       return {code, "another process has opened this session"};
     case Code::session_deleted:
@@ -42,17 +42,17 @@ Error Edge::reason_for_bad_filter(wire::SubscriptionId id, const Error& error) {
               std::to_string(id) + " (" + error.message + "); delete the session to start afresh"};
 }
 
-void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
+void Edge::open(LogId log, ChannelKey channel_key, const wire::Open& open, NameBinding binding) {
   take_arrivals();
-  if (find(seat)) return;
+  if (find(channel_key)) return;
   usage_may_have_fallen_ = true;
   Group& group = groups_.at(log);
   WEIR_CHECK(group.is_accepting());
-  Line& line = lines_[seat.connection];
-  line.connection = seat.connection;
-  Session& session = *(line.sessions[seat.channel] = new Session);
-  seats_[seat] = &session;
-  session.channel = seat.channel;
+  Line& line = lines_[channel_key.connection];
+  line.connection = channel_key.connection;
+  Session& session = *(line.sessions[channel_key.channel] = new Session);
+  channel_keys_[channel_key] = &session;
+  session.channel = channel_key.channel;
   session.line = &line;
   session.group = &group;
   session.account = context_.accounts.owner_of(open.name);
@@ -61,13 +61,13 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   session.is_ahead_of_sent = open.resuming;
 
   log_crash_reports();
-  group.flush();  // So that the registry is up to date.
-  const Registry::Session* record = group.registry().find(open.name);
+  group.flush();  // So that the session table is up to date.
+  const SessionTable::Session* record = group.session_table().find(open.name);
   if (open.erase) {
     if (Session* holder = record ? group.attached(record->number) : nullptr)
       end(*holder, reason_for(Code::session_deleted));
-    if (record) group.note(Registry::Erased{record->number});
-    group.then([this, name = std::string(open.name), revision = record ? record->tie : tie.revision] {
+    if (record) group.note(SessionTable::Erased{record->number});
+    group.then([this, name = std::string(open.name), revision = record ? record->binding : binding.revision] {
       on_erased_(name, revision);
     });
     end(session, reason_for(Code::session_deleted));
@@ -79,17 +79,17 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   if (open.resuming && !record)
     return end(session, reason_for_absence(group.replica().placement().era != 0, is_temporary(open.name)));
 
-  const Registry::Number number = record ? record->number : group.registry().unused_number();
+  const SessionTable::Number number = record ? record->number : group.session_table().unused_number();
   if (record && !check_quarantine(session, *record)) return;
   if (Session* holder = group.attached(number)) {
     displace(*holder, open);
     group.flush();  // It may have been in the middle of loading.
   }
   if (record) note_load_begun(session, number);
-  const std::uint64_t entitlement = session.account ? session.account->firm.entitlement_version : 0;
-  group.note(Registry::Claimed{number, open.name, open.instance, tie.revision, entitlement});
-  if (!record && tie.predates_loss) {
-    group.note(Registry::Ended{number, Code::data_lost});
+  const std::uint64_t entitlement = session.account ? session.account->tenant.entitlement_version : 0;
+  group.note(SessionTable::Claimed{number, open.name, open.instance, binding.revision, entitlement});
+  if (!record && binding.predates_loss) {
+    group.note(SessionTable::Ended{number, Code::data_lost});
     end(session, reason_for(Code::data_lost));
     return group.flush();
   }
@@ -99,14 +99,14 @@ void Edge::open(LogId log, Seat seat, const wire::Open& open, Tie tie) {
   group.attach(session);
 }
 
-void Edge::release_if_unused(LogId log, const std::string& name, std::uint64_t tie_revision) {
+void Edge::release_if_unused(LogId log, const std::string& name, std::uint64_t binding_revision) {
   const auto found = groups_.find(log);
   if (found == groups_.end() || !found->second.is_accepting()) return;
   Group& group = found->second;
-  if (group.registry().find(name)) return;
+  if (group.session_table().find(name)) return;
   // The log must first show that we are not a deposed primary, whose successor has such a session.
-  group.then([this, &group, name, tie_revision] {
-    if (!group.registry().find(name)) on_erased_(name, tie_revision);
+  group.then([this, &group, name, binding_revision] {
+    if (!group.session_table().find(name)) on_erased_(name, binding_revision);
   });
   group.flush();
 }
@@ -169,8 +169,8 @@ void Edge::join(int& budget) {
       postpone_loading(session);
       continue;
     }
-    session.join_fence = intake_.request_fence();
-    // The log's figure may differ, since a session's share depends on which of its firm's filters were here first.
+    session.join_fence = upstream_.request_fence();
+    // The log's figure may differ, since a session's share depends on which of its tenant's filters were here first.
     session.charged = session.record().cost;
     const bool is_of_another_model =
         session.charged.bytes < session.loaded.bytes || session.charged.work != session.loaded.work;
@@ -182,43 +182,43 @@ void Edge::join(int& budget) {
     to_join_.push_back(to_install_.front());
     wake(session);
   }
-  const flow::FenceNumber passed = to_join_.empty() ? 0 : intake_.passed();
+  const flow::FenceNumber passed = to_join_.empty() ? 0 : upstream_.passed();
   for (; !to_join_.empty() && to_join_.front()->join_fence <= passed; to_join_.pop_front()) {
     Session& session = *to_join_.front();
     if (session.state != State::joining) continue;
-    WEIR_CHECK(session.join_fence != 0 && session.window == 0);
+    WEIR_CHECK(session.join_fence != 0 && session.change_batch == 0);
     const bool is_owed = session.sent && !session.record().selectors.empty();
-    session.joined = cut();
+    session.joined = offset_vector();
     note_load_ended(session, /*is_finished=*/true);
-    if (!crowd_) crowd_ = Crowd{context_.now};
+    if (!join_batch_) join_batch_ = JoinBatch{context_.now};
     is_owed ? catch_up_.fall_behind(session, session.sent) : on_caught_up(session);
   }
-  if (crowd_) gather_crowd();
+  if (join_batch_) gather_join_batch();
 }
 
 /// Sessions that arrive together are better replayed together, since a few cost as much as many. After an outage they
 /// come through their fences over seconds, so those that were under way by the end of a moment are all waited for.
-void Edge::gather_crowd() {
-  const Duration age = context_.now - crowd_->since;
+void Edge::gather_join_batch() {
+  const Duration age = context_.now - join_batch_->since;
   const auto& last_queue = to_install_.empty() ? to_join_ : to_install_;
-  if (age < context_.settings.silence) crowd_->last = last_queue.empty() ? nullptr : last_queue.back();
-  const bool is_complete = !crowd_->last || crowd_->last->state != State::joining;
-  if (is_complete || age > 4 * context_.settings.settle) crowd_.reset();
+  if (age < context_.settings.silence) join_batch_->last = last_queue.empty() ? nullptr : last_queue.back();
+  const bool is_complete = !join_batch_->last || join_batch_->last->state != State::joining;
+  if (is_complete || age > 4 * context_.settings.settle) join_batch_.reset();
 }
 
 void Edge::on_caught_up(Session& session) {
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
-  WEIR_CHECK(!session.replayed && !session.is_holding && session.window == 0);
+  WEIR_CHECK(!session.replayed && !session.is_holding && session.change_batch == 0);
   session.state = State::live;
   session.is_ahead_of_sent = session.needs_own_replay = false;
   session.joined = nullptr;
-  session.landmark = {};
+  session.barrier = {};
   wake(session);
 }
 
-void Edge::close(Seat seat, const wire::Close& close) {
+void Edge::close(ChannelKey channel_key, const wire::Close& close) {
   take_arrivals();
-  Session* session = find(seat);
+  Session* session = find(channel_key);
   if (!session) return;
   if (!close.graceful) return remove(*session);
   session->wants_to_close = true;
@@ -236,7 +236,7 @@ void Edge::disconnect(ConnectionId connection) {
   lines_.erase(found);
 }
 
-/// The client is told only once the log has shown that we are not a deposed primary, judging by a stale registry.
+/// The client is told only once the log has shown that we are not a deposed primary, judging by a stale session table.
 void Edge::end(Session& session, Error why) {
   WEIR_CHECK(session.state != State::gone && why.code != Code::ok);
   stop_delivering(session);
@@ -248,20 +248,22 @@ void Edge::end(Session& session, Error why) {
   });
 }
 
-void Edge::end_for_good(Group& group, const Registry::Session& record, Code code) {
+void Edge::end_for_good(Group& group, const SessionTable::Session& record, Code code) {
   WEIR_CHECK(record.ended == Code::ok);
   context_.notice(name_of(code), record.name);
   usage_may_have_fallen_ = true;
   if (code == Code::session_expired && is_temporary(record.name)) {
-    group.note(Registry::Erased{record.number});
-    group.then([this, name = record.name, tie = record.tie] { on_erased_(name, tie); });
+    group.note(SessionTable::Erased{record.number});
+    group.then([this, name = record.name, binding = record.binding] { on_erased_(name, binding); });
   } else {
-    group.note(Registry::Ended{record.number, code});
+    group.note(SessionTable::Ended{record.number, code});
   }
   if (Session* session = group.attached(record.number)) end(*session, reason_for(code));
 }
 
-void Edge::expire(Group& group, const Registry::Session& record) { end_for_good(group, record, Code::session_expired); }
+void Edge::expire(Group& group, const SessionTable::Session& record) {
+  end_for_good(group, record, Code::session_expired);
+}
 
 void Edge::on_events_lost(Session& session) { end_for_good(*session.group, session.record(), Code::data_lost); }
 
@@ -275,18 +277,18 @@ void Edge::stop_delivering(Session& session) {
   usage_may_have_fallen_ = true;
   session.versions = {};
   session.changes.clear();
-  session.admitted = session.window = 0;
+  session.admitted = session.change_batch = 0;
   session.replayed = nullptr;
   session.state = State::ending;
 }
 
 void Edge::remove(Session& session) {
-  WEIR_CHECK(find(session.seat()) == &session);
+  WEIR_CHECK(find(session.channel_key()) == &session);
   const SessionRef keep = &session;
   stop_delivering(session);
   session.group->detach(session);
   session.state = State::gone;
-  seats_.erase(session.seat());
+  channel_keys_.erase(session.channel_key());
   session.line->sessions.erase(session.channel);
 }
 

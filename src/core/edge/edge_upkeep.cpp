@@ -34,8 +34,8 @@ void Edge::check_backlog(Line& line) {
   if (line.backlog <= limit || catch_up_.pause_for(line)) return;
   for (const auto& [channel, session] : line.sessions) {
     if (session->state != State::live && session->state != State::catching_up) continue;
-    if (!session->logged && !session->window) continue;  // It has never had a filter, so is owed nothing.
-    if (session->is_within_batch) continue;              // Its replay waits for it, or lets it go.
+    if (!session->logged && !session->change_batch) continue;  // It has never had a filter, so is owed nothing.
+    if (session->is_within_batch) continue;                    // Its replay waits for it, or lets it go.
     context_.notice("session_fell_behind", session->record().name);
     catch_up_.fall_behind(*session, reached(*session));
   }
@@ -50,13 +50,13 @@ void Edge::note_unread(ConnectionId connection) {
   if (const auto line = lines_.find(connection); line != lines_.end()) line->second.unread_at = context_.now;
 }
 
-void Edge::do_chores() {
-  WEIR_CHECK(dispatcher_.gathered_bytes() == 0);  // Or cut() would be ahead of what sessions have been sent.
+void Edge::do_housekeeping() {
+  WEIR_CHECK(dispatcher_.gathered_bytes() == 0);  // Or offset_vector() would be ahead of what sessions have been sent.
   for (auto& [connection, line] : lines_)
     if (line.backlog) check_backlog(line);
   for (const auto& [id, group] : groups_)
     if (group.replica().is_stranded()) send_elsewhere(group);
-  retention_.work(groups_, cut());
+  retention_.work(groups_, offset_vector());
 }
 
 /// Goes round the lines at an even pace, in whatever turns there are: all at once would make one long turn.
@@ -81,12 +81,12 @@ void Edge::checkpoint(Line& line) {
   for (const auto& [channel, session] : line.sessions) prefetch(session.get());
   line.gathering.reserve(line.sessions.size());
   for (const auto& [channel, session] : line.sessions) {
-    if (!session->is_active() || session->window) continue;
+    if (!session->is_active() || session->change_batch) continue;
     if (session->group->replica().is_congested()) continue;  // While a disk hangs, these would add up in memory.
     if (session->was_refused && session->changes.empty()) ask_if_refusals_were_heard(*session);
     if (!session->logged) continue;
-    if (Cut cut = reached(*session); is_short_of(*session->logged, *cut))
-      claim(*session, Claim::Kind::routine, std::move(cut));
+    if (OffsetVector offset_vector = reached(*session); is_short_of(*session->logged, *offset_vector))
+      claim(*session, Claim::Kind::routine, std::move(offset_vector));
   }
 }
 
@@ -102,7 +102,7 @@ void Edge::ask_if_refusals_were_heard(Session& session) {
 
 void Edge::forget_refusals(Session& session, std::uint64_t heard) {
   if (session.changes.empty() && session.answered == heard)
-    session.group->note(Registry::Took{session.number, heard, heard});
+    session.group->note(SessionTable::Took{session.number, heard, heard});
   else
     session.was_refused = true;  // Later changes are under way, so ask again after those.
 }

@@ -4,24 +4,24 @@
 
 namespace weir {
 
-const Registry::Session& Session::record() const { return group->registry().at(number); }
+const SessionTable::Session& Session::record() const { return group->session_table().at(number); }
 
-Group::Group(Replica& replica, OnWindowsSaved on_windows_saved)
+Group::Group(Replica& replica, OnChangeBatchesSaved on_change_batches_saved)
     : replica_(replica),
-      registry_(static_cast<const Registry&>(replica.machine())),
-      on_windows_saved_(std::move(on_windows_saved)) {}
+      session_table_(static_cast<const SessionTable&>(replica.machine())),
+      on_change_batches_saved_(std::move(on_change_batches_saved)) {}
 
-void Group::note_reached(Session& session, const Cut& cut) {
-  WEIR_CHECK(cut && session.number != 0 && session.group == this);
-  if (at_ != cut) note(Registry::At{*(at_ = cut)});
-  note(Registry::Reached{session.number});
-  session.logged = cut;
+void Group::note_reached(Session& session, const OffsetVector& offset_vector) {
+  WEIR_CHECK(offset_vector && session.number != 0 && session.group == this);
+  if (at_ != offset_vector) note(SessionTable::At{*(at_ = offset_vector)});
+  note(SessionTable::Reached{session.number});
+  session.logged = offset_vector;
 }
 
 void Group::flush() {
   // Only the state matters to a new copy, so no history is kept beyond what is still being replicated.
-  replica_.trim(replica_.chain().saved());
-  scribe_.work();
+  replica_.trim(replica_.local_log().saved());
+  append_queue_.work();
   if ((!notes_.empty() || !then_.empty()) && replica_.can_append()) end_entry();
 }
 
@@ -30,15 +30,16 @@ void Group::limit_entry(std::size_t bytes) {
 }
 
 void Group::end_entry() {
-  scribe_.append(notes_.view(), [this, windows = std::exchange(windows_, {}), then = std::exchange(then_, {})] {
-    on_windows_saved_(windows);
-    for (const auto& saved : then) saved();
-  });
+  append_queue_.append(notes_.view(),
+                       [this, change_batches = std::exchange(change_batches_, {}), then = std::exchange(then_, {})] {
+                         on_change_batches_saved_(change_batches);
+                         for (const auto& saved : then) saved();
+                       });
   notes_.clear();
   at_ = nullptr;
 }
 
-Session* Group::attached(Registry::Number number) const {
+Session* Group::attached(SessionTable::Number number) const {
   const auto found = attached_.find(number);
   return found == attached_.end() ? nullptr : found->second;
 }
@@ -56,8 +57,9 @@ void Group::detach(Session& session) {
   departed_.insert(std::exchange(session.number, 0));
 }
 
-void Group::save_floor(Positions floor) {
-  if (floor != floor_) then([this, floor = std::move(floor)] { floor_ = floor; });
+void Group::save_low_watermark(Offsets low_watermark) {
+  if (low_watermark != low_watermark_)
+    then([this, low_watermark = std::move(low_watermark)] { low_watermark_ = low_watermark; });
 }
 
 }  // namespace weir

@@ -23,9 +23,9 @@ std::uint64_t hash(Bytes bytes, std::uint64_t seed) { return XXH3_64bits_withSee
 
 }  // namespace
 
-/// The seed is a secret, so that a firm cannot choose values whose hashes collide.
+/// The seed is a secret, so that a tenant cannot choose values whose hashes collide.
 KeyCounts::Keys KeyCounts::keys_of(const Account& account, const Filter& filter) {
-  const std::uint64_t seed = hash(account.firm.pseudonym_key, 0);
+  const std::uint64_t seed = hash(account.tenant.pseudonym_key, 0);
   Keys keys;
   for (Reader in(filter.encoded_terms()); !in.empty();) {
     const Bytes from = in.rest();
@@ -50,15 +50,15 @@ std::int64_t KeyCounts::growth(const Account& account, const Filter& filter, std
   const Keys coming = keys_of(account, filter), none;
   const Keys& going = replaced == kNoFilter ? none : filters_[replaced].keys;
   if (coming == going) return 0;
-  const auto firm = firms_.find(&account);
+  const auto tenant = tenants_.find(&account);
   std::int64_t bytes = 0;
   for (auto comes = coming.begin(), goes = going.begin(); comes != coming.end() || goes != going.end();) {
     const std::uint64_t key = goes == going.end() || (comes != coming.end() && *comes < *goes) ? *comes : *goes;
     std::int64_t change = 0, uses = 0;
     for (; comes != coming.end() && *comes == key; ++comes) ++change;
     for (; goes != going.end() && *goes == key; ++goes) --change;
-    if (firm != firms_.end())
-      if (const auto found = firm->second.find(key); found != firm->second.end()) uses = found->second;
+    if (tenant != tenants_.end())
+      if (const auto found = tenant->second.find(key); found != tenant->second.end()) uses = found->second;
     bytes += bytes_of(uses + change) - bytes_of(uses);
   }
   return bytes;
@@ -69,7 +69,7 @@ void KeyCounts::add(std::uint32_t number, Account& account, const Filter& filter
   auto& [keys, share] = filters_[number];
   WEIR_CHECK(keys.empty());
   keys = keys_of(account, filter);
-  Uses& uses = firms_[&account];
+  Uses& uses = tenants_[&account];
   std::uint64_t bytes = 0;
   for (const std::uint64_t key : keys) {
     const std::uint32_t before = uses[key]++;
@@ -83,7 +83,7 @@ void KeyCounts::add(std::uint32_t number, Account& account, const Filter& filter
 void KeyCounts::remove(std::uint32_t number, Account& account) {
   Keys& keys = filters_[number].keys;
   if (keys.empty()) return;
-  Uses& uses = firms_.at(&account);
+  Uses& uses = tenants_.at(&account);
   std::uint64_t bytes = 0;
   for (const std::uint64_t key : keys) {
     const auto found = uses.find(key);
@@ -94,7 +94,7 @@ void KeyCounts::remove(std::uint32_t number, Account& account) {
   filters_[number].share = 0;
   keys.clear();
   keys.shrink_to_fit();
-  if (uses.empty()) firms_.erase(&account);
+  if (uses.empty()) tenants_.erase(&account);
   WEIR_CHECK(account.summary_bytes >= bytes);
   account.summary_bytes -= bytes;
   account.here.filter_bytes -= bytes;

@@ -9,11 +9,11 @@
 
 namespace weir {
 
-/// Charges each firm for the summary entries that its filters at one edge can cause. A summary has entries for each
+/// Charges each tenant for the summary entries that its filters at one edge can cause. A summary has entries for each
 /// different value that filters name, and each entry is held again by every relay and primary upstream. So a value that
 /// one filter names costs ten times as much as a value that a thousand share, which no filter's own Cost can tell.
 ///
-/// A *key* here is one value in terms of one form. A term with no set has its bounds as its key. Each firm is counted
+/// A *key* here is one value in terms of one form. A term with no set has its bounds as its key. Each tenant is counted
 /// as if it were alone, so that its charge tells it nothing of the others. The Dispatcher owns this, and numbers the
 /// filters.
 class KeyCounts {
@@ -22,7 +22,7 @@ class KeyCounts {
   static constexpr std::uint64_t kBytesOfAnEntry = 1536;
   static constexpr std::uint32_t kNoFilter = UINT32_MAX;
 
-  /// By how much the firm's charge would rise if `filter` took the place of the filter numbered `replaced`.
+  /// By how much the tenant's charge would rise if `filter` took the place of the filter numbered `replaced`.
   std::int64_t growth(const Account& account, const Filter& filter, std::uint32_t replaced = kNoFilter) const;
 
   /// These two keep the account's `summary_bytes` and `here.filter_bytes` up to date.
@@ -44,7 +44,7 @@ class KeyCounts {
 
   static Keys keys_of(const Account& account, const Filter& filter);
 
-  boost::unordered_flat_map<const Account*, Uses> firms_;
+  boost::unordered_flat_map<const Account*, Uses> tenants_;
   std::deque<Counted> filters_;
 };
 

@@ -7,7 +7,7 @@ namespace weir {
 namespace {
 
 struct Keys : testing::Test {
-  /// Returns the number of entries that the firm is then charged for.
+  /// Returns the number of entries that the tenant is then charged for.
   std::uint64_t add(Account& account, const std::string& selector) {
     const Filter filter = *Filter::parse(selector);
     const std::uint64_t foreseen = account.summary_bytes + counts.growth(account, filter);
@@ -27,7 +27,7 @@ TEST_F(Keys, EachNewValueCountsForEachFormThatNamesIt) {
   EXPECT_EQ(add(acme, "p BETWEEN 1 AND 2 OR p BETWEEN 7 AND 8"), 9u);
 }
 
-TEST_F(Keys, AValueThatManyFiltersShareCountsLittleAndOnlyWithinTheFirm) {
+TEST_F(Keys, AValueThatManyFiltersShareCountsLittleAndOnlyWithinTheTenant) {
   for (int n = 1; n < 100; ++n) add(acme, fmt::format("x = 1 AND p > {}", n));
   EXPECT_EQ(add(acme, "x = 1 AND p > 0"), 20u);
   EXPECT_EQ(add(rival, "x = 1 AND p > 0"), 1u);

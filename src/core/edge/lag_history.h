@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "core/edge/cut.h"
+#include "core/edge/offset_vector.h"
 
 namespace weir {
 
@@ -9,10 +9,10 @@ namespace weir {
 /// Older samples are kept further apart, so that a year takes a few hundred, and a lag is at most 1/16 too short.
 class LagHistory {
  public:
-  /// The edge has reached `cut`, that long after the last call. Cuts must not go back.
-  void add(Duration elapsed, Cut cut) {
+  /// The edge has reached `offset_vector`, that long after the last call. Cuts must not go back.
+  void add(Duration elapsed, OffsetVector offset_vector) {
     clock_ += elapsed;
-    samples_.push_back({clock_, std::move(cut)});
+    samples_.push_back({clock_, std::move(offset_vector)});
     std::size_t kept = 1;
     for (std::size_t index = 1; index < samples_.size(); ++index) {
       const bool is_last = index + 1 == samples_.size();
@@ -24,9 +24,9 @@ class LagHistory {
   }
 
   /// How long ago the edge was first seen to be beyond that cursor. Zero if it is not beyond it.
-  Duration lag_of(const Positions& cursor) const {
-    const auto first_missed =
-        std::ranges::partition_point(samples_, [&](const Sample& sample) { return !is_short_of(cursor, *sample.cut); });
+  Duration lag_of(const Offsets& cursor) const {
+    const auto first_missed = std::ranges::partition_point(
+        samples_, [&](const Sample& sample) { return !is_short_of(cursor, *sample.offset_vector); });
     return first_missed == samples_.end() ? Duration{} : clock_ - first_missed->at;
   }
 
@@ -37,7 +37,7 @@ class LagHistory {
 
   struct Sample {
     Duration at;
-    Cut cut;
+    OffsetVector offset_vector;
   };
 
   Duration clock_{};

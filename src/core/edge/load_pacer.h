@@ -8,13 +8,14 @@
 
 namespace weir {
 
-/// Keeps each firm to its share of an edge's time for compiling and indexing filters, whether they come as changes or
-/// are loaded for a session that has reconnected. A firm that has used its share is not refused: its sessions wait
-/// here, out of the edge's queues, so that other firms' sessions pass them. The Edge owns it.
+/// Keeps each tenant to its share of an edge's time for compiling and indexing filters, whether they come as changes or
+/// are loaded for a session that has reconnected. A tenant that has used its share is not refused: its sessions wait
+/// here, out of the edge's queues, so that other tenants' sessions pass them. The Edge owns it.
 ///
-/// A firm has a share of each second, and also of each turn. The latter holds even on a machine that is much slower
-/// than the estimates assume. A filter that is too large for a turn cannot be divided, so its firm rests afterwards,
-/// whatever credit it has. Another firm's change takes several turns, and would otherwise meet one such filter in each.
+/// A tenant has a share of each second, and also of each turn. The latter holds even on a machine that is much slower
+/// than the estimates assume. A filter that is too large for a turn cannot be divided, so its tenant rests afterwards,
+/// whatever credit it has. Another tenant's change takes several turns, and would otherwise meet one such filter in
+/// each.
 class LoadPacer {
  public:
   explicit LoadPacer(Meter Account::*meter = &Account::loading) : meter_(meter) {}
@@ -50,7 +51,7 @@ class LoadPacer {
   /// When release() will next have something to return.
   Instant next_release() const { return next_release_; }
 
-  /// The sessions whose firms have time again, in the order in which they came. Some may have ended.
+  /// The sessions whose tenants have time again, in the order in which they came. Some may have ended.
   std::vector<SessionRef> release(Instant now) {
     std::vector<SessionRef> released;
     next_release_ = kNever;
@@ -75,7 +76,7 @@ class LoadPacer {
     for (auto& [account, rest] : rests_)
       if (rest.until == kNever && now != turn_) rest.until = now + rest.length;
     std::erase_if(rests_, [&](const auto& entry) {
-      // A firm that is out of time has to wait that long anyway.
+      // A tenant that is out of time has to wait that long anyway.
       return entry.second.until <= std::max(now, (entry.first->*meter_).solvent_at());
     });
     for (const auto& [account, rest] : rests_)
@@ -88,7 +89,7 @@ class LoadPacer {
   static constexpr Duration kLongestRest = 20ms;
   /// About 300 ordinary filters, which is half of what an edge takes in a turn.
   static constexpr Work kMostWorkInATurn = 600'000;
-  /// So that a firm that was out of time comes back with enough for a few turns.
+  /// So that a tenant that was out of time comes back with enough for a few turns.
   static constexpr Duration kLeastWait = 10ms;
 
   Meter Account::*const meter_;

@@ -1,4 +1,4 @@
-// The small classes with which an edge keeps heavy firms and sessions in bounds.
+// The small classes with which an edge keeps heavy tenants and sessions in bounds.
 
 #include <gtest/gtest.h>
 
@@ -12,14 +12,14 @@
 namespace weir {
 namespace {
 
-using Firms = std::vector<Account*>;
+using Tenants = std::vector<Account*>;
 
 struct Load : testing::Test {
-  Account heavy{.firm = {.quotas = kDefaultQuotas}}, light{.firm = {.quotas = kDefaultQuotas}}, unlimited;
+  Account heavy{.tenant = {.quotas = kDefaultQuotas}}, light{.tenant = {.quotas = kDefaultQuotas}}, unlimited;
   Instant now = Instant() + 1h;
 };
 
-TEST_F(Load, MatchesArePutDownToFirmsInProportion) {
+TEST_F(Load, MatchesArePutDownToTenantsInProportion) {
   MatchingWork work;
   for (int event = 0; event < 100'000; ++event)
     work.add_matches(10, [&](std::size_t index) { return index == 0 ? &light : &heavy; });
@@ -28,25 +28,25 @@ TEST_F(Load, MatchesArePutDownToFirmsInProportion) {
   EXPECT_NEAR(static_cast<double>(work.part_of(&light)) / work.total(), 0.1, 0.03);
 }
 
-TEST_F(Load, AFirmMayMatchForAQuarterOfTheTime) {
+TEST_F(Load, ATenantMayMatchForAQuarterOfTheTime) {
   MatchingWork work;
   for (int turn = 0; turn < 1000; ++turn) {
     work.add(&light, 2'400'000);
     work.add(&heavy, 2'600'000);
     work.add(&unlimited, 5'000'000);
-    ASSERT_EQ(work.charge_firms(now += 10ms), Firms{});
+    ASSERT_EQ(work.charge_tenants(now += 10ms), Tenants{});
   }
   for (Account* account : {&light, &heavy, &unlimited}) work.add(account, 200'000'000);
   work.count_events(10, 11);
-  EXPECT_EQ(work.charge_firms(now), Firms{&heavy}) << "ten seconds at 26% have used much of its credit";
+  EXPECT_EQ(work.charge_tenants(now), Tenants{&heavy}) << "ten seconds at 26% have used much of its credit";
 }
 
-TEST_F(Load, AFirmMayHaveMoreThanItsShareWhileEveryTurnKeepsUp) {
+TEST_F(Load, ATenantMayHaveMoreThanItsShareWhileEveryTurnKeepsUp) {
   MatchingWork work;
   for (int turn = 0; turn < 1000; ++turn) {
     work.add(&heavy, 9'000'000);
     work.count_events(10, 10);
-    ASSERT_EQ(work.charge_firms(now += 10ms), Firms{});
+    ASSERT_EQ(work.charge_tenants(now += 10ms), Tenants{});
   }
 }
 
@@ -55,7 +55,7 @@ TEST_F(Load, CheapFiltersAreNotBlamedForTheBacklogOfAStalledMachine) {
   for (int turn = 0; turn < 100; ++turn) {
     work.add(&heavy, 80'000'000);
     work.count_events(100'000, 500'000);
-    ASSERT_EQ(work.charge_firms(now += 80ms), Firms{});
+    ASSERT_EQ(work.charge_tenants(now += 80ms), Tenants{});
   }
 }
 
@@ -64,10 +64,10 @@ TEST_F(Load, WhoeverUsedUpATurnIsChargedForTheEventsThatWereLeft) {
   work.add(&heavy, 80'000'000);
   work.add(&light, 20'000);
   work.count_events(1, 100'000);
-  EXPECT_EQ(work.charge_firms(now), Firms{&heavy});
+  EXPECT_EQ(work.charge_tenants(now), Tenants{&heavy});
 }
 
-TEST_F(Load, SessionsWaitOnlyWhileTheirOwnFirmIsOutOfTime) {
+TEST_F(Load, SessionsWaitOnlyWhileTheirOwnTenantIsOutOfTime) {
   const SessionRef first = new Session, second = new Session;
   first->account = &heavy;
   second->account = &light;
@@ -83,7 +83,7 @@ TEST_F(Load, SessionsWaitOnlyWhileTheirOwnFirmIsOutOfTime) {
   EXPECT_EQ(pacer.next_release(), kNever);
 }
 
-TEST_F(Load, AFirmRestsAfterALargeFilterHoweverLongThatReallyTook) {
+TEST_F(Load, ATenantRestsAfterALargeFilterHoweverLongThatReallyTook) {
   const SessionRef session = new Session;
   session->account = &heavy;
   LoadPacer pacer;
@@ -96,27 +96,27 @@ TEST_F(Load, AFirmRestsAfterALargeFilterHoweverLongThatReallyTook) {
   EXPECT_EQ(pacer.next_release(), kNever);
 }
 
-TEST_F(Load, OnlyAFirmThatIsInNoReplayMayStartAnExtraOne) {
+TEST_F(Load, OnlyATenantThatIsInNoReplayMayStartAnExtraOne) {
   ReplayTurns turns;
   const std::vector<ReplayTurns::Request> both{{&heavy, 10}, {&light, 10}};
-  EXPECT_EQ(turns.choose(both, {1, {&heavy}}, now), (ReplayTurns::Firms{&heavy, &light}));
+  EXPECT_EQ(turns.choose(both, {1, {&heavy}}, now), (ReplayTurns::Tenants{&heavy, &light}));
   EXPECT_TRUE(turns.choose(both, {2, {&heavy}}, now).empty());
-  EXPECT_EQ(turns.choose(both, {2, {&heavy}}, now + ReplayTurns::kLongestWait), ReplayTurns::Firms{&light});
+  EXPECT_EQ(turns.choose(both, {2, {&heavy}}, now + ReplayTurns::kLongestWait), ReplayTurns::Tenants{&light});
   for (const Duration later : {1s, 2s}) EXPECT_TRUE(turns.choose(both, {3, {&heavy, &light}}, now + later).empty());
 }
 
-TEST_F(Load, FirmsShareAReplayOnlyIfTheyAreAboutAsFarBehind) {
+TEST_F(Load, TenantsShareAReplayOnlyIfTheyAreAboutAsFarBehind) {
   const std::vector<ReplayTurns::Request> requests{{&light, 100}, {&heavy, 100}, {&unlimited, 150}, {&heavy, 9000}};
-  EXPECT_EQ(ReplayTurns().choose(requests, {}, now), (ReplayTurns::Firms{&light, &unlimited}));
+  EXPECT_EQ(ReplayTurns().choose(requests, {}, now), (ReplayTurns::Tenants{&light, &unlimited}));
 }
 
-TEST_F(Load, AFirmThatNeedsItsOwnReplayNeitherJoinsOneNorIsJoined) {
+TEST_F(Load, ATenantThatNeedsItsOwnReplayNeitherJoinsOneNorIsJoined) {
   const ReplayTurns::Request searcher{&heavy, 0, /*needs_own_replay=*/true}, other{&light, 0};
-  EXPECT_EQ(ReplayTurns().choose(std::vector{searcher, other}, {}, now), ReplayTurns::Firms{&heavy});
-  EXPECT_EQ(ReplayTurns().choose(std::vector{other, searcher}, {}, now), ReplayTurns::Firms{&light});
+  EXPECT_EQ(ReplayTurns().choose(std::vector{searcher, other}, {}, now), ReplayTurns::Tenants{&heavy});
+  EXPECT_EQ(ReplayTurns().choose(std::vector{other, searcher}, {}, now), ReplayTurns::Tenants{&light});
 }
 
-TEST_F(Load, EachFirmHasItsOwnShareOfLongSearchesAndResultsHoldForOneEvent) {
+TEST_F(Load, EachTenantHasItsOwnShareOfLongSearchesAndResultsHoldForOneEvent) {
   LongSearchShares shares;
   shares.add(&heavy, 10);
   EXPECT_TRUE(shares.is_used_up(&heavy, 10));
@@ -189,13 +189,13 @@ TEST_F(Load, QuarantineTakesTwoFailedLoadsAndEndsWithOneMoreAttempt) {
 
 TEST_F(Load, ASnapshotKeepsASessionsCostAndFailedLoads) {
   Buffer notes, snapshot;
-  wire::write(notes, Registry::Claimed{1, "s", 7});
-  wire::write(notes, Registry::Charged{1, {640, 3}});
-  wire::write(notes, Registry::Loading{1, 2});
-  wire::write(notes, Registry::Reported{1, true});
-  Registry first, second;
+  wire::write(notes, SessionTable::Claimed{1, "s", 7});
+  wire::write(notes, SessionTable::Charged{1, {640, 3}});
+  wire::write(notes, SessionTable::Loading{1, 2});
+  wire::write(notes, SessionTable::Reported{1, true});
+  SessionTable first, second;
   first.apply(1, notes.view());
-  Machine::Cursor cursor;
+  StateMachine::Cursor cursor;
   ASSERT_TRUE(first.write_snapshot_part(snapshot, cursor));
   second.read_snapshot(snapshot.view());
   EXPECT_EQ(second.at(1).cost, (Cost{640, 3}));

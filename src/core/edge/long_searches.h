@@ -8,20 +8,20 @@
 namespace weir {
 
 /// Adds up one turn's work of searching strings that are longer than quotas assume. Publishers choose those lengths, so
-/// no firm is charged for this work, or unloaded for it. It is only rationed: a firm that has had its share of the turn
-/// goes on in a replay, at its own pace, and the other firms go on without it. The Dispatcher owns it.
+/// no tenant is charged for this work, or unloaded for it. It is only rationed: a tenant that has had its share of the
+/// turn goes on in a replay, at its own pace, and the other tenants go on without it. The Dispatcher owns it.
 class LongSearchShares {
  public:
   /// A turn has room for this many shares.
   static constexpr Work kShares = 4;
 
-  bool is_used_up(const Account* firm, Work share) const {
+  bool is_used_up(const Account* tenant, Work share) const {
     if (total_ >= kShares * share) return true;
-    const auto found = work_.find(firm);
+    const auto found = work_.find(tenant);
     return found != work_.end() && found->second >= share;
   }
-  void add(const Account* firm, Work work) {
-    work_[firm] += work;
+  void add(const Account* tenant, Work work) {
+    work_[tenant] += work;
     total_ += work;
   }
   void clear() {

@@ -28,7 +28,7 @@ Work MatchingWork::part_of(const Account* account) const {
   return part == parts_.end() ? 0 : part->second;
 }
 
-std::vector<Account*> MatchingWork::charge_firms(Instant now) {
+std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
   std::vector<Account*> overdrawn;
   for (auto [account, work] : parts_) {
     // A part that is small may be a single sample, which is too little to go by.
@@ -44,12 +44,12 @@ std::vector<Account*> MatchingWork::charge_firms(Instant now) {
   return overdrawn;
 }
 
-std::vector<Account*> MatchingWork::take_firms_beyond(Work most) {
-  std::vector<Account*> firms;
+std::vector<Account*> MatchingWork::take_tenants_beyond(Work most) {
+  std::vector<Account*> tenants;
   for (const auto& [account, work] : parts_)
-    if (work > most) firms.push_back(account);
+    if (work > most) tenants.push_back(account);
   clear();
-  return firms;
+  return tenants;
 }
 
 void MatchingWork::clear() {

@@ -8,16 +8,16 @@
 
 namespace weir {
 
-/// Adds up the estimated work of matching in one turn, and which firms' filters caused it. The Dispatcher owns it, and
-/// stops matching when the turn's work is done. The total is exact. The firms' parts are sampled, so that an event with
-/// few matches costs only an addition.
+/// Adds up the estimated work of matching in one turn, and which tenants' filters caused it. The Dispatcher owns it,
+/// and stops matching when the turn's work is done. The total is exact. The tenants' parts are sampled, so that an
+/// event with few matches costs only an addition.
 class MatchingWork {
  public:
   Work total() const { return total_; }
-  /// Zero for a firm that has no quota on its time.
+  /// Zero for a tenant that has no quota on its time.
   Work part_of(const Account* account) const;
 
-  /// `account_of(index)` gives the firm of one of the event's matches, or null. It is called for only a few.
+  /// `account_of(index)` gives the tenant of one of the event's matches, or null. It is called for only a few.
   template <class AccountOf>
   void add_matches(std::size_t matches, AccountOf account_of) {
     total_ += matches * kWorkOfAMatch;
@@ -28,16 +28,17 @@ class MatchingWork {
   /// Of some events that arrived, only the first `matched` were matched before the turn's work was done.
   void count_events(std::size_t matched, std::size_t arrived);
 
-  /// Charges each firm for its part, and starts afresh. Events that were left unmatched will be matched in a replay, so
-  /// a firm that did much of the work is charged for those too. Returns each such firm that is now beyond its share of
-  /// time, unless its filters are cheap for each event: then the cause is a burst of events, or a stalled machine.
-  std::vector<Account*> charge_firms(Instant now);
-  /// Starts afresh without charging anybody. Returns the firms whose parts were more than `most`.
-  std::vector<Account*> take_firms_beyond(Work most);
+  /// Charges each tenant for its part, and starts afresh. Events that were left unmatched will be matched in a replay,
+  /// so a tenant that did much of the work is charged for those too. Returns each such tenant that is now beyond its
+  /// share of time, unless its filters are cheap for each event: then the cause is a burst of events, or a stalled
+  /// machine.
+  std::vector<Account*> charge_tenants(Instant now);
+  /// Starts afresh without charging anybody. Returns the tenants whose parts were more than `most`.
+  std::vector<Account*> take_tenants_beyond(Work most);
 
  private:
   static constexpr std::int64_t kWorkOfASample = 20'000;
-  /// For one event and all of a firm's filters at one edge: over 300 matches, or about 80 ordinary checks.
+  /// For one event and all of a tenant's filters at one edge: over 300 matches, or about 80 ordinary checks.
   static constexpr Work kMostOrdinaryWork = 10'000;
 
   void attribute(Account* account, Work work);

@@ -13,11 +13,11 @@ constexpr Duration kTimeToReturn = 10s;
 constexpr int kRoundsToFallBehind = 10;
 constexpr std::size_t kMostSessionsNamed = 3;
 
-std::uint64_t entries_between(const Cut& cursor, const Positions& edge) {
+std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
   if (!cursor) return 0;
   std::uint64_t entries = 0;
   for (std::size_t stream = 0; stream < std::min(cursor->size(), edge.size()); ++stream) {
-    const Position from = (*cursor)[stream], to = edge[stream];
+    const Offset from = (*cursor)[stream], to = edge[stream];
     // Counts can go back from one epoch to the next.
     if (from < to) entries += count_of(from) < count_of(to) ? count_of(to) - count_of(from) : 1;
   }
@@ -26,10 +26,10 @@ std::uint64_t entries_between(const Cut& cursor, const Positions& edge) {
 
 }  // namespace
 
-Retention::Retention(Switchboard& board, Intake& intake, Sessions& sessions)
+Retention::Retention(FlowTable& board, Upstream& upstream, Sessions& sessions)
     : context_(board.context),
       placements_(board.placements),
-      intake_(intake),
+      upstream_(upstream),
       sessions_(sessions),
       last_work_(context_.now),
       last_tick_(context_.now) {}
@@ -38,63 +38,63 @@ void Retention::on_shortage(flow::Stream stream, const Shortage& shortage) {
   shortages_[stream] = {shortage, context_.now};
 }
 
-Cut Retention::held_by(const Group& group, const Registry::Session& record) {
+OffsetVector Retention::held_by(const Group& group, const SessionTable::Session& record) {
   const Session* session = group.attached(record.number);
   // The filters of a session that is open change too often to be looked at.
   if (!session || session->state == Session::State::opening) return record.selectors.empty() ? nullptr : record.cursor;
   // Without a cursor, a window that is saved later would start from a cut that nothing had kept.
-  WEIR_CHECK(session->logged || !session->window || session->first_window);
-  return session->logged ? record.cursor : session->first_window;
+  WEIR_CHECK(session->logged || !session->change_batch || session->first_change_batch);
+  return session->logged ? record.cursor : session->first_change_batch;
 }
 
-void Retention::work(std::map<LogId, Group>& groups, const Cut& edge) {
+void Retention::work(std::map<LogId, Group>& groups, const OffsetVector& edge) {
   const Settings& settings = context_.settings;
   // Clients give up on a broker that has been silent for so long.
   const bool was_stalled = context_.now - std::exchange(last_work_, context_.now) > settings.silence;
-  // Without security all clients are shed together, so none is to blame. A firm that is shed by name is to blame, or it
-  // could hold the disks for ever.
-  const bool are_all_shed = context_.shedder.is_unloaded(firm_of(nullptr));
+  // Without security all clients are shed together, so none is to blame. A tenant that is shed by name is to blame, or
+  // it could hold the disks for ever.
+  const bool are_all_shed = context_.shedder.is_unloaded(tenant_of(nullptr));
   for (const auto& [id, group] : groups)
     watches_[id].is_disrupted |= was_stalled || are_all_shed || !group.is_accepting();
   WEIR_CHECK(watches_.size() == groups.size());
 
   const Duration elapsed = context_.now - last_tick_;
-  if (elapsed < settings.floor_tick) return;
+  if (elapsed < settings.watermark_interval) return;
   last_tick_ = context_.now;
-  history_.add(std::min(elapsed, settings.floor_tick + settings.heartbeat), edge);
+  history_.add(std::min(elapsed, settings.watermark_interval + settings.heartbeat), edge);
   std::erase_if(shortages_, [&](const auto& notice) {
-    return context_.now - notice.second.heard_at > 2 * (settings.floor_tick + settings.heartbeat);
+    return context_.now - notice.second.heard_at > 2 * (settings.watermark_interval + settings.heartbeat);
   });
   at_risk_.clear();
   for (auto& [id, group] : groups) review(group, watches_.at(id), edge);
 }
 
-void Retention::review(Group& group, Watch& watch, const Cut& edge) {
+void Retention::review(Group& group, Watch& watch, const OffsetVector& edge) {
   if (!group.is_accepting()) return;
   const Settings& settings = context_.settings;
-  group.flush();  // So that the registry is up to date.
-  watch.is_disrupted |= context_.now - watch.began > 2 * settings.floor_tick + 6 * settings.silence;
-  if (intake_.passed() >= watch.fence && group.replica().chain().saved() >= watch.head) {
+  group.flush();  // So that the session table is up to date.
+  watch.is_disrupted |= context_.now - watch.began > 2 * settings.watermark_interval + 6 * settings.silence;
+  if (upstream_.passed() >= watch.fence && group.replica().local_log().saved() >= watch.head) {
     end_round(group, watch, edge);
     group.flush();
     begin_round(group, watch);
   }
-  report_floor(group, watch, edge);
+  report_low_watermark(group, watch, edge);
 }
 
 void Retention::begin_round(Group& group, Watch& watch) {
   watch.began = context_.now;
-  watch.fence = group.registry().sessions().empty() ? 0 : intake_.request_fence();
-  watch.head = group.replica().chain().head();
+  watch.fence = group.session_table().sessions().empty() ? 0 : upstream_.request_fence();
+  watch.head = group.replica().local_log().head();
   watch.is_disrupted = false;
 }
 
-void Retention::end_round(Group& group, Watch& watch, const Cut& edge) {
+void Retention::end_round(Group& group, Watch& watch, const OffsetVector& edge) {
   WEIR_CHECK(group.is_accepting());
-  const Duration length = context_.settings.floor_tick, elapsed = context_.now - watch.began;
+  const Duration length = context_.settings.watermark_interval, elapsed = context_.now - watch.began;
   watch.served_for = watch.is_disrupted ? Duration{} : watch.served_for + length;
-  const std::set<Registry::Number> departed = group.take_departed();
-  const auto& records = group.registry().sessions();
+  const std::set<SessionTable::Number> departed = group.take_departed();
+  const auto& records = group.session_table().sessions();
   // A number may have been given to a new session meanwhile, but then that has been present, and is hardly behind.
   std::erase_if(watch.standings, [&](const auto& standing) { return !records.contains(standing.first); });
 
@@ -106,7 +106,7 @@ void Retention::end_round(Group& group, Watch& watch, const Cut& edge) {
     Standing& standing = watch.standings[number];
     const Session* session = group.attached(number);
     const Duration limit = time_limit_of(record);
-    const Cut held = held_by(group, record);
+    const OffsetVector held = held_by(group, record);
     const bool has_left = departed.contains(number);
     const bool is_served = session && session->state != Session::State::opening && session->logged;
 
@@ -139,10 +139,10 @@ bool Retention::is_waiting_for_client(const Session& session, const Watch& watch
   if (line.backed_up_at >= watch.began) return true;
   if (line.awaiting.empty()) return false;
   // A replay stands still while a window is open, so a long run of windows, each confirmed a little late, counts too.
-  if (session.is_behind() && session.window && line.unread_at < watch.began) return true;
+  if (session.is_behind() && session.change_batch && line.unread_at < watch.began) return true;
   // While we were not reading the connection, its confirmation may have been waiting in it.
   const Instant since = std::max(line.awaiting.front().sent_at, line.unread_at);
-  return context_.now - since >= context_.settings.floor_tick + context_.settings.silence;
+  return context_.now - since >= context_.settings.watermark_interval + context_.settings.silence;
 }
 
 /// A new process may need the directory to find its session. That is checked only when the session's end may be near.
@@ -153,26 +153,26 @@ bool Retention::is_name_out_of_reach(const Group& group, const Watch& watch, con
   return placements_.read_at(group.id()) < watch.began - context_.settings.settle;
 }
 
-Duration Retention::time_limit_of(const Registry::Session& record) const {
+Duration Retention::time_limit_of(const SessionTable::Session& record) const {
   const Settings& settings = context_.settings;
   Duration limit = settings.session_limit;
   if (sessions_.is_temporary(record.name)) limit = std::min(limit, settings.temporary_session_limit);
   const Account* account = context_.accounts.owner_of(record.name);
-  if (account && account->firm.quotas.lag_seconds > 0) {
+  if (account && account->tenant.quotas.lag_seconds > 0) {
     constexpr std::uint64_t kLongest = kNoTimeLimit / 1s;
-    limit = std::min<Duration>(limit,
-                               1s * Duration::rep(std::min<std::uint64_t>(account->firm.quotas.lag_seconds, kLongest)));
+    limit = std::min<Duration>(
+        limit, 1s * Duration::rep(std::min<std::uint64_t>(account->tenant.quotas.lag_seconds, kLongest)));
   }
   return limit;
 }
 
-bool Retention::make_room(Group& group, const Registry::Session& record, const Positions& held, bool may_end) {
+bool Retention::make_room(Group& group, const SessionTable::Session& record, const Offsets& held, bool may_end) {
   std::optional<Risk> risk;
   for (const auto& [stream, notice] : shortages_) {
     if (stream >= held.size()) continue;
     if (may_end && held[stream] < notice.shortage.trim_now && context_.settings.when_full == "end-sessions") {
       context_.notice("room_made",
-                      fmt::format("on {} by ending {}", context_.roster.name_of(LogId{stream}), record.name));
+                      fmt::format("on {} by ending {}", context_.membership.name_of(LogId{stream}), record.name));
       sessions_.expire(group, record);
       return true;
     }
@@ -183,26 +183,26 @@ bool Retention::make_room(Group& group, const Registry::Session& record, const P
   return false;
 }
 
-void Retention::report_floor(Group& group, const Watch& watch, const Cut& edge) {
+void Retention::report_low_watermark(Group& group, const Watch& watch, const OffsetVector& edge) {
   const bool is_serving = !watch.is_disrupted && watch.served_for > Duration{};
   // A session that holds nothing now will begin to at a fence, which is beyond anything that the edge has seen.
-  Positions floor = *edge, after_ending = *edge;
-  for (const auto& [number, record] : group.registry().sessions()) {
-    const Cut held = held_by(group, record);
+  Offsets low_watermark = *edge, after_ending = *edge;
+  for (const auto& [number, record] : group.session_table().sessions()) {
+    const OffsetVector held = held_by(group, record);
     if (!held) continue;
     const auto standing = watch.standings.find(number);
     const bool has_fallen_behind =
         is_serving && standing != watch.standings.end() &&
-        standing->second.timer.behind() >= kRoundsToFallBehind * context_.settings.floor_tick;
+        standing->second.timer.behind() >= kRoundsToFallBehind * context_.settings.watermark_interval;
     const bool may_end = has_fallen_behind && standing->second.grace == Duration{};
     if (has_fallen_behind && make_room(group, record, *held, may_end)) continue;
-    lower(floor, *held);
+    lower(low_watermark, *held);
     if (!may_end) lower(after_ending, *held);
   }
-  const Positions& saved = group.saved_floor();
+  const Offsets& saved = group.saved_low_watermark();
   for (flow::Stream stream = 0; stream < saved.size(); ++stream)
-    intake_.add_floor({group.id(), stream, saved[stream], after_ending[stream]});
-  group.save_floor(std::move(floor));
+    upstream_.add_low_watermark({group.id(), stream, saved[stream], after_ending[stream]});
+  group.save_low_watermark(std::move(low_watermark));
 }
 
 void Retention::add_to(Findings& findings) const {
@@ -214,7 +214,7 @@ void Retention::add_to(Findings& findings) const {
     findings.warnings.push_back(fmt::format(
         "session {} is {} s behind and keeps {} from being trimmed; a broker that holds that stream has "
         "used {}% of its room for events, and at 100% {}",
-        risk.session, risk.lag / 1s, context_.roster.name_of(LogId{risk.stream}), risk.used_percent, outcome));
+        risk.session, risk.lag / 1s, context_.membership.name_of(LogId{risk.stream}), risk.used_percent, outcome));
   if (at_risk_.size() > oldest.size())
     findings.warnings.push_back(fmt::format("{} more sessions keep streams that are short of room from being trimmed",
                                             at_risk_.size() - oldest.size()));

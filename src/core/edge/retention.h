@@ -4,7 +4,7 @@
 #include "core/edge/fault_timer.h"
 #include "core/edge/group.h"
 #include "core/edge/lag_history.h"
-#include "core/flow/intake.h"
+#include "core/flow/upstream.h"
 
 namespace weir {
 
@@ -12,31 +12,32 @@ namespace weir {
 /// owns it.
 ///
 /// A session is ended only for its own fault: for being away or behind beyond a time limit, or when a stream has no
-/// room to keep its events. So time is counted in rounds, for each group. A round lasts at least one `floor_tick`, and
-/// ends only once a fence has passed and the group's log has saved what it held, which shows that the group could have
-/// served its sessions. Nobody is charged for a round that was late, or in which clients were turned away.
+/// room to keep its events. So time is counted in rounds, for each group. A round lasts at least one
+/// `watermark_interval`, and ends only once a fence has passed and the group's log has saved what it held, which shows
+/// that the group could have served its sessions. Nobody is charged for a round that was late, or in which clients were
+/// turned away.
 class Retention {
  public:
   /// What is needed of the edge.
   struct Sessions {
     virtual ~Sessions() = default;
     /// The cut up to which the session has been sent all that it is owed.
-    virtual Cut reached(const Session& session) = 0;
+    virtual OffsetVector reached(const Session& session) = 0;
     virtual bool is_temporary(std::string_view name) const = 0;
-    virtual void expire(Group& group, const Registry::Session& record) = 0;
+    virtual void expire(Group& group, const SessionTable::Session& record) = 0;
   };
 
-  Retention(Switchboard& board, Intake& intake, Sessions& sessions);
+  Retention(FlowTable& board, Upstream& upstream, Sessions& sessions);
 
   void on_shortage(flow::Stream stream, const Shortage& shortage);
   void forget(LogId group) { watches_.erase(group); }
-  /// Call it at every round of chores. `edge` is the edge's cut, and all up to there must have been delivered.
-  void work(std::map<LogId, Group>& groups, const Cut& edge);
+  /// Call it at every round of housekeeping. `edge` is the edge's cut, and all up to there must have been delivered.
+  void work(std::map<LogId, Group>& groups, const OffsetVector& edge);
 
   /// How long ago, roughly, the edge was where that cursor is.
-  Duration lag_of(const Cut& cursor) const { return cursor ? history_.lag_of(*cursor) : Duration{}; }
+  Duration lag_of(const OffsetVector& cursor) const { return cursor ? history_.lag_of(*cursor) : Duration{}; }
   /// The oldest cut from which the session may yet have to be replayed. Null if it is owed nothing.
-  static Cut held_by(const Group& group, const Registry::Session& record);
+  static OffsetVector held_by(const Group& group, const SessionTable::Session& record);
 
   /// How many sessions hold back a stream that is short of room, by their own fault.
   std::size_t sessions_at_risk() const { return at_risk_.size(); }
@@ -46,7 +47,7 @@ class Retention {
  private:
   struct Standing {
     FaultTimer timer;
-    Cut held;                   ///< In the last round.
+    OffsetVector held;          ///< In the last round.
     bool has_returned = false;  ///< Its client has been here since the group last failed to serve.
     /// While this is above zero, it is not ended to make room. It rises while the session is away and might not be let
     /// back in, and falls otherwise, since the longer a client has been turned away, the longer it waits to try again.
@@ -54,13 +55,13 @@ class Retention {
   };
   /// What is known of one group.
   struct Watch {
-    std::map<Registry::Number, Standing> standings;
+    std::map<SessionTable::Number, Standing> standings;
     Duration served_for{};  ///< Since it last failed to.
 
     // The round that is under way.
     Instant began;
     flow::FenceNumber fence = 0;
-    Position head = 0;
+    Offset head = 0;
     bool is_disrupted = true;
   };
   struct Notice {
@@ -74,19 +75,19 @@ class Retention {
     std::uint32_t used_percent;
   };
 
-  void review(Group& group, Watch& watch, const Cut& edge);
+  void review(Group& group, Watch& watch, const OffsetVector& edge);
   void begin_round(Group& group, Watch& watch);
-  void end_round(Group& group, Watch& watch, const Cut& edge);
+  void end_round(Group& group, Watch& watch, const OffsetVector& edge);
   bool is_waiting_for_client(const Session& session, const Watch& watch) const;
   bool is_name_out_of_reach(const Group& group, const Watch& watch, const Standing& standing, Duration limit);
-  Duration time_limit_of(const Registry::Session& record) const;
+  Duration time_limit_of(const SessionTable::Session& record) const;
   /// Ends the session if `may_end` and a stream needs that, and returns true. Otherwise it may note it as at risk.
-  bool make_room(Group& group, const Registry::Session& record, const Positions& held, bool may_end);
-  void report_floor(Group& group, const Watch& watch, const Cut& edge);
+  bool make_room(Group& group, const SessionTable::Session& record, const Offsets& held, bool may_end);
+  void report_low_watermark(Group& group, const Watch& watch, const OffsetVector& edge);
 
   Context& context_;
   Placements& placements_;
-  Intake& intake_;
+  Upstream& upstream_;
   Sessions& sessions_;
   std::map<LogId, Watch> watches_;
   std::map<flow::Stream, Notice> shortages_;

@@ -8,10 +8,10 @@
 #include "base/step_marker.h"
 #include "base/time.h"
 #include "core/cluster/context.h"
-#include "core/edge/registry.h"
+#include "core/edge/session_table.h"
 #include "core/tenant/account.h"
 #include "matching/filter/filter.h"
-#include "protocol/abridge.h"
+#include "protocol/delta_encoding.h"
 
 namespace weir {
 
@@ -28,7 +28,7 @@ struct Change {
   wire::SubscriptionId id;
   std::string selector;
   Instant arrived;
-  Loan loan;
+  MemoryReservation reservation;
 
   // Known once it has been admitted.
   std::uint64_t fence = 0;
@@ -51,17 +51,17 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
 
   // The first cache line is what every delivery and every routine checkpoint touches.
   State state = State::opening;
-  bool is_holding = false;   ///< Live events go to `held`.
-  std::uint16_t window = 0;  ///< How many of the first `changes` are between their cut and their acknowledgement.
+  bool is_holding = false;         ///< Live events go to `held`.
+  std::uint16_t change_batch = 0;  ///< How many of the first `changes` are between their cut and their acknowledgement.
   wire::Channel channel = 0;
   std::uint32_t first_match = 0;
   Line* line = nullptr;
   std::uint64_t last_event = 0;
   Group* group = nullptr;
-  Registry::Number number = 0;  ///< Zero unless it is attached to its group.
-  bool has_overflowed = false;  ///< An event for it was dropped, and it is about to fall behind.
-  bool was_refused = false;     ///< Its log may be keeping refusals that the client has heard.
-  Cut logged;                   ///< The last cursor noted in the group's log. Null until a change, if it has no filter.
+  SessionTable::Number number = 0;  ///< Zero unless it is attached to its group.
+  bool has_overflowed = false;      ///< An event for it was dropped, and it is about to fall behind.
+  bool was_refused = false;         ///< Its log may be keeping refusals that the client has heard.
+  OffsetVector logged;  ///< The last cursor noted in the group's log. Null until a change, if it has no filter.
 
   Account* account = nullptr;  ///< Null in a cluster without security.
   std::string name;            ///< As in its record, which a signal handler cannot read.
@@ -74,13 +74,13 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   std::uint64_t join_fence = 0;
   /// While it is behind: a fence that has passed, and where the edge was by then. The client can have had nothing from
   /// beyond there, unless the replay has brought it.
-  struct Landmark {
+  struct Barrier {
     std::uint64_t fence = 0;
-    Cut cut;
-  } landmark;
+    OffsetVector offset_vector;
+  } barrier;
   bool wants_to_close = false, is_queued_to_admit = false;
   bool is_within_batch = false;  ///< Its replay has sent it a part of a batch, which `replayed` does not show.
-  /// It has fallen behind through searching long strings, so until it is live again its firm replays alone.
+  /// It has fallen behind through searching long strings, so until it is live again its tenant replays alone.
   bool needs_own_replay = false;
 
   Cost loaded;                      ///< Of all its versions that are not retired.
@@ -89,22 +89,22 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   std::optional<std::uint32_t> failed_loads_before;  ///< Set while the log says that it is being loaded.
 
   /// Everything up to here has been sent. It is not kept up to date while events flow freely.
-  Cut sent;
-  bool is_ahead_of_sent = false;        ///< The client may also have later events, up to its landmark.
-  const Positions* replayed = nullptr;  ///< How far its replay has got.
-  Cut joined;                           ///< What the edge pulls has covered its filters from here on.
-  Cut first_window;                     ///< Until `logged` is set: the cut that its open window will be logged with.
-  Buffer held;                          ///< Whole frames.
+  OffsetVector sent;
+  bool is_ahead_of_sent = false;      ///< The client may also have later events, up to its barrier.
+  const Offsets* replayed = nullptr;  ///< How far its replay has got.
+  OffsetVector joined;                ///< What the edge pulls has covered its filters from here on.
+  OffsetVector first_change_batch;    ///< Until `logged` is set: the cut that its open window will be logged with.
+  Buffer held;                        ///< Whole frames.
 
   bool is_active() const { return state != State::ending && state != State::gone; }
   bool is_behind() const { return state == State::behind || state == State::catching_up; }
   /// Most that are behind are live in a moment, and are quicker for letting their changes wait until then.
-  bool awaits_landmark(const Context& context) const {
+  bool awaits_barrier(const Context& context) const {
     return wants_to_close || (admitted && context.now - changes.front().arrived >= 4 * context.settings.checkpoint);
   }
-  Seat seat() const;
-  /// Only while it is attached. Too slow to ask at every change, since it makes the registry catch up.
-  const Registry::Session& record() const;
+  ChannelKey channel_key() const;
+  /// Only while it is attached. Too slow to ask at every change, since it makes the session table catch up.
+  const SessionTable::Session& record() const;
   void prefetch() const { weir::prefetch(this, sizeof *this); }
   void prefetch_changes() const {
     weir::prefetch(changes.data(), std::min<std::size_t>(changes.size(), 2) * sizeof(Change));
@@ -121,10 +121,10 @@ using SessionRef = boost::intrusive_ptr<Session>;
 
 /// What a client's Confirm will prove of one session.
 struct Claim {
-  enum class Kind { routine, window, farewell };
+  enum class Kind { routine, change_batch, farewell };
   Kind kind;
   SessionRef session;
-  Cut cut;
+  OffsetVector offset_vector;
   std::uint64_t answered = 0;  ///< If not zero, the client has heard the answers to this many changes.
 };
 
@@ -136,7 +136,7 @@ struct alignas(64) Line {
   Buffer* output = nullptr;  ///< Null unless it has been written to in this turn.
   std::uint64_t last_event = 0;
   std::size_t frame_start = kNoFrame;  ///< Of the frame that events are being added to.
-  wire::Abridger abridger;
+  wire::DeltaEncoder delta_encoder;
   bool has_unconfirmed = false;  ///< Something was delivered since the last checkpoint.
 
   ConnectionId connection{};
@@ -150,13 +150,13 @@ struct alignas(64) Line {
   };
   std::vector<Claim> gathering;
   std::deque<Checkpoint> awaiting;
-  /// Each connection has its own numbers. Gaps in shared ones would tell a firm when others were sent something.
+  /// Each connection has its own numbers. Gaps in shared ones would tell a tenant when others were sent something.
   std::uint64_t last_checkpoint = 0;
   Instant written_at;
   Instant backed_up_at = Instant::min();  ///< When the client last had too much unread to be sent a replay.
   Instant unread_at = Instant::min();     ///< When the broker was last seen not to be reading from it.
 };
 
-inline Seat Session::seat() const { return {line->connection, channel}; }
+inline ChannelKey Session::channel_key() const { return {line->connection, channel}; }
 
 }  // namespace weir

@@ -8,7 +8,7 @@ namespace weir::flow {
 namespace {
 
 struct Sent {
-  Position position;
+  Offset offset;
   std::string publisher;
   std::uint64_t number;
   std::string event;
@@ -16,11 +16,11 @@ struct Sent {
 };
 
 std::string written(const std::vector<Sent>& events) {
-  wire::Kinship kinship;
+  wire::Dictionary dictionary;
   EventWriter writer;
   for (const Sent& sent : events) {
     const wire::Publication publication{sent.publisher, sent.number, sent.event};
-    writer.add({sent.position, publication, kinship.of(publication)});
+    writer.add({sent.offset, publication, dictionary.of(publication)});
   }
   return std::string(writer.view());
 }
@@ -30,12 +30,12 @@ std::vector<Sent> listed(const EventList& list) {
   auto next = list.each();
   for (Event event; next(event);) {
     const wire::Publication& read = event.publication;
-    events.push_back({event.position, std::string(read.publisher), read.number, std::string(read.event)});
+    events.push_back({event.offset, std::string(read.publisher), read.number, std::string(read.event)});
   }
   return events;
 }
 
-std::vector<Sent> mixed_feed(std::mt19937& random, Position after) {
+std::vector<Sent> mixed_feed(std::mt19937& random, Offset after) {
   std::vector<Sent> events(random() % 40);
   for (Sent& sent : events) {
     weir::Event event;
@@ -50,7 +50,7 @@ TEST(Events, AnyChoiceFromSeveralBatchesArrivesWhole) {
   for (int round = 0; round < 200; ++round) {
     EventList at_relay, at_edge;
     std::vector<Sent> all, chosen;
-    for (const Position from : {100, 200, 300}) {
+    for (const Offset from : {100, 200, 300}) {
       const std::vector<Sent> events = mixed_feed(random, from);
       at_relay.add({.from = from, .events = written(events)});
       all.insert(all.end(), events.begin(), events.end());
@@ -74,7 +74,7 @@ TEST(Events, RepeatsAreLeftOutButStillLendTheirNameAndShape) {
 }
 
 TEST(Events, ALikeEventCostsThreeBytesMoreThanItsValues) {
-  const Sent first{position_at(3, 9), "north", 1, std::string(weir::Event().set("celsius", 21.5).bytes())};
+  const Sent first{offset_at(3, 9), "north", 1, std::string(weir::Event().set("celsius", 21.5).bytes())};
   Sent second = first;
   ++second.number;
   EXPECT_EQ(written({first, second}).size() - written({first}).size(), 3 + event_format::kCellBytes);
@@ -127,7 +127,7 @@ TEST(Events, ADamagedRunIsMalformedOrIsReadWithinItsBounds) {
     EventList list;
     list.add({.events = run});
     auto next = list.each();
-    for (Event event; next(event);) ASSERT_LE(event.kin.shape_bytes, event.publication.event.size());
+    for (Event event; next(event);) ASSERT_LE(event.dictionary_ids.shape_bytes, event.publication.event.size());
   }
 }
 

@@ -17,10 +17,10 @@ using Stream = std::uint32_t;
 /// A child numbers its fences 1, 2, 3... A later one stands for all before it.
 using FenceNumber = std::uint64_t;
 
-/// A bit for each strand (see Shape).
-using StrandSet = std::uint64_t;
-inline constexpr std::uint32_t kMostStrands = 64;
-inline StrandSet strand_of(Stream stream, std::uint32_t strands) { return StrandSet{1} << stream % strands; }
+/// A bit for each sublane (see Shape).
+using SublaneSet = std::uint64_t;
+inline constexpr std::uint32_t kMostSublanes = 64;
+inline SublaneSet sublane_of(Stream stream, std::uint32_t sublanes) { return SublaneSet{1} << stream % sublanes; }
 
 /// How many batches of a replay may be on their way at once, unless the child allows more.
 inline constexpr std::uint32_t kReplayWindow = 8;
@@ -31,19 +31,19 @@ struct Attach {
   static constexpr auto kType = PeerType::attach;
   Id flow;
   std::uint32_t tier;  ///< Zero for a stream's primary, otherwise the tier of relay.
-  // The rest is for a primary only. A relay has no log, and is told what to carry by Strands.
+  // The rest is for a primary only. A relay has no log, and is told what to carry by Sublanes.
   Stream stream;
-  Position from;   ///< Zero: from the first fence's marker.
-  Position until;  ///< If not zero this is a replay, which ends there.
+  Offset from;   ///< Zero: from the first fence's marker.
+  Offset until;  ///< If not zero this is a replay, which ends there.
 };
 
 /// Asks a relay for a replay, chosen by the summary of the standing flow `under` as that has been sent so far.
-struct Rerun {
-  static constexpr auto kType = PeerType::rerun;
+struct RelayReplay {
+  static constexpr auto kType = PeerType::relay_replay;
   Id flow, under;
   std::uint32_t tier;
   Stream stream;
-  Position from, until;
+  Offset from, until;
 };
 
 /// From a relay whose children cannot keep up, to a primary: the log is a better place to wait than their links.
@@ -53,11 +53,11 @@ struct Pause {
   bool is_paused;
 };
 
-/// What a relay is to carry from now on. A strand that is new starts at the next fence's marker.
-struct Strands {
-  static constexpr auto kType = PeerType::strands;
+/// What a relay is to carry from now on. A sublane that is new starts at the next fence's marker.
+struct Sublanes {
+  static constexpr auto kType = PeerType::sublanes;
   Id flow;
-  StrandSet strands;
+  SublaneSet sublanes;
 };
 
 /// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put the term.
@@ -68,8 +68,8 @@ struct Entries {
 };
 
 /// "You now have every entry that overlaps that advertisement." Until then a primary sends everything.
-struct Steered {
-  static constexpr auto kType = PeerType::steered;
+struct SummarySynced {
+  static constexpr auto kType = PeerType::summary_synced;
   Id flow;
   std::uint64_t advertisement;
 };
@@ -78,7 +78,7 @@ struct Fence {
   static constexpr auto kType = PeerType::fence;
   Id flow;
   FenceNumber number;
-  std::uint32_t roster_size;  ///< So that no primary trims in ignorance of a new broker's sessions.
+  std::uint32_t membership_size;  ///< So that no primary trims in ignorance of a new broker's sessions.
 };
 
 /// One more batch of a replay may be sent.
@@ -87,18 +87,18 @@ struct More {
   Id flow;
 };
 
-/// No session of the group is owed anything at or before the position, or ever will be.
-struct Floor {
+/// No session of the group is owed anything at or before the offset, or ever will be.
+struct LowWatermark {
   LogId group;
   Stream stream;
-  Position position;
-  Position after_ending;  ///< What it would be if the group ended the sessions that are away or not keeping up.
+  Offset offset;
+  Offset after_ending;  ///< What it would be if the group ended the sessions that are away or not keeping up.
 };
 
-struct Floors {
-  static constexpr auto kType = PeerType::floors;
+struct LowWatermarks {
+  static constexpr auto kType = PeerType::low_watermarks;
   Id flow;
-  std::vector<Floor> floors;
+  std::vector<LowWatermark> low_watermarks;
 };
 
 struct Detach {
@@ -108,12 +108,12 @@ struct Detach {
 
 // ---- From the parent ----
 
-/// "Of this stream's positions (from, to], these are the events you wanted."
+/// "Of this stream's offsets (from, to], these are the events you wanted."
 struct Batch {
   static constexpr auto kType = PeerType::batch;
   Id flow;
   Stream stream;
-  Position from, to;
+  Offset from, to;
   FenceNumber marker;  ///< The latest fence whose marker lies at or before `to`.
   bool lost;           ///< The range is no longer in the log.
   Bytes events;        ///< core/flow/events.h
@@ -127,7 +127,7 @@ struct Advertisement {
   Bytes terms;
 };
 
-/// Sent once in each `floor_tick` while a stream's holders are short of room. Relays pass it on to every edge.
+/// Sent once in each `watermark_interval` while a stream's holders are short of room. Relays pass it on to every edge.
 struct ShortOfRoom {
   static constexpr auto kType = PeerType::short_of_room;
   Id flow;

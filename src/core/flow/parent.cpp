@@ -13,7 +13,7 @@ bool Parent::must_wait(Child& child, const flow::Fence&) {
 void Parent::handle_deferred() {
   using namespace flow;
   const Settings& settings = context_.settings;
-  const auto& children = audience().children();
+  const auto& children = downstream().children();
   const std::ptrdiff_t budget = settings.chunk_bytes / 4;
   entry_budget_ = budget;
   for (std::size_t step = 0; step < children.size(); ++step) {
@@ -23,8 +23,8 @@ void Parent::handle_deferred() {
     // None may use up our memory by sending faster than we index.
     for (Bytes frame; (entry_budget_ > 0 || frames.size() > settings.link_backlog_bytes) &&
                       wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
-      wire::dispatch<Entries, Fence, Steered, More, Floors, Strands>(frame,
-                                                                     [&](const auto& read) { handle(*child, read); });
+      wire::dispatch<Entries, Fence, SummarySynced, More, LowWatermarks, Sublanes>(
+          frame, [&](const auto& read) { handle(*child, read); });
     child->deferred_bytes_handled += child->deferred.size() - frames.size();
     frames.empty() ? child->deferred.release() : child->deferred.consume(child->deferred.size() - frames.size());
     context_.wake_at(context_.now);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/flow/audience.h"
+#include "core/flow/downstream.h"
 
 namespace weir {
 
@@ -10,19 +10,19 @@ class Parent {
   Parent(Context& context, Peers& peers) : context_(context), peers_(peers) {}
   virtual ~Parent() = default;
 
-  virtual Audience& audience() = 0;
+  virtual Downstream& downstream() = 0;
   virtual void on(Link from, const flow::Attach& attach) = 0;
   virtual void on(Child& child, const flow::Fence& fence) = 0;
-  virtual void on(Child& child, const flow::Floors& floors) = 0;
-  virtual void on(Child&, const flow::Steered&) {}
+  virtual void on(Child& child, const flow::LowWatermarks& low_watermarks) = 0;
+  virtual void on(Child&, const flow::SummarySynced&) {}
   virtual void on(Child&, const flow::More&) {}
-  virtual void on(Child&, const flow::Strands&) {}
+  virtual void on(Child&, const flow::Sublanes&) {}
   virtual void on(Child&, const flow::Pause&) {}
 
   /// Returns false if the message is for a flow that this parent does not have.
   template <class Message>
   bool receive(Link from, const Message& message) {
-    Child* child = audience().find(from, message.flow);
+    Child* child = downstream().find(from, message.flow);
     if (!child) return false;
     if (must_wait(*child, message))
       wire::write(child->deferred, message);
@@ -56,10 +56,10 @@ class Parent {
   void handle(Child& child, const Message& message) {
     on(child, message);
   }
-  void handle(Child& child, const flow::Detach&) { audience().remove(child); }
+  void handle(Child& child, const flow::Detach&) { downstream().remove(child); }
   void handle(Child& child, const flow::Entries& entries) {
     entry_budget_ -= entries.changes.size();
-    audience().apply(child, entries);
+    downstream().apply(child, entries);
   }
 
   std::ptrdiff_t entry_budget_ = 0;  ///< In bytes.

@@ -26,10 +26,10 @@ Description::Description(const Summary& summary) : entries(summary.entries()) {
   pieces.emplace_back(changes.view());
 }
 
-Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until)
+Replay::Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until)
     : ChildEnd(board), stream_(stream), until_(until), received_(from) {}
 
-Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Parents& parents,
+Replay::Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until, const Parents& parents,
                std::function<const Summary&()> summary)
     : ChildEnd(board),
       stream_(stream),
@@ -38,7 +38,7 @@ Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position 
       parents_(&parents),
       summary_(std::move(summary)) {}
 
-Replay::Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Description& description)
+Replay::Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until, const Description& description)
     : ChildEnd(board), stream_(stream), until_(until), received_(from), description_(&description) {}
 
 bool Replay::is_worth_describing() const {
@@ -54,7 +54,7 @@ void Replay::start() {
   if (!is_described && parents_ && parents_->tier() > 0) {
     const ChildEnd* standing = parents_->relay_of(stream_);
     if (standing && may_retry())
-      attach(standing->link(), flow::Rerun{0, standing->id(), parents_->tier(), stream_, received_, until_});
+      attach(standing->link(), flow::RelayReplay{0, standing->id(), parents_->tier(), stream_, received_, until_});
   } else if (const Link primary = find_primary(stream_)) {
     attach(primary, 0, stream_, received_, until_);
     if (description_) return describe(*description_);
@@ -85,7 +85,7 @@ void Replay::describe(const Description& description) {
   board_.context.notice("replay_filtered");
   board_.context.counters.replay_entries_sent += description.entries;
   for (const std::string& piece : description.pieces) send(flow::Entries{id(), piece});
-  send(flow::Steered{id(), 0});
+  send(flow::SummarySynced{id(), 0});
 }
 
 std::optional<flow::KeptBatch> Replay::take() {
@@ -93,7 +93,7 @@ std::optional<flow::KeptBatch> Replay::take() {
     start();
     widen_window();
   }
-  if (board_.context.chores) board_.peers.keep(link());
+  if (board_.context.housekeeping) board_.peers.keep(link());
   if (arrived_.empty()) return std::nullopt;
   board_.context.wake_at(board_.context.now);
   std::optional<flow::KeptBatch> batch = std::move(arrived_.front());

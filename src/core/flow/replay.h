@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "core/flow/switchboard.h"
+#include "core/flow/flow_table.h"
 #include "matching/summary/summary.h"
 
 namespace weir {
@@ -26,27 +26,27 @@ struct Description {
   std::vector<std::string> pieces;  ///< Each for one flow::Entries.
 };
 
-/// Reads one stream's positions (from, until] again, from whoever can give them most cheaply, through any failure.
+/// Reads one stream's offsets (from, until] again, from whoever can give them most cheaply, through any failure.
 ///
 /// That is usually the stream's relay, which has the summary already, and shares the work among its children. The
 /// primary is asked if there are no relays, or if the range is long and what is wanted of it is soon described.
 class Replay : public ChildEnd {
  public:
   /// Of every event.
-  Replay(Switchboard& board, flow::Stream stream, Position from, Position until);
+  Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until);
   /// Of at least the events that are covered both by `summary`, which is asked for only if it is needed, and by all
   /// that `parents` have been fenced for.
-  Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Parents& parents,
+  Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until, const Parents& parents,
          std::function<const Summary&()> summary);
   /// Of at least the events described, straight from the primary. The description must outlive it.
-  Replay(Switchboard& board, flow::Stream stream, Position from, Position until, const Description& description);
+  Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until, const Description& description);
 
   /// The next batch, if there is one and this turn has time for it.
   std::optional<flow::KeptBatch> next();
   /// The same, for a caller that keeps its turns short by itself.
   std::optional<flow::KeptBatch> take();
   bool is_done() const { return received_ >= until_ && arrived_.empty(); }
-  Position until() const { return until_; }
+  Offset until() const { return until_; }
   flow::Stream stream() const { return stream_; }
   /// Whether it has been waiting for its next batch ever since then.
   bool has_waited_since(Instant then) const { return received_ < until_ && arrived_.empty() && taken_at_ <= then; }
@@ -60,8 +60,8 @@ class Replay : public ChildEnd {
   void describe(const Description& description);
 
   const flow::Stream stream_;
-  const Position until_;
-  Position received_;
+  const Offset until_;
+  Offset received_;
   const Parents* const parents_ = nullptr;
   const Description* const description_ = nullptr;
   const std::function<const Summary&()> summary_;

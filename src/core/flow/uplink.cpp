@@ -8,13 +8,15 @@
 namespace weir {
 
 void Uplink::on(const flow::Batch& batch) {
-  if (batch.stream >= taps_.size()) return board_.peers.cut(link(), "it sent a foreign batch");
+  if (batch.stream >= stream_receivers_.size()) return board_.peers.cut(link(), "it sent a foreign batch");
   board_.replay_allowance.on_live(batch.events.size());
-  if (carries(batch.stream) && taps_[batch.stream]) taps_[batch.stream]->on(batch, covered_by(batch));
+  if (carries(batch.stream) && stream_receivers_[batch.stream])
+    stream_receivers_[batch.stream]->on(batch, covered_by(batch));
 }
 
 void Uplink::on(const flow::ShortOfRoom& message) {
-  if (message.stream < taps_.size() && taps_[message.stream]) taps_[message.stream]->on(message.shortage);
+  if (message.stream < stream_receivers_.size() && stream_receivers_[message.stream])
+    stream_receivers_[message.stream]->on(message.shortage);
 }
 
 void Uplink::send_entry(Summary::EntryId entry, const Term& term) {
@@ -47,26 +49,26 @@ void Uplink::flush() {
   changes_.clear();
 }
 
-void Uplink::fence(flow::FenceNumber number, std::uint32_t roster_size) {
+void Uplink::fence(flow::FenceNumber number, std::uint32_t membership_size) {
   WEIR_CHECK(changes_.empty());  // A fence must follow every change that it stands for.
-  send(flow::Fence{id(), number, roster_size});
+  send(flow::Fence{id(), number, membership_size});
 }
 
-void Uplink::send_floors(const std::vector<flow::Floor>& floors) {
-  flow::Floors message{id()};
-  for (const flow::Floor& floor : floors)
-    if (carries(floor.stream)) message.floors.push_back(floor);
-  if (!message.floors.empty()) send(message);
+void Uplink::send_low_watermarks(const std::vector<flow::LowWatermark>& low_watermarks) {
+  flow::LowWatermarks message{id()};
+  for (const flow::LowWatermark& low_watermark : low_watermarks)
+    if (carries(low_watermark.stream)) message.low_watermarks.push_back(low_watermark);
+  if (!message.low_watermarks.empty()) send(message);
 }
 
 bool StreamUplink::tend() {
-  if (is_attached() && !board_.context.chores) return false;
+  if (is_attached() && !board_.context.housekeeping) return false;
   board_.peers.keep(link());
   const Link primary = find_primary(stream_);
   if (!primary || primary == link()) return false;
   if (link() && link().peer != primary.peer)
     board_.context.notice("primary_changed", board_.context.name_of(primary.peer));
-  attach(primary, 0, stream_, taps_[stream_]->cursor(), 0);
+  attach(primary, 0, stream_, stream_receivers_[stream_]->cursor(), 0);
   forget_summary();
   describing_.reset();
   attached_at_ = board_.context.now;
@@ -94,12 +96,12 @@ void StreamUplink::describe_slice() {
   describing_->next += board_.context.settings.chunk_bytes / 128 + 1;
   const bool has_more = summary_.inspect(first, describing_->next, std::bind_front(&StreamUplink::send_entry, this));
   flush();
-  if (!has_more) send(flow::Steered{id(), std::exchange(describing_, std::nullopt)->advertisement});
+  if (!has_more) send(flow::SummarySynced{id(), std::exchange(describing_, std::nullopt)->advertisement});
 }
 
-RelayUplink::RelayUplink(Switchboard& board, const Summary& summary, const Taps& taps, Link relay, std::uint32_t tier,
-                         bool gently)
-    : Uplink(board, summary, taps), is_gentle_(gently) {
+RelayUplink::RelayUplink(FlowTable& board, const Summary& summary, const StreamReceivers& stream_receivers, Link relay,
+                         std::uint32_t tier, bool gently)
+    : Uplink(board, summary, stream_receivers), is_gentle_(gently) {
   attach(relay, tier, 0, 0, 0);
   describe_within({Term{}});
   summary_.for_each_entry(std::bind_front(&RelayUplink::send_entry, this));
@@ -109,11 +111,11 @@ RelayUplink::RelayUplink(Switchboard& board, const Summary& summary, const Taps&
 }
 
 bool RelayUplink::carries(flow::Stream stream) const {
-  return (strands_ | leaving_ | left_) & flow::strand_of(stream, board_.context.roster.shape.strands());
+  return (sublanes_ | leaving_ | left_) & flow::sublane_of(stream, board_.context.membership.shape.sublanes());
 }
 
-void RelayUplink::fence(flow::FenceNumber number, std::uint32_t roster_size) {
-  if (!is_unused()) Uplink::fence(number, roster_size);
+void RelayUplink::fence(flow::FenceNumber number, std::uint32_t membership_size) {
+  if (!is_unused()) Uplink::fence(number, membership_size);
 }
 
 void RelayUplink::on(const flow::Batch& batch) {
@@ -121,16 +123,16 @@ void RelayUplink::on(const flow::Batch& batch) {
   Uplink::on(batch);
 }
 
-void RelayUplink::take(flow::StrandSet strands) {
+void RelayUplink::take(flow::SublaneSet sublanes) {
   WEIR_CHECK(is_ready());  // Or the relay would choose events by part of the summary.
-  WEIR_CHECK(!(strands_ & strands));
-  strands_ |= strands;
-  send_strands();
+  WEIR_CHECK(!(sublanes_ & sublanes));
+  sublanes_ |= sublanes;
+  send_sublanes();
 }
 
-void RelayUplink::hand_on(flow::StrandSet strands) {
-  leaving_ |= strands_ & strands;
-  strands_ &= ~strands;
+void RelayUplink::hand_on(flow::SublaneSet sublanes) {
+  leaving_ |= sublanes_ & sublanes;
+  sublanes_ &= ~sublanes;
 }
 
 void RelayUplink::send_entries(Bytes changes) {
@@ -140,9 +142,9 @@ void RelayUplink::send_entries(Bytes changes) {
   newly_unsent_bytes_ += changes.size();
 }
 
-void RelayUplink::do_chores() {
+void RelayUplink::do_housekeeping() {
   board_.peers.reach(link().peer);
-  if (std::exchange(left_, std::exchange(leaving_, 0))) send_strands();
+  if (std::exchange(left_, std::exchange(leaving_, 0))) send_sublanes();
   // A fixed amount more than has been added, so that it ends however fast the summary changes.
   std::ptrdiff_t quota = std::exchange(newly_unsent_bytes_, 0) + board_.context.settings.chunk_bytes / 4;
   for (; quota > 0 && !unsent_.empty(); unsent_.pop_front()) {

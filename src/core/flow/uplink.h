@@ -1,25 +1,26 @@
 #pragma once
 
-#include "core/flow/tap.h"
+#include "core/flow/stream_receiver.h"
 
 namespace weir {
 
 /// By stream; null for those that are not wanted.
-using Taps = std::vector<std::unique_ptr<Tap>>;
+using StreamReceivers = std::vector<std::unique_ptr<StreamReceiver>>;
 
-/// The child's end of a standing flow: keeps one parent told of the summary, and passes its batches to the taps.
+/// The child's end of a standing flow: keeps one parent told of the summary, and passes its batches to the stream
+/// receivers.
 class Uplink : public ChildEnd {
  public:
-  Uplink(Switchboard& board, const Summary& summary, const Taps& taps)
-      : ChildEnd(board), summary_(summary), taps_(taps) {}
+  Uplink(FlowTable& board, const Summary& summary, const StreamReceivers& stream_receivers)
+      : ChildEnd(board), summary_(summary), stream_receivers_(stream_receivers) {}
 
   virtual bool carries(flow::Stream stream) const = 0;
 
   /// `encoded` is the change as flow::write_put() or write_drop() lays it out.
   void change(Summary::EntryId entry, const Term* term, Bytes encoded);
   void flush();
-  virtual void fence(flow::FenceNumber number, std::uint32_t roster_size);
-  void send_floors(const std::vector<flow::Floor>& floors);
+  virtual void fence(flow::FenceNumber number, std::uint32_t membership_size);
+  void send_low_watermarks(const std::vector<flow::LowWatermark>& low_watermarks);
 
   void on(const flow::Batch& batch) override;
   void on(const flow::ShortOfRoom& message) override;
@@ -34,7 +35,7 @@ class Uplink : public ChildEnd {
   virtual void send_entries(Bytes changes) { send(flow::Entries{id(), changes}); }
 
   const Summary& summary_;
-  const Taps& taps_;
+  const StreamReceivers& stream_receivers_;
 
  private:
   std::vector<Term> regions_;
@@ -45,8 +46,8 @@ class Uplink : public ChildEnd {
 /// From one stream's primary, whoever that is. Only entries that overlap the stream's advertisement go up.
 class StreamUplink final : public Uplink {
  public:
-  StreamUplink(Switchboard& board, const Summary& summary, const Taps& taps, flow::Stream stream)
-      : Uplink(board, summary, taps), stream_(stream) {}
+  StreamUplink(FlowTable& board, const Summary& summary, const StreamReceivers& stream_receivers, flow::Stream stream)
+      : Uplink(board, summary, stream_receivers), stream_(stream) {}
 
   bool carries(flow::Stream stream) const override { return stream == stream_; }
   flow::Stream stream() const { return stream_; }
@@ -73,38 +74,39 @@ class StreamUplink final : public Uplink {
   bool is_paused_ = false;
 };
 
-/// From one relay, for any number of strands. They share one copy of the summary there.
+/// From one relay, for any number of sublanes. They share one copy of the summary there.
 class RelayUplink final : public Uplink {
  public:
   /// A summary sent `gently` takes seconds, and costs a relay little even if all its children send theirs at once.
-  RelayUplink(Switchboard& board, const Summary& summary, const Taps& taps, Link relay, std::uint32_t tier,
-              bool gently);
+  RelayUplink(FlowTable& board, const Summary& summary, const StreamReceivers& stream_receivers, Link relay,
+              std::uint32_t tier, bool gently);
 
   bool carries(flow::Stream stream) const override;
-  void fence(flow::FenceNumber number, std::uint32_t roster_size) override;
+  void fence(flow::FenceNumber number, std::uint32_t membership_size) override;
   void on(const flow::Batch& batch) override;
 
-  /// Whether the whole summary is on its way, so that the relay can be given strands.
+  /// Whether the whole summary is on its way, so that the relay can be given sublanes.
   bool is_ready() const { return unsent_.empty(); }
   bool has_delivered() const { return has_delivered_; }
-  flow::StrandSet strands() const { return strands_; }
-  bool is_unused() const { return !(strands_ | leaving_ | left_); }
+  flow::SublaneSet sublanes() const { return sublanes_; }
+  bool is_unused() const { return !(sublanes_ | leaving_ | left_); }
 
-  void take(flow::StrandSet strands);
+  void take(flow::SublaneSet sublanes);
   /// They keep coming for a moment, while another relay gets going.
-  void hand_on(flow::StrandSet strands);
-  void do_chores();
+  void hand_on(flow::SublaneSet sublanes);
+  void do_housekeeping();
 
  private:
   flow::FenceNumber covered_by(const flow::Batch& batch) override {
     return std::exchange(markers_[batch.stream], batch.marker);
   }
   void send_entries(Bytes changes) override;
-  void send_strands() { send(flow::Strands{id(), strands_ | leaving_ | left_}); }
+  void send_sublanes() { send(flow::Sublanes{id(), sublanes_ | leaving_ | left_}); }
 
-  flow::StrandSet strands_ = 0, leaving_ = 0, left_ = 0;
+  flow::SublaneSet sublanes_ = 0, leaving_ = 0, left_ = 0;
   bool has_delivered_ = false, is_gentle_;
-  std::vector<flow::FenceNumber> markers_ = std::vector<flow::FenceNumber>(taps_.size());  ///< The last, by stream.
+  std::vector<flow::FenceNumber> markers_ =
+      std::vector<flow::FenceNumber>(stream_receivers_.size());  ///< The last, by stream.
   std::deque<std::string> unsent_;
   std::size_t newly_unsent_bytes_ = 0;
 };

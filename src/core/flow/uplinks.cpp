@@ -6,17 +6,17 @@
 
 namespace weir {
 
-void Uplinks::want(flow::StrandSet strands, std::uint32_t tier) {
-  const Shape& shape = board_.context.roster.shape;
-  const flow::StrandSet added = strands & ~strands_;
-  strands_ = strands;
+void Uplinks::want(flow::SublaneSet sublanes, std::uint32_t tier) {
+  const Shape& shape = board_.context.membership.shape;
+  const flow::SublaneSet added = sublanes & ~sublanes_;
+  sublanes_ = sublanes;
   if (std::exchange(tier_, tier) != tier) relays_.clear();
-  for (const auto& relay : relays_) relay->hand_on(~strands);
+  for (const auto& relay : relays_) relay->hand_on(~sublanes);
   std::erase_if(streams_,
-                [&](const auto& uplink) { return !(flow::strand_of(uplink->stream(), shape.strands()) & strands); });
+                [&](const auto& uplink) { return !(flow::sublane_of(uplink->stream(), shape.sublanes()) & sublanes); });
   for (flow::Stream stream = 0; tier == 0 && stream < shape.streams; ++stream)
-    if (flow::strand_of(stream, shape.strands()) & added)
-      streams_.push_back(std::make_unique<StreamUplink>(board_, summary_, taps_, stream));
+    if (flow::sublane_of(stream, shape.sublanes()) & added)
+      streams_.push_back(std::make_unique<StreamUplink>(board_, summary_, stream_receivers_, stream));
 }
 
 bool Uplinks::tend() {
@@ -26,19 +26,19 @@ bool Uplinks::tend() {
   return tier_ == 0 ? needs_fence : tend_relays();
 }
 
-flow::StrandSet Uplinks::served() const {
-  flow::StrandSet strands = 0;
+flow::SublaneSet Uplinks::served() const {
+  flow::SublaneSet sublanes = 0;
   for (const auto& relay : relays_) {
-    WEIR_CHECK(!(strands & relay->strands()));  // A strand has one relay at a time.
-    if (relay->is_attached()) strands |= relay->strands();
+    WEIR_CHECK(!(sublanes & relay->sublanes()));  // A sublane has one relay at a time.
+    if (relay->is_attached()) sublanes |= relay->sublanes();
   }
-  WEIR_CHECK(!(strands & ~strands_));
-  return strands;
+  WEIR_CHECK(!(sublanes & ~sublanes_));
+  return sublanes;
 }
 
 bool Uplinks::are_attached() const {
   return tier_ == 0 ? std::ranges::all_of(streams_, [](const auto& uplink) { return uplink->is_attached(); })
-                    : served() == strands_;
+                    : served() == sublanes_;
 }
 
 void Uplinks::pause(bool is_paused) {
@@ -52,7 +52,7 @@ void Uplinks::describe_slices() {
 }
 
 const ChildEnd* Uplinks::relay_of(flow::Stream stream) const {
-  const RelayUplink* relay = serving(stream % board_.context.roster.shape.strands());
+  const RelayUplink* relay = serving(stream % board_.context.membership.shape.sublanes());
   return relay && relay->is_attached() ? relay : nullptr;
 }
 
@@ -65,50 +65,50 @@ Link Uplinks::source_of(flow::Stream stream) const {
 
 bool Uplinks::tend_relays() {
   Context& context = board_.context;
-  if (!context.chores && are_attached()) return false;
+  if (!context.housekeeping && are_attached()) return false;
   std::erase_if(relays_, [](const auto& relay) { return !relay->is_attached(); });
-  if (context.chores)
-    for (const auto& relay : relays_) relay->do_chores();
+  if (context.housekeeping)
+    for (const auto& relay : relays_) relay->do_housekeeping();
   bool has_moved = false;
   std::vector<const RelayUplink*> awaited;
-  for (std::uint32_t strand = 0; strand < context.roster.shape.strands(); ++strand)
-    if (strands_ >> strand & 1) has_moved |= tend_strand(strand, awaited);
+  for (std::uint32_t sublane = 0; sublane < context.membership.shape.sublanes(); ++sublane)
+    if (sublanes_ >> sublane & 1) has_moved |= tend_sublane(sublane, awaited);
   std::erase_if(relays_,
                 [&](const auto& relay) { return relay->is_unused() && !std::ranges::count(awaited, relay.get()); });
   return has_moved;
 }
 
-bool Uplinks::tend_strand(std::uint32_t strand, std::vector<const RelayUplink*>& awaited) {
-  RelayUplink* const current = serving(strand);
+bool Uplinks::tend_sublane(std::uint32_t sublane, std::vector<const RelayUplink*>& awaited) {
+  RelayUplink* const current = serving(sublane);
   // A small summary is simply sent.
   const bool is_large = summary_.entries() * 128 > board_.context.settings.chunk_bytes;
-  RelayUplink* next = current || !is_large ? current : lender(strand);
+  RelayUplink* next = current || !is_large ? current : lender(sublane);
 
-  if (const Link best = best_relay(strand, current)) {
+  if (const Link best = best_relay(sublane, current)) {
     auto found = std::ranges::find(relays_, best, [](const auto& relay) { return relay->link(); });
     if (found == relays_.end())
-      found =
-          relays_.insert(found, std::make_unique<RelayUplink>(board_, summary_, taps_, best, tier_, is_large && next));
+      found = relays_.insert(
+          found, std::make_unique<RelayUplink>(board_, summary_, stream_receivers_, best, tier_, is_large && next));
     if ((*found)->is_ready())
       next = found->get();
     else
       awaited.push_back(found->get());
   }
   if (next == current) return false;
-  WEIR_CHECK(next != nullptr);  // A strand is never taken from a relay without being given to another.
-  if (current) current->hand_on(flow::StrandSet{1} << strand);
+  WEIR_CHECK(next != nullptr);  // A sublane is never taken from a relay without being given to another.
+  if (current) current->hand_on(flow::SublaneSet{1} << sublane);
   if (summary_.members() > 0)
-    board_.context.notice(next->strands() && !current ? "lane_borrowed" : "relay_changed",
+    board_.context.notice(next->sublanes() && !current ? "lane_borrowed" : "relay_changed",
                           board_.context.name_of(next->link().peer));
-  next->take(flow::StrandSet{1} << strand);
+  next->take(flow::SublaneSet{1} << sublane);
   return true;
 }
 
 /// The first on the list that is not known to be down. A relay that works is left only for one that has been up a
 /// while.
-Link Uplinks::best_relay(std::uint32_t strand, const RelayUplink* current) {
+Link Uplinks::best_relay(std::uint32_t sublane, const RelayUplink* current) {
   Context& context = board_.context;
-  for (const BrokerId relay : context.layout.relays(context.self, strand % context.roster.shape.lanes, tier_)) {
+  for (const BrokerId relay : context.layout.relays(context.self, sublane % context.membership.shape.lanes, tier_)) {
     const Link link = board_.peers.reach(relay);
     if (link && (!current || summary_.members() == 0 || board_.peers.is_steady(relay))) return link;
     if (link && std::ranges::count(relays_, link, [](const auto& uplink) { return uplink->link(); })) return link;
@@ -117,16 +117,16 @@ Link Uplinks::best_relay(std::uint32_t strand, const RelayUplink* current) {
   return {};
 }
 
-RelayUplink* Uplinks::serving(std::uint32_t strand) const {
-  const auto found = std::ranges::find_if(relays_, [&](const auto& relay) { return relay->strands() >> strand & 1; });
+RelayUplink* Uplinks::serving(std::uint32_t sublane) const {
+  const auto found = std::ranges::find_if(relays_, [&](const auto& relay) { return relay->sublanes() >> sublane & 1; });
   return found == relays_.end() ? nullptr : found->get();
 }
 
-/// All of a relay's children choose alike, so that the strand still crosses to the site only once.
-RelayUplink* Uplinks::lender(std::uint32_t strand) const {
-  const std::uint32_t lanes = board_.context.roster.shape.lanes;
+/// All of a relay's children choose alike, so that the sublane still crosses to the site only once.
+RelayUplink* Uplinks::lender(std::uint32_t sublane) const {
+  const std::uint32_t lanes = board_.context.membership.shape.lanes;
   for (std::uint32_t step = 0; step + 1 < lanes; ++step) {
-    const std::uint32_t lane = (strand + 1 + (strand / lanes + step) % (lanes - 1)) % lanes;
+    const std::uint32_t lane = (sublane + 1 + (sublane / lanes + step) % (lanes - 1)) % lanes;
     if (RelayUplink* relay = serving(lane); relay && relay->has_delivered()) return relay;
   }
   return nullptr;

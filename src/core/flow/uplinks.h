@@ -4,18 +4,18 @@
 
 namespace weir {
 
-/// Finds a parent for every strand that an intake wants, and another when one fails or a better one returns.
+/// Finds a parent for every sublane that an upstream wants, and another when one fails or a better one returns.
 ///
 /// A relay would take seconds to index its children's summaries from nothing. So when one fails, its lane is first
-/// borrowed from the relays of the next two lanes, which have them all already: a strand from each. Meanwhile the
+/// borrowed from the relays of the next two lanes, which have them all already: a sublane from each. Meanwhile the
 /// rightful successor is sent the summary gently, and takes the lane when it has it.
 class Uplinks : public Parents {
  public:
-  Uplinks(Switchboard& board, const Summary& summary, const Taps& taps)
-      : board_(board), summary_(summary), taps_(taps) {}
+  Uplinks(FlowTable& board, const Summary& summary, const StreamReceivers& stream_receivers)
+      : board_(board), summary_(summary), stream_receivers_(stream_receivers) {}
 
   /// `tier` is that of the parents: zero for the streams' primaries.
-  void want(flow::StrandSet strands, std::uint32_t tier);
+  void want(flow::SublaneSet sublanes, std::uint32_t tier);
   /// Returns true if a parent has just been given something to carry, and so needs a fence.
   bool tend();
   bool are_attached() const;
@@ -38,17 +38,17 @@ class Uplinks : public Parents {
 
  private:
   bool tend_relays();
-  /// Returns true if the strand has moved. Adds to `awaited` a relay that is being prepared for it.
-  bool tend_strand(std::uint32_t strand, std::vector<const RelayUplink*>& awaited);
-  Link best_relay(std::uint32_t strand, const RelayUplink* current);
-  RelayUplink* serving(std::uint32_t strand) const;
-  RelayUplink* lender(std::uint32_t strand) const;
-  flow::StrandSet served() const;
+  /// Returns true if the sublane has moved. Adds to `awaited` a relay that is being prepared for it.
+  bool tend_sublane(std::uint32_t sublane, std::vector<const RelayUplink*>& awaited);
+  Link best_relay(std::uint32_t sublane, const RelayUplink* current);
+  RelayUplink* serving(std::uint32_t sublane) const;
+  RelayUplink* lender(std::uint32_t sublane) const;
+  flow::SublaneSet served() const;
 
-  Switchboard& board_;
+  FlowTable& board_;
   const Summary& summary_;
-  const Taps& taps_;
-  flow::StrandSet strands_ = 0;
+  const StreamReceivers& stream_receivers_;
+  flow::SublaneSet sublanes_ = 0;
   std::uint32_t tier_ = 0;
   std::vector<std::unique_ptr<StreamUplink>> streams_;
   std::vector<std::unique_ptr<RelayUplink>> relays_;

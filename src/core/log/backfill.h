@@ -9,7 +9,7 @@
 namespace weir {
 
 /// Fetches the older entries that a copy lacks, newest first and a chunk at a time. Any holder will do, however stale:
-/// an entry at the position that we ask for can only be the right one.
+/// an entry at the offset that we ask for can only be the right one.
 class Backfill {
  public:
   explicit Backfill(Copy& copy) : copy_(copy) {}
@@ -25,13 +25,13 @@ class Backfill {
  private:
   struct Refusal {
     BrokerId holder;
-    Position position;
+    Offset offset;
     Instant at;
   };
 
   Copy& copy_;
   Link asked_;
-  Position asked_for_ = 0;
+  Offset asked_for_ = 0;
   Instant ask_again_at_;
   std::vector<Refusal> refusals_;
 };

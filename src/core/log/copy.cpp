@@ -4,59 +4,59 @@
 
 namespace weir {
 
-Copy::Copy(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine)
+Copy::Copy(Host& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine)
     : host_(host),
       id_(id),
-      chain_(found ? std::move(found) : std::make_unique<Chain>(host.journal, id)),
+      local_log_(found ? std::move(found) : std::make_unique<LocalLog>(host.journal, id)),
       machine_(std::move(machine)),
-      flushed_(chain_->head()) {
-  machine_->read_snapshot(chain_->stored_snapshot());
-  for (auto entry = chain_->after(chain_->snapshot_position()); entry != chain_->end(); ++entry)
-    machine_->apply(entry->position, chain_->body(*entry));
+      flushed_(local_log_->head()) {
+  machine_->read_snapshot(local_log_->stored_snapshot());
+  for (auto entry = local_log_->after(local_log_->snapshot_offset()); entry != local_log_->end(); ++entry)
+    machine_->apply(entry->offset, local_log_->body(*entry));
 }
 
-void Copy::append(Position position, Bytes body) {
+void Copy::append(Offset offset, Bytes body) {
   WEIR_CHECK(!incoming_);
-  chain_->append(position, body);
-  machine_->apply(position, body);
-  if (draft_) machine_->write_snapshot_entry(draft_->bytes, position, body);
-  unflushed_.emplace_back(position, host_.journal.written());
+  local_log_->append(offset, body);
+  machine_->apply(offset, body);
+  if (draft_) machine_->write_snapshot_entry(draft_->bytes, offset, body);
+  unflushed_.emplace_back(offset, host_.journal.written());
 }
 
 void Copy::receive_snapshot(Bytes parts) {
   if (!incoming_) {
     draft_.reset();
-    chain_->abandon_draft();
+    local_log_->abandon_draft();
     incoming_ = machine_->make_empty();
   }
   incoming_->read_snapshot(parts);
   add_to_draft(parts);
 }
 
-void Copy::install_snapshot(Position position) {
+void Copy::install_snapshot(Offset offset) {
   if (incoming_) {
-    chain_->end_draft(position);
+    local_log_->end_draft(offset);
     machine_ = std::move(incoming_);
   } else {
     draft_.reset();
-    chain_->abandon_draft();
-    chain_->write_snapshot(position, {});
+    local_log_->abandon_draft();
+    local_log_->write_snapshot(offset, {});
     machine_ = machine_->make_empty();
   }
   complete_at_.reset();
   flushed_ = 0;
-  unflushed_ = {{position, host_.journal.written()}};
+  unflushed_ = {{offset, host_.journal.written()}};
 }
 
 void Copy::abandon_incoming_snapshot() {
   if (!incoming_) return;
   incoming_.reset();
-  chain_->abandon_draft();
+  local_log_->abandon_draft();
 }
 
 void Copy::discard() {
   WEIR_CHECK(!incoming_);
-  chain_->discard();
+  local_log_->discard();
   machine_ = machine_->make_empty();
   draft_.reset();
   complete_at_.reset();
@@ -68,37 +68,39 @@ void Copy::work() {
   const Context& context = host_.context;
   for (; !unflushed_.empty() && unflushed_.front().second <= host_.journal.flushed(); unflushed_.pop_front())
     flushed_ = unflushed_.front().first;
-  WEIR_CHECK(flushed_ <= chain_->head());
-  WEIR_CHECK(!complete_at_ || chain_->is_complete());
-  if (!complete_at_ && chain_->is_complete()) {
-    if (chain_->start() > chain_->trimmed_on_disk()) chain_->write_trimmed();  // Or a restart would see a hole.
+  WEIR_CHECK(flushed_ <= local_log_->head());
+  WEIR_CHECK(!complete_at_ || local_log_->is_complete());
+  if (!complete_at_ && local_log_->is_complete()) {
+    if (local_log_->start() > local_log_->trimmed_on_disk())
+      local_log_->write_trimmed();  // Or a restart would see a hole.
     complete_at_ = host_.journal.written();
   }
   // A partner that reconnects is sent the unsaved entries at once, and that must not have to wait for the disk.
-  chain_->evict(context.roster.is_stream(id_) ? context.settings.cache_bytes : 0, 2 * context.settings.unsaved_bytes);
-  if (context.roster.is_stream(id_)) assess_shortage();
+  local_log_->evict(context.membership.is_stream(id_) ? context.settings.cache_bytes : 0,
+                    2 * context.settings.unsaved_bytes);
+  if (context.membership.is_stream(id_)) assess_shortage();
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
   if (context.priority.events_first() || incoming_) return;
-  if (context.chores && !draft_ && wants_snapshot()) draft_ = Draft{};
+  if (context.housekeeping && !draft_ && wants_snapshot()) draft_ = Draft{};
   if (draft_) compact();
   cleaner_.work();
 }
 
 bool Copy::wants_snapshot() {
   const Context& context = host_.context;
-  if (chain_->wants_snapshot(context.settings.segment_bytes)) return true;
+  if (local_log_->wants_snapshot(context.settings.segment_bytes)) return true;
   // Measuring takes time, so it is done only for a snapshot that is large beside the room that is left.
   constexpr std::uint64_t kShareOfRoom = 16;
-  const std::size_t stored = chain_->snapshot_bytes();
+  const std::size_t stored = local_log_->snapshot_bytes();
   return stored > context.settings.segment_bytes && stored > host_.journal.spare_bytes() / kShareOfRoom &&
-         shrink_detector_.has_shrunk(context.now, *machine_, chain_->head(), stored);
+         shrink_detector_.has_shrunk(context.now, *machine_, local_log_->head(), stored);
 }
 
 /// It is done before this log releases anything more, or bytes that it had freed since would be asked for again.
 void Copy::assess_shortage() {
   if (std::exchange(assessed_, host_.journal.assessments()) == host_.journal.assessments()) return;
   const SpaceBudget::Assessment& space = host_.journal.space();
-  shortage_ = {chain_->trim_to_free(space.remove_soon), chain_->trim_to_free(space.remove_now)};
+  shortage_ = {local_log_->trim_to_free(space.remove_soon), local_log_->trim_to_free(space.remove_now)};
   if (shortage_.trim_soon) shortage_.used_percent = space.used_percent;
 }
 
@@ -112,13 +114,13 @@ void Copy::compact() {
   if (!draft_->is_whole) return;
   // A snapshot that outlived an entry below it would leave a hole in a copy that we have called complete.
   if (!unflushed_.empty() && host_.journal.could_overtake(unflushed_.front().second)) return;
-  chain_->end_draft(chain_->head());
+  local_log_->end_draft(local_log_->head());
   draft_.reset();
 }
 
 void Copy::add_to_draft(Bytes parts) {
   const std::size_t chunk = host_.context.settings.chunk_bytes;
-  for (std::size_t at = 0; at < parts.size(); at += chunk) chain_->add_to_draft(parts.substr(at, chunk));
+  for (std::size_t at = 0; at < parts.size(); at += chunk) local_log_->add_to_draft(parts.substr(at, chunk));
 }
 
 }  // namespace weir

@@ -14,29 +14,29 @@ EntryIndex::Entry EntryIndex::entry_at(std::int64_t number) const {
 }
 
 EntryIndex::Entry EntryIndex::entry_in(const Range& range, std::int64_t number) const {
-  const Position position = range.first + (number - range.number);
+  const Offset offset = range.first + (number - range.number);
   const Place place = places_[number - first_number_];
   return {
-      position == range.first ? range.previous : position - 1, position, {range.segment, place.offset, place.length}};
+      offset == range.first ? range.previous : offset - 1, offset, {range.segment, place.byte_offset, place.length}};
 }
 
-std::deque<EntryIndex::Range>::const_iterator EntryIndex::range_after(Position position) const {
-  if (empty() || ranges_.back().last <= position) return ranges_.end();
-  if (ranges_.back().previous <= position) return std::prev(ranges_.end());
-  return std::ranges::upper_bound(ranges_, position, {}, &Range::last);
+std::deque<EntryIndex::Range>::const_iterator EntryIndex::range_after(Offset offset) const {
+  if (empty() || ranges_.back().last <= offset) return ranges_.end();
+  if (ranges_.back().previous <= offset) return std::prev(ranges_.end());
+  return std::ranges::upper_bound(ranges_, offset, {}, &Range::last);
 }
 
-EntryIndex::Iterator EntryIndex::after(Position position) const {
-  const auto range = range_after(position);
+EntryIndex::Iterator EntryIndex::after(Offset offset) const {
+  const auto range = range_after(offset);
   if (range == ranges_.end()) return end();
-  const std::int64_t passed = position < range->first ? 0 : position - range->first + 1;
+  const std::int64_t passed = offset < range->first ? 0 : offset - range->first + 1;
   return {*this, range->number + passed};
 }
 
-bool EntryIndex::contains(Position position) const {
-  if (position == 0) return false;
-  const auto range = range_after(position - 1);
-  return range != ranges_.end() && range->first <= position;
+bool EntryIndex::contains(Offset offset) const {
+  if (offset == 0) return false;
+  const auto range = range_after(offset - 1);
+  return range != ranges_.end() && range->first <= offset;
 }
 
 std::uint64_t EntryIndex::bytes_within(std::uint64_t segment) const {
@@ -47,28 +47,28 @@ std::uint64_t EntryIndex::bytes_within(std::uint64_t segment) const {
   return bytes;
 }
 
-Position EntryIndex::end_of_oldest(std::uint64_t bytes) const {
+Offset EntryIndex::end_of_oldest(std::uint64_t bytes) const {
   if (bytes == 0) return 0;
   auto range = ranges_.begin();
   for (; range != ranges_.end() && range->bytes < bytes; ++range) bytes -= range->bytes;
   WEIR_CHECK(range != ranges_.end());
   if (range->bytes == bytes) return range->last;
-  Position position = range->first;
-  for (auto place = places_.begin() + (range->number - first_number_); place->length < bytes; ++place, ++position)
+  Offset offset = range->first;
+  for (auto place = places_.begin() + (range->number - first_number_); place->length < bytes; ++place, ++offset)
     bytes -= place->length;
-  return position;
+  return offset;
 }
 
-std::optional<std::uint64_t> EntryIndex::first_segment_after(Position position) const {
-  const auto first = std::ranges::min_element(range_after(position), ranges_.end(), {}, &Range::segment);
+std::optional<std::uint64_t> EntryIndex::first_segment_after(Offset offset) const {
+  const auto first = std::ranges::min_element(range_after(offset), ranges_.end(), {}, &Range::segment);
   if (first == ranges_.end()) return std::nullopt;
   return first->segment;
 }
 
 std::optional<EntryIndex::Entry> EntryIndex::first_range_in(std::span<const std::uint64_t> segments,
-                                                            Position position) const {
-  for (auto range = range_after(position); range != ranges_.end(); ++range)
-    if (range->first > position && std::ranges::binary_search(segments, range->segment))
+                                                            Offset offset) const {
+  for (auto range = range_after(offset); range != ranges_.end(); ++range)
+    if (range->first > offset && std::ranges::binary_search(segments, range->segment))
       return entry_in(*range, range->number);
   return std::nullopt;
 }
@@ -80,27 +80,27 @@ void EntryIndex::for_each_segment(const std::function<void(std::uint64_t, std::u
 void EntryIndex::push_back(const Entry& entry) {
   WEIR_CHECK(empty() || entry.previous == ranges_.back().last);
   const std::uint64_t segment = entry.location.segment;
-  if (!empty() && entry.position == entry.previous + 1 && segment == ranges_.back().segment) {
-    ranges_.back().last = entry.position;
+  if (!empty() && entry.offset == entry.previous + 1 && segment == ranges_.back().segment) {
+    ranges_.back().last = entry.offset;
   } else {
-    ranges_.push_back({entry.previous, entry.position, entry.position, segment, end_number(), 0});
+    ranges_.push_back({entry.previous, entry.offset, entry.offset, segment, end_number(), 0});
   }
   ranges_.back().bytes += entry.location.length;
-  places_.push_back({entry.location.offset, entry.location.length});
+  places_.push_back({entry.location.byte_offset, entry.location.length});
 }
 
 void EntryIndex::push_front(const Entry& entry) {
-  WEIR_CHECK(empty() || entry.position == ranges_.front().previous);
+  WEIR_CHECK(empty() || entry.offset == ranges_.front().previous);
   const std::uint64_t segment = entry.location.segment;
   --first_number_;
-  if (!empty() && entry.position + 1 == ranges_.front().first && segment == ranges_.front().segment) {
-    ranges_.front() = {entry.previous, entry.position, ranges_.front().last,
-                       segment,        first_number_,  ranges_.front().bytes};
+  if (!empty() && entry.offset + 1 == ranges_.front().first && segment == ranges_.front().segment) {
+    ranges_.front() = {entry.previous, entry.offset,  ranges_.front().last,
+                       segment,        first_number_, ranges_.front().bytes};
   } else {
-    ranges_.push_front({entry.previous, entry.position, entry.position, segment, first_number_, 0});
+    ranges_.push_front({entry.previous, entry.offset, entry.offset, segment, first_number_, 0});
   }
   ranges_.front().bytes += entry.location.length;
-  places_.push_front({entry.location.offset, entry.location.length});
+  places_.push_front({entry.location.byte_offset, entry.location.length});
 }
 
 void EntryIndex::pop_back() {
@@ -129,14 +129,14 @@ void EntryIndex::shorten_at_front(std::deque<Range>::iterator range) {
   ++range->number;
 }
 
-void EntryIndex::relocate(Position position, Location location) {
-  const std::size_t at = range_after(position - 1) - ranges_.cbegin();
-  WEIR_CHECK(at < ranges_.size() && ranges_[at].first == position);
-  const Range moved{ranges_[at].previous, position, position, location.segment, ranges_[at].number, location.length};
+void EntryIndex::relocate(Offset offset, Location location) {
+  const std::size_t at = range_after(offset - 1) - ranges_.cbegin();
+  WEIR_CHECK(at < ranges_.size() && ranges_[at].first == offset);
+  const Range moved{ranges_[at].previous, offset, offset, location.segment, ranges_[at].number, location.length};
   shorten_at_front(ranges_.begin() + at);
-  places_[moved.number - first_number_] = {location.offset, location.length};
-  if (at > 0 && position == moved.previous + 1 && ranges_[at - 1].segment == location.segment) {
-    ranges_[at - 1].last = position;
+  places_[moved.number - first_number_] = {location.byte_offset, location.length};
+  if (at > 0 && offset == moved.previous + 1 && ranges_[at - 1].segment == location.segment) {
+    ranges_[at - 1].last = offset;
     ranges_[at - 1].bytes += location.length;
   } else {
     ranges_.insert(ranges_.begin() + at, moved);

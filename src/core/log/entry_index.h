@@ -13,15 +13,16 @@
 
 namespace weir {
 
-/// Where in the journal each entry of an unbroken part of one log lies. A Chain owns one for each branch that it has.
+/// Where in the journal each entry of an unbroken part of one log lies. A LocalLog owns one for each branch that it
+/// has.
 ///
 /// An absent session may keep a day's entries, so each takes only eight bytes: its offset and its length. Everything
-/// else is stored once for each range of entries whose positions count up by one, and which lie in one segment.
+/// else is stored once for each range of entries whose offsets count up by one, and which lie in one segment.
 /// Each entry must name the one before it as its predecessor, and no range is ever empty.
 class EntryIndex {
  public:
   struct Entry {
-    Position previous = 0, position = 0;
+    Offset previous = 0, offset = 0;
     Location location;
   };
 
@@ -48,23 +49,23 @@ class EntryIndex {
   std::size_t size() const { return places_.size(); }
   Iterator begin() const { return {*this, first_number_}; }
   Iterator end() const { return {*this, end_number()}; }
-  /// The positions before the first entry and of the last. These touch less memory than front() and back().
-  Position start() const { return ranges_.front().previous; }
-  Position last() const { return ranges_.back().last; }
+  /// The offsets before the first entry and of the last. These touch less memory than front() and back().
+  Offset start() const { return ranges_.front().previous; }
+  Offset last() const { return ranges_.back().last; }
   Entry front() const { return entry_in(ranges_.front(), first_number_); }
   Entry back() const { return entry_in(ranges_.back(), end_number() - 1); }
 
-  /// The first entry beyond that position.
-  Iterator after(Position position) const;
-  bool contains(Position position) const;
+  /// The first entry beyond that offset.
+  Iterator after(Offset offset) const;
+  bool contains(Offset offset) const;
   /// The bytes of all entries that lie in that segment or an earlier one.
   std::uint64_t bytes_within(std::uint64_t segment) const;
   /// The entry with which the oldest entries add up to so many bytes. Zero if no bytes are asked for.
-  Position end_of_oldest(std::uint64_t bytes) const;
-  /// The earliest segment that has an entry beyond that position.
-  std::optional<std::uint64_t> first_segment_after(Position position) const;
-  /// The first entry of the first range that begins beyond that position and lies in one of those sorted segments.
-  std::optional<Entry> first_range_in(std::span<const std::uint64_t> segments, Position position) const;
+  Offset end_of_oldest(std::uint64_t bytes) const;
+  /// The earliest segment that has an entry beyond that offset.
+  std::optional<std::uint64_t> first_segment_after(Offset offset) const;
+  /// The first entry of the first range that begins beyond that offset and lies in one of those sorted segments.
+  std::optional<Entry> first_range_in(std::span<const std::uint64_t> segments, Offset offset) const;
   /// Says how many entries lie in a segment, and their bytes. One segment may be named several times.
   void for_each_segment(
       const std::function<void(std::uint64_t segment, std::uint64_t count, std::uint64_t bytes)>&) const;
@@ -74,16 +75,16 @@ class EntryIndex {
   void pop_back();
   void pop_front();
   /// Gives a new location to an entry that is the first of its range.
-  void relocate(Position position, Location location);
+  void relocate(Offset offset, Location location);
   /// Puts all of `older` before our entries. It takes time in proportion to the smaller of the two.
   void join(EntryIndex older);
 
  private:
   struct Place {
-    std::uint32_t offset, length;
+    std::uint32_t byte_offset, length;
   };
   struct Range {
-    Position previous, first, last;
+    Offset previous, first, last;
     std::uint64_t segment;
     std::int64_t number;  ///< That of its first entry. Numbers count up by one through the whole index.
     std::uint64_t bytes;
@@ -92,8 +93,8 @@ class EntryIndex {
   std::int64_t end_number() const { return first_number_ + std::ssize(places_); }
   Entry entry_at(std::int64_t number) const;
   Entry entry_in(const Range& range, std::int64_t number) const;
-  /// The first range that ends beyond that position.
-  std::deque<Range>::const_iterator range_after(Position position) const;
+  /// The first range that ends beyond that offset.
+  std::deque<Range>::const_iterator range_after(Offset offset) const;
   /// Takes its first entry out of a range, and leaves that entry's place as it is.
   void shorten_at_front(std::deque<Range>::iterator range);
 

@@ -11,21 +11,21 @@ namespace {
 using Entry = EntryIndex::Entry;
 
 auto fields_of(const Entry& entry) {
-  return std::tuple(entry.previous, entry.position, entry.location.segment, entry.location.offset,
+  return std::tuple(entry.previous, entry.offset, entry.location.segment, entry.location.byte_offset,
                     entry.location.length);
 }
 
 /// A history with changes of epoch, whose segments are in no order.
 std::vector<Entry> draw_history(std::mt19937& random) {
   std::vector<Entry> history;
-  Position previous = 0;
+  Offset previous = 0;
   std::uint64_t segment = 1;
   for (std::uint32_t i = 0; i < 200; ++i) {
     const bool is_new_epoch = i == 0 || random() % 10 == 0;
-    const Position position = position_at(epoch_of(previous) + is_new_epoch, count_of(previous) + 1);
+    const Offset offset = offset_at(epoch_of(previous) + is_new_epoch, count_of(previous) + 1);
     if (random() % 8 == 0) segment = 1 + random() % 20;
-    history.push_back({previous, position, {segment, 100 * i, 1 + i}});
-    previous = position;
+    history.push_back({previous, offset, {segment, 100 * i, 1 + i}});
+    previous = offset;
   }
   return history;
 }
@@ -37,10 +37,10 @@ void expect_holds(const EntryIndex& index, std::span<const Entry> entries) {
     const Entry& entry = entries[i];
     ASSERT_EQ(fields_of(index.begin()[i]), fields_of(entry));
     ASSERT_EQ(index.after(entry.previous) - index.begin(), i);
-    ASSERT_EQ(index.after(entry.position - 1) - index.begin(), i);
-    ASSERT_EQ(index.after(entry.position) - index.begin(), i + 1);
-    ASSERT_TRUE(index.contains(entry.position));
-    ASSERT_EQ(index.contains(entry.position - 1), i > 0 && entry.previous == entry.position - 1);
+    ASSERT_EQ(index.after(entry.offset - 1) - index.begin(), i);
+    ASSERT_EQ(index.after(entry.offset) - index.begin(), i + 1);
+    ASSERT_TRUE(index.contains(entry.offset));
+    ASSERT_EQ(index.contains(entry.offset - 1), i > 0 && entry.previous == entry.offset - 1);
     ++expected[entry.location.segment].first;
     expected[entry.location.segment].second += entry.location.length;
   }
@@ -51,9 +51,9 @@ void expect_holds(const EntryIndex& index, std::span<const Entry> entries) {
   ASSERT_EQ(reported, expected);
   std::uint64_t oldest_bytes = 0;
   for (const Entry& entry : entries) {
-    ASSERT_EQ(index.end_of_oldest(oldest_bytes + 1), entry.position);
+    ASSERT_EQ(index.end_of_oldest(oldest_bytes + 1), entry.offset);
     oldest_bytes += entry.location.length;
-    ASSERT_EQ(index.end_of_oldest(oldest_bytes), entry.position);
+    ASSERT_EQ(index.end_of_oldest(oldest_bytes), entry.offset);
   }
   ASSERT_EQ(index.first_segment_after(0), expected.empty() ? std::nullopt : std::optional(expected.begin()->first));
   for (std::uint64_t segment = 0; segment <= 20; ++segment) {
@@ -95,12 +95,12 @@ TEST(EntryIndex, RelocatesEveryEntryOfSomeSegments) {
     std::vector<Entry> history = draw_history(random);
     EntryIndex index;
     for (const Entry& entry : history) index.push_back(entry);
-    Position passed = 0;
+    Offset passed = 0;
     for (Entry& entry : history) {
       if (!std::ranges::binary_search(emptied, entry.location.segment)) continue;
       ASSERT_EQ(fields_of(index.first_range_in(emptied, passed).value()), fields_of(entry));
-      entry.location = {19 + random() % 2, entry.location.offset + 1, entry.location.length + 1};
-      index.relocate(passed = entry.position, entry.location);
+      entry.location = {19 + random() % 2, entry.location.byte_offset + 1, entry.location.length + 1};
+      index.relocate(passed = entry.offset, entry.location);
       ASSERT_NO_FATAL_FAILURE(expect_holds(index, history));
     }
     EXPECT_FALSE(index.first_range_in(emptied, 0));

@@ -6,68 +6,92 @@ namespace weir {
 
 using namespace replication;
 
-Follower::Follower(Copy& copy, Link link, const Placement& placement, bool forced, Ticket title)
-    : copy_(copy), link_(link), ticket_(copy.host().context.random() | 1), title_(title ? title : ticket_) {
-  WEIR_CHECK(link && link.peer != copy.host().context.self);  // Two copies must be on two brokers.
-  copy_.host().peers.send(link_, Invite{copy_.id(), ticket_, title_, placement, forced});
+Follower::Follower(Copy& copy, Link link, const Invite& invite, bool is_party)
+    : copy_(copy), link_(link), replication_id_(invite.replication_id), proposal_token_(invite.proposal_token) {
+  copy_.host().peers.send(link_, Accept{copy_.id(), replication_id_, copy_.local_log().head(), is_party});
 }
 
-void Follower::on(const Accept& accept) {
-  if (begun_ || snapshot_) return;
-  Chain& chain = copy_.chain();
-  // One that is only missing the unsaved tail is simply sent it, and so never stops being complete. Any other gets a
-  // snapshot, which makes it useful at once however far behind it is. So does an empty one, whose journal may still
-  // hold a copy that it gave up: only a snapshot tells a restart to disregard that.
-  const Position saved = std::max(chain.saved(), chain.start());
-  const bool is_close = accept.head != 0 && accept.head >= saved && chain.passes_through(accept.head);
-  if (!is_close) {
-    snapshot_.emplace(copy_, link_, ticket_);
-    return work();
-  }
-  begin(/*from_snapshot=*/false);
-  for (auto entry = chain.after(accept.head); entry != chain.end(); ++entry)
-    send(entry->previous, entry->position, chain.body(*entry));
+void Follower::on(const SnapshotPart& part) {
+  if (goal_ || part.slices == 0) return copy_.host().peers.cut(link_, "it sent a snapshot out of turn");
+  partial_ += part.bytes;
+  if (!part.is_whole) return;
+  copy_.receive_snapshot(std::exchange(partial_, {}));
+  slices_read_ = part.slices;
 }
 
-void Follower::on(const SnapshotAck& ack) {
-  if (snapshot_) snapshot_->on(ack);
+/// What has been read stays in memory until it is flushed, so the source must go no faster than our disk.
+void Follower::acknowledge_snapshot() {
+  const Host& host = copy_.host();
+  if (slices_acknowledged_ == slices_read_ || host.journal.unflushed_bytes() > host.context.settings.unsaved_bytes)
+    return;
+  slices_acknowledged_ = slices_read_;
+  host.peers.send(link_, SnapshotAck{copy_.id(), replication_id_, slices_read_});
+}
+
+bool Follower::expects(const Begin& begin) const {
+  if (goal_ || begin.trimmed > begin.saved || begin.saved > begin.head || !is_plausible(begin.head)) return false;
+  return begin.from_snapshot || (slices_read_ == 0 && begin.saved <= copy_.local_log().head());
+}
+
+void Follower::on(const Begin& begin) {
+  goal_ = begin;
+  copy_.local_log().trim(begin.trimmed);
+  copy_.local_log().note_saved(begin.saved);
+  if (begin.from_snapshot) copy_.install_snapshot(begin.head);
+}
+
+void Follower::on(const Append& append) {
+  if (!goal_ || append.previous != copy_.local_log().head() || append.offset <= append.previous ||
+      append.saved > append.offset || !is_plausible(append.offset))
+    return copy_.host().peers.cut(link_, "it sent an entry out of turn");
+  copy_.local_log().note_saved(append.saved);
+  copy_.append(append.offset, append.body);
+}
+
+void Follower::on(const Probe& probe) {
+  if (!goal_ || probe.trimmed > probe.saved || probe.saved > copy_.local_log().head())
+    return copy_.host().peers.cut(link_, "it sent a probe out of turn");
+  round_ = probe.round;
+  copy_.local_log().trim(probe.trimmed);
+  copy_.local_log().note_saved(probe.saved);
+}
+
+bool Follower::is_in_step() const {
+  const LocalLog& local_log = copy_.local_log();
+  return in_step_at_ ||
+         (goal_ && local_log.head() >= goal_->head && (local_log.start() <= goal_->saved || local_log.is_complete()));
 }
 
 void Follower::work() {
-  if (!snapshot_ || is_gone() || !snapshot_->work()) return;
-  snapshot_.reset();
-  begin(/*from_snapshot=*/true);
-}
+  if (!goal_) acknowledge_snapshot();
+  if (!is_in_step()) return;
+  const Host& host = copy_.host();
+  if (host.context.membership.is_stream(copy_.id())) host.peers.expedite(link_);
+  if (!in_step_at_) in_step_at_ = host.journal.written();
 
-void Follower::begin(bool from_snapshot) {
-  const Chain& chain = copy_.chain();
-  WEIR_CHECK(!begun_);
-  WEIR_CHECK(chain.is_complete());  // Or the follower could not fetch from us the history that it lacks.
-  begun_ = true;
-  const Position saved = std::max(chain.saved(), chain.start());
-  copy_.host().peers.send(link_, Begin{copy_.id(), ticket_, from_snapshot, chain.trimmed(), saved, chain.head()});
-}
-
-void Follower::send(Position previous, Position position, Bytes body) {
-  WEIR_CHECK(previous < position && position <= copy_.chain().head());
-  if (is_gone()) return;
-  if (snapshot_) snapshot_->add_entry(position, body);
-  if (begun_)
-    copy_.host().peers.send(link_, Append{copy_.id(), ticket_, previous, position, copy_.chain().saved(), body});
-}
-
-void Follower::probe(std::uint64_t round) {
-  const Chain& chain = copy_.chain();
-  const bool has_news = round > round_told_ || (copy_.host().context.chores && chain.trimmed() > trimmed_told_);
-  if (!begun_ || parted_ || !has_news) return;
-  WEIR_CHECK(round >= round_told_ && chain.trimmed() >= trimmed_told_);
-  round_told_ = round;
-  trimmed_told_ = chain.trimmed();
-  copy_.host().peers.send(link_, Probe{copy_.id(), ticket_, round, chain.trimmed(), chain.saved()});
-}
-
-void Follower::part(const Placement& placement) {
-  if (!std::exchange(parted_, true)) copy_.host().peers.send(link_, Part{copy_.id(), ticket_, placement});
+  // Older entries are written after the head, so the head's being on disk says nothing about them.
+  const bool has_tail_on_disk = *in_step_at_ <= host.journal.flushed();
+  const Progress progress{copy_.id(),
+                          replication_id_,
+                          copy_.local_log().head(),
+                          has_tail_on_disk ? copy_.flushed() : 0,
+                          round_,
+                          has_tail_on_disk && copy_.is_complete_on_disk(),
+                          host.journal.is_nearly_full(),
+                          copy_.shortage(),
+                          intent_};
+  if (progress == told_) return;
+  // The source commits and acknowledges on our word, so we never claim more than we hold, or take anything back.
+  WEIR_CHECK(progress.flushed <= progress.head);
+  WEIR_CHECK(progress.head >= told_.head && progress.flushed >= told_.flushed);
+  WEIR_CHECK(progress.complete || !told_.complete);
+  WEIR_CHECK(!progress.complete || copy_.local_log().is_complete());
+  // Nothing in a session group waits for an entry to be merely committed, so that news can ride with the flush's.
+  Progress but_for_head = progress;
+  but_for_head.head = told_.head;
+  const bool is_urgent =
+      host.context.membership.is_stream(copy_.id()) || host.context.settings.acknowledge_before_flush;
+  if (is_urgent || but_for_head != told_) host.peers.send(link_, told_ = progress);
 }
 
 }  // namespace weir

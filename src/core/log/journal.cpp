@@ -14,12 +14,12 @@ namespace {
 // On disk: a 32-bit length, a 64-bit checksum, and that many bytes of Record.
 constexpr std::size_t kHeaderBytes = 12;
 /// No record can end beyond this, since places within a segment are 32 bits.
-constexpr std::uint64_t kLastOffset = std::numeric_limits<std::uint32_t>::max();
+constexpr std::uint64_t kLastByteOffset = std::numeric_limits<std::uint32_t>::max();
 constexpr std::size_t kBytesLoadedAtOnce = 4 << 20;
 
 /// Seeded with the place, so that what a recycled file held before can never pass for a record.
 std::uint64_t checksum(Bytes bytes, Location at) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), at.segment << 32 ^ at.offset);
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), at.segment << 32 ^ at.byte_offset);
 }
 
 /// Reads the record at the start of `bytes`, and completes `at` with its length.
@@ -51,9 +51,9 @@ void Journal::load(const std::function<void(const Record&, Location)>& found) {
 void Journal::load_segment(const std::function<void(const Record&, Location)>& found) {
   Location at{segment_};
   for (std::uint64_t wanted = kBytesLoadedAtOnce;;) {
-    const std::string piece = disk_.read(segment_, at.offset, std::min(wanted, kLastOffset - at.offset));
+    const std::string piece = disk_.read(segment_, at.byte_offset, std::min(wanted, kLastByteOffset - at.byte_offset));
     Bytes rest = piece;
-    for (; const auto record = parse(rest, at); at.offset += at.length) {
+    for (; const auto record = parse(rest, at); at.byte_offset += at.length) {
       rest.remove_prefix(at.length);
       ++live_records_[segment_];
       budget_.add_record(segment_, at.length, /*is_growth=*/false);
@@ -71,24 +71,24 @@ void Journal::load_segment(const std::function<void(const Record&, Location)>& f
 
 void Journal::start_segment() {
   hand_over();
-  offset_ = 0;
+  byte_offset_ = 0;
   retire_if_unused(segment_++);
 }
 
 Location Journal::write(const Record& record) {
-  if (offset_ > 0 && offset_ + record.body.size() > context_.settings.segment_bytes) start_segment();
+  if (byte_offset_ > 0 && byte_offset_ + record.body.size() > context_.settings.segment_bytes) start_segment();
   const std::size_t start = unsent_.size();
   unsent_.room(kHeaderBytes + 7 * kMaxVarintBytes + record.body.size());
   unsent_.commit(kHeaderBytes);
   encode(unsent_, record);
   const Bytes bytes = unsent_.view().substr(start + kHeaderBytes);
   WEIR_CHECK(segment_ != 0);  // The journal has been loaded.
-  WEIR_CHECK(offset_ + kHeaderBytes + bytes.size() <= kLastOffset);
-  const Location at{segment_, static_cast<std::uint32_t>(offset_),
+  WEIR_CHECK(byte_offset_ + kHeaderBytes + bytes.size() <= kLastByteOffset);
+  const Location at{segment_, static_cast<std::uint32_t>(byte_offset_),
                     static_cast<std::uint32_t>(kHeaderBytes + bytes.size())};
   store(unsent_.data() + start, static_cast<std::uint32_t>(bytes.size()));
   store(unsent_.data() + start + sizeof(std::uint32_t), checksum(bytes, at));
-  offset_ += at.length;
+  byte_offset_ += at.length;
   written_ = end_of(at);
   bytes_written_ += at.length;
   ++live_records_[segment_];
@@ -101,7 +101,7 @@ Location Journal::write(const Record& record) {
 bool Journal::could_overtake(Mark mark) const {
   constexpr std::uint64_t kSmallRecordBytes = 256;
   const bool shares_its_segment =
-      mark > end_of({segment_}) && offset_ + kSmallRecordBytes <= context_.settings.segment_bytes;
+      mark > end_of({segment_}) && byte_offset_ + kSmallRecordBytes <= context_.settings.segment_bytes;
   return mark > flushed_ && !shares_its_segment;
 }
 
@@ -112,7 +112,7 @@ Journal::Mark Journal::write_probe() {
 
 Bytes Journal::read(Location location, std::string& scratch) {
   WEIR_CHECK(is_flushed(location));
-  scratch = disk_.read(location.segment, location.offset, location.length);
+  scratch = disk_.read(location.segment, location.byte_offset, location.length);
   const auto record = parse(scratch, location);
   // If not, stopping hands our logs to their other copies, and the next start repairs this one.
   const bool disk_returned_what_was_written = record.has_value();
@@ -121,7 +121,7 @@ Bytes Journal::read(Location location, std::string& scratch) {
 }
 
 bool Journal::fetch(Location location) {
-  const bool at_hand = disk_.fetch(location.segment, location.offset, location.length);
+  const bool at_hand = disk_.fetch(location.segment, location.byte_offset, location.length);
   if (!at_hand) context_.wake_at(context_.now + 1ms);
   return at_hand;
 }
@@ -170,7 +170,7 @@ void Journal::work() {
     budget_.remove_segment(doomed_.front().first);
   }
   if (context_.now >= next_assessment_) {
-    next_assessment_ = context_.now + context_.settings.floor_tick;
+    next_assessment_ = context_.now + context_.settings.watermark_interval;
     budget_.assess(disk_.free_bytes(), live_records_);
   }
   // One flush at a time: whatever is written meanwhile shares the next.

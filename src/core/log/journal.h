@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/ids.h"
-#include "base/position.h"
+#include "base/offset.h"
 #include "core/cluster/context.h"
 #include "core/log/disk_monitor.h"
 #include "core/log/space_budget.h"
@@ -18,9 +18,9 @@ struct Record {
   Kind kind = Kind::entry;
   LogId log = kNoLog;
   /// For a snapshot, a draft's end or `trimmed`: how far the log is trimmed. For a part of a draft: its index.
-  Position previous = 0;
-  Position position = 0;
-  Position saved = 0;  ///< What was known to be on both disks when this was written.
+  Offset previous = 0;
+  Offset offset = 0;
+  Offset saved = 0;  ///< What was known to be on both disks when this was written.
   Bytes body;
 };
 
@@ -30,7 +30,7 @@ inline constexpr std::uint64_t kLargestSegmentBytes = 1 << 30;
 
 struct Location {
   std::uint64_t segment = 0;  ///< Zero: nowhere.
-  std::uint32_t offset = 0, length = 0;
+  std::uint32_t byte_offset = 0, length = 0;
 };
 
 /// The one sequence of checksummed records that all of a broker's logs are written to, so that they share each flush.
@@ -94,7 +94,7 @@ class Journal {
   void work();
 
  private:
-  static Mark end_of(Location location) { return location.segment << 32 | (location.offset + location.length); }
+  static Mark end_of(Location location) { return location.segment << 32 | (location.byte_offset + location.length); }
   void load_segment(const std::function<void(const Record&, Location)>& found);
   void begin_flush();
   void watch_disk();
@@ -105,7 +105,7 @@ class Journal {
   Context& context_;
   Disk& disk_;
   DiskMonitor monitor_;
-  std::uint64_t segment_ = 0, offset_ = 0;
+  std::uint64_t segment_ = 0, byte_offset_ = 0;
   Buffer unsent_;
   Mark written_ = 0, requested_ = 0, flushed_ = 0;
   std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0;

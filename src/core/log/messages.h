@@ -1,6 +1,7 @@
 #pragma once
 
-// Replication. A source (the primary, or a backup that is taking over) pairs with a follower under a random ticket:
+// Replication. A source (the primary, or a backup that is taking over) pairs with a follower under a random replication
+// id:
 //
 //     Invite ->   <- Accept   [SnapshotPart ->   <- SnapshotAck ...]   Begin ->   Append, Probe ->   <- Progress
 //
@@ -14,14 +15,14 @@
 namespace weir::replication {
 
 using wire::PeerType;
-using Ticket = std::uint64_t;
+using ReplicationId = std::uint64_t;
 
 struct Invite {
   static constexpr auto kType = PeerType::invite;
   LogId log;
-  Ticket ticket;
-  /// What a placement would call this pairing: its ticket, unless it stands in for one already proposed.
-  Ticket title;
+  ReplicationId replication_id;
+  /// What a placement would call this pairing: its replication id, unless it stands in for one already proposed.
+  ReplicationId proposal_token;
   Placement placement;
   bool forced;  ///< An operator has declared the source's copy to be the log.
 };
@@ -29,17 +30,17 @@ struct Invite {
 struct Accept {
   static constexpr auto kType = PeerType::accept;
   LogId log;
-  Ticket ticket;
-  Position head;
+  ReplicationId replication_id;
+  Offset head;
   bool is_party;  ///< This very process was one of the two that the inviter's placement was made for.
 };
 
 struct SnapshotPart {
   static constexpr auto kType = PeerType::snapshot_part;
   LogId log;
-  Ticket ticket;
+  ReplicationId replication_id;
   Bytes bytes;
-  bool is_whole;         ///< With those before it, it makes something that a machine can read (core/log/machine.h).
+  bool is_whole;  ///< With those before it, it makes something that a machine can read (core/log/state_machine.h).
   std::uint64_t slices;  ///< How many slices of the state the source has sent, counting the one that this belongs to.
 };
 
@@ -47,7 +48,7 @@ struct SnapshotPart {
 struct SnapshotAck {
   static constexpr auto kType = PeerType::snapshot_ack;
   LogId log;
-  Ticket ticket;
+  ReplicationId replication_id;
   std::uint64_t slices;
 };
 
@@ -55,16 +56,16 @@ struct SnapshotAck {
 struct Begin {
   static constexpr auto kType = PeerType::begin;
   LogId log;
-  Ticket ticket;
+  ReplicationId replication_id;
   bool from_snapshot;
-  Position trimmed, saved, head;
+  Offset trimmed, saved, head;
 };
 
 struct Append {
   static constexpr auto kType = PeerType::append;
   LogId log;
-  Ticket ticket;
-  Position previous, position, saved;
+  ReplicationId replication_id;
+  Offset previous, offset, saved;
   Bytes body;
 };
 
@@ -72,9 +73,9 @@ struct Append {
 struct Probe {
   static constexpr auto kType = PeerType::probe;
   LogId log;
-  Ticket ticket;
+  ReplicationId replication_id;
   std::uint64_t round;
-  Position trimmed, saved;
+  Offset trimmed, saved;
 };
 
 /// What a backup would do next if the log were handed over to it, as far as that matters to the primary.
@@ -88,8 +89,8 @@ enum class Intent : std::uint8_t {
 struct Progress {
   static constexpr auto kType = PeerType::progress;
   LogId log;
-  Ticket ticket;
-  Position head, flushed;
+  ReplicationId replication_id;
+  Offset head, flushed;
   std::uint64_t round;
   bool complete, disk_nearly_full;
   Shortage shortage;
@@ -102,7 +103,7 @@ struct Progress {
 struct Part {
   static constexpr auto kType = PeerType::part;
   LogId log;
-  Ticket ticket;
+  ReplicationId replication_id;
   Placement placement;
 };
 
@@ -118,7 +119,7 @@ struct Offer {
   static constexpr auto kType = PeerType::offer;
   LogId log;
   Placement placement;
-  Position head, saved;
+  Offset head, saved;
   bool complete;
 };
 
@@ -129,21 +130,21 @@ struct Release {
   Placement placement;
 };
 
-/// Asks any holder for the entry at `position` and those before it, back to `trimmed`.
+/// Asks any holder for the entry at `offset` and those before it, back to `trimmed`.
 struct Fetch {
   static constexpr auto kType = PeerType::fetch;
   LogId log;
-  Position position, trimmed;
+  Offset offset, trimmed;
 };
 
 struct Fetched {
   static constexpr auto kType = PeerType::fetched;
   struct Entry {
-    Position previous, position;
+    Offset previous, offset;
     std::string body;
   };
   LogId log;
-  Position trimmed;
+  Offset trimmed;
   std::vector<Entry> entries;  ///< Newest first. Empty if the holder does not have them, or is still reading them.
   bool is_still_reading;       ///< It has them, but its disk has not delivered the first yet. Ask again.
 };

@@ -22,10 +22,10 @@ bool OutgoingSnapshot::work() {
   return false;
 }
 
-void OutgoingSnapshot::add_entry(Position position, Bytes body) {
+void OutgoingSnapshot::add_entry(Offset offset, Bytes body) {
   WEIR_CHECK(sent_ > 0);
   Buffer entry;
-  copy_.machine().write_snapshot_entry(entry, position, body);
+  copy_.machine().write_snapshot_entry(entry, offset, body);
   send(entry.view());
 }
 
@@ -39,7 +39,7 @@ void OutgoingSnapshot::send(Bytes parts) {
     while (!whole.empty()) {
       const Bytes piece = whole.substr(0, 2 * chunk);
       whole.remove_prefix(piece.size());
-      host.peers.send(link_, replication::SnapshotPart{copy_.id(), ticket_, piece, whole.empty(), sent_});
+      host.peers.send(link_, replication::SnapshotPart{copy_.id(), replication_id_, piece, whole.empty(), sent_});
     }
   }
 }

@@ -4,7 +4,7 @@
 
 #include "core/log/backfill.h"
 #include "core/log/follower.h"
-#include "core/log/following.h"
+#include "core/log/replicator.h"
 #include "core/log/source_lock.h"
 #include "weir/error.h"
 
@@ -22,12 +22,12 @@ inline constexpr std::size_t kPossibleFounders = 3;
 class Replica {
  public:
   /// `found` is what the disk held, if anything. `on_leading` hears when this broker starts and stops leading.
-  Replica(Host& host, LogId id, std::unique_ptr<Chain> found, std::unique_ptr<Machine> machine,
+  Replica(Host& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine,
           std::function<void(bool)> on_leading);
 
   LogId id() const { return copy_.id(); }
-  Chain& chain() const { return copy_.chain(); }
-  Machine& machine() const { return copy_.machine(); }
+  LocalLog& local_log() const { return copy_.local_log(); }
+  StateMachine& machine() const { return copy_.machine(); }
   const Placement& placement() const { return placement_; }
 
   // ---- For the primary's roles ----
@@ -45,12 +45,12 @@ class Replica {
   Shortage shortage() const;
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
   void append(Bytes body, std::function<void()> saved = {});
-  Position committed() const { return committed_; }
+  Offset committed() const { return committed_; }
   /// Begins a round of asking the backup whether we still lead. When confirmed() has reached the number returned,
   /// committed() is beyond every entry that any primary acknowledged before this call.
   std::uint64_t confirm() { return ++round_; }
   std::uint64_t confirmed() const { return confirmed_; }
-  void trim(Position position) { chain().trim(std::min(position, chain().saved())); }
+  void trim(Offset offset) { local_log().trim(std::min(offset, local_log().saved())); }
 
   // ---- For the broker ----
 
@@ -72,7 +72,7 @@ class Replica {
   };
   Standing standing() const;
   /// The broker that we are preparing to become a holder, if any.
-  BrokerId recruit() const { return recruit_ ? recruit_->link().peer : kNoBroker; }
+  BrokerId learner() const { return learner_ ? learner_->link().peer : kNoBroker; }
   /// As the primary: the bytes that a copy needs, if one ought to move and no broker that we can reach has so many.
   std::optional<std::uint64_t> room_that_nobody_has();
 
@@ -81,7 +81,7 @@ class Replica {
   /// A primary has reached it once all that it held then is saved, and its backup has answered it since.
   struct Goal {
     Epoch epoch;
-    Position head;
+    Offset head;
     std::uint64_t round;
   };
   bool is_leading() const { return leading_; }
@@ -95,14 +95,14 @@ class Replica {
   static constexpr std::size_t kEntriesAlwaysAllowed = 8;
 
   struct Unsaved {
-    Position position;
+    Offset offset;
     std::size_t bytes;
     std::function<void()> saved;
   };
   /// The primary's attempt to move its own role, or its backup's, off a slow disk.
   struct Evacuation {
     BrokerId from, to;
-    Position test_entry;  ///< Appended when the attempt began. `to` shows that its disk works by flushing it.
+    Offset test_entry;  ///< Appended when the attempt began. `to` shows that its disk works by flushing it.
     Instant began;
   };
 
@@ -123,14 +123,14 @@ class Replica {
   bool shares_our_machine(BrokerId broker) const { return context_.layout.share_a_machine(context_.self, broker); }
   bool can_reach_a_machine_besides(BrokerId broker);
   bool is_last_resort(BrokerId broker) const;
-  void dismiss_recruit();
-  bool is_recruit_leaving();
-  void advance_recruit();
-  void propose(BrokerId primary, const Follower& partner);
+  void dismiss_learner();
+  bool is_learner_leaving();
+  void advance_learner();
+  void propose(BrokerId primary, const Replicator& partner);
   bool directory_is_answering();
   void keep_links_warm();
   const std::vector<BrokerId>& holders();
-  Follower* follower(Link link, replication::Ticket ticket);
+  Replicator* follower(Link link, replication::ReplicationId replication_id);
   void notice(std::string_view what, std::string_view detail = {}) const;
 
   // As the primary (replica_primary.cpp).
@@ -138,8 +138,8 @@ class Replica {
   void stop_leading();
   void lead();
   void keep_backup();
-  void keep_proposed_recruit();
-  Position durable_enough(const replication::Progress& partners) const;
+  void keep_proposed_learner();
+  Offset durable_enough(const replication::Progress& partners) const;
   void commit();
   void acknowledge();
 
@@ -161,8 +161,8 @@ class Replica {
   BrokerId first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates);
   void leave_slow_disk();
   void begin_evacuation();
-  bool may_evacuate_to(const Follower& successor);
-  void replace_slow_recruit();
+  bool may_evacuate_to(const Replicator& successor);
+  void replace_slow_learner();
 
   // As anything else (replica_standby.cpp).
   void stand_by();
@@ -186,8 +186,8 @@ class Replica {
   /// What only a source sends.
   template <class Message>
   void on(Link from, const Message& message) {
-    if (following_ && following_->is(from, message.ticket)) return following_->on(message);
-    peers_.send(from, replication::Part{id(), message.ticket, placement_});
+    if (follower_ && follower_->is(from, message.replication_id)) return follower_->on(message);
+    peers_.send(from, replication::Part{id(), message.replication_id, placement_});
   }
 
   Context& context_;
@@ -206,25 +206,25 @@ class Replica {
   std::vector<BrokerId> holders_;
   std::uint64_t holders_revision_ = 0;
 
-  std::unique_ptr<Follower> backup_, recruit_;
+  std::unique_ptr<Replicator> backup_, learner_;
   std::uint64_t proposed_process_ = 0;  ///< The incarnation of the partner that the proposal names.
-  bool recruit_counts_ = false;         ///< Commits wait for the recruit too, since it is about to be proposed.
+  bool learner_counts_ = false;         ///< Commits wait for the learner too, since it is about to be proposed.
   bool handing_over_ = false, backup_was_complete_ = false;
   Instant next_invite_, enlisted_at_, partnered_at_, resume_at_;
   Instant next_making_way_;  ///< Until then we do not again hand over just to make way for a broker on our machine.
   int times_made_way_ = 0;   ///< Each time doubles that wait, up to a limit.
-  Position epoch_start_ = 0, committed_ = 0;
-  std::uint64_t round_ = 0, confirmed_ = 0, recruit_round_ = 0;
+  Offset epoch_start_ = 0, committed_ = 0;
+  std::uint64_t round_ = 0, confirmed_ = 0, learner_round_ = 0;
   std::deque<Unsaved> unsaved_;
   std::size_t unsaved_bytes_ = 0;
   std::size_t acknowledged_early_ = 0;  ///< How many at the front of `unsaved_`, with `acknowledge_before_flush`.
   std::optional<Evacuation> evacuation_;
 
-  std::optional<Following> following_;
+  std::optional<Follower> follower_;
   SourceLock source_lock_;
-  /// By source, the pairing that it may have proposed. It may die just afterwards, and the other holder recruit us
+  /// By source, the pairing that it may have proposed. It may die just afterwards, and the other holder learner us
   /// before we hear. They are void once our copy has lacked a committed entry.
-  std::map<BrokerId, replication::Ticket> titles_;
+  std::map<BrokerId, replication::ReplicationId> proposal_tokens_;
   bool partner_restarted_ = false;
   std::optional<std::uint32_t> forced_era_;
   Instant next_offer_;

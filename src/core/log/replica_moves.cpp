@@ -67,7 +67,7 @@ void Replica::make_way_for(const std::vector<BrokerId>& best) {
 }
 
 Replica::RoomNeeded Replica::room_needed() const {
-  const std::uint64_t bytes = chain().bytes();
+  const std::uint64_t bytes = local_log().bytes();
   // A new holder without room for the traffic that comes with the log would soon be full, and pass the log on. Only
   // parting the copies is worth that.
   if (shares_our_machine(placement_.partner_of(context_.self))) return {.least = bytes, .ample = 2 * bytes};
@@ -78,7 +78,7 @@ Replica::RoomNeeded Replica::room_needed() const {
 }
 
 std::optional<std::uint64_t> Replica::room_that_nobody_has() {
-  if (!leading_ || !backup_ || recruit_) return std::nullopt;
+  if (!leading_ || !backup_ || learner_) return std::nullopt;
   const bool is_together = shares_our_machine(placement_.backup);
   if (!is_together && !peers_.is_full(context_.self) && !peers_.is_full(placement_.backup)) return std::nullopt;
   const std::uint64_t needed = room_needed().least;
@@ -143,13 +143,13 @@ bool Replica::is_fit_to_lead(BrokerId backup) const {
 
 bool Replica::is_draining_a_holder() const {
   const auto is_draining = [this](BrokerId holder) {
-    return context_.roster.has(holder) && context_.roster[holder].draining;
+    return context_.membership.has(holder) && context_.membership[holder].draining;
   };
   return is_draining(placement_.primary) || is_draining(placement_.backup);
 }
 
 void Replica::hand_over() {
-  if (!proposal_ && backup_->progress().complete && backup_->progress().head == chain().head()) {
+  if (!proposal_ && backup_->progress().complete && backup_->progress().head == local_log().head()) {
     propose(placement_.backup, *backup_);
     resume_at_ = context_.now + context_.settings.heartbeat;
   }

@@ -11,26 +11,26 @@ namespace weir {
 using namespace replication;
 
 namespace {
-constexpr Position kFirstEntry = position_at(0, 1);
+constexpr Offset kFirstEntry = offset_at(0, 1);
 }
 
 void Replica::stand_by() {
   const BrokerId self = context_.self;
-  if (following_ && following_->is_gone()) {
-    following_.reset();
+  if (follower_ && follower_->is_gone()) {
+    follower_.reset();
     since_ = context_.now;
     next_offer_ = {};
   }
   const bool is_member = placement_.names(self);
-  if (following_ || is_member)
-    backfill_.work({following_ ? following_->link().peer : placement_.partner_of(self), placement_.former});
+  if (follower_ || is_member)
+    backfill_.work({follower_ ? follower_->link().peer : placement_.partner_of(self), placement_.former});
 
-  if (following_) {
-    if (context_.chores) peers_.reach(following_->link().peer);
-    if (context_.chores) following_->set_intent(intent_if_leading());
-    following_->work();
-    if (!following_->is_in_step()) return;
-    titles_[following_->link().peer] = following_->title();
+  if (follower_) {
+    if (context_.housekeeping) peers_.reach(follower_->link().peer);
+    if (context_.housekeeping) follower_->set_intent(intent_if_leading());
+    follower_->work();
+    if (!follower_->is_in_step()) return;
+    proposal_tokens_[follower_->link().peer] = follower_->proposal_token();
     trusted_ |= is_member;  // Its source is then our partner, or an operator's choice.
     return;
   }
@@ -42,10 +42,10 @@ void Replica::stand_by() {
 }
 
 void Replica::take_over() {
-  WEIR_CHECK(trusted_ && !following_ && !proposal_);
+  WEIR_CHECK(trusted_ && !follower_ && !proposal_);
   // Our snapshot may replace the partner's copy, which must not be the only complete one on a disk. The takeover could
   // not be proposed before this flush anyway.
-  if (recruit_ || !copy_.is_complete_on_disk()) return;
+  if (learner_ || !copy_.is_complete_on_disk()) return;
   // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
   const BrokerId partner = placement_.partner_of(context_.self);
   const bool partner_may_lead = placement_.names(context_.self) && !partner_restarted_ && !forced_era_ &&
@@ -57,16 +57,16 @@ void Replica::found_log() {
   const auto& choices = holders();
   const auto rank = std::ranges::find(choices, context_.self) - choices.begin();
   // A copy with real entries and no placement means that the directory was lost, which is for an operator to judge.
-  const bool is_new = placements_.read_at(id()) != Instant{} && chain().head() <= kFirstEntry;
-  // The first entry would never reach a disk that hangs, and meanwhile we would keep our recruit from founding the log.
+  const bool is_new = placements_.read_at(id()) != Instant{} && local_log().head() <= kFirstEntry;
+  // The first entry would never reach a disk that hangs, and meanwhile we would keep our learner from founding the log.
   const auto founders = std::span(choices).first(std::min<std::size_t>(choices.size(), kPossibleFounders));
   const auto is_faster = [this](BrokerId founder) {
     return peers_.disk_of(context_.self).is_slow() && peers_.reach(founder) && is_worth_leaving(context_.self, founder);
   };
-  if (std::ranges::any_of(founders, is_faster)) return dismiss_recruit();
-  if (recruit_ || !is_new || !context_.due(std::max(next_invite_, since_ + rank * context_.settings.settle))) return;
-  if (!chain().is_complete()) copy_.discard();  // Another founder got half-way through recruiting us.
-  if (chain().head() == 0) copy_.append(kFirstEntry, {});
+  if (std::ranges::any_of(founders, is_faster)) return dismiss_learner();
+  if (learner_ || !is_new || !context_.due(std::max(next_invite_, since_ + rank * context_.settings.settle))) return;
+  if (!local_log().is_complete()) copy_.discard();  // Another founder got half-way through recruiting us.
+  if (local_log().head() == 0) copy_.append(kFirstEntry, {});
   // Brokers start at slightly different times. Waiting for the right backup saves moving it later.
   if (rank == 0 && choices.size() > 1 && context_.now < since_ + context_.settings.settle) return enlist(choices[1]);
   enlist_stand_in();
@@ -76,14 +76,14 @@ void Replica::offer() {
   WEIR_CHECK(!trusted_ && placement_.revision != 0);
   const bool is_member = placement_.names(context_.self);
   const BrokerId judge = is_member ? placement_.partner_of(context_.self) : placement_.primary;
-  if (!is_member && chain().head() == 0) return;
+  if (!is_member && local_log().head() == 0) return;
   const Link link = peers_.reach_by_any_path(judge);
   if (!link || context_.now < next_offer_) return;
   next_offer_ = context_.now + context_.settings.heartbeat;
   // With its holes filled this copy might be the better one, so it is not offered before that has been tried.
-  if (is_member && !chain().is_complete() && !backfill_.was_refused_by(judge))
+  if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(judge))
     return peers_.send(link, News{id(), placement_});
-  peers_.send(link, Offer{id(), placement_, chain().head(), chain().saved(), chain().is_complete()});
+  peers_.send(link, Offer{id(), placement_, local_log().head(), local_log().saved(), local_log().is_complete()});
 }
 
 void Replica::on(Link from, const Offer& theirs) {
@@ -93,32 +93,32 @@ void Replica::on(Link from, const Offer& theirs) {
     if (leading_ && standing().settled) peers_.send(from, Release{id(), placement_});
     return;
   }
-  if (leading_ || following_ || !placement_.names(self)) return;
+  if (leading_ || follower_ || !placement_.names(self)) return;
   partner_restarted_ = true;
-  if (trusted_ || !chain().is_complete()) return;
+  if (trusted_ || !local_log().is_complete()) return;
 
   // Both restarted. Whatever was acknowledged reached both disks, and at most one of them can have let us down, so the
   // copy that goes further has it all. Each side works this out for itself.
-  const bool goes_further =
-      !theirs.complete || chain().head() > theirs.head || (chain().head() == theirs.head && placement_.primary == self);
-  const bool has_all_saved = chain().head() >= std::max({placement_.saved, theirs.saved, chain().saved()});
+  const bool goes_further = !theirs.complete || local_log().head() > theirs.head ||
+                            (local_log().head() == theirs.head && placement_.primary == self);
+  const bool has_all_saved = local_log().head() >= std::max({placement_.saved, theirs.saved, local_log().saved()});
   if (!goes_further || !has_all_saved) return;
   trusted_ = true;
   notice("recovered_from_disk");
 }
 
 void Replica::on(Link, const Release& release) {
-  const bool is_spare = !placement_.names(context_.self) && !following_ && !trusted_;
+  const bool is_spare = !placement_.names(context_.self) && !follower_ && !trusted_;
   // The sender may have been deposed, with us as the new backup, and neither of us know it yet.
-  if (!is_spare || release.placement.revision != placement_.revision || epoch_of(chain().head()) > placement_.epoch)
+  if (!is_spare || release.placement.revision != placement_.revision || epoch_of(local_log().head()) > placement_.epoch)
     return;
   WEIR_CHECK(!leading_);
   copy_.discard();
-  titles_.clear();  // Should such a placement turn up after all, an empty copy must not be trusted.
+  proposal_tokens_.clear();  // Should such a placement turn up after all, an empty copy must not be trusted.
 }
 
 bool Replica::follows_another_than(BrokerId source) const {
-  return following_ && !following_->is_gone() && following_->link().peer != source;
+  return follower_ && !follower_->is_gone() && follower_->link().peer != source;
 }
 
 bool Replica::may_accept(Link from, const Invite& invite) const {
@@ -133,51 +133,52 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
   // If the directory does not know that epoch either, it was lost in a rebuild, and no invitation will ever name it.
   // Its entries may then go, unless some were saved.
   const bool has_read_directory = placements_.read_at(id()) != Instant{};
-  if (epoch_of(has_read_directory ? chain().saved() : chain().head()) > invite.placement.epoch) return false;
+  if (epoch_of(has_read_directory ? local_log().saved() : local_log().head()) > invite.placement.epoch) return false;
   if (follows_another_than(from.peer) && source_lock_.is_held(context_.now)) return false;
   // When two invite each other at once, one must not give way, or both would, and again each time they retried.
   const bool we_go_first = placement_.revision ? placement_.primary == context_.self : context_.self < from.peer;
-  if (recruit_ && recruit_->link().peer == from.peer && we_go_first) return false;
-  if (placement_.revision == 0) return chain().head() <= kFirstEntry;
+  if (learner_ && learner_->link().peer == from.peer && we_go_first) return false;
+  if (placement_.revision == 0) return local_log().head() <= kFirstEntry;
   return placement_.names(from.peer);
 }
 
 void Replica::on(Link from, const Invite& invite) {
-  if (!may_accept(from, invite)) return peers_.send(from, Part{id(), invite.ticket, placement_});
-  dismiss_recruit();
+  if (!may_accept(from, invite)) return peers_.send(from, Part{id(), invite.replication_id, placement_});
+  dismiss_learner();
   if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.now, context_.settings.heartbeat);
-  if (following_) peers_.send(following_->link(), Part{id(), following_->ticket(), placement_});
+  if (follower_) peers_.send(follower_->link(), Part{id(), follower_->replication_id(), placement_});
   if (std::exchange(forced_era_, std::nullopt)) trusted_ = false;
-  if (invite.forced) titles_.clear();
+  if (invite.forced) proposal_tokens_.clear();
   partner_restarted_ = false;
-  following_.emplace(copy_, from, invite, is_party_);
+  follower_.emplace(copy_, from, invite, is_party_);
 }
 
 void Replica::on(Link from, const Begin& begin) {
-  if (!following_ || !following_->is(from, begin.ticket)) return;
-  if (!following_->expects(begin)) return peers_.cut(from, "it began a pairing out of turn");
+  if (!follower_ || !follower_->is(from, begin.replication_id)) return;
+  if (!follower_->expects(begin)) return peers_.cut(from, "it began a pairing out of turn");
   if (begin.from_snapshot) {
     trusted_ = false;
     if (begin.head > kFirstEntry) notice("snapshot_installed");
   }
-  following_->on(begin);
-  if (begin.from_snapshot && !following_->is_in_step()) titles_.clear();
+  follower_->on(begin);
+  if (begin.from_snapshot && !follower_->is_in_step()) proposal_tokens_.clear();
 }
 
 Error Replica::force(bool empty) {
   hear(placements_.of(id()));
-  if (leading_ || following_ || proposal_ || (trusted_ && chain().is_complete()))
+  if (leading_ || follower_ || proposal_ || (trusted_ && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
-  if (!empty && (!chain().is_complete() || chain().head() < std::max({placement_.saved, chain().saved(), kFirstEntry})))
+  if (!empty && (!local_log().is_complete() ||
+                 local_log().head() < std::max({placement_.saved, local_log().saved(), kFirstEntry})))
     return {Code::data_lost, "this broker's copy is missing saved entries; try the other holder, or start it empty"};
   forced_era_ = placement_.era + empty;
-  titles_.clear();
+  proposal_tokens_.clear();
   trusted_ = true;
   if (empty) {
     // Beginning above everything that ever was makes every cursor into the old log fall in the trimmed part.
-    const Position fresh = position_at(std::max(placement_.epoch, epoch_of(chain().head())) + 1, 0);
-    chain().trim(fresh);
-    chain().note_saved(fresh);
+    const Offset fresh = offset_at(std::max(placement_.epoch, epoch_of(local_log().head())) + 1, 0);
+    local_log().trim(fresh);
+    local_log().note_saved(fresh);
     copy_.install_snapshot(fresh);
   }
   notice("recovery_forced", empty ? "from nothing" : "from this copy");
@@ -185,8 +186,8 @@ Error Replica::force(bool empty) {
 }
 
 bool Replica::is_finished() const {
-  const bool is_spare = placement_.revision != 0 && !placement_.names(context_.self) && !following_ && !trusted_;
-  return is_spare && chain().head() == 0;
+  const bool is_spare = placement_.revision != 0 && !placement_.names(context_.self) && !follower_ && !trusted_;
+  return is_spare && local_log().head() == 0;
 }
 
 }  // namespace weir

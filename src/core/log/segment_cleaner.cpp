@@ -16,14 +16,14 @@ void SegmentCleaner::work() {
     if (segments.size() < SpaceBudget::kSegmentsCleanedAtOnce && journal_.is_in_use(segment))
       segments.push_back(segment);
 
-  Position passed = 0;
+  Offset passed = 0;
   for (std::uint64_t bytes = 0; bytes < chunk_bytes;) {
-    const std::optional<Chain::Entry> entry = chain_.next_to_rewrite(passed, segments);
+    const std::optional<LocalLog::Entry> entry = local_log_.next_to_rewrite(passed, segments);
     if (!entry) return;
     context_.wake_at(next_chunk_);
-    if (!chain_.fetch(*entry)) return;
-    chain_.rewrite(*entry);
-    passed = entry->position;
+    if (!local_log_.fetch(*entry)) return;
+    local_log_.rewrite(*entry);
+    passed = entry->offset;
     bytes += entry->location.length;
     context_.counters.bytes_rewritten += entry->location.length;
   }

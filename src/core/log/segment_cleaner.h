@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/log/chain.h"
+#include "core/log/local_log.h"
 
 namespace weir {
 
@@ -13,8 +13,8 @@ namespace weir {
 /// disk, and a restart keeps one of each pair that it finds.
 class SegmentCleaner {
  public:
-  SegmentCleaner(Context& context, Journal& journal, Chain& chain)
-      : context_(context), journal_(journal), chain_(chain) {}
+  SegmentCleaner(Context& context, Journal& journal, LocalLog& local_log)
+      : context_(context), journal_(journal), local_log_(local_log) {}
 
   /// Call it in every turn that has time for housekeeping. It copies at most one chunk.
   void work();
@@ -22,7 +22,7 @@ class SegmentCleaner {
  private:
   Context& context_;
   Journal& journal_;
-  Chain& chain_;
+  LocalLog& local_log_;
   Instant next_chunk_;
 };
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "core/log/machine.h"
+#include "core/log/state_machine.h"
 
 namespace weir {
 
@@ -16,7 +16,7 @@ class ShrinkDetector {
 
   /// Measures one more part, unless it is resting or the log's head is where the last measurement began. Returns true
   /// when a measurement ends and has found the state to be that small.
-  bool has_shrunk(Instant now, const Machine& machine, Position head, std::size_t snapshot_bytes) {
+  bool has_shrunk(Instant now, const StateMachine& machine, Offset head, std::size_t snapshot_bytes) {
     if (!is_measuring_) {
       if (now < rests_until_ || head == measured_head_) return false;
       measured_head_ = head;
@@ -35,9 +35,9 @@ class ShrinkDetector {
  private:
   const Duration rest_;  ///< Between two measurements.
   Instant rests_until_;
-  Position measured_head_ = 0;
+  Offset measured_head_ = 0;
   bool is_measuring_ = false;
-  Machine::Cursor cursor_;
+  StateMachine::Cursor cursor_;
   std::size_t bytes_ = 0;
 };
 

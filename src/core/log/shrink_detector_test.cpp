@@ -6,18 +6,18 @@ namespace weir {
 namespace {
 
 /// A state of so many parts, of 100 bytes each.
-struct Parts : Machine {
+struct Parts : StateMachine {
   std::uint64_t count = 0;
   mutable int written = 0;
 
-  std::unique_ptr<Machine> make_empty() const override { return std::make_unique<Parts>(); }
-  void apply(Position, Bytes) override {}
+  std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<Parts>(); }
+  void apply(Offset, Bytes) override {}
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override {
     out.append(std::string(100, 'x'));
     ++written;
     return ++cursor.number >= count;
   }
-  void write_snapshot_entry(Buffer&, Position, Bytes) const override {}
+  void write_snapshot_entry(Buffer&, Offset, Bytes) const override {}
   void read_snapshot(Bytes) override {}
 };
 

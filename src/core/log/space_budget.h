@@ -60,7 +60,7 @@ class SpaceBudget {
   /// How much of the budget for the index is in use. The assessment has the larger of this and the disk's share.
   std::uint64_t index_percent() const { return 100 * records_ / most_records(); }
 
-  /// Call it once in each `floor_tick`. `live_records` has the count for each segment.
+  /// Call it once in each `watermark_interval`. `live_records` has the count for each segment.
   void assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records);
   const Assessment& assessment() const { return assessment_; }
   std::uint64_t assessments() const { return assessments_; }

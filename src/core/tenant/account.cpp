@@ -5,21 +5,21 @@
 namespace weir {
 
 Result<std::string> Account::publisher_name(std::string_view own_name) const {
-  if (!firm.rights.public_names) return pseudonym(firm.pseudonym_key, session_name(own_name));
+  if (!tenant.rights.public_names) return pseudonym(tenant.pseudonym_key, session_name(own_name));
   if (own_name.starts_with(kPseudonymMark)) return Error{Code::invalid_name, "a public name cannot start with ~"};
   return std::string(own_name);
 }
 
 bool Account::spend_change(Instant now) {
-  if (firm.quotas.changes_per_second == 0) return true;
-  const Duration price = Meter::price_of(1, firm.quotas.changes_per_second);
+  if (tenant.quotas.changes_per_second == 0) return true;
+  const Duration price = Meter::price_of(1, tenant.quotas.changes_per_second);
   if (changes.solvent_at() + price > now) return false;
   changes.spend(price, now);
   return true;
 }
 
 void Account::spend_on_publishing(std::uint64_t events, std::uint64_t bytes, Instant now) {
-  const Quotas::Publishing& most = firm.quotas.publishing;
+  const Quotas::Publishing& most = tenant.quotas.publishing;
   publishing.spend(std::max(Meter::price_of(events, most.events), Meter::price_of(bytes, most.bytes)), now);
 }
 
@@ -27,7 +27,7 @@ bool Account::spend_on_reopening(const Resource& kind, std::size_t advertisement
   constexpr std::uint64_t kLeastPerSecond = 1000;
   constexpr std::size_t kBytesThatCostAnOpen = 256;
   constexpr Duration kBurst = 5s;
-  const std::uint64_t most = firm.quotas.most.*kind.amount;
+  const std::uint64_t most = tenant.quotas.most.*kind.amount;
   if (most == 0) return true;
   if (reopening.solvent_at(kBurst) > now) return false;
   reopening.owe(Meter::price_of(1 + advertisement_bytes / kBytesThatCostAnOpen, std::max(most, kLeastPerSecond)), now);
@@ -35,12 +35,12 @@ bool Account::spend_on_reopening(const Resource& kind, std::size_t advertisement
 }
 
 Error Account::refusal(const Resource& resource) const {
-  const std::string most = std::to_string(firm.quotas.most.*resource.amount);
+  const std::string most = std::to_string(tenant.quotas.most.*resource.amount);
   return {Code::quota_exceeded, name + " may have at most " + most + ' ' + std::string(resource.noun)};
 }
 
 bool Accounts::has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const {
-  const std::uint64_t most = account.firm.quotas.most.*resource.amount;
+  const std::uint64_t most = account.tenant.quotas.most.*resource.amount;
   const std::uint64_t elsewhere = now < in_doubt_until ? 0 : account.elsewhere.*resource.amount;
   return most == 0 || account.here.*resource.amount + elsewhere + more <= most;
 }

@@ -2,17 +2,17 @@
 
 #include <map>
 
-#include "core/tenant/firm.h"
-#include "core/tenant/loan.h"
+#include "core/tenant/memory_reservation.h"
 #include "core/tenant/meter.h"
+#include "core/tenant/tenant.h"
 #include "matching/filter/bound.h"
 
 namespace weir {
 
-/// A firm as one broker knows it, and what it is using there.
+/// A tenant as one broker knows it, and what it is using there.
 struct Account {
   std::string name;
-  Firm firm;
+  Tenant tenant;
   std::uint64_t revision = 0;
   Bound entitlement;
 
@@ -27,9 +27,9 @@ struct Account {
   std::uint64_t queued_event_bytes = 0;  ///< That it has published, and that wait here for a stream to take them.
   std::uint64_t pending_bytes = 0;       ///< Of its requests that are being held here.
   std::uint64_t summary_bytes = 0;       ///< What its filters here count for in summaries. Part of `here.filter_bytes`.
-  std::uint64_t publishers_tied = 0;     ///< By this process.
+  std::uint64_t publishers_bound = 0;    ///< By this process.
 
-  /// The name under which the cluster keeps one of the firm's sessions: FIRM/NAME.
+  /// The name under which the cluster keeps one of the tenant's sessions: TENANT/NAME.
   std::string session_name(std::string_view own_name) const { return name + '/' + std::string(own_name); }
   /// The name under which the cluster keeps one of its publishers, and which subscribers see in event IDs.
   Result<std::string> publisher_name(std::string_view own_name) const;
@@ -44,21 +44,21 @@ struct Account {
   Error refusal(const Resource& resource) const;
 
   /// Whether `matching` and `loading` apply. An operator who lifts the quota on work lifts these too.
-  bool has_time_quota() const { return firm.quotas.most.filter_work != 0; }
-  /// On each of those meters a firm may have a quarter of the time, and so a quarter of a second at once.
+  bool has_time_quota() const { return tenant.quotas.most.filter_work != 0; }
+  /// On each of those meters a tenant may have a quarter of the time, and so a quarter of a second at once.
   static Duration price_of_work(Work work) { return 4ns * Duration::rep(work); }
 };
 
-/// Without security there is no account, and all clients count as the firm whose name is empty.
-inline const std::string& firm_of(const Account* account) {
+/// Without security there is no account, and all clients count as the tenant whose name is empty.
+inline const std::string& tenant_of(const Account* account) {
   static const std::string kEverybody;
   return account ? account->name : kEverybody;
 }
 
 /// Empty in a cluster without security. No account is ever removed, so pointers to them stay good.
 struct Accounts : std::map<std::string, Account, std::less<>> {
-  Account* named(std::string_view firm) {
-    const auto found = find(firm);
+  Account* named(std::string_view tenant) {
+    const auto found = find(tenant);
     return found == end() ? nullptr : &found->second;
   }
   Account* owner_of(std::string_view session) {
@@ -66,7 +66,7 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   }
 
   bool has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const;
-  /// Without security there is no account, and all clients count as one firm.
+  /// Without security there is no account, and all clients count as one tenant.
   std::uint64_t& pending_bytes_of(Account* account) { return account ? account->pending_bytes : pending_bytes; }
   std::uint64_t& queued_event_bytes_of(Account* account) {
     return account ? account->queued_event_bytes : queued_event_bytes;
@@ -79,8 +79,8 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   /// A log has just come to this broker, and what it holds may still be counted where it was. Until then the two
   /// counts are kept apart, since it is better to allow too much than to refuse wrongly.
   Instant in_doubt_until;
-  /// More than one firm is connected to the cluster, with sessions or publishers. A firm that is alone can delay nobody
-  /// else, so it is not held to a share of a broker's time.
+  /// More than one tenant is connected to the cluster, with sessions or publishers. A tenant that is alone can delay
+  /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;
   bool have_news = false;  ///< Some quota or usage has changed since the other brokers were last told.
   std::uint64_t pending_bytes = 0, queued_event_bytes = 0;

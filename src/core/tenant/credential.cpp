@@ -30,19 +30,19 @@ std::string spell(std::span<const unsigned char> bytes) {
 
 }  // namespace
 
-bool is_firm_name(std::string_view name) {
+bool is_tenant_name(std::string_view name) {
   return !name.empty() && name.size() <= kMostNameLetters && name.find_first_not_of(kAlphabet) == name.npos;
 }
 
-std::string new_credential(std::string_view firm) {
+std::string new_credential(std::string_view tenant) {
   std::array<unsigned char, kSecretLetters> secret;
   WEIR_CHECK(RAND_priv_bytes(secret.data(), secret.size()) == 1);
-  return fmt::format("{}.{}", firm, spell(secret));
+  return fmt::format("{}.{}", tenant, spell(secret));
 }
 
-std::string_view firm_of(std::string_view credential) {
+std::string_view tenant_of(std::string_view credential) {
   const std::string_view name = credential.substr(0, credential.find('.'));
-  return is_firm_name(name) && credential.size() == name.size() + 1 + kSecretLetters ? name : std::string_view();
+  return is_tenant_name(name) && credential.size() == name.size() + 1 + kSecretLetters ? name : std::string_view();
 }
 
 std::string hash_of(std::string_view credential) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// A credential is FIRM.SECRET. Only its hash is ever stored. The secret is 192 random bits, so there is nothing to
+// A credential is TENANT.SECRET. Only its hash is ever stored. The secret is 192 random bits, so there is nothing to
 // guess and no need for a slow hash.
 
 #include <string>
@@ -9,13 +9,13 @@
 namespace weir {
 
 /// 1 to 32 letters, digits, '-' and '_'.
-bool is_firm_name(std::string_view name);
+bool is_tenant_name(std::string_view name);
 
 /// Draws on the system's randomness, so it is not for protocol code.
-std::string new_credential(std::string_view firm);
+std::string new_credential(std::string_view tenant);
 
 /// Empty if that is no credential.
-std::string_view firm_of(std::string_view credential);
+std::string_view tenant_of(std::string_view credential);
 
 /// SHA-256, in hexadecimal.
 std::string hash_of(std::string_view credential);

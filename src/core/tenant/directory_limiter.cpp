@@ -6,7 +6,7 @@ namespace weir {
 namespace {
 
 /// Operations in a second. Zero is no limit.
-std::uint64_t quota_of(const Account* account) { return account ? account->firm.quotas.lookups_per_second : 0; }
+std::uint64_t quota_of(const Account* account) { return account ? account->tenant.quotas.lookups_per_second : 0; }
 
 }  // namespace
 
@@ -59,7 +59,7 @@ bool DirectoryLimiter::allow_credential_check() {
 }
 
 bool DirectoryLimiter::has_slot(const Queue& queue) const {
-  return in_flight_ < kMostInFlight && (quota_of(queue.account) == 0 || queue.in_flight < kMostInFlightForAFirm);
+  return in_flight_ < kMostInFlight && (quota_of(queue.account) == 0 || queue.in_flight < kMostInFlightForATenant);
 }
 
 Instant DirectoryLimiter::allowed_at(const Queue& queue) const {
@@ -120,7 +120,7 @@ Instant DirectoryLimiter::work() {
   if (std::exchange(directory_has_failed_, false))
     for (auto& [account, queue] : queues_) drop_hopeless(queue, /*directory_has_failed=*/true);
 
-  // Each firm sends one in its turn, until a whole round has sent nothing.
+  // Each tenant sends one in its turn, until a whole round has sent nothing.
   for (std::size_t idle = 0; idle < rotation_.size() && in_flight_ < kMostInFlight;) {
     Queue& queue = *rotation_.front();
     drop_hopeless(queue, /*directory_has_failed=*/false);

@@ -7,12 +7,12 @@
 
 namespace weir {
 
-/// Stands between clients and the directory (etcd), which failover needs and which all firms share. Every operation
-/// that a client can cause is either sent through here, or asks here first. The Door owns it.
+/// Stands between clients and the directory (etcd), which failover needs and which all tenants share. Every operation
+/// that a client can cause is either sent through here, or asks here first. The FrontEnd owns it.
 ///
-/// - A firm's operations are sent no faster than its quota allows. The rest wait, so a firm that is in a hurry is
+/// - A tenant's operations are sent no faster than its quota allows. The rest wait, so a tenant that is in a hurry is
 /// slowed.
-/// - Firms take turns, so one firm's backlog does not delay another's first operation.
+/// - Tenants take turns, so one tenant's backlog does not delay another's first operation.
 /// - Only a few are in flight at once, so the queue inside etcd stays short for the brokers' own operations.
 ///
 /// Wherever it takes an account, null stands for all the clients of a cluster without security, who have no quota.
@@ -20,15 +20,16 @@ class DirectoryLimiter {
  public:
   /// Enough to keep the etcd client's transactions full.
   static constexpr std::size_t kMostInFlight = 480;
-  /// For each firm that has a quota.
-  static constexpr std::size_t kMostInFlightForAFirm = 32;
-  /// A firm may use this much of its quota at once, which lets it open all its sessions together.
+  /// For each tenant that has a quota.
+  static constexpr std::size_t kMostInFlightForATenant = 32;
+  /// A tenant may use this much of its quota at once, which lets it open all its sessions together.
   static constexpr Duration kBurst = 20s;
-  /// A firm that has more waiting than its quota allows in this time is refused.
+  /// A tenant that has more waiting than its quota allows in this time is refused.
   static constexpr Duration kLongestBacklog = 60s;
   /// Once the directory has failed to answer, operations that have waited this long fail too, without being sent.
   static constexpr Duration kPatience = 5s;
-  /// Reads for credentials that this broker does not know. Anybody can put any firm's name into one, so no firm pays.
+  /// Reads for credentials that this broker does not know. Anybody can put any tenant's name into one, so no tenant
+  /// pays.
   static constexpr std::uint64_t kCredentialChecksPerSecond = 10;
 
   struct Operation {
@@ -46,11 +47,11 @@ class DirectoryLimiter {
   DirectoryLimiter(Directory& directory, Accounts& accounts, const Instant& now)
       : directory_(directory), accounts_(accounts), now_(now) {}
 
-  /// Whether the firm may ask for more, and if not, why.
+  /// Whether the tenant may ask for more, and if not, why.
   Error check_backlog(Account* account) const;
   void submit(Account* account, Operation operation);
-  /// Deletes a key of the firm's if it still has that revision. This is free and goes ahead of the firm's other
-  /// operations, so that a firm cannot write keys faster than they are deleted.
+  /// Deletes a key of the tenant's if it still has that revision. This is free and goes ahead of the tenant's other
+  /// operations, so that a tenant cannot write keys faster than they are deleted.
   void erase(Account* account, std::string key, Directory::Revision revision);
 
   /// These two are for reads that others make, and that can be left out. If they return true, they have charged for
@@ -80,7 +81,7 @@ class DirectoryLimiter {
   Queue& queue_of(Account* account);
   void join_rotation(Queue& queue);
   bool has_slot(const Queue& queue) const;
-  /// When the firm's quota allows its next request.
+  /// When the tenant's quota allows its next request.
   Instant allowed_at(const Queue& queue) const;
   void charge(Account* account, Meter Account::*meter);
   void drop_hopeless(Queue& queue, bool directory_has_failed);

@@ -29,8 +29,8 @@ struct RecordingDirectory : Directory {
 
 class DirectoryLimiterTest : public testing::Test {
  protected:
-  Account* firm(const std::string& name, std::uint64_t per_second) {
-    return &(accounts[name] = {.name = name, .firm{.quotas{.lookups_per_second = per_second}}});
+  Account* tenant(const std::string& name, std::uint64_t per_second) {
+    return &(accounts[name] = {.name = name, .tenant{.quotas{.lookups_per_second = per_second}}});
   }
   void ask(Account* account, int count, const std::string& key = "key") {
     const auto done = [this](const Directory::Answer& answer) { ++(answer.reached ? answered : failed); };
@@ -51,14 +51,14 @@ class DirectoryLimiterTest : public testing::Test {
   bool is_wanted = true;
 };
 
-TEST_F(DirectoryLimiterTest, ANewFirmOpensAllItsSessionsWithoutWaitingForItsQuota) {
-  ask(firm("acme", kDefaultQuotas.lookups_per_second), kDefaultQuotas.most.sessions);
+TEST_F(DirectoryLimiterTest, ANewTenantOpensAllItsSessionsWithoutWaitingForItsQuota) {
+  ask(tenant("acme", kDefaultQuotas.lookups_per_second), kDefaultQuotas.most.sessions);
   EXPECT_EQ(drain(), kNever);
   EXPECT_EQ(answered, kDefaultQuotas.most.sessions);
 }
 
-TEST_F(DirectoryLimiterTest, BeyondItsBurstAFirmIsSlowedToItsQuota) {
-  ask(firm("acme", 10), 500);
+TEST_F(DirectoryLimiterTest, BeyondItsBurstATenantIsSlowedToItsQuota) {
+  ask(tenant("acme", 10), 500);
   EXPECT_EQ(drain(), now + 100ms);
   EXPECT_EQ(answered, 201);
   now += 5s;
@@ -67,9 +67,9 @@ TEST_F(DirectoryLimiterTest, BeyondItsBurstAFirmIsSlowedToItsQuota) {
   EXPECT_EQ(failed, 0);
 }
 
-TEST_F(DirectoryLimiterTest, OnlyAFirmWithAMinutesWorthWaitingIsRefused) {
-  Account *const acme = firm("acme", 10), *const rival = firm("rival", 10);
-  ask(acme, DirectoryLimiter::kMostInFlightForAFirm + 599);
+TEST_F(DirectoryLimiterTest, OnlyATenantWithAMinutesWorthWaitingIsRefused) {
+  Account *const acme = tenant("acme", 10), *const rival = tenant("rival", 10);
+  ask(acme, DirectoryLimiter::kMostInFlightForATenant + 599);
   EXPECT_EQ(limiter.check_backlog(acme).code, Code::ok);
   ask(acme, 1);
   EXPECT_EQ(limiter.check_backlog(acme).code, Code::quota_exceeded);
@@ -77,9 +77,9 @@ TEST_F(DirectoryLimiterTest, OnlyAFirmWithAMinutesWorthWaitingIsRefused) {
   EXPECT_EQ(limiter.check_backlog(rival).code, Code::ok);
 }
 
-TEST_F(DirectoryLimiterTest, FewAreInFlightAndFirmsTakeTurnsForTheNextPlace) {
-  ask(firm("house", 0), 10'000, "house");
-  ask(firm("acme", 10), 2, "acme");
+TEST_F(DirectoryLimiterTest, FewAreInFlightAndTenantsTakeTurnsForTheNextPlace) {
+  ask(tenant("house", 0), 10'000, "house");
+  ask(tenant("acme", 10), 2, "acme");
   limiter.work();
   EXPECT_EQ(directory.unanswered.size(), DirectoryLimiter::kMostInFlight);
   directory.keys.clear();
@@ -90,8 +90,8 @@ TEST_F(DirectoryLimiterTest, FewAreInFlightAndFirmsTakeTurnsForTheNextPlace) {
   EXPECT_THAT(directory.keys, ElementsAre("house", "acme", "house", "acme", "house"));
 }
 
-TEST_F(DirectoryLimiterTest, KeysAreDeletedEvenForAFirmThatIsOverItsQuota) {
-  Account* const acme = firm("acme", 1);
+TEST_F(DirectoryLimiterTest, KeysAreDeletedEvenForATenantThatIsOverItsQuota) {
+  Account* const acme = tenant("acme", 1);
   ask(acme, 50);
   drain();
   limiter.erase(acme, "old", 7);
@@ -100,7 +100,7 @@ TEST_F(DirectoryLimiterTest, KeysAreDeletedEvenForAFirmThatIsOverItsQuota) {
 }
 
 TEST_F(DirectoryLimiterTest, WhatNobodyWantsAnyMoreIsNeitherSentNorCharged) {
-  Account* const acme = firm("acme", 1);
+  Account* const acme = tenant("acme", 1);
   ask(acme, 50);
   drain();
   is_wanted = false;
@@ -121,7 +121,7 @@ TEST_F(DirectoryLimiterTest, WhenTheDirectoryFailsThoseThatHaveWaitedLongFailToo
 }
 
 TEST_F(DirectoryLimiterTest, ReadsForRedirectsAndStrangersHaveAllowancesOfTheirOwn) {
-  Account* const acme = firm("acme", 10);
+  Account* const acme = tenant("acme", 10);
   ask(acme, 500);
   drain();
   int placements = 0, credentials = 0;

@@ -6,26 +6,26 @@ namespace weir {
 namespace {
 
 constexpr Duration kShortestPause = 1s, kLongestPause = 1min;
-/// A firm that has been back for this long starts again with the shortest pause.
+/// A tenant that has been back for this long starts again with the shortest pause.
 constexpr Duration kForgottenAfter = 1min;
 
 }  // namespace
 
 std::string LoadShedder::Shed::reason() const {
   const std::string why = cause == Cause::memory
-                              ? "the broker is short of memory, and this firm holds the most there"
-                              : "matching this firm's filters takes more than its share of the broker's time";
+                              ? "the broker is short of memory, and this tenant holds the most there"
+                              : "matching this tenant's filters takes more than its share of the broker's time";
   if (stage == Stage::refused) return why + ", so it may add nothing for now";
   return why + ", so its sessions are disconnected for a while; they will lose nothing";
 }
 
-const LoadShedder::Shed* LoadShedder::find(std::string_view firm) const {
-  const auto found = shed_.find(firm);
+const LoadShedder::Shed* LoadShedder::find(std::string_view tenant) const {
+  const auto found = shed_.find(tenant);
   return found == shed_.end() ? nullptr : &found->second;
 }
 
-bool LoadShedder::is_unloaded(std::string_view firm) const {
-  const Shed* shed = find(firm);
+bool LoadShedder::is_unloaded(std::string_view tenant) const {
+  const Shed* shed = find(tenant);
   return shed && shed->stage == Stage::unloaded;
 }
 
@@ -37,7 +37,7 @@ void LoadShedder::on_reading(Reading reading, const Weights& weights, Instant no
     return entry.second.stage == Stage::refused ? has_room : now >= entry.second.until;
   });
   if (!reading.is_near_limit()) return;
-  // The next firm must not pay for memory that the last one is still giving back.
+  // The next tenant must not pay for memory that the last one is still giving back.
   if (now < settled_at_ && reading.used <= used_at_last_unloading_ + reading.limit / 20) return;
 
   const Weights::value_type* heaviest = nullptr;
@@ -57,17 +57,17 @@ void LoadShedder::on_reading(Reading reading, const Weights& weights, Instant no
   }
 }
 
-void LoadShedder::on_overwork(const std::string& firm, Instant now) {
-  if (!is_unloaded(firm)) unload(firm, Cause::matching, now);
+void LoadShedder::on_overwork(const std::string& tenant, Instant now) {
+  if (!is_unloaded(tenant)) unload(tenant, Cause::matching, now);
 }
 
-void LoadShedder::unload(const std::string& firm, Cause cause, Instant now) {
-  History& history = histories_[firm];
+void LoadShedder::unload(const std::string& tenant, Cause cause, Instant now) {
+  History& history = histories_[tenant];
   if (now > history.returned + kForgottenAfter) history.pause = {};
   history.pause = std::min(std::max({2 * history.pause, settle_, kShortestPause}), kLongestPause);
   history.returned = now + history.pause;
-  shed_[firm] = {Stage::unloaded, cause, history.returned};
-  news_.push_back(firm);
+  shed_[tenant] = {Stage::unloaded, cause, history.returned};
+  news_.push_back(tenant);
 }
 
 }  // namespace weir

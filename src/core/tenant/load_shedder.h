@@ -10,16 +10,16 @@
 
 namespace weir {
 
-/// Decides which firms one broker stops serving, so that it keeps within its memory limit and has time for the others.
-/// The broker's Context owns it. It only decides: the door and the edge act on it. Without security all clients count
-/// as the firm whose name is empty.
+/// Decides which tenants one broker stops serving, so that it keeps within its memory limit and has time for the
+/// others. The broker's Context owns it. It only decides: the door and the edge act on it. Without security all clients
+/// count as the tenant whose name is empty.
 ///
-/// Near the limit, the heaviest firm is refused anything new. Beyond the limit it is unloaded: its sessions are
-/// disconnected, and kept out for a pause that doubles each time. No firm is shed while a heavier one is served in
-/// full, and nothing that is stored is ever touched, so a firm that comes back has lost nothing.
+/// Near the limit, the heaviest tenant is refused anything new. Beyond the limit it is unloaded: its sessions are
+/// disconnected, and kept out for a pause that doubles each time. No tenant is shed while a heavier one is served in
+/// full, and nothing that is stored is ever touched, so a tenant that comes back has lost nothing.
 ///
-/// Memory may also be held for firms at other brokers, or for one that has just left. So nobody is shed unless the
-/// firms that are still served hold a good part of the limit between them.
+/// Memory may also be held for tenants at other brokers, or for one that has just left. So nobody is shed unless the
+/// tenants that are still served hold a good part of the limit between them.
 class LoadShedder {
  public:
   static constexpr double kLeastShare = 0.25;
@@ -30,9 +30,9 @@ class LoadShedder {
   struct Shed {
     Stage stage = Stage::refused;
     Cause cause = Cause::memory;
-    Instant until;  ///< When a firm that is unloaded may come back.
+    Instant until;  ///< When a tenant that is unloaded may come back.
 
-    /// For the firm itself. It says nothing of any other.
+    /// For the tenant itself. It says nothing of any other.
     std::string reason() const;
   };
   using Weights = std::map<std::string, std::uint64_t>;
@@ -49,17 +49,17 @@ class LoadShedder {
   /// part of the limit.
   LoadShedder(Duration settle, double least_share) : settle_(settle), least_share_(least_share) {}
 
-  /// `weights` has roughly how many bytes each firm holds here. It may be empty unless the reading is near the limit.
+  /// `weights` has roughly how many bytes each tenant holds here. It may be empty unless the reading is near the limit.
   void on_reading(Reading reading, const Weights& weights, Instant now);
-  /// The firm's filters have taken more than its share of the broker's time.
-  void on_overwork(const std::string& firm, Instant now);
+  /// The tenant's filters have taken more than its share of the broker's time.
+  void on_overwork(const std::string& tenant, Instant now);
 
-  /// Null if the firm is served in full.
-  const Shed* find(std::string_view firm) const;
-  bool is_unloaded(std::string_view firm) const;
+  /// Null if the tenant is served in full.
+  const Shed* find(std::string_view tenant) const;
+  bool is_unloaded(std::string_view tenant) const;
   const std::map<std::string, Shed, std::less<>>& shed() const { return shed_; }
   Reading reading() const { return reading_; }
-  /// The firms that have been refused or unloaded since the last call.
+  /// The tenants that have been refused or unloaded since the last call.
   std::vector<std::string> take_news() { return std::exchange(news_, {}); }
 
  private:
@@ -68,7 +68,7 @@ class LoadShedder {
     Instant returned;
   };
 
-  void unload(const std::string& firm, Cause cause, Instant now);
+  void unload(const std::string& tenant, Cause cause, Instant now);
 
   const Duration settle_;
   const double least_share_;

@@ -42,21 +42,21 @@ TEST_F(Shedding, ShedsNobodyWhoHoldsNothing) {
   EXPECT_TRUE(shedder.shed().empty());
 }
 
-TEST_F(Shedding, SparesLightFirmsWhileAnotherFirmsMemoryLingers) {
+TEST_F(Shedding, SparesLightTenantsWhileAnotherTenantsMemoryLingers) {
   read(1100, {{"heavy", 900}, {"light", 10}, {"lighter", 5}});
   EXPECT_EQ(shedder.take_news(), Names{"heavy"});
   for (int reading = 0; reading < 1000; ++reading) read(900 + reading, {{"light", 10}, {"lighter", 5}});
   EXPECT_EQ(shedder.take_news(), Names{});
 }
 
-TEST_F(Shedding, ShedsTheHeaviestOfManyLightFirmsThatFillTheBroker) {
+TEST_F(Shedding, ShedsTheHeaviestOfManyLightTenantsThatFillTheBroker) {
   LoadShedder::Weights weights{{"heaviest", 6}};
-  for (int firm = 0; firm < 200; ++firm) weights[std::to_string(firm)] = 5;
+  for (int tenant = 0; tenant < 200; ++tenant) weights[std::to_string(tenant)] = 5;
   read(1010, weights);
   EXPECT_EQ(shedder.take_news(), Names{"heaviest"});
 }
 
-TEST_F(Shedding, ThePauseDoublesUntilTheFirmHasBehavedForAWhile) {
+TEST_F(Shedding, ThePauseDoublesUntilTheTenantHasBehavedForAWhile) {
   const auto pause = [&] {
     shedder.on_overwork("busy", now);
     const Duration length = shedder.find("busy")->until - now;

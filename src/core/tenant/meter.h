@@ -8,7 +8,7 @@
 
 namespace weir {
 
-/// Keeps a firm to a rate. Whatever it does has a price in time, and it may be a little in debt.
+/// Keeps a tenant to a rate. Whatever it does has a price in time, and it may be a little in debt.
 class Meter {
  public:
   static constexpr Duration kCredit = 1s;
@@ -20,7 +20,7 @@ class Meter {
     return per_second ? Duration(1s) * Duration::rep(amount) / Duration::rep(per_second) : 0s;
   }
 
-  /// From then on the firm is within its credit.
+  /// From then on the tenant is within its credit.
   Instant solvent_at(Duration credit = kCredit) const { return paid_until_ - credit; }
 
   void spend(Duration price, Instant now) { owe(price, now), unreported_ += price; }
@@ -34,7 +34,7 @@ class Meter {
   Duration unreported_{};
 };
 
-/// What a firm has spent on each of its meters.
+/// What a tenant has spent on each of its meters.
 struct Spending {
   std::uint64_t changes_ns = 0, publishing_ns = 0, lookups_ns = 0, placement_reads_ns = 0;
 

@@ -5,7 +5,7 @@
 
 namespace weir {
 
-/// How much a firm has of each thing that is counted across the cluster.
+/// How much a tenant has of each thing that is counted across the cluster.
 struct Usage {
   std::uint64_t connections = 0, sessions = 0, subscriptions = 0, filter_bytes = 0, publishers = 0, filter_work = 0;
 

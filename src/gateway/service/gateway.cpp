@@ -52,15 +52,15 @@ class Gateway::Porter final : public client::Reactor::Actor {
     while (!stop.stop_requested()) {
       const Instant now = Instant::clock::now();
       take_arrivals(now);
-      const Instant due = commons_.firms.review(now);
-      commons_.figures.descriptors = commons_.firms.descriptors() + commons_.strangers.size();
-      commons_.figures.held_bytes = commons_.firms.bytes();
+      const Instant due = commons_.tenants.review(now);
+      commons_.figures.descriptors = commons_.tenants.descriptors() + commons_.strangers.size();
+      commons_.figures.held_bytes = commons_.tenants.bytes();
 
       commons_.strangers_time.begin_round(wake);
       bool is_anyone_in_line = commons_.strangers_time.has_line();
-      for (auto& [name, firm] : commons_.firms.all()) {
-        firm.time.begin_round(wake);
-        is_anyone_in_line |= firm.time.has_line();
+      for (auto& [name, tenant] : commons_.tenants.all()) {
+        tenant.time.begin_round(wake);
+        is_anyone_in_line |= tenant.time.has_line();
       }
       commons_.reactor->poll(is_anyone_in_line ? 0s : std::min(due, now + kStopCheck) - now);
     }

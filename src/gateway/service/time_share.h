@@ -9,10 +9,10 @@
 
 namespace weir::gateway {
 
-/// One firm's share of the gateway's thread. Time is dealt in rounds, and a firm gets the same slice of each however
-/// many connections it has. When that is spent, its connections and their native clients wait in line for a later
-/// round, and whatever it overspent is taken from those. A round lasts only while someone has work, so a firm that is
-/// alone loses nothing. This is deficit round robin. It has no clock: its owner says how long each turn took.
+/// One tenant's share of the gateway's thread. Time is dealt in rounds, and a tenant gets the same slice of each
+/// however many connections it has. When that is spent, its connections and their native clients wait in line for a
+/// later round, and whatever it overspent is taken from those. A round lasts only while someone has work, so a tenant
+/// that is alone loses nothing. This is deficit round robin. It has no clock: its owner says how long each turn took.
 class TimeShare {
  public:
   using Actor = client::Reactor::Actor;
@@ -32,7 +32,7 @@ class TimeShare {
 
   void spend(Duration time) { spent_ += time; }
 
-  /// Wakes those at the head of the line, unless the firm is still in debt.
+  /// Wakes those at the head of the line, unless the tenant is still in debt.
   void begin_round(const std::function<void(Actor&)>& wake) {
     spent_ -= std::min(spent_, kSlice);
     std::size_t called = 0;

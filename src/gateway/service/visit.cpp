@@ -26,7 +26,7 @@ class RealClient final : public stomp::Native {
  public:
   /// It is counted in `count` for as long as it lives.
   RealClient(std::shared_ptr<client::Driver> driver, TimeShare& time, std::uint64_t& count)
-      : driver_(std::move(driver)), time_(time), loan_(count, 1) {}
+      : driver_(std::move(driver)), time_(time), reservation_(count, 1) {}
   ~RealClient() override { time_.forget(*driver_); }
 
   void wake() override { driver_->wake(); }
@@ -39,7 +39,7 @@ class RealClient final : public stomp::Native {
  private:
   std::shared_ptr<client::Driver> driver_;
   TimeShare& time_;
-  Loan loan_;
+  MemoryReservation reservation_;
 };
 
 }  // namespace
@@ -63,9 +63,9 @@ Visit::~Visit() {
   watch(0);
   time_share().forget(*this);
   commons_.strangers.remove(source_, id_);
-  if (firm_) {
-    firm_->holders.erase(this);
-    commons_.firms.charge(*firm_, *this, {}, Instant::clock::now());
+  if (tenant_) {
+    tenant_->holders.erase(this);
+    commons_.tenants.charge(*tenant_, *this, {}, Instant::clock::now());
   }
   --commons_.figures.connections;
 }
@@ -85,7 +85,7 @@ Instant Visit::turn(Instant now, int readable_fd) {
     conversation_.line().trim();
   }
 
-  const bool has_said_too_much = !firm_ && bytes_from_stranger_ > kMostBytesFromStranger && !on_verdict_;
+  const bool has_said_too_much = !tenant_ && bytes_from_stranger_ > kMostBytesFromStranger && !on_verdict_;
   if (has_said_too_much || (conversation_.is_over() && !linger(now))) {
     owner_.on_over();
     return kNever;
@@ -99,7 +99,7 @@ void Visit::read(Instant now) {
   Buffer& input = commons_.input;
   input.clear();
   const ssize_t count = receive(input);
-  if (count > 0 && !firm_) bytes_from_stranger_ += count;
+  if (count > 0 && !tenant_) bytes_from_stranger_ += count;
   if (count > 0) return conversation_.on_received(input.view(), now);
   if (count < 0 && is_only_not_ready()) return;
   is_drained_ = true;
@@ -109,7 +109,7 @@ void Visit::read(Instant now) {
 
 /// Returns as recv() does.
 ssize_t Visit::receive(Buffer& into) {
-  const std::size_t most = firm_ ? kReadBytes : stomp::kStrangerLimits.head_bytes;
+  const std::size_t most = tenant_ ? kReadBytes : stomp::kStrangerLimits.head_bytes;
   if (tls_) return tls_->receive(*socket_, into, most);
   const ssize_t count = ::recv(*socket_, into.room(most), most, 0);
   if (count > 0) into.commit(count);
@@ -153,14 +153,14 @@ void Visit::watch(std::uint32_t events) {
 
 void Visit::authenticate(const std::string& credential, std::function<void(const Error&)> verdict) {
   // Many clients always send a passcode, which means nothing to a cluster without security.
-  if (!commons_.options.tls) return verdict(join_firm());
-  claimed_firm_ = firm_of(credential);
+  if (!commons_.options.tls) return verdict(join_tenant());
+  claimed_tenant_ = tenant_of(credential);
   on_verdict_ = std::move(verdict);
   owner_.authenticate(credential);
 }
 
 void Visit::on_verdict(const Error& verdict) {
-  const Error outcome = verdict.code == Code::ok ? join_firm() : verdict;
+  const Error outcome = verdict.code == Code::ok ? join_tenant() : verdict;
   if (outcome.code != Code::ok) {
     if (const auto line = commons_.refusal_lines.pass(outcome.message, Instant::clock::now()))
       os::log("stomp_client_turned_away", *line);
@@ -168,38 +168,38 @@ void Visit::on_verdict(const Error& verdict) {
   std::exchange(on_verdict_, nullptr)(outcome);
 }
 
-/// One that is refused stays a stranger, so that the firm is not charged while it lingers.
-Error Visit::join_firm() {
-  FirmUse& firm = commons_.firms.named(claimed_firm_);
+/// One that is refused stays a stranger, so that the tenant is not charged while it lingers.
+Error Visit::join_tenant() {
+  TenantUse& tenant = commons_.tenants.named(claimed_tenant_);
   // The connection is of no use without its first native client.
-  if (Error error = commons_.firms.check_room(firm, 1 + kDescriptorsPerClient, 2 * kIdleBytes);
+  if (Error error = commons_.tenants.check_room(tenant, 1 + kDescriptorsPerClient, 2 * kIdleBytes);
       error.code != Code::ok) {
     ++commons_.figures.turned_away;
     return error;
   }
   time_share().forget(*this);
   commons_.strangers.remove(source_, id_);
-  firm_ = &firm;
-  firm.holders.insert(this);
+  tenant_ = &tenant;
+  tenant.holders.insert(this);
   charge();
   return {};
 }
 
 Error Visit::check_room(std::size_t descriptors, std::size_t kept_bytes) {
   charge();
-  Error error = commons_.firms.check_room(*firm_, descriptors, kept_bytes);
+  Error error = commons_.tenants.check_room(*tenant_, descriptors, kept_bytes);
   commons_.figures.turned_away += error.code != Code::ok;
   return error;
 }
 
 void Visit::charge() {
-  if (!firm_) return;
+  if (!tenant_) return;
   const std::size_t buffered = conversation_.buffered_bytes() + (tls_ ? tls_->outgoing().bytes_held() : 0);
   Holdings now{.descriptors = 1 + native_clients_ * kDescriptorsPerClient,
                .kept_bytes = (1 + native_clients_) * kIdleBytes + conversation_.kept_bytes()};
-  // What it could not shed goes when it does. Until then that limits the firm's new connections, and slows no others.
+  // What it could not shed goes when it does. Until then that limits the tenant's new connections, and slows no others.
   (is_shed_ ? now.kept_bytes : now.buffered_bytes) += buffered;
-  commons_.firms.charge(*firm_, *this, now, Instant::clock::now());
+  commons_.tenants.charge(*tenant_, *this, now, Instant::clock::now());
 }
 
 void Visit::shed(const Error& why) {
@@ -207,7 +207,7 @@ void Visit::shed(const Error& why) {
   conversation_.shed(why);
   charge();
   ++commons_.figures.cut_for_memory;
-  const std::string whose = firm_->name.empty() ? "" : firm_->name + ": ";
+  const std::string whose = tenant_->name.empty() ? "" : tenant_->name + ": ";
   if (const auto line = commons_.shed_lines.pass(whose + why.message, Instant::clock::now()))
     os::log("stomp_connection_cut", *line);
 }
@@ -223,17 +223,18 @@ Result<std::unique_ptr<stomp::Native>> Visit::dial(ClientOptions wanted) {
   std::shared_ptr<client::Driver> driver = client::Driver::make(commons_.reactor, std::move(options));
   driver->keep_at_most(stomp::kSpareBytes);
   driver->answer_to(*this);
-  return std::unique_ptr<stomp::Native>(std::make_unique<RealClient>(std::move(driver), firm_->time, native_clients_));
+  return std::unique_ptr<stomp::Native>(
+      std::make_unique<RealClient>(std::move(driver), tenant_->time, native_clients_));
 }
 
 std::string Visit::borrow_name() {
-  // Firms with public names share one set of them.
-  if (firm_->spare_names.empty()) {
-    return fmt::format("stomp-{}-{}{}{}", commons_.options.broker, ++firm_->names_made, firm_->name.empty() ? "" : "-",
-                       firm_->name);
+  // Tenants with public names share one set of them.
+  if (tenant_->spare_names.empty()) {
+    return fmt::format("stomp-{}-{}{}{}", commons_.options.broker, ++tenant_->names_made,
+                       tenant_->name.empty() ? "" : "-", tenant_->name);
   }
-  std::string name = std::move(firm_->spare_names.front());
-  firm_->spare_names.pop_front();
+  std::string name = std::move(tenant_->spare_names.front());
+  tenant_->spare_names.pop_front();
   return name;
 }
 

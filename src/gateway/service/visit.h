@@ -6,7 +6,7 @@
 
 namespace weir::gateway {
 
-/// Joins one conversation to its socket and to real native clients, and charges its firm for what it uses.
+/// Joins one conversation to its socket and to real native clients, and charges its tenant for what it uses.
 class Visit final : public client::Reactor::Actor,
                     private client::Reactor::Supervisor,
                     private stomp::Host,
@@ -34,11 +34,11 @@ class Visit final : public client::Reactor::Actor,
   bool linger(Instant now);
   void watch(std::uint32_t events);
 
-  TimeShare& time_share() { return firm_ ? firm_->time : commons_.strangers_time; }
+  TimeShare& time_share() { return tenant_ ? tenant_->time : commons_.strangers_time; }
   // These are for its native clients' turns as well as its own.
   bool may_run(Actor& actor) override { return time_share().may_run(actor); }
   void on_ran(Duration taken) override;
-  Error join_firm();
+  Error join_tenant();
   Error check_room(std::size_t descriptors, std::size_t kept_bytes);
   void charge();
 
@@ -46,10 +46,10 @@ class Visit final : public client::Reactor::Actor,
   Result<std::unique_ptr<stomp::Native>> dial(ClientOptions options) override;
   void wake() override { commons_.reactor->wake(*this); }
   Error check_room_to_keep(std::size_t bytes) override { return check_room(0, bytes); }
-  bool are_buffers_full() const override { return firm_ && firm_->are_buffers_full(); }
+  bool are_buffers_full() const override { return tenant_ && tenant_->are_buffers_full(); }
   void shed(const Error& why) override;
   std::string borrow_name() override;
-  void return_name(std::string name) override { firm_->spare_names.push_back(std::move(name)); }
+  void return_name(std::string name) override { tenant_->spare_names.push_back(std::move(name)); }
   void count(stomp::Happening happening) override;
 
   Commons& commons_;
@@ -59,8 +59,8 @@ class Visit final : public client::Reactor::Actor,
   std::unique_ptr<tls::Stream> tls_;
   const Owner owner_;
 
-  FirmUse* firm_ = nullptr;   ///< Null while it is a stranger.
-  std::string claimed_firm_;  ///< Empty without security.
+  TenantUse* tenant_ = nullptr;  ///< Null while it is a stranger.
+  std::string claimed_tenant_;   ///< Empty without security.
   std::function<void(const Error&)> on_verdict_;
   std::uint64_t bytes_from_stranger_ = 0, native_clients_ = 0;
 

@@ -15,8 +15,8 @@ void Caller::send(Bytes frame) {
 
 OwedReceipt Caller::owe(Receipt receipt) {
   constexpr std::size_t kBytesOfARequest = 96;  // Here and in the native client's outbox.
-  Loan loan(receipt_bytes, kBytesOfARequest + (receipt ? receipt->size() : 0));
-  return {std::move(receipt), std::move(loan)};
+  MemoryReservation reservation(receipt_bytes, kBytesOfARequest + (receipt ? receipt->size() : 0));
+  return {std::move(receipt), std::move(reservation)};
 }
 
 void Caller::answer(const Receipt& receipt, Code code, Bytes message) {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "client/core.h"
-#include "core/tenant/loan.h"
+#include "core/tenant/memory_reservation.h"
 #include "gateway/stomp/frame.h"
 #include "gateway/stomp/line.h"
 
@@ -32,7 +32,7 @@ class Host {
  public:
   virtual ~Host() = default;
 
-  /// Finds out which firm is calling, before anything is spent on it. The verdict may come at once, or between turns.
+  /// Finds out which tenant is calling, before anything is spent on it. The verdict may come at once, or between turns.
   virtual void authenticate(const std::string& /*credential*/, std::function<void(const Error&)> verdict) {
     verdict({});
   }
@@ -43,12 +43,13 @@ class Host {
 
   /// Says why not, if the connection may not keep so many bytes more for its subscriptions.
   virtual Error check_room_to_keep(std::size_t /*bytes*/) { return {}; }
-  /// While the firm's buffers are full, its connections finish what they have begun, and take in little else.
+  /// While the tenant's buffers are full, its connections finish what they have begun, and take in little else.
   virtual bool are_buffers_full() const { return false; }
 
   virtual void count(Happening) {}
 
-  /// The cluster remembers every publisher's name for ever, so a firm's callers without names of their own take turns.
+  /// The cluster remembers every publisher's name for ever, so a tenant's callers without names of their own take
+  /// turns.
   virtual std::string borrow_name() = 0;
   virtual void return_name(std::string name) = 0;
 };
@@ -61,7 +62,7 @@ Frame error_frame(const Error& error, Version version, const Receipt& receipt = 
 /// A receipt that waits for the cluster's answer.
 struct OwedReceipt {
   Receipt receipt;
-  Loan loan;
+  MemoryReservation reservation;
 };
 
 /// The STOMP client, as the parts of a conversation see it.

@@ -130,7 +130,7 @@ Result<Step> Conversation::connect(const Frame& frame) {
   auto native = caller_.dial();
   if (!native) return native.error();
   native_ = std::move(*native);
-  // A broker replies to no question, even to refuse it, until it is ready and has room for the firm.
+  // A broker replies to no question, even to refuse it, until it is ready and has room for the tenant.
   native_->core().ask("{}", kConnectPatience, [this](Result<std::string> reply) {
     is_admitted_ = static_cast<bool>(reply);
     reply ? caller_.host.wake() : caller_.fail(reply.error());

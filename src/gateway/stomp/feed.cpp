@@ -27,7 +27,7 @@ Result<std::unique_ptr<Feed>> Feed::open(Caller& caller, std::string name, AckMo
   auto native = feed->is_durable() ? caller.dial(on_checkpoint) : caller.dial();
   if (!native) return native.error();
   feed->native_ = std::move(*native);
-  // In a burst all of a firm's native clients may have their turns before any of their conversations has.
+  // In a burst all of a tenant's native clients may have their turns before any of their conversations has.
   feed->native_->ask_before_reading([self] {
     self->pause_if_need_be();
     return !self->is_paused_;
@@ -42,8 +42,8 @@ Result<std::unique_ptr<Feed>> Feed::open(Caller& caller, std::string name, AckMo
 }
 
 void Feed::keep(SubscriptionId number, Subscription subscription) {
-  Loan loan(caller_.kept_bytes, subscription.bytes());
-  subscriptions_.insert_or_assign(number, Kept{std::move(subscription), std::move(loan)});
+  MemoryReservation reservation(caller_.kept_bytes, subscription.bytes());
+  subscriptions_.insert_or_assign(number, Kept{std::move(subscription), std::move(reservation)});
 }
 
 SubscriptionId Feed::subscribe(Subscription subscription, Bytes filter, Receipt receipt) {
@@ -100,7 +100,7 @@ Instant Feed::advance(Instant now) {
   work_through_queue();
   if (const auto safe = progress_.take_safe(caller_.line.sent())) native_->core().confirm(*safe);
   pause_if_need_be();
-  repeats_loan_ = Loan(caller_.kept_bytes, native_->repeats_bytes());
+  repeats_reservation_ = MemoryReservation(caller_.kept_bytes, native_->repeats_bytes());
 
   // A clean close needs everything confirmed. Failing that the session is dropped, and the rest comes again next time.
   const bool is_stuck = progress_.is_incomplete() || (caller_.line.is_closed() && progress_.is_holding_back());

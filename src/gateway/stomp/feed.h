@@ -64,7 +64,7 @@ class Feed {
   };
   struct Kept {
     Subscription subscription;
-    Loan loan;
+    MemoryReservation reservation;
   };
   /// Something that the session said, to be acted on once so many copies have left the queue.
   struct News {
@@ -96,8 +96,8 @@ class Feed {
   client::SessionChannel* session_ = nullptr;
   std::map<SubscriptionId, Kept> subscriptions_;
   SubscriptionId last_number_ = 0;
-  std::deque<Change> changes_;  ///< Unanswered, in order.
-  Loan repeats_loan_;           ///< For the native client's table of what it has had from each publisher.
+  std::deque<Change> changes_;             ///< Unanswered, in order.
+  MemoryReservation repeats_reservation_;  ///< For the native client's table of what it has had from each publisher.
   DeliveryQueue queue_;
   std::deque<News> news_;
   std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.

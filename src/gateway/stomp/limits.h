@@ -1,7 +1,7 @@
 #pragma once
 
 // All that one connection can make the gateway hold or wait for. docs/stomp.md lists these for users.
-// The gateway also adds up what each firm's connections hold (gateway/service/firms.h).
+// The gateway also adds up what each tenant's connections hold (gateway/service/tenants.h).
 
 #include "base/time.h"
 #include "gateway/stomp/frame.h"

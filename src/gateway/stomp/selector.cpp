@@ -9,7 +9,7 @@
 namespace weir::stomp {
 namespace {
 
-/// Only parses, which takes time in proportion to the text. Compiling is left to the broker, under the firm's quotas.
+/// Only parses, which takes time in proportion to the text. Compiling is left to the broker, under the tenant's quotas.
 Error check_syntax(Bytes selector) {
   Buffer program;
   return parse_selector(selector, program);

@@ -31,7 +31,7 @@ constexpr Work kWorkToStartACheck = 80;
 constexpr Work kWorkOfAConstraint = 5, kWorkOfAStep = 15, kWorkToPrepareASearch = 200;
 
 /// Few events reach any one selective filter, so its quota counts only a fraction of an ordinary amount of work. If a
-/// firm's filters are not as selective as they look, the edge notices as it matches them.
+/// tenant's filters are not as selective as they look, the edge notices as it matches them.
 constexpr Work kOrdinaryWork = 1024, kSelectiveDiscount = 64;
 
 bool rules_events_out(const ConstraintView& constraint) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // The cost model: what a filter takes of a broker's memory and time, worked out from its compiled form alone. Quotas,
-// the pacing of changes and the choice of a firm to shed all use these figures. They are estimates, and the same on
+// the pacing of changes and the choice of a tenant to shed all use these figures. They are estimates, and the same on
 // every machine. docs/selectors.md explains them to users, and journal/filter-costs.md compares them with measurements.
 
 #include <cstdint>
@@ -20,7 +20,7 @@ inline constexpr Work kMostWorkOfAFilter = 250'000;
 /// Quotas are charged before any event is seen, so they assume strings of this length.
 inline constexpr std::size_t kAssumedStringBytes = 256;
 
-/// What one filter, or the sum of many, counts for against a firm's quotas.
+/// What one filter, or the sum of many, counts for against a tenant's quotas.
 struct Cost {
   /// Of its text in the logs, and of its compiled form in the index and the summaries. One that is unusually slow to
   /// compile counts as larger, since each broker that takes its session over has to compile it again.

@@ -185,7 +185,7 @@ void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t
   if ((step -= kChecksApart) < handles.size()) records_[handles[step]].check.prefetch_long_remainder();
 }
 
-// The gap between samples varies, so that no order of filters can have one firm's work put down to another.
+// The gap between samples varies, so that no order of filters can have one tenant's work put down to another.
 bool Lookup::may_check(std::uint32_t tag, Work work, std::size_t event) {
   if (work >= kWorkBetweenSamples) return observer_->on_check(tag, work, event);
   until_sample_ -= work;

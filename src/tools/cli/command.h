@@ -73,6 +73,9 @@ class Command {
   /// One command line to a line, shown at the end of --help.
   void examples(const std::string& lines);
 
+  /// Gives this command a second name.
+  void alias(const std::string& name);
+
   /// Makes this command a group, such as "session" in `weir session delete`.
   Command subcommand(const std::string& name, const std::string& summary);
 

@@ -26,11 +26,11 @@ struct RebuildFlags : ClientFlags {
 /// A rebuild stops failover until every broker has taken part, so none is begun while a broker is down. And a broker
 /// that is running may be acting on something that only it knows, so it is never left out.
 Error check_brokers(const RebuildFlags& flags, const json::value& state) {
-  const admin::Health roster = admin::Health::from_roster(state);
+  const admin::Health membership = admin::Health::from_membership(state);
   for (const std::string& name : flags.without)
-    if (!roster.find(name)) return {Code::invalid_name, fmt::format("the cluster has no broker \"{}\"", name)};
+    if (!membership.find(name)) return {Code::invalid_name, fmt::format("the cluster has no broker \"{}\"", name)};
 
-  for (const admin::BrokerHealth& broker : roster.brokers) {
+  for (const admin::BrokerHealth& broker : membership.brokers) {
     const bool is_left_out = std::ranges::count(flags.without, broker.name) > 0;
     if (broker.retired || (!is_left_out && admin::flag(state, "rebuilding"))) continue;
     ClientOptions options = flags.options();

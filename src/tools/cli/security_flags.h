@@ -12,7 +12,7 @@ struct SecurityFlags {
 
   void declare(Command& command) {
     command.option("--ca", ca, "Use TLS, and trust this authority (default: $WEIR_CA)").value_name("FILE");
-    command.option("--credential", credential, "The firm's credential, or @FILE (default: $WEIR_CREDENTIAL)")
+    command.option("--credential", credential, "The tenant's credential, or @FILE (default: $WEIR_CREDENTIAL)")
         .value_name("TEXT");
   }
 

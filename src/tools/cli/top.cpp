@@ -57,7 +57,7 @@ void show(const admin::Pulse& pulse, bool json) {
 int run(const TopFlags& flags) {
   const Timeout interval = seconds(flags.interval_s);
   admin::Observer cluster(flags.options(), std::clamp(interval, seconds(1), seconds(2)));
-  if (const Error error = cluster.refresh_roster(); error.code != Code::ok) return fail(error);
+  if (const Error error = cluster.refresh_membership(); error.code != Code::ok) return fail(error);
   auto looked = std::chrono::steady_clock::now();
   admin::Health before = cluster.look();
   for (std::uint64_t shown = 0; flags.count == 0 || shown < flags.count; ++shown) {

@@ -13,7 +13,7 @@ namespace {
 /// One frame may carry a position, of up to 14 bytes, for every pair of a stream and a session group.
 constexpr std::uint64_t kMostStreamsTimesGroups = wire::kMaxPeerFrameBytes / 16;
 /// It leaves a third of etcd's limit for brokers that join later.
-constexpr std::size_t kMostRosterBytes = 1 << 20;
+constexpr std::size_t kMostMembershipBytes = 1 << 20;
 
 server::Place read_place(Table& table) {
   server::Place place;
@@ -29,35 +29,35 @@ server::Place read_place(Table& table) {
   return place;
 }
 
-Result<Roster> read_founders(Table table) {
-  Roster roster;
+Result<Membership> read_founders(Table table) {
+  Membership membership;
   std::set<std::string> names, addresses;
   std::set<std::uint32_t> sites;
   for (Table& broker : table.tables("brokers")) {
-    const Member& member = roster.members.emplace_back(read_place(broker).member());
+    const Member& member = membership.members.emplace_back(read_place(broker).member());
     if (!names.insert(member.name).second) broker.complain("name", "is given to two brokers");
     if (!addresses.insert(member.client_address).second) broker.complain("host", "and 'port' are given to two brokers");
     sites.insert(member.site);
     broker.refuse_unknown_keys();
   }
-  if (roster.members.size() < 2) {
+  if (membership.members.size() < 2) {
     table.complain("brokers", "must list at least two, since nothing is acknowledged until two hold it");
-  } else if (encoded(roster).size() > kMostRosterBytes) {
+  } else if (encoded(membership).size() > kMostMembershipBytes) {
     table.complain("brokers", "have more than 1 MiB of names and hosts, which etcd could not hold; use shorter ones");
   } else if (*sites.rbegin() + 1 != sites.size()) {
     table.complain("brokers", "must number their sites 0, 1, 2... without a gap");
   } else {
-    roster.shape = read_shape(table, roster.members.size(), sites.size());
+    membership.shape = read_shape(table, membership.members.size(), sites.size());
   }
   table.refuse_unknown_keys();
   if (table.error()) return *table.error();
-  return roster;
+  return membership;
 }
 
-Result<Roster> find_founders(Table& table, const std::filesystem::path& folder) {
+Result<Membership> find_founders(Table& table, const std::filesystem::path& folder) {
   if (table.has_text("founders")) return read_founders(Table::load(folder / table.text("founders")));
   const Table inline_founders = table.table("founders");
-  return table.has("founders") ? read_founders(inline_founders) : Roster();
+  return table.has("founders") ? read_founders(inline_founders) : Membership();
 }
 
 std::vector<os::Address> read_etcd(Table& table) {

@@ -70,7 +70,7 @@ std::map<std::string, HostFolder::Contents> Plan::hosts() const {
   return hosts;
 }
 
-/// The first few of each site. The other brokers wait for one of these to write the roster.
+/// The first few of each site. The other brokers wait for one of these to write the membership.
 std::set<std::string> Plan::founding_hosts() const {
   std::set<std::string> hosts;
   std::vector<std::size_t> in_site(inventory_.sites.size());

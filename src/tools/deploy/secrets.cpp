@@ -3,7 +3,7 @@
 #include <sys/stat.h>
 
 #include "core/tenant/credential.h"
-#include "core/tenant/firm.h"
+#include "core/tenant/tenant.h"
 #include "runtime/os/files.h"
 #include "runtime/tls/certificates.h"
 

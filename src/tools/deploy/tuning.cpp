@@ -71,7 +71,7 @@ constexpr Setting kSettings[] = {
     {"events_first", Time(&Tuning::events_first, 0s, 10s)},
     // Streams are trimmed only as often as both of these come round.
     {"checkpoint", Time(&Tuning::checkpoint, 1ms, 1min)},
-    {"floor_tick", Time(&Tuning::floor_tick, 1ms, 1min)},
+    {"watermark_interval", Time(&Tuning::watermark_interval, 1ms, 1min)},
     {"session_limit", TimeLimit{Time(&Tuning::session_limit, 2ms, 10'000h)}},
     {"temporary_session_limit", Time(&Tuning::temporary_session_limit, 2ms, 10'000h)},
     {"when_full", Choice{&Tuning::when_full, kWhenFull}},
@@ -88,10 +88,10 @@ constexpr Setting kSettings[] = {
     {"chunk_bytes", Size(&Tuning::chunk_bytes, kKiB, kLargestChunk)},
     {"link_backlog_bytes", Size(&Tuning::link_backlog_bytes, kKiB, kMostMemory)},
     {"client_backlog_bytes", Size(&Tuning::client_backlog_bytes, kKiB, kMostMemory)},
-    // A firm whose connections hold twice this is cut off, so with less it could never send the largest event.
+    // A tenant whose connections hold twice this is cut off, so with less it could never send the largest event.
     {"edge_backlog_bytes", Size(&Tuning::edge_backlog_bytes, kMiB, kMostMemory)},
     {"hold_bytes", Size(&Tuning::hold_bytes, kKiB, kMostMemory)},
-    {"recording_bytes", Size(&Tuning::recording_bytes, kKiB, kMostMemory)},
+    {"catch_up_buffer_bytes", Size(&Tuning::catch_up_buffer_bytes, kKiB, kMostMemory)},
     {"replay_cache_bytes", Size(&Tuning::replay_cache_bytes, kKiB, kMostMemory)},
     {"disk_reserve_bytes", Size(&Tuning::disk_reserve_bytes, 0, kMostDisk)},
     {"pending_bytes", Size(&Tuning::pending_bytes, kKiB, kMostMemory)},
@@ -107,14 +107,14 @@ constexpr Setting kSettings[] = {
     // From 100 on, a broker is never short of time.
     {"strain_percent", Count(&Tuning::strain_percent, 1, 1000)},
     {"flush_on_thread", Flag{&Tuning::flush_on_thread}},
-    {"courier_writes", Count(&Tuning::courier_writes, 1, 1'000'000)},
+    {"courier_writes", Count(&Tuning::socket_writer_writes, 1, 1'000'000)},
     {"client_pace_us", Count(&Tuning::client_pace_us, 0, 100'000)},
     {"turn_pace_us", Count(&Tuning::turn_pace_us, 0, 100'000)},
 };
 // The one that is left out is `planted`.
 static_assert(std::size(kSettings) + 1 ==
-                  boost::pfr::tuple_size_v<Settings> + boost::pfr::tuple_size_v<server::ShellSettings>,
-              "every field of Settings and ShellSettings needs a line in kSettings, with its range");
+                  boost::pfr::tuple_size_v<Settings> + boost::pfr::tuple_size_v<server::RuntimeSettings>,
+              "every field of Settings and RuntimeSettings needs a line in kSettings, with its range");
 
 /// What is wrong with settings that are each within their range.
 Complaint check_together(const Tuning& tuning) {

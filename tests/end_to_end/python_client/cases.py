@@ -183,9 +183,9 @@ class Failover(WeirTest):
 
 
 class Secure(SecureTest):
-    def test_a_firm_connects_with_its_credential_over_tls(self):
+    def test_a_tenant_connects_with_its_credential_over_tls(self):
         self.up_secure()
-        acme = weir.Cluster(self.server, self.firm("add", "acme", "--rights", "publish,subscribe"), Path(self.ca))
+        acme = weir.Cluster(self.server, self.tenant("add", "acme", "--rights", "publish,subscribe"), Path(self.ca))
         del os.environ["WEIR_CA"], os.environ["WEIR_CREDENTIAL"]
         ssl.create_default_context(cafile=self.ca)
         with weir.Session(acme, "desk") as session, weir.Publisher(acme) as publisher:

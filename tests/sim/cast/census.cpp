@@ -12,8 +12,8 @@ void Census::add(const std::string& broker, std::string_view report) {
   const json::object said = json::parse(report).as_object();
   if (!said.at("ready").as_bool()) unready.push_back(broker);
   if (said.contains("draining") && said.at("draining").as_bool()) draining.insert(broker);
-  if (const json::value* revision = said.if_contains("roster_revision"))
-    roster_revisions.insert(revision->to_number<std::uint64_t>());
+  if (const json::value* revision = said.if_contains("membership_revision"))
+    membership_revisions.insert(revision->to_number<std::uint64_t>());
   if (const json::value* warned = said.if_contains("warnings"))
     for (const json::value& warning : warned->as_array()) warnings.push_back(json::value_to<std::string>(warning));
   for (const json::value& log : said.at("logs").as_array()) {
@@ -22,7 +22,7 @@ void Census::add(const std::string& broker, std::string_view report) {
     logs[text("log")].push_back({broker, text("role"), text("partner"), number("epoch"), log.at("complete").as_bool(),
                                  log.at("settled").as_bool(), number("entries_kept"), number("snapshot_bytes"),
                                  number("head"), number("trimmed")});
-    if (!text("recruit").empty()) recruits.insert(text("recruit"));
+    if (!text("learner").empty()) learners.insert(text("learner"));
   }
   for (const char* kind : {"counters", "gauges"})
     for (const auto& [name, value] : said.at(kind).as_object()) totals[name] += value.to_number<std::uint64_t>();
@@ -76,8 +76,8 @@ std::uint64_t Census::most_session_bytes_on_a_full_broker() const {
 
 std::string Census::why_not_drained(const std::string& broker) const {
   if (roles_of(broker) > 0) return broker + " still holds logs";
-  if (roster_revisions.size() > 1) return "some broker has an old roster";
-  if (recruits.contains(broker)) return "a log is on its way to " + broker;
+  if (membership_revisions.size() > 1) return "some broker has an old membership";
+  if (learners.contains(broker)) return "a log is on its way to " + broker;
   return why_not_whole();
 }
 

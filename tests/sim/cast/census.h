@@ -21,8 +21,8 @@ struct Census {
   std::vector<std::string> unready;               ///< Brokers that should be serving, and do not say that they are.
   std::set<std::string> draining;
   std::set<std::string> full;      ///< Brokers whose disks are nearly full.
-  std::set<std::string> recruits;  ///< Brokers that some other is preparing to hold a log.
-  std::set<std::uint64_t> roster_revisions;
+  std::set<std::string> learners;  ///< Brokers that some other is preparing to hold a log.
+  std::set<std::uint64_t> membership_revisions;
   std::vector<std::string> warnings;
   std::map<std::string, std::string> host_of;   ///< Of each broker that is not gone. The simulator's word, not theirs.
   std::map<std::string, std::uint64_t> totals;  ///< Of each counter and gauge.

@@ -116,19 +116,21 @@ std::string Cluster::why_witnesses_are_unsettled() {
   const auto root = decoded<directory::Root>(stored(directory::Root::kKey).bytes);
   if (!root || !root->is_complete) return "etcd names no witnesses";
   if (!root->witnesses.former.empty()) return "witnesses are being replaced";
-  const Store::Value stored_roster = stored(directory::prefix_of(root->generation) + Roster::kKey);
-  const Roster roster = decoded<Roster>(directory::value_from(root->generation, stored_roster).bytes).value();
+  const Store::Value stored_membership = stored(directory::prefix_of(root->generation) + Membership::kKey);
+  const Membership membership =
+      decoded<Membership>(directory::value_from(root->generation, stored_membership).bytes).value();
 
-  std::vector<BrokerId> present = directory::possible_witnesses(roster);
-  std::erase_if(present, [&](BrokerId broker) { return machine(roster[broker].name).gone; });
+  std::vector<BrokerId> present = directory::possible_witnesses(membership);
+  std::erase_if(present, [&](BrokerId broker) { return machine(membership[broker].name).gone; });
   const auto is_present = [&](BrokerId broker) { return std::ranges::count(present, broker) > 0; };
   const directory::WitnessSet& current = root->witnesses.current;
-  const directory::Tolerance possible = directory::tolerance_of(roster, directory::choose_witnesses(roster, present));
+  const directory::Tolerance possible =
+      directory::tolerance_of(membership, directory::choose_witnesses(membership, present));
   if (!std::ranges::all_of(current.members(), is_present)) {
     const bool are_last_two_of_three = !possible.checks_without_any_broker && current.can_check(is_present);
     return are_last_two_of_three ? "" : "a broker that is gone is still a witness";
   }
-  return directory::tolerance_of(roster, current) < possible ? "the witnesses could be spread better" : "";
+  return directory::tolerance_of(membership, current) < possible ? "the witnesses could be spread better" : "";
 }
 
 std::string Cluster::ask(Machine& machine, std::string json) {

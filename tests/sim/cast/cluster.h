@@ -12,7 +12,7 @@ struct ClusterPlan {
   Settings settings;
   Fabric::Conditions network;
   Duration flush_time = 1ms;
-  std::string operator_hash;  ///< Unless it is empty, the cluster has firms, and clients need credentials.
+  std::string operator_hash;  ///< Unless it is empty, the cluster has tenants, and clients need credentials.
   /// For each site, how many brokers its first host has, its second, and so on, starting over when the list runs out.
   /// The brokers of a site that is not listed have a host each.
   std::vector<std::vector<std::uint32_t>> brokers_on_host;
@@ -37,7 +37,7 @@ class Cluster {
   Machine& machine(std::string_view name);
   /// Those that are not gone and share a host with `machine`, itself included.
   std::vector<Machine*> on_host_of(const Machine& machine);
-  /// Starts a broker that the roster does not have yet.
+  /// Starts a broker that the membership does not have yet.
   Machine& join(std::uint32_t site);
 
   /// Starts an application that knows every founder's address, and tries `first` first.
@@ -71,7 +71,7 @@ class Cluster {
   Fabric fabric_;
   Etcd etcd_;
   History history_;
-  Roster founders_;
+  Membership founders_;
   std::map<std::uint32_t, int> named_in_site_;
   std::deque<Machine> machines_;
   std::deque<App> apps_;

@@ -31,7 +31,7 @@ Machine::Machine(Fabric& fabric, Etcd& etcd, BrokerOptions options, Duration flu
       options_(std::move(options)),
       host_(fabric.add_host(options_.self.name, options_.self.site)),
       drive_(fabric.world(), flush_time) {
-  options_.least_share_to_shed = 0;  // The readings are made up, and far above what firms really hold.
+  options_.least_share_to_shed = 0;  // The readings are made up, and far above what tenants really hold.
   options_.read_memory = [this] {
     for (const auto& notify : std::exchange(on_next_memory_reading, {})) notify();
     return memory_in_use;
@@ -45,7 +45,7 @@ void Machine::start() {
   fabric_.world().note(name(), "STARTS");
   fabric_.set_power(host_, true);
   options_.seed = fabric_.world().random().next();
-  options_.shell.on_must_restart = [this, life = processes_.size() + 1] {
+  options_.runtime.on_must_restart = [this, life = processes_.size() + 1] {
     fabric_.world().after(1ms, [this, life] {
       if (life != processes_.size() || !up()) return;
       crash();

@@ -21,10 +21,10 @@ std::map<std::string, std::string> ask_all(Cluster& cluster, const std::string& 
 }  // namespace
 
 admin::Health status_of(Cluster& cluster, Duration patience) {
-  admin::Health health = admin::Health::from_roster(Error{Code::unavailable, "no broker answered"});
-  for (const auto& [name, reply] : ask_all(cluster, R"({"op":"roster","cached":true})", 1ms)) {
-    admin::Health told = admin::Health::from_roster(boost::json::parse(reply));
-    if (told.roster_revision > health.roster_revision) health = std::move(told);
+  admin::Health health = admin::Health::from_membership(Error{Code::unavailable, "no broker answered"});
+  for (const auto& [name, reply] : ask_all(cluster, R"({"op":"membership","cached":true})", 1ms)) {
+    admin::Health told = admin::Health::from_membership(boost::json::parse(reply));
+    if (told.membership_revision > health.membership_revision) health = std::move(told);
   }
 
   const auto reports =

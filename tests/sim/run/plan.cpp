@@ -35,7 +35,7 @@ Settings draw_settings(Random& random) {
   settings.relay_pace = 4 * settings.relay_tick;
   settings.flush_tick = random.scaled(100us, 20ms);
   settings.checkpoint = random.scaled(10ms, 300ms);
-  settings.floor_tick = random.scaled(100ms, 1s);
+  settings.watermark_interval = random.scaled(100ms, 1s);
   settings.session_limit = random.percent(10) ? random.scaled(300ms, 3s) : kNoTimeLimit;
 
   settings.acknowledge_before_flush = random.percent(5);
@@ -53,7 +53,7 @@ Settings draw_settings(Random& random) {
   shrink(settings.client_backlog_bytes, 512);
   shrink(settings.edge_backlog_bytes, 4096);
   shrink(settings.hold_bytes, 128);
-  shrink(settings.recording_bytes, 512);
+  shrink(settings.catch_up_buffer_bytes, 512);
   shrink(settings.replay_cache_bytes, 256);
   settings.memory_limit = 1 << 30;
   // A match counts as 30 ns and checks are sampled every 20 us, so turns run out of time at all sorts of places.
@@ -99,7 +99,7 @@ bool can_expire(const ClusterPlan& plan) {
 }
 
 Duration least_lag_to_make_room(const ClusterPlan& plan) {
-  return has_little_room(plan) ? 10 * plan.settings.floor_tick : kNoTimeLimit;
+  return has_little_room(plan) ? 10 * plan.settings.watermark_interval : kNoTimeLimit;
 }
 
 Duration least_fault_for_expiry(const ClusterPlan& plan) {

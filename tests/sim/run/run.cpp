@@ -410,7 +410,8 @@ class Run {
     await("recovery", [this] {
       give_up_dead_brokers(cluster_.census());
       for (Machine* machine : cluster_.machines())
-        if (const std::string reply = cluster_.ask(*machine, R"({"op":"roster"})"); reply.find("members") == reply.npos)
+        if (const std::string reply = cluster_.ask(*machine, R"({"op":"membership"})");
+            reply.find("members") == reply.npos)
           return fmt::format("{} cannot use etcd: {}", machine->name(), reply);
       return std::string();
     });
@@ -510,7 +511,8 @@ class Run {
       Census census = cluster_.census();
       give_up_dead_brokers(census);
       // Clients stay shed for a pause after memory has come back, and until then an alarm about them is true.
-      std::string why = census.totals["firms_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
+      std::string why =
+          census.totals["tenants_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
       if (why.empty()) why = cluster_.why_witnesses_are_unsettled();
       // A publisher cannot finish closing until its events have been answered.
       const bool may_be_closing = world_.now() > excuses_from && resent_events_must_wait(sent_by);

@@ -95,7 +95,7 @@ class SilentRound {
       if (!event) return Violation{"progress", "a publish was not answered beside a silent client"};
       if (event->refused() && keeps_sessions) break;
       if (event->refused()) return Violation{"room", "a client that never confirms got a publish refused"};
-      pass((settings_.floor_tick + 2 * settings_.heartbeat) / kEventsInATick);
+      pass((settings_.watermark_interval + 2 * settings_.heartbeat) / kEventsInATick);
     }
     if (keeps_sessions && client_.has_expired())
       return Violation{"room", "a session was ended, though the operator prefers to refuse publishes"};

@@ -166,7 +166,7 @@ TEST_F(CatchingUp, TheWindowsOfACrowdThatIsBehindAreOpenedOverSeveralTurns) {
 
 TEST_F(CatchingUp, AStreamThatIsOutOfReachDoesNotHoldUpTheOthersAtAChange) {
   plan.settings.client_backlog_bytes = 16 << 10;
-  plan.settings.recording_bytes = 64 << 10;
+  plan.settings.catch_up_buffer_bytes = 64 << 10;
   begin();
   Publisher &far = publisher(), &near = publisher("other-feed", "b1");
   Subscriber& slow = desk_at("b5", "red");
@@ -190,7 +190,7 @@ TEST_F(CatchingUp, ASlowReaderIsServedByItsEdgeAlone) {
 }
 
 TEST_F(CatchingUp, WhatTheRecordingHadToDropComesFromTheLog) {
-  plan.settings.recording_bytes = 64 << 10;
+  plan.settings.catch_up_buffer_bytes = 64 << 10;
   stop_reading_for(500);
   EXPECT_GT(count("replay_events_sent"), 200);
 }
@@ -236,13 +236,13 @@ TEST_F(CatchingUp, ASmallSummaryGoesToThePrimarySoThatLittleCrossesBetweenSites)
   EXPECT_LT(count("replay_events_sent"), 50);
 }
 
-TEST_F(CatchingUp, AFirmThatFailsOverSetsOutAsOneCohort) {
+TEST_F(CatchingUp, ATenantThatFailsOverSetsOutAsOneReplayGroup) {
   begin();
   Publisher& feed = publisher();
-  App& firm = app_near("b5");
+  App& tenant = app_near("b5");
   const Change* last = nullptr;
   for (int desk = 0; desk < 100; ++desk) {
-    Subscriber& one = firm.subscriber(cluster->new_session(fmt::format("desk{}", desk)));
+    Subscriber& one = tenant.subscriber(cluster->new_session(fmt::format("desk{}", desk)));
     for (int id = 0; id < 100; ++id) last = &one.subscribe(id, topic_is(fmt::format("topic{}-{}", desk, id)));
   }
   acknowledged(*last);

@@ -239,7 +239,7 @@ TEST_F(EtcdLoss, AnEmptyBrokerThatFoundsAClusterInAnEmptyEtcdEndsUpInTheOldOne) 
   primary().drive().damage(Damage::emptied);
   etcd().lose_data();
   primary().start();
-  until([&] { return etcd().keys().contains("roster"); }, "the empty broker to write a roster");
+  until([&] { return etcd().keys().contains("membership"); }, "the empty broker to write a membership");
   pass(10s);
   EXPECT_FALSE(etcd().keys().contains("streams/0"));
 
@@ -256,14 +256,14 @@ TEST_F(EtcdLoss, ARebuildWaitsForADeadBrokerUntilAnOperatorGivesItUp) {
   kill_for_good(primary());
   pass(10s);
   EXPECT_EQ(generations(), 0);
-  EXPECT_THAT(cluster->ask(edge(), R"({"op":"roster"})"), HasSubstr("waiting for a1"));
+  EXPECT_THAT(cluster->ask(edge(), R"({"op":"membership"})"), HasSubstr("waiting for a1"));
 
   command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
   until_rebuilt();
   expect_names_to_be_known();
 }
 
-TEST_F(EtcdLoss, JustAfterABrokerWasGivenUpLeavesARosterThatCanStillBeChanged) {
+TEST_F(EtcdLoss, JustAfterABrokerWasGivenUpLeavesAMembershipThatCanStillBeChanged) {
   begin();
   etcd().lose_data();
   kill_for_good(primary());
@@ -272,10 +272,10 @@ TEST_F(EtcdLoss, JustAfterABrokerWasGivenUpLeavesARosterThatCanStillBeChanged) {
   std::vector<Host*> others = cluster->hosts_other_than(etcd().host());
   std::erase(others, &edge().host());
   cluster->cut(others, {&etcd().host()});
-  const auto roster = [&] { return etcd().keys().at("generation-1/roster").revision; };
-  const auto before = roster();
+  const auto membership = [&] { return etcd().keys().at("generation-1/membership").revision; };
+  const auto before = membership();
   command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
-  until([&] { return roster() != before; }, "the retirement");
+  until([&] { return membership() != before; }, "the retirement");
   etcd().waylay_swaps(edge().host());
   until([&] { return etcd().waylaid() > 0; });
 
@@ -310,7 +310,7 @@ TEST_F(EtcdLoss, InTheMiddleOfARebuildOrAfterItIsMadeGoodToo) {
   begin();
   use_names();
   etcd().lose_data();
-  until([&] { return etcd().keys().contains("generation-1/roster"); });
+  until([&] { return etcd().keys().contains("generation-1/membership"); });
   etcd().back_up();
   until([&] { return etcd().keys().contains("generation-1/done/a1"); });
   etcd().restore();
@@ -363,11 +363,11 @@ TEST_F(EtcdLoss, BrokersThatAreDeadForGoodDoNotStopFailoverEvenIfTheyAreMost) {
   etcd().set_down(false);
   kill_for_good(holder(kStream, "primary"));
   until_whole();
-  EXPECT_THAT(cluster->ask(edge(), R"({"op":"roster"})"), Not(HasSubstr("error")));
+  EXPECT_THAT(cluster->ask(edge(), R"({"op":"membership"})"), Not(HasSubstr("error")));
 }
 
-/// Found by the simulator. The survivor would not use etcd until a broker in its roster had answered, so it never read
-/// the roster that named the only other broker alive.
+/// Found by the simulator. The survivor would not use etcd until a broker in its membership had answered, so it never
+/// read the membership that named the only other broker alive.
 TEST_F(EtcdLoss, ABrokerWhoseOnlyPeerIsDeadLearnsOfOneThatJoins) {
   plan.brokers_in_site = {2};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};

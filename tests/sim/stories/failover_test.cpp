@@ -50,7 +50,7 @@ TEST_F(Failover, ALostRelaysLaneIsSharedBetweenTwoOthers) {
   for (const char* relay : {"a13", "a15"}) EXPECT_EQ(count_at(broker(relay), "events_forwarded"), 2 + 3) << relay;
 }
 
-TEST_F(Failover, AnHeirHasItsSessionsReplayedByThePrimaryAndSparesTheRelay) {
+TEST_F(Failover, AnFailoverTargetHasItsSessionsReplayedByThePrimaryAndSparesTheRelay) {
   begin();
   Publisher& feed = publisher();
   Subscriber& desk = large_desk("b5");

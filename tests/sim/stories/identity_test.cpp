@@ -67,8 +67,8 @@ TEST_F(Identity, RunningBrokersDoNotFollowEtcdIntoAnotherCluster) {
   pass(2s);
   release_all();
   pass(8s);
-  EXPECT_FALSE(cluster->etcd().keys().contains("generation-1/roster"));
-  EXPECT_EQ(said[primary().name()]["foreign_roster"], 1);
+  EXPECT_FALSE(cluster->etcd().keys().contains("generation-1/membership"));
+  EXPECT_EQ(said[primary().name()]["foreign_membership"], 1);
   EXPECT_EQ(said[stand_in().name()]["foreign_peer"], 1);
   EXPECT_THAT(cluster->ask(primary(), R"({"op":"drain","broker":"b2","state":"draining"})"),
               testing::HasSubstr("error"));

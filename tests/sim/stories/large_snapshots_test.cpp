@@ -30,7 +30,7 @@ class LargeSnapshot : public Story {
   std::size_t snapshot_bytes = 0;
 };
 
-TEST_F(LargeSnapshot, GoesNoFasterThanTheRecruitsDisk) {
+TEST_F(LargeSnapshot, GoesNoFasterThanTheLearnersDisk) {
   begin_with_many_sessions();
   for (const char* name : {"b2", "b3", "b4"}) broker(name).drive().hang_writes(true);
   kill_for_good(broker("b1"));

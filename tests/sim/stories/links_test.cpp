@@ -98,7 +98,7 @@ INSTANTIATE_TEST_SUITE_P(Links, AnyLink,
 TEST_F(Links, StreamsAreTrimmedAndSpareCopiesReleasedWhileOneIsBroken) {
   begin();
   start_clients();
-  for (const char* other : {"b3", "a2"}) {  // The relay that brings site b's floors, and then the backup.
+  for (const char* other : {"b3", "a2"}) {  // The relay that brings site b's low watermarks, and then the backup.
     break_link(primary(), broker(other));
     publish_bulk(*feeds[0], "red", 50);
     const auto is_trimmed = [&] {

@@ -129,22 +129,22 @@ TEST_F(LostTakeover, InALargeClusterIsNotRepeatedByEveryThirdBroker) {
 TEST(LostRevocation, WasNeverReportedAsDone) {
   SecureCluster secure;
   Cluster& cluster = secure.cluster();
-  secure.add_firm("acme");
+  secure.add_tenant("acme");
   secure.world().run_for(2s);
   Machine& alone = cluster.machine("a1");
   cluster.cut({&alone.host()}, {&cluster.machine("a2").host(), &cluster.machine("a3").host()});
   cluster.cut({&cluster.etcd().host()}, {&cluster.machine("a2").host(), &cluster.machine("a3").host()});
   cluster.etcd().back_up();
-  const bool was_done = cluster.ask(alone, R"({"op":"firm","action":"revoke","name":"acme"})") == "{}";
+  const bool was_done = cluster.ask(alone, R"({"op":"tenant","action":"revoke","name":"acme"})") == "{}";
 
   cluster.cut({&alone.host()}, {&cluster.etcd().host()});
   cluster.etcd().restore();
   cluster.mend({&cluster.etcd().host()}, {&cluster.machine("a2").host(), &cluster.machine("a3").host()});
   secure.world().run_for(5s);
   Machine& other = cluster.machine("a2");
-  ASSERT_EQ(cluster.ask(other, R"({"op":"firm","action":"refresh","name":"acme"})"), "{}");
-  const std::string firms = cluster.ask(other, R"({"op":"firm","action":"list"})");
-  const bool is_revoked = firms.find(R"("credentials":[])") != firms.npos;
+  ASSERT_EQ(cluster.ask(other, R"({"op":"tenant","action":"refresh","name":"acme"})"), "{}");
+  const std::string tenants = cluster.ask(other, R"({"op":"tenant","action":"list"})");
+  const bool is_revoked = tenants.find(R"("credentials":[])") != tenants.npos;
   EXPECT_EQ(was_done, is_revoked);
 }
 

@@ -63,7 +63,7 @@ TEST_F(Move, GoesOnWithoutEtcdThoughTheLinkToTheNewHolderBreaks) {
   expect_debt_paid();
 }
 
-TEST_F(Move, GoesOnWithoutEtcdThoughTheOldBackupRecruitsTheNewHolder) {
+TEST_F(Move, GoesOnWithoutEtcdThoughTheOldBackupLearnersTheNewHolder) {
   owe(5);
   lose_etcd_in_mid_move();
   reset_link(primary(), backup());
@@ -76,7 +76,7 @@ TEST_F(Move, GoesOnWithoutEtcdThoughTheOldBackupRecruitsTheNewHolder) {
 TEST_F(Move, NeedsNoOperatorWhenItsPrimaryDiesAndTheSwapLandsLate) {
   owe(5);
   lose_etcd_in_mid_move();
-  // The stand-in gets further than the backup, which then recruits it and so sets it back.
+  // The stand-in gets further than the backup, which then learners it and so sets it back.
   hold(primary().host(), backup().host());
   const Publication& unsure = feed->publish({"blue"});
   pass(10ms);
@@ -88,7 +88,7 @@ TEST_F(Move, NeedsNoOperatorWhenItsPrimaryDiesAndTheSwapLandsLate) {
   expect_debt_paid();
 }
 
-TEST_F(Move, DoesNotGiveUpABackupForARecruitThatDiedWhileEtcdWasAway) {
+TEST_F(Move, DoesNotGiveUpABackupForALearnerThatDiedWhileEtcdWasAway) {
   plan.settings.silence = 3s;
   owe(5);
   cluster->etcd().set_down(true);
@@ -107,7 +107,7 @@ TEST_F(Move, IsGivenUpWhenItsDestinationIsDrained) {
   // The stream sets out for the stand-in, whose disk is too slow for the move to finish.
   stand_in().drive().set_crawling(plan.settings.slow_disk * 3 / 4);
   drain(backup());
-  until([&] { return cluster->census().recruits.contains(stand_in().name()); }, "the move to begin");
+  until([&] { return cluster->census().learners.contains(stand_in().name()); }, "the move to begin");
   drain(stand_in());
   until([&] {
     const Census census = cluster->census();

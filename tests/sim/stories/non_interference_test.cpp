@@ -1,4 +1,4 @@
-// A spy is sent the very same bytes whatever a rival firm does at the same broker. Only their timing may differ.
+// A spy is sent the very same bytes whatever a rival tenant does at the same broker. Only their timing may differ.
 //
 // Each test plays one script twice, first with an idle rival, and compares all the frames that the spy got. The script
 // waits after every step, so that timing cannot change how deliveries are cut into frames.
@@ -31,7 +31,7 @@ using Rival = std::function<void(SecureCluster& secure, int step)>;
 /// Each frame as its type and its bytes in hexadecimal.
 std::string spy_on(const Rival& rival) {
   SecureCluster secure({}, /*streams=*/2);
-  for (const char* firm : {"house", "spy", "rival"}) secure.add_firm(firm);
+  for (const char* tenant : {"house", "spy", "rival"}) secure.add_tenant(tenant);
   int steps = 0;
   const auto next_step = [&] {
     secure.world().run_for(1s);

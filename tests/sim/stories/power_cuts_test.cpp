@@ -1,6 +1,6 @@
 // A power cut keeps some of a disk's unflushed writes and loses others, though they came earlier.
 
-#include "core/log/chain.h"
+#include "core/log/local_log.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -18,7 +18,7 @@ TEST_F(PowerCut, LeavesNoHoleInACopyThatWasBeingCompacted) {
   for (int round = 0; round < 12; ++round) {
     Machine &leader = holder(kStream, "primary"), &follower = holder(kStream, "backup");
     publish_bulk(feed, "red", 4);
-    pass(3 * plan.settings.floor_tick);
+    pass(3 * plan.settings.watermark_interval);
     leader.drive().hang_writes(true);
     const Publication* last = nullptr;
     for (int i = 0; i < 30; ++i) {
@@ -53,7 +53,7 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
   drive.mount([](std::uint64_t) {});
   Journal journal(context, drive);
   journal.load([](const Record&, Location) {});
-  Chain(journal, LogId{0}).write_snapshot(position_at(before.epoch + 1, count_of(before.head) + 1), {});
+  LocalLog(journal, LogId{0}).write_snapshot(offset_at(before.epoch + 1, count_of(before.head) + 1), {});
   journal.work();
   pass(1s);
   drive.unmount(/*power_lost=*/false);

@@ -90,7 +90,7 @@ TEST_F(Retention, SparesClientsThatWereTurnedAwayWhileEtcdWasDown) {
 TEST_F(Retention, SparesAClientWhosePathSuddenlyBecomesLong) {
   constexpr Duration kRoundTrip = 500ms;
   plan.settings.session_limit = 7 * kRoundTrip / 2;
-  plan.settings.floor_tick = 100ms;
+  plan.settings.watermark_interval = 100ms;
   plan.settings.silence = 300ms;
   plan.network.handshakes = 1;
   begin();
@@ -419,11 +419,11 @@ TEST_F(Retention, KeepsUpWithManySessionsThatLeftOneAfterAnother) {
   begin();
   shrink_all();
   Publisher& feed = publisher();
-  App& firm = app_near("b5");
+  App& tenant = app_near("b5");
   for (int number = 0; number < 400; ++number) {
     SessionLife& life = cluster->new_session(fmt::format("desk{}", number));
     life.over = true;  // None comes back for what it is owed.
-    Subscriber& desk = firm.subscriber(life);
+    Subscriber& desk = tenant.subscriber(life);
     acknowledged(desk.subscribe(1, topic_is("blue")));
     desk.drop();
     publish_bulk(feed, "red", 3);

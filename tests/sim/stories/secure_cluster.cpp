@@ -5,7 +5,7 @@
 namespace weir::sim {
 namespace {
 
-std::string credential_of(std::string_view firm) { return fmt::format("{}.{}", firm, std::string(32, 'x')); }
+std::string credential_of(std::string_view tenant) { return fmt::format("{}.{}", tenant, std::string(32, 'x')); }
 
 }  // namespace
 
@@ -72,27 +72,27 @@ void SecureCluster::command(const std::string& json) {
   world_.run_for(100ms);  // For the other brokers to hear of it.
 }
 
-void SecureCluster::add_firm(const std::string& firm, const std::string& terms) {
+void SecureCluster::add_tenant(const std::string& tenant, const std::string& terms) {
   command(fmt::format(
-      R"({{"op":"firm","action":"add","name":"{}","hash":"{}","pseudonym_key":"{}","rights":["publish","subscribe"]{}}})",
-      firm, hash_of(credential_of(firm)), hash_of(firm), terms));
+      R"({{"op":"tenant","action":"add","name":"{}","hash":"{}","pseudonym_key":"{}","rights":["publish","subscribe"]{}}})",
+      tenant, hash_of(credential_of(tenant)), hash_of(tenant), terms));
 }
 
-void SecureCluster::set_terms(const std::string& firm, const std::string& terms) {
-  command(fmt::format(R"({{"op":"firm","action":"set","name":"{}"{}}})", firm, terms));
+void SecureCluster::set_terms(const std::string& tenant, const std::string& terms) {
+  command(fmt::format(R"({{"op":"tenant","action":"set","name":"{}"{}}})", tenant, terms));
 }
 
-RawConnection& SecureCluster::connect(const std::string& firm, std::string_view broker, std::string_view forward_to) {
+RawConnection& SecureCluster::connect(const std::string& tenant, std::string_view broker, std::string_view forward_to) {
   Fabric& fabric = cluster_->fabric();
   Host& host = fabric.add_host(fmt::format("host{}", connections_.size()), 0);
   const std::string& address = cluster_->machine(broker).member().client_address;
   const std::string far_address = forward_to.empty() ? "" : cluster_->machine(forward_to).member().client_address;
-  RawConnection& connection = connections_.emplace_back(fabric, host, address, credential_of(firm), far_address);
-  connections_by_firm_.emplace(firm, &connection);
+  RawConnection& connection = connections_.emplace_back(fabric, host, address, credential_of(tenant), far_address);
+  connections_by_tenant_.emplace(tenant, &connection);
   return connection;
 }
 
-RawChannel SecureCluster::open(const std::string& firm, RawConnection& connection, wire::Role role,
+RawChannel SecureCluster::open(const std::string& tenant, RawConnection& connection, wire::Role role,
                                std::string_view name, std::string_view advertisement) {
   const wire::Channel number = connection.new_channel();
   connection.send(
@@ -102,12 +102,12 @@ RawChannel SecureCluster::open(const std::string& firm, RawConnection& connectio
         fmt::format("{} to open", name));
   if (is_last(connection.received<wire::Opened>())) return {&connection, number};
   const Bytes address = connection.received<wire::Redirect>().back().address;
-  return open(firm, connect(firm, address.substr(0, address.find(':'))), role, name, advertisement);
+  return open(tenant, connect(tenant, address.substr(0, address.find(':'))), role, name, advertisement);
 }
 
-std::vector<std::string> SecureCluster::transcript_of(const std::string& firm) const {
+std::vector<std::string> SecureCluster::transcript_of(const std::string& tenant) const {
   std::vector<std::string> frames;
-  for (auto [next, end] = connections_by_firm_.equal_range(firm); next != end; ++next)
+  for (auto [next, end] = connections_by_tenant_.equal_range(tenant); next != end; ++next)
     frames.insert(frames.end(), next->second->frames().begin(), next->second->frames().end());
   return frames;
 }

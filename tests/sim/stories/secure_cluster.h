@@ -6,7 +6,7 @@
 
 namespace weir::sim {
 
-/// One connection of a client that writes its frames by hand, as a hostile firm would, and keeps those that it gets.
+/// One connection of a client that writes its frames by hand, as a hostile tenant would, and keeps those that it gets.
 /// It confirms every checkpoint at once, unless it is told not to.
 class RawConnection final : public Process {
  public:
@@ -64,8 +64,8 @@ struct RawChannel {
   bool is_answered() const { return connection->answered(number) == requests; }
 };
 
-/// Three brokers with firms, in a world of their own, so that a test can run several and compare them.
-/// A firm's credential and pseudonyms depend only on its name.
+/// Three brokers with tenants, in a world of their own, so that a test can run several and compare them.
+/// A tenant's credential and pseudonyms depend only on its name.
 class SecureCluster {
  public:
   explicit SecureCluster(Settings settings = {}, std::uint32_t streams = 1);
@@ -73,15 +73,15 @@ class SecureCluster {
   World& world() { return world_; }
   Cluster& cluster() { return *cluster_; }
 
-  /// `terms` are fields of the JSON request, each with a comma in front. The firm may publish and subscribe.
-  void add_firm(const std::string& firm, const std::string& terms = {});
-  void set_terms(const std::string& firm, const std::string& terms);
-  RawConnection& connect(const std::string& firm, std::string_view broker = "a1", std::string_view forward_to = {});
+  /// `terms` are fields of the JSON request, each with a comma in front. The tenant may publish and subscribe.
+  void add_tenant(const std::string& tenant, const std::string& terms = {});
+  void set_terms(const std::string& tenant, const std::string& terms);
+  RawConnection& connect(const std::string& tenant, std::string_view broker = "a1", std::string_view forward_to = {});
   /// Waits until the channel is open. If it is redirected, that is on a new connection.
-  RawChannel open(const std::string& firm, RawConnection& connection, wire::Role role, std::string_view name,
+  RawChannel open(const std::string& tenant, RawConnection& connection, wire::Role role, std::string_view name,
                   std::string_view advertisement = {});
-  /// The frames of all the firm's connections, one connection after another.
-  std::vector<std::string> transcript_of(const std::string& firm) const;
+  /// The frames of all the tenant's connections, one connection after another.
+  std::vector<std::string> transcript_of(const std::string& tenant) const;
 
   /// Throws if half a minute is not enough.
   void until(const std::function<bool()>& happens, std::string_view what);
@@ -92,7 +92,7 @@ class SecureCluster {
   World world_{1};
   std::optional<Cluster> cluster_;
   std::deque<RawConnection> connections_;
-  std::multimap<std::string, const RawConnection*> connections_by_firm_;
+  std::multimap<std::string, const RawConnection*> connections_by_tenant_;
 };
 
 }  // namespace weir::sim

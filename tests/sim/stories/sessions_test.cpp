@@ -66,13 +66,13 @@ TEST_F(Session, FarBehindTravelsApartFromOneThatMissedAMoment) {
   EXPECT_EQ(far_again.received(), owed);
 }
 
-TEST_F(Session, OfAWholeFirmAllFailOverAtOnce) {
+TEST_F(Session, OfAWholeTenantAllFailOverAtOnce) {
   begin();
   Publisher& feed = publisher();
-  App& firm = app_near("b5");
+  App& tenant = app_near("b5");
   const Change* last = nullptr;
   for (int desk = 0; desk < 300; ++desk) {
-    Subscriber& one = firm.subscriber(cluster->new_session(fmt::format("desk{}", desk)));
+    Subscriber& one = tenant.subscriber(cluster->new_session(fmt::format("desk{}", desk)));
     for (int id = 0; id < 10; ++id) last = &one.subscribe(id, topic_is(fmt::format("topic{}", (desk + id) % 100)));
   }
   acknowledged(*last);
@@ -220,7 +220,7 @@ TEST_F(PublisherName, IsFencedOutByASecondProcessInAnotherSiteWhichContinuesItsO
   EXPECT_THAT(desk.received(), ElementsAre(early.serial, late.serial));
 }
 
-TEST_F(PublisherName, WithAWiderAdvertisementReachesFiltersThatWereSteeredAway) {
+TEST_F(PublisherName, WithAWiderAdvertisementReachesFiltersThatWereSummarySyncedAway) {
   begin();
   Publisher& narrow = publisher("feed", "a3", topic_is("red"));
   Subscriber& desk = subscriber();

@@ -1,7 +1,7 @@
 // A session whose stored filter this version of the broker does not accept.
 
-#include "core/edge/registry.h"
-#include "core/log/chain.h"
+#include "core/edge/session_table.h"
+#include "core/log/local_log.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -14,7 +14,7 @@ class StoredFilter : public Story {
     pass(5s);
     const LogId group{plan.shape.streams + 8};
     Buffer entry;
-    wire::write(entry, Registry::Put{1, id, selector});
+    wire::write(entry, SessionTable::Put{1, id, selector});
     for (Machine* machine : {&edge(), &broker("b1")}) machine->crash();
     for (Machine* machine : {&edge(), &broker("b1")}) append(machine->drive(), group, entry.view());
     for (Machine* machine : {&edge(), &broker("b1")}) machine->start();
@@ -25,13 +25,13 @@ class StoredFilter : public Story {
   void append(Drive& drive, LogId log, Bytes entry) {
     Context context{.settings = plan.settings, .now = Instant{} + 1h};
     Journal journal(context, drive);
-    Chain chain(journal, log);
+    LocalLog local_log(journal, log);
     drive.mount([&](std::uint64_t token) { journal.on_flushed(token); });
     journal.load([&](const Record& record, Location location) {
-      if (record.log == log) chain.restore(record, location);
+      if (record.log == log) local_log.restore(record, location);
     });
-    ASSERT_NE(chain.head(), 0);
-    chain.append(chain.head() + 1, entry);
+    ASSERT_NE(local_log.head(), 0);
+    local_log.append(local_log.head() + 1, entry);
     journal.work();
     until([&] { return journal.flushed() == journal.written(); }, "the entry to be flushed");
     drive.unmount(/*power_lost=*/false);

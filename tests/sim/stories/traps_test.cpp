@@ -105,7 +105,7 @@ TEST_F(Trap, ARestartedBackupDoesNotGiveADeposedPrimaryItsPlaceBack) {
   const std::vector<Host*> stale{&backup().host(), &misled.app().host()};
   for (Machine* machine : cluster->machines())
     machine == &primary() ? cluster->mend(stale, {&machine->host()}) : cluster->cut(stale, {&machine->host()});
-  // It has time to read the roster, but not the placement.
+  // It has time to read the membership, but not the placement.
   cluster->etcd().set_watch_lag(10s);
   backup().start();
   world.run_until([&] { return backup().process().turns() == 2; }, 1s, 1us);
@@ -240,7 +240,7 @@ TEST_F(Trap, OneSlowDiskDoesNotHoldUpDelivery) {
   }
 }
 
-TEST_F(Trap, PositionsDeliveredBeforeAPowerCutAreNotUsedAgain) {
+TEST_F(Trap, OffsetsDeliveredBeforeAPowerCutAreNotUsedAgain) {
   plan.settings.flushes_before_delivery = 0;
   begin();
   Publisher& feed = publisher();
@@ -263,7 +263,7 @@ TEST_F(Trap, PositionsDeliveredBeforeAPowerCutAreNotUsedAgain) {
   until_received(desk, acknowledged(publisher().publish({"red"})));
 }
 
-TEST_F(Trap, PositionsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
+TEST_F(Trap, OffsetsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
   begin();
   Publisher& feed = publisher();
   Subscriber& desk = subscriber();

@@ -79,19 +79,19 @@ std::size_t Drive::segment_count() const {
   return std::ranges::count_if(files_, [this](const auto& file) { return !is_being_removed(file.first); });
 }
 
-std::string Drive::read(std::uint64_t segment, std::uint64_t offset, std::size_t length) {
+std::string Drive::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
   blocking_reads_ += reads_hang_;
   const auto file = files_.find(segment);
-  if (file == files_.end() || offset >= file->second.size() || is_being_removed(segment)) return {};
-  return file->second.substr(offset, length);
+  if (file == files_.end() || byte_offset >= file->second.size() || is_being_removed(segment)) return {};
+  return file->second.substr(byte_offset, length);
 }
 
 // Hashed, not drawn, so that asking does not disturb the rest of a seed's story.
-bool Drive::fetch(std::uint64_t segment, std::uint64_t offset, std::size_t) {
+bool Drive::fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t) {
   has_hung_read_ = reads_hang_;
   if (reads_hang_) return false;
   const std::uint64_t moment = world_.now() / 1ms;
-  return ((segment + offset / 1024 + moment) * 0x9e3779b97f4a7c15 >> 61) != 0;
+  return ((segment + byte_offset / 1024 + moment) * 0x9e3779b97f4a7c15 >> 61) != 0;
 }
 
 void Drive::append(std::uint64_t segment, Buffer bytes) {
@@ -145,10 +145,10 @@ void Drive::perform(const Write& write) {
   if (is_new) {
     file->second = std::exchange(recycled_, {});
     if (file->second.empty() && world_.random().percent(50)) file->second.resize(300);
-    write_offset_ = 0;
+    write_byte_offset_ = 0;
   }
-  file->second.replace(write_offset_, write.bytes.size(), write.bytes);
-  write_offset_ += write.bytes.size();
+  file->second.replace(write_byte_offset_, write.bytes.size(), write.bytes);
+  write_byte_offset_ += write.bytes.size();
 }
 
 }  // namespace weir::sim

@@ -55,8 +55,8 @@ class Drive : public Disk {
   // ---- Disk ----
 
   std::vector<std::uint64_t> segments() override { return found_; }
-  std::string read(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
-  bool fetch(std::uint64_t segment, std::uint64_t offset, std::size_t length) override;
+  std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
+  bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
   std::uint64_t read_in_progress() const override { return has_hung_read_ ? 1 : 0; }
   void append(std::uint64_t segment, Buffer bytes) override;
   void remove(std::uint64_t segment) override;
@@ -93,7 +93,7 @@ class Drive : public Disk {
   std::optional<std::uint64_t> capacity_;
   Files files_, backup_;  ///< Only what would survive a power cut.
   std::deque<Write> unflushed_;
-  std::uint64_t flushed_writes_ = 0, mounts_ = 0, lowest_appendable_ = 0, write_offset_ = 0;
+  std::uint64_t flushed_writes_ = 0, mounts_ = 0, lowest_appendable_ = 0, write_byte_offset_ = 0;
   std::vector<std::uint64_t> found_;
   std::string recycled_;  ///< What the last segment to be removed held.
   std::function<void(std::uint64_t)> flushed_;

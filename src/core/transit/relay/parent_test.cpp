@@ -4,7 +4,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/transit/relay/reruns.h"
+#include "core/transit/relay/relay_replays.h"
 #include "tests/support/test_broker.h"
 
 namespace weir {
@@ -15,7 +15,7 @@ using testing::IsEmpty;
 
 class DeferredEntries : public testing::Test, protected TestBroker, protected Parent {
  protected:
-  static constexpr flow::Id kStanding = 100, kRerun = 101;
+  static constexpr flow::Id kStanding = 100, kRelayReplay = 101;
 
   DeferredEntries() : Parent(context, peers) {
     Buffer changes;
@@ -23,10 +23,10 @@ class DeferredEntries : public testing::Test, protected TestBroker, protected Pa
     receive(self, flow::Entries{kStanding, changes.view()});
   }
 
-  Audience& audience() override { return children; }
+  Downstream& downstream() override { return children; }
   void on(Link, const flow::Attach&) override {}
   void on(Child&, const flow::Fence& fence) override { fences.push_back(fence.number); }
-  void on(Child&, const flow::Floors&) override {}
+  void on(Child&, const flow::LowWatermarks&) override {}
   bool is_flooded(const Child&) const override { return floods; }
 
   /// Answers as the stream's primary would, with one event at the end of the range.
@@ -35,12 +35,12 @@ class DeferredEntries : public testing::Test, protected TestBroker, protected Pa
       const Event event = Event().set("room", "lab");
       const wire::Publication publication{"feed", 1, event.bytes()};
       flow::EventWriter events;
-      events.add({fetch.until, publication, wire::Kinship().of(publication)});
+      events.add({fetch.until, publication, wire::Dictionary().of(publication)});
       board.receive(self, flow::Batch{fetch.flow, 0, fetch.from, fetch.until, 0, false, events.view()});
     });
   }
 
-  Audience children{context, peers, nullptr};
+  Downstream children{context, peers, nullptr};
   Child& child = children.add(std::make_unique<Child>(), self, kStanding);
   std::vector<flow::FenceNumber> fences;
   bool floods = false;
@@ -62,11 +62,11 @@ TEST_F(DeferredEntries, AreOvertakenByTheFenceOfAChildThatIsFloodedUntilTheyAreI
   EXPECT_TRUE(child.has_reached(child.overtaken));
 }
 
-TEST_F(DeferredEntries, HoldBackARerunThatMayNeedThem) {
+TEST_F(DeferredEntries, HoldBackARelayReplayThatMayNeedThem) {
   placements.learn(LogId{0}, {.revision = 1, .primary = context.self});
-  Reruns reruns(board, children);
-  reruns.on(self, {kRerun, kStanding, 1, 0, 10, 20});
-  const auto run = [&] { reruns.work(), answer_fetches(), reruns.work(); };
+  RelayReplays relay_replays(board, children);
+  relay_replays.on(self, {kRelayReplay, kStanding, 1, 0, 10, 20});
+  const auto run = [&] { relay_replays.work(), answer_fetches(), relay_replays.work(); };
   run();
   handle_deferred();
   run();

@@ -8,48 +8,49 @@ namespace {
 constexpr std::size_t kManyChildren = 24;
 }  // namespace
 
-Relay::Relay(Switchboard& board, std::uint32_t tier)
+Relay::Relay(FlowTable& board, std::uint32_t tier)
     : Parent(board.context, board.peers),
-      intake_(board, *this, tier),
-      audience_(context_, peers_, &intake_.summary()),
-      reruns_(board, audience_) {}
+      upstream_(board, *this, tier),
+      downstream_(context_, peers_, &upstream_.summary()),
+      relay_replays_(board, downstream_) {}
 
 template <class Visit>
 void Relay::for_each_child(Visit&& visit) {
-  for (const auto& child : audience_.children())
+  for (const auto& child : downstream_.children())
     if (child) visit(static_cast<Subscriber&>(*child));
 }
 
 void Relay::on(Link from, const flow::Attach& attach) {
   auto child = std::make_unique<Subscriber>();
-  child->streams.resize(context_.roster.shape.streams);
-  audience_.add(std::move(child), from, attach.flow);
+  child->streams.resize(context_.membership.shape.streams);
+  downstream_.add(std::move(child), from, attach.flow);
 }
 
 void Relay::on(Child& child, const flow::Fence& fence) {
-  intake_.note_roster_size(fence.roster_size);
-  child.wait(fence.number, intake_.request_fence());
+  upstream_.note_membership_size(fence.membership_size);
+  child.wait(fence.number, upstream_.request_fence());
 }
 
-void Relay::on(Child&, const flow::Floors& floors) {
-  for (const flow::Floor& floor : floors.floors) intake_.add_floor(floor);
+void Relay::on(Child&, const flow::LowWatermarks& low_watermarks) {
+  for (const flow::LowWatermark& low_watermark : low_watermarks.low_watermarks)
+    upstream_.add_low_watermark(low_watermark);
 }
 
-void Relay::on(Child& asking, const flow::Strands& strands) {
+void Relay::on(Child& asking, const flow::Sublanes& sublanes) {
   Subscriber& child = static_cast<Subscriber&>(asking);
-  child.strands = strands.strands;
+  child.sublanes = sublanes.sublanes;
   for (flow::Stream stream = 0; stream < child.streams.size(); ++stream)
-    if (!(child.strands & strand_of(stream))) child.streams[stream] = {};
-  want_strands();
+    if (!(child.sublanes & sublane_of(stream))) child.streams[stream] = {};
+  want_sublanes();
 }
 
-void Relay::want_strands() {
-  flow::StrandSet strands = 0;
-  for_each_child([&](const Subscriber& child) { strands |= child.strands; });
-  // A strand that comes back starts further on, and must not be joined to what is left of it from before.
+void Relay::want_sublanes() {
+  flow::SublaneSet sublanes = 0;
+  for_each_child([&](const Subscriber& child) { sublanes |= child.sublanes; });
+  // A sublane that comes back starts further on, and must not be joined to what is left of it from before.
   for (flow::Stream stream = 0; stream < gathered_.size(); ++stream)
-    if (!(strands & strand_of(stream))) gathered_[stream] = {};
-  intake_.want(strands & ~flow::StrandSet{0} >> (flow::kMostStrands - context_.roster.shape.strands()));
+    if (!(sublanes & sublane_of(stream))) gathered_[stream] = {};
+  upstream_.want(sublanes & ~flow::SublaneSet{0} >> (flow::kMostSublanes - context_.membership.shape.sublanes()));
 }
 
 /// It stays so until the link has half drained: every gap costs the child a round trip, so one long is better than
@@ -67,8 +68,8 @@ void Relay::push_back() {
   std::size_t children = 0, backed_up = 0, nearly_skipped = 0;
   for_each_child([&](const Subscriber& child) {
     const bool is_backed_up =
-        child.strands != 0 && peers_.backlog(child.link) > context_.settings.link_backlog_bytes / 4;
-    children += child.strands != 0;
+        child.sublanes != 0 && peers_.backlog(child.link) > context_.settings.link_backlog_bytes / 4;
+    children += child.sublanes != 0;
     backed_up += is_backed_up;
     nearly_skipped += is_backed_up && !child.is_skipped;
   });
@@ -77,7 +78,7 @@ void Relay::push_back() {
   const bool waits_for_last =
       is_paused_ && nearly_skipped > 0 && context_.now - most_backed_up_at_ < context_.settings.heartbeat / 2;
   const bool was_paused = std::exchange(is_paused_, 2 * backed_up > children || waits_for_last);
-  intake_.pause(is_paused_);
+  upstream_.pause(is_paused_);
   if (is_paused_ && !was_paused) context_.notice("lane_paused");
   if (is_paused_) context_.wake_at(context_.now + context_.settings.heartbeat / 32);  // Draining wakes nobody.
 }
@@ -89,7 +90,7 @@ void Relay::consume(const flow::Batch& batch) {
   WEIR_CHECK(!gathered.span || gathered.span->to == 0 || batch.from == gathered.span->to);
   WEIR_CHECK(!gathered.span || batch.marker >= gathered.span->marker);
   if (batch.lost) hand_out(gathered);
-  const Position from = gathered.span ? gathered.span->from : batch.from;
+  const Offset from = gathered.span ? gathered.span->from : batch.from;
   gathered.span = {0, batch.stream, from, batch.to, batch.marker, batch.lost};
   gathered.events.add(batch);
   if (batch.lost || gathered.events.bytes() > context_.settings.chunk_bytes) hand_out(gathered);
@@ -97,7 +98,7 @@ void Relay::consume(const flow::Batch& batch) {
 
 void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
   for_each_child([&](const Subscriber& child) {
-    if (child.strands & strand_of(stream)) peers_.send(child.link, flow::ShortOfRoom{child.flow, stream, shortage});
+    if (child.sublanes & sublane_of(stream)) peers_.send(child.link, flow::ShortOfRoom{child.flow, stream, shortage});
   });
 }
 
@@ -115,15 +116,15 @@ void Relay::hand_out(Gathered& gathered) {
     else if (batch.lost)
       progress.from = batch.from;
     else
-      audience_.choose(child, false);
+      downstream_.choose(child, false);
   });
-  audience_.offer(gathered.events.each());
+  downstream_.offer(gathered.events.each());
   gathered.events.clear();
-  audience_.clear_choice();
+  downstream_.clear_choice();
 
   for_each_child([&](Subscriber& child) {
     Progress& progress = child.streams[batch.stream];
-    if (!(child.strands & strand_of(batch.stream))) return;
+    if (!(child.sublanes & sublane_of(batch.stream))) return;
     const bool was_started = progress.from != 0;
     for (const Child::Waiting& waiting : child.waiting) {
       if (waiting.condition > batch.marker) break;
@@ -140,10 +141,10 @@ void Relay::hand_out(Gathered& gathered) {
 
 void Relay::send(Subscriber& child, flow::Stream stream, bool lost) {
   Progress& progress = child.streams[stream];
-  const Position to = gathered_[stream].handed_out;
+  const Offset to = gathered_[stream].handed_out;
   // We vouch only for a range that we have pulled, and only to a child whose first fence has passed.
   WEIR_CHECK(progress.from != 0 && progress.from <= to);
-  WEIR_CHECK(child.strands & strand_of(stream));
+  WEIR_CHECK(child.sublanes & sublane_of(stream));
   peers_.send(child.link,
               flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, child.events.view()});
   child.events.clear();
@@ -161,13 +162,13 @@ void Relay::send_news(Subscriber& child) {
 /// A write costs as much as dozens of events, so a relay with many children serves them all together and then rests.
 void Relay::beat() {
   for (Gathered& gathered : gathered_) hand_out(gathered);
-  const flow::FenceNumber passed = intake_.passed();
+  const flow::FenceNumber passed = upstream_.passed();
   std::size_t written = 0;
   for_each_child([&](Subscriber& child) {
     // A child can do nothing with some of the markers, so they are not worth a packet until all are in.
     const bool is_answered = !child.waiting.empty() && child.waiting.front().condition <= passed;
     while (!child.waiting.empty() && child.waiting.front().condition <= passed) child.waiting.pop_front();
-    if (is_answered || context_.chores) send_news(child);
+    if (is_answered || context_.housekeeping) send_news(child);
     written += std::exchange(child.was_sent_events, false);
   });
   next_beat_ = context_.now + context_.priority.stretched(context_.settings.relay_pace) *
@@ -175,14 +176,14 @@ void Relay::beat() {
 }
 
 void Relay::work() {
-  audience_.work();
+  downstream_.work();
   handle_deferred();
-  if (context_.chores) want_strands();
-  intake_.pull();
-  if (context_.chores || context_.due(next_beat_)) beat();
-  reruns_.work();
+  if (context_.housekeeping) want_sublanes();
+  upstream_.pull();
+  if (context_.housekeeping || context_.due(next_beat_)) beat();
+  relay_replays_.work();
   push_back();
-  intake_.push(audience_.offered(), audience_.wanted());
+  upstream_.push(downstream_.offered(), downstream_.wanted());
 }
 
 }  // namespace weir

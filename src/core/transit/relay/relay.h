@@ -1,8 +1,8 @@
 #pragma once
 
-#include "core/flow/intake.h"
 #include "core/flow/parent.h"
-#include "core/transit/relay/reruns.h"
+#include "core/flow/upstream.h"
+#include "core/transit/relay/relay_replays.h"
 
 namespace weir {
 
@@ -11,17 +11,17 @@ namespace weir {
 /// leaves.
 class Relay : public Parent, private Consumer {
  public:
-  Relay(Switchboard& board, std::uint32_t tier);
+  Relay(FlowTable& board, std::uint32_t tier);
 
-  Audience& audience() override { return audience_; }
-  const Intake& intake() const { return intake_; }
-  Reruns& reruns() { return reruns_; }
-  bool is_idle() const { return audience_.is_idle(); }
+  Downstream& downstream() override { return downstream_; }
+  const Upstream& upstream() const { return upstream_; }
+  RelayReplays& relay_replays() { return relay_replays_; }
+  bool is_idle() const { return downstream_.is_idle(); }
   void on(Link from, const flow::Attach& attach) override;
   void on(Child& child, const flow::Fence& fence) override;
-  void on(Child& child, const flow::Floors& floors) override;
-  void on(Child& child, const flow::Strands& strands) override;
-  flow::StrandSet strands_of(const Child& child) const { return static_cast<const Subscriber&>(child).strands; }
+  void on(Child& child, const flow::LowWatermarks& low_watermarks) override;
+  void on(Child& child, const flow::Sublanes& sublanes) override;
+  flow::SublaneSet sublanes_of(const Child& child) const { return static_cast<const Subscriber&>(child).sublanes; }
   void work();
 
  private:
@@ -29,12 +29,12 @@ class Relay : public Parent, private Consumer {
   struct Progress {
     /// Its next batch starts here. Zero until its first fence has passed: what we pulled before then was not pulled
     /// under its summary, so we cannot vouch for it.
-    Position from = 0;
+    Offset from = 0;
     flow::FenceNumber marker = 0;
     bool has_news = false;
   };
   struct Subscriber : Child {
-    flow::StrandSet strands = 0;
+    flow::SublaneSet sublanes = 0;
     bool is_skipped = false, was_sent_events = false;
     std::vector<Progress> streams;
   };
@@ -43,7 +43,7 @@ class Relay : public Parent, private Consumer {
   struct Gathered {
     std::optional<flow::Batch> span;
     flow::EventList events;
-    Position handed_out = 0;
+    Offset handed_out = 0;
   };
 
   void consume(const flow::Batch& batch) override;
@@ -57,15 +57,15 @@ class Relay : public Parent, private Consumer {
   template <class Visit>
   void for_each_child(Visit&& visit);
 
-  flow::StrandSet strand_of(flow::Stream stream) const {
-    return flow::strand_of(stream, context_.roster.shape.strands());
+  flow::SublaneSet sublane_of(flow::Stream stream) const {
+    return flow::sublane_of(stream, context_.membership.shape.sublanes());
   }
-  void want_strands();
-  Intake intake_;
-  Audience audience_;
-  std::vector<Gathered> gathered_ = std::vector<Gathered>(context_.roster.shape.streams);
+  void want_sublanes();
+  Upstream upstream_;
+  Downstream downstream_;
+  std::vector<Gathered> gathered_ = std::vector<Gathered>(context_.membership.shape.streams);
   Instant next_beat_, most_backed_up_at_;
-  Reruns reruns_;
+  RelayReplays relay_replays_;
   bool is_paused_ = false;
 };
 

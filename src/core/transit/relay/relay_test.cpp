@@ -7,7 +7,7 @@
 namespace weir {
 namespace {
 
-using Range = std::pair<Position, Position>;
+using Range = std::pair<Offset, Offset>;
 
 class RelayTest : public testing::Test, protected TestBroker {
  protected:
@@ -18,12 +18,12 @@ class RelayTest : public testing::Test, protected TestBroker {
     relay.on(self, flow::Attach{kChild, 1});
   }
 
-  void carry(flow::StrandSet strands) { relay.receive(self, flow::Strands{kChild, strands}); }
+  void carry(flow::SublaneSet sublanes) { relay.receive(self, flow::Sublanes{kChild, sublanes}); }
   void take_turn() { context.now += 10ms, relay.work(); }
 
   /// As the primary would, for the relay's latest flow, and for every fence.
-  void place_marker_at(Position position) {
-    board.receive(self, flow::Batch{.flow = board.last_flow, .from = position, .to = position, .marker = 1000});
+  void place_marker_at(Offset offset) {
+    board.receive(self, flow::Batch{.flow = board.last_flow, .from = offset, .to = offset, .marker = 1000});
   }
 
   std::vector<Range> vouched_for() {
@@ -45,7 +45,7 @@ TEST_F(RelayTest, DoesNotVouchForTheTimeWhenItHadDroppedALane) {
   carry(1);
   take_turn();
   place_marker_at(20);
-  context.chores = true;
+  context.housekeeping = true;
   take_turn();
   EXPECT_THAT(vouched_for(), testing::ElementsAre(Range{20, 20}));
 }

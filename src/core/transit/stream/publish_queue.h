@@ -5,53 +5,53 @@
 #include <map>
 
 #include "core/tenant/account.h"
-#include "protocol/seat.h"
+#include "protocol/channel_key.h"
 
 namespace weir {
 
-/// Keeps the Publish frames that a stream cannot take yet, because it is congested or because their firm is over its
+/// Keeps the Publish frames that a stream cannot take yet, because it is congested or because their tenant is over its
 /// rate. Keeping them lets the broker go on reading their connection, which may carry confirmations and changes too.
-/// An Inlet owns it, and bounds it by what it does when pressure() rises.
+/// A StreamWriter owns it, and bounds it by what it does when pressure() rises.
 ///
-/// A channel's frames leave in the order in which they came. Firms take turns, and so do the channels of a firm.
+/// A channel's frames leave in the order in which they came. Tenants take turns, and so do the channels of a tenant.
 /// Wherever it takes an account, null stands for all the clients of a cluster without security, who have no rate.
 class PublishQueue {
  public:
   enum class Pressure {
     low,
-    high,       ///< The client is ignoring its window, or its firm has used its share: stop reading the connection.
-    excessive,  ///< The firm has twice its share, which takes many connections: discard the channel's frames.
+    high,       ///< The client is ignoring its window, or its tenant has used its share: stop reading the connection.
+    excessive,  ///< The tenant has twice its share, which takes many connections: discard the channel's frames.
   };
 
-  /// A firm's share is `bytes_for_a_firm`, for all the streams of this broker together.
-  PublishQueue(Accounts& accounts, std::uint64_t bytes_for_a_firm)
-      : accounts_(accounts), bytes_for_a_firm_(bytes_for_a_firm) {}
+  /// A tenant's share is `bytes_for_a_tenant`, for all the streams of this broker together.
+  PublishQueue(Accounts& accounts, std::uint64_t bytes_for_a_tenant)
+      : accounts_(accounts), bytes_for_a_tenant_(bytes_for_a_tenant) {}
 
   bool empty() const { return channels_.empty(); }
-  bool has_frames(Seat seat) const { return channels_.contains(seat); }
+  bool has_frames(ChannelKey channel_key) const { return channels_.contains(channel_key); }
   /// Low for a channel that has no frames here.
-  Pressure pressure(Seat seat) const;
+  Pressure pressure(ChannelKey channel_key) const;
 
-  void push(Seat seat, Account* account, const wire::Publish& publish);
+  void push(ChannelKey channel_key, Account* account, const wire::Publish& publish);
   /// Discards the channel's frames, if it has any.
-  void erase(Seat seat);
+  void erase(ChannelKey channel_key);
 
   /// When pop() will next have a frame to give.
   Instant next_due() const;
-  /// Gives `take` the next frame whose firm is within its rate, and returns false if there is none. `take` must charge
-  /// the firm for the frame, and may erase channels.
-  bool pop(Instant now, const std::function<void(Seat, const wire::Publish&)>& take);
+  /// Gives `take` the next frame whose tenant is within its rate, and returns false if there is none. `take` must
+  /// charge the tenant for the frame, and may erase channels.
+  bool pop(Instant now, const std::function<void(ChannelKey, const wire::Publish&)>& take);
 
  private:
   struct Channel {
     Account* account = nullptr;
     Buffer frames;
-    Loan loan;
-    std::list<Seat>::iterator turn;
+    MemoryReservation reservation;
+    std::list<ChannelKey>::iterator turn;
   };
-  struct Firm {
-    std::list<Seat> turns;  ///< Its channels that have frames. The first is served next.
-    /// When the firm was going to be within its rate, as of its last frame here. It may send one more then, whatever
+  struct Tenant {
+    std::list<ChannelKey> turns;  ///< Its channels that have frames. The first is served next.
+    /// When the tenant was going to be within its rate, as of its last frame here. It may send one more then, whatever
     /// it has spent on other streams meanwhile, or the stream that is served first in each turn would get everything.
     Instant reserved;
     std::list<Account*>::iterator turn;
@@ -60,10 +60,10 @@ class PublishQueue {
   Instant due_for(Account* account) const;
 
   Accounts& accounts_;
-  const std::uint64_t bytes_for_a_firm_;
-  std::map<Seat, Channel> channels_;
-  std::map<const Account*, Firm> firms_;
-  std::list<Account*> turns_;  ///< The firms that have frames. The first that is within its rate is served next.
+  const std::uint64_t bytes_for_a_tenant_;
+  std::map<ChannelKey, Channel> channels_;
+  std::map<const Account*, Tenant> tenants_;
+  std::list<Account*> turns_;  ///< The tenants that have frames. The first that is within its rate is served next.
 };
 
 }  // namespace weir

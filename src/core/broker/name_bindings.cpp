@@ -1,0 +1,40 @@
+#include "core/broker/name_bindings.h"
+
+#include "ports/name_keys.h"
+
+namespace weir {
+namespace {
+
+std::uint32_t era_of(LogId log, const Membership& membership, const directory::LocalCopy& known) {
+  const auto found = known.values().find(Placements::key_of(membership, log));
+  if (found == known.values().end()) return 0;
+  return decoded<Placement>(found->second.bytes).value_or(Placement{}).era;
+}
+
+}  // namespace
+
+std::string key_of(wire::Role role, std::string_view name) {
+  return std::string(role == wire::Role::publisher ? kPublisherKeys : kSessionKeys).append(name);
+}
+
+std::optional<directory::Entries> bindings_in(const Logs& logs, const Membership& membership,
+                                              const directory::LocalCopy& known) {
+  if (!logs.has_taken_up_all()) return std::nullopt;
+  directory::Entries bindings;
+  for (const auto& [log, replica] : logs.replicas()) {
+    const std::string binding = encoded(NameBinding{log, era_of(log, membership, known)});
+    if (membership.is_stream(log)) {
+      // A publisher stays in one stream for life, so any revision will do.
+      for (const auto& [name, publisher] : static_cast<const PublisherTable&>(replica->machine()).publishers())
+        bindings.push_back({key_of(wire::Role::publisher, name), {binding, 1}});
+    } else {
+      // An old copy may have a session that has since been deleted and made again in another group. The revision tells
+      // which is the later.
+      for (const auto& [number, session] : static_cast<const SessionTable&>(replica->machine()).sessions())
+        bindings.push_back({key_of(wire::Role::subscriber, session.name), {binding, session.binding}});
+    }
+  }
+  return bindings;
+}
+
+}  // namespace weir

@@ -1,0 +1,155 @@
+#include "core/broker/tenant_admin.h"
+
+#include <boost/json.hpp>
+
+#include "core/tenant/credential.h"
+
+namespace weir {
+namespace {
+
+namespace json = boost::json;
+
+constexpr std::size_t kMostCredentials = 16, kIdLetters = 8;
+constexpr std::int64_t kLargestQuota = 1'000'000'000;
+
+const Error kUnreachable{Code::unavailable, "etcd did not answer"};
+
+constexpr std::pair<std::string_view, bool Rights::*> kRights[] = {{"publish", &Rights::publish},
+                                                                   {"subscribe", &Rights::subscribe},
+                                                                   {"administer", &Rights::administer},
+                                                                   {"public-names", &Rights::public_names}};
+
+/// Each quota's name and place. `Terms` is Quotas, perhaps const.
+template <class Terms>
+auto listed(Terms& quotas) {
+  std::vector list{std::pair(std::string_view("changes_per_second"), &quotas.changes_per_second),
+                   std::pair(std::string_view("events_per_second"), &quotas.publishing.events),
+                   std::pair(std::string_view("event_bytes_per_second"), &quotas.publishing.bytes),
+                   std::pair(std::string_view("lookups_per_second"), &quotas.lookups_per_second),
+                   std::pair(std::string_view("lag_seconds"), &quotas.lag_seconds)};
+  for (const Resource& resource : kResources) list.emplace_back(resource.key, &(quotas.most.*resource.amount));
+  return list;
+}
+
+Error invalid(std::string why) { return {Code::invalid_request, std::move(why)}; }
+
+std::string text(const json::object& request, std::string_view field) {
+  const json::value* value = request.if_contains(field);
+  return value && value->is_string() ? std::string(value->get_string()) : "";
+}
+
+json::object describe(const Account& account) {
+  const Tenant& tenant = account.tenant;
+  json::array rights, credentials;
+  for (const auto& [name, right] : kRights)
+    if (tenant.rights.*right) rights.emplace_back(name);
+  for (const std::string& hash : tenant.hashes) credentials.emplace_back(hash.substr(0, kIdLetters));
+  json::object fields{{"name", account.name}, {"entitlement", tenant.entitlement}};
+  fields["credentials"] = std::move(credentials);
+  fields["rights"] = std::move(rights);
+  for (const auto& [name, quota] : listed(tenant.quotas)) fields[name] = *quota;
+  json::object used;
+  for (const auto& [amount, key, noun] : kResources)
+    if (tenant.quotas.most.*amount) used[key] = account.here.*amount + account.elsewhere.*amount;
+  fields["used"] = std::move(used);
+  return fields;
+}
+
+Error set_rights(Rights& rights, const json::value& names) {
+  if (!names.is_array()) return invalid("rights must be a list");
+  rights = {};
+  for (const json::value& name : names.get_array()) {
+    const auto known = std::ranges::find_if(
+        kRights, [&](const auto& right) { return name.is_string() && name.get_string() == right.first; });
+    if (known == std::end(kRights)) return invalid("there is no right called " + json::serialize(name));
+    rights.*known->second = true;
+  }
+  return {};
+}
+
+/// What the request does not mention stays as it is.
+Error set_terms(Tenant& tenant, const json::object& request) {
+  for (const auto& [name, quota] : listed(tenant.quotas)) {
+    const json::value* value = request.if_contains(name);
+    if (!value) continue;
+    if (!value->is_int64() || value->get_int64() < 0 || value->get_int64() > kLargestQuota)
+      return invalid(std::string(name) + " must be a whole number from 0 to 1,000,000,000");
+    *quota = value->get_int64();
+  }
+  if (const json::value* entitlement = request.if_contains("entitlement")) {
+    if (!entitlement->is_string()) return invalid("an entitlement must be a selector");
+    tenant.entitlement = entitlement->get_string();
+  }
+  return request.contains("rights") ? set_rights(tenant.rights, request.at("rights")) : Error{};
+}
+
+Error add_credential(Tenant& tenant, const std::string& hash) {
+  if (!is_hash(hash)) return invalid("hash must be a credential's SHA-256, in hexadecimal");
+  if (std::ranges::count(tenant.hashes, hash)) return {};  // The same request, sent again.
+  if (tenant.hashes.size() == kMostCredentials) return invalid("the tenant has too many credentials: revoke some");
+  tenant.hashes.push_back(hash);
+  return {};
+}
+
+Error add(Tenant& tenant, const json::object& request) {
+  const std::string key = text(request, "pseudonym_key");
+  if (!is_hash(key)) return invalid("pseudonym_key must be 64 random hexadecimal digits");
+  // The key is random, so finding it there means that this very request has been carried out before.
+  if (!tenant.pseudonym_key.empty())
+    return tenant.pseudonym_key == key ? Error{} : invalid("that tenant exists already");
+  tenant.pseudonym_key = key;
+  tenant.quotas = kDefaultQuotas;
+  if (Error error = set_terms(tenant, request); error.code != Code::ok) return error;
+  return add_credential(tenant, text(request, "hash"));
+}
+
+/// With "checked", the sender has seen a dry run succeed, so a credential that is missing has been revoked since.
+Error revoke(Tenant& tenant, const json::object& request) {
+  const std::string id = text(request, "id");
+  if (!id.empty() && id.size() != kIdLetters) return invalid("a credential's id has 8 digits");
+  const auto revoked = std::erase_if(tenant.hashes, [&](const std::string& hash) { return hash.starts_with(id); });
+  return revoked || id.empty() || request.contains("checked") ? Error{} : invalid("the tenant has no credential " + id);
+}
+
+Error apply(Tenant& tenant, const json::object& request) {
+  const std::string action = text(request, "action");
+  if (action == "add") return add(tenant, request);
+  if (tenant.pseudonym_key.empty()) return {Code::invalid_name, "there is no tenant named " + text(request, "name")};
+  if (action == "set") return set_terms(tenant, request);
+  if (action == "issue") return add_credential(tenant, text(request, "hash"));
+  return action == "revoke" ? revoke(tenant, request) : invalid("unknown action: " + action);
+}
+
+}  // namespace
+
+void administer_tenants(const json::object& request, TenantRegistry& tenants, const Accounts& accounts,
+                        std::function<void(Result<json::object>)> reply) {
+  const std::string action = text(request, "action"), name = text(request, "name");
+  if (action == "list") {
+    json::array all;
+    for (const auto& [_, account] : accounts) all.push_back(describe(account));
+    return reply(json::object{{"tenants", std::move(all)}});
+  }
+  if (!is_tenant_name(name))
+    return reply(Error{Code::invalid_name, "a tenant's name is 1 to 32 letters, digits, - and _"});
+  const auto conclude = [reply](const Error& error) {
+    if (error.code != Code::ok) return reply(error);
+    reply(json::object{});
+  };
+  if (action == "refresh")
+    return tenants.refresh(name, [conclude](bool reached) { conclude(reached ? Error{} : kUnreachable); });
+  const auto amendment = [request, name](Tenant& tenant) {
+    const Error error = apply(tenant, request);
+    const bool is_lockout = name == kOperator && (tenant.hashes.empty() || !tenant.rights.administer);
+    return error.code == Code::ok && is_lockout ? invalid("the operator must keep a credential, and administer")
+                                                : error;
+  };
+  if (!request.contains("dry_run")) return tenants.amend(name, amendment, conclude);
+  tenants.refresh(name, [&accounts, name, amendment, conclude](bool reached) {
+    const auto known = accounts.find(name);
+    Tenant copy = known == accounts.end() ? Tenant{} : known->second.tenant;
+    conclude(reached ? amendment(copy) : kUnreachable);
+  });
+}
+
+}  // namespace weir

@@ -1,0 +1,88 @@
+#include "core/cluster/membership_watcher.h"
+
+#include "base/codec.h"
+
+namespace weir {
+namespace {
+
+bool is_listed(const Membership& membership, const Member& self) {
+  const BrokerId id = membership.find(self.name);
+  return id != kNoBroker && membership[id].peer_address == self.peer_address &&
+         membership[id].client_address == self.client_address && membership[id].http_address == self.http_address &&
+         membership[id].machine == self.machine;
+}
+
+}  // namespace
+
+MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders)
+    : context_(context), directory_(directory), self_(std::move(self)), founders_(std::move(founders)) {
+  directory_.watch(Membership::kKey, [this](const std::string&, const Directory::Value& value) { adopt(value); });
+}
+
+void MembershipWatcher::work() {
+  if (enrolled() || enrolling_ || !context_.housekeeping) return;
+  enrolling_ = true;
+  directory_.get(Membership::kKey, [this](const Directory::Answer& answer) {
+    enrolling_ = false;
+    if (!answer.reached) return;
+    adopt(answer.value);
+    if (!enrolled()) enrol(answer.value);
+  });
+}
+
+void MembershipWatcher::enrol(const Directory::Value& current) {
+  auto membership = current.revision ? decoded<Membership>(current.bytes) : founders_;
+  if (!membership || membership->members.empty()) return;  // A joiner, and the founders have not started yet.
+  if (!current.revision) membership->identity = context_.random();
+  if (const BrokerId id = membership->find(self_.name); id == kNoBroker) {
+    membership->members.push_back(self_);
+  } else {  // The same broker at a new address. It keeps its site, which other brokers' roles depend on.
+    Member& listed = membership->members[raw(id)];
+    listed.peer_address = self_.peer_address;
+    listed.client_address = self_.client_address;
+    listed.http_address = self_.http_address;
+    listed.machine = self_.machine;
+  }
+  enrolling_ = true;
+  directory_.swap(Membership::kKey, current.revision, encoded(*membership), [this](const Directory::Answer& answer) {
+    enrolling_ = false;
+    if (answer.reached) adopt(answer.value);
+  });
+}
+
+void MembershipWatcher::adopt(const Directory::Value& value) {
+  auto membership = decoded<Membership>(value.bytes);
+  if (!membership || value.revision <= context_.membership_revision) return;
+  // A running broker never changes clusters: it would bring the old one's logs into the new one.
+  if (enrolled() ? membership->identity != context_.membership.identity : !is_listed(*membership, self_)) return;
+  context_.self = membership->find(self_.name);
+  context_.membership = std::move(*membership);
+  context_.membership_revision = value.revision;
+  context_.layout = Layout(context_.membership, context_.settings.relay_fanout);
+}
+
+void MembershipWatcher::refresh(std::function<void(bool)> done) {
+  directory_.get(Membership::kKey, [this, done = std::move(done)](const Directory::Answer& answer) {
+    if (answer.reached) adopt(answer.value);
+    done(answer.reached);
+  });
+}
+
+void MembershipWatcher::amend(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done) {
+  refresh([=, this](bool reached) {
+    const Error unreachable{Code::unavailable, "etcd did not answer"};
+    if (!reached) return done(unreachable);
+    Membership membership = context_.membership;
+    const BrokerId id = membership.find(name);
+    if (id == kNoBroker) return done({Code::invalid_request, "there is no broker named " + name});
+    change(membership.members[raw(id)]);
+    directory_.swap(Membership::kKey, context_.membership_revision, encoded(membership),
+                    [=, this](const Directory::Answer& answer) {
+                      if (!answer.reached) return done(unreachable);
+                      adopt(answer.value);
+                      answer.swapped ? done({}) : amend(name, change, done);
+                    });
+  });
+}
+
+}  // namespace weir

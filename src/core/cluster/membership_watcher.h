@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/cluster/context.h"
+#include "ports/directory.h"
+#include "weir/error.h"
+
+namespace weir {
+
+/// Keeps the context's membership in step with the directory's, and enrols this broker in it. The membership is one
+/// key, so that a thousand brokers starting together cost one write and one watch each.
+class MembershipWatcher {
+ public:
+  MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders);
+
+  /// Until then the context has no membership, and the broker can do nothing.
+  bool enrolled() const { return context_.self != kNoBroker; }
+  void work();
+
+  /// Reads the membership afresh, and says whether the directory answered.
+  void refresh(std::function<void(bool reached)> done);
+  /// Changes one member's entry.
+  void amend(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done);
+
+ private:
+  void adopt(const Directory::Value& value);
+  void enrol(const Directory::Value& current);
+
+  Context& context_;
+  Directory& directory_;
+  const Member self_;
+  const Membership founders_;
+  bool enrolling_ = false;
+};
+
+}  // namespace weir

@@ -1,0 +1,134 @@
+#include "core/edge/session_table.h"
+
+#include "base/check.h"
+#include "base/prefetch.h"
+
+namespace weir {
+namespace {
+/// A few hundred changes, which take a fraction of a millisecond to read.
+constexpr std::size_t kMostUnreadBytes = 48 << 10;
+}  // namespace
+
+const SessionTable::Session* SessionTable::find(std::string_view name) const {
+  const auto found = current().by_name_.find(name);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+void SessionTable::apply(const Claimed& note) {
+  auto [found, is_new] = sessions_.try_emplace(note.session, Session{.number = note.session,
+                                                                     .name = std::string(note.name),
+                                                                     .binding = note.binding,
+                                                                     .entitlement = note.entitlement});
+  Session& session = found->second;
+  if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
+  // A new process numbers its changes from one again.
+  if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
+}
+
+template <class AboutOne>
+void SessionTable::apply(const AboutOne& note) {
+  if (const auto found = by_number_.find(note.session); found != by_number_.end()) apply(*found->second, note);
+}
+
+void SessionTable::apply(Session& session, const Ended& note) {
+  session.ended = note.code;
+  session.cursor = nullptr;
+  session.outcomes = {};
+  session.selectors = {};
+  session.cost = {};
+}
+
+void SessionTable::apply(Session& session, const Erased&) {
+  by_number_.erase(session.number);
+  by_name_.erase(session.name);
+  sessions_.erase(Number{session.number});
+}
+
+/// Asking for all the sessions first overlaps the waits.
+void SessionTable::prefetch_sessions(Bytes notes) {
+  std::vector<const Session*> changed;
+  const Session* last = nullptr;
+  for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;) {
+    if (last && note.starts_with(static_cast<char>(Note::put))) changed.push_back(std::exchange(last, nullptr));
+    wire::dispatch<Reached>(note, [&](const Reached& reached) {
+      if (const auto found = by_number_.find(reached.session); found != by_number_.end())
+        prefetch(last = found->second, sizeof(OffsetVector) + sizeof(Outcomes) + sizeof(Selectors));
+    });
+  }
+  for (const Session* session : changed) session->selectors.prefetch();
+}
+
+void SessionTable::read(Bytes notes) {
+  for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;)
+    wire::dispatch<Reached, Put, Took, At, Removed, Charged, Claimed, Refused, Ended, Erased, Loading, Reported>(
+        note, [this](const auto& read) { apply(read); });
+}
+
+/// Reading what is queued changes nothing that a caller could tell, and no session table is itself a constant.
+const SessionTable& SessionTable::current() const {
+  if (unread_.empty()) return *this;
+  SessionTable& self = const_cast<SessionTable&>(*this);
+  self.prefetch_sessions(unread_.view());
+  self.read(unread_.view());
+  WEIR_CHECK(by_number_.size() == sessions_.size());
+  unread_.capacity() > 4 * kMostUnreadBytes ? self.unread_.release() : self.unread_.clear();
+  return *this;
+}
+
+void SessionTable::apply(Offset, Bytes entry) {
+  unread_.append(entry);
+  if (unread_.size() > kMostUnreadBytes) current();
+}
+
+/// A snapshot can be divided between any two notes, so a session with very many filters is not read in one turn.
+std::size_t SessionTable::divide_snapshot(Bytes parts, std::size_t bytes) const {
+  Bytes rest = parts, note;
+  while (parts.size() - rest.size() < bytes)
+    if (wire::split_frame(rest, note, rest.size()) != wire::Split::frame) return parts.size();
+  return parts.size() - rest.size();
+}
+
+void SessionTable::restate(Buffer& out, const Session& session) {
+  const Number number = session.number;
+  wire::write(out, Erased{number});  // Whatever the entries within a snapshot have made of it so far.
+  wire::write(out, Claimed{number, session.name, session.instance, session.binding, session.entitlement});
+  wire::write(out, Took{number, session.outcomes.taken, 0});
+  for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
+  wire::write(out, Charged{number, session.cost});
+  if (session.failed_loads) wire::write(out, Loading{number, session.failed_loads});
+  if (session.is_reported) wire::write(out, Reported{number, true});
+  if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
+  if (!session.cursor) return;
+  wire::write(out, At{*session.cursor});
+  wire::write(out, Reached{number});
+}
+
+/// Entries that come between two parts put and remove filters by id, so they are right whether or not that id has been
+/// written yet. Each part has to pass over the filters before it, so there are only a few.
+std::optional<wire::SubscriptionId> SessionTable::restate_filters(Buffer& out, const Session& session,
+                                                                  wire::SubscriptionId first) {
+  constexpr std::size_t kLeastBytes = 256 << 10, kMostParts = 16;
+  const std::size_t end = out.size() + std::max(kLeastBytes, session.selectors.text_bytes() / kMostParts);
+  for (const auto& [id, selector] : session.selectors) {
+    if (id < first) continue;
+    if (out.size() > end) return id;
+    wire::write(out, Put{session.number, id, selector});
+  }
+  return std::nullopt;
+}
+
+bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
+  constexpr std::size_t kSessions = 8, kBytes = 32 << 10;
+  auto next = sessions().lower_bound(cursor.number);
+  for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {
+    if (std::exchange(cursor.number, next->first) != next->first) cursor.item.reset();
+    if (count++ == kSessions || out.size() > end) return false;
+    if (!cursor.item) restate(out, next->second);
+    cursor.item =
+        restate_filters(out, next->second, cursor.item.value_or(std::numeric_limits<wire::SubscriptionId>::min()));
+    if (cursor.item) return false;
+  }
+  return true;
+}
+
+}  // namespace weir

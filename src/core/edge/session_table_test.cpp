@@ -1,0 +1,91 @@
+#include "core/edge/session_table.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace weir {
+namespace {
+
+template <class... Notes>
+std::string entry(const Notes&... notes) {
+  Buffer out;
+  (wire::write(out, notes), ...);
+  return std::string(out.view());
+}
+
+TEST(SessionTable, ShowsEveryEntryToWhoeverLooks) {
+  SessionTable session_table;
+  session_table.apply(1, entry(SessionTable::Claimed{1, "a", 7}, SessionTable::Put{1, 5, "x = 1"}));
+  ASSERT_TRUE(session_table.find("a"));
+  session_table.apply(2, entry(SessionTable::At{{3, 4}}, SessionTable::Reached{1}));
+  EXPECT_EQ(*session_table.at(1).cursor, (Offsets{3, 4}));
+  session_table.apply(3, entry(SessionTable::Put{1, 5, "x = 2"}));
+  Buffer snapshot;
+  StateMachine::Cursor cursor;
+  ASSERT_TRUE(session_table.write_snapshot_part(snapshot, cursor));
+  session_table.apply(4, entry(SessionTable::Erased{1}));
+  EXPECT_TRUE(session_table.sessions().empty());
+
+  SessionTable restored;
+  restored.read_snapshot(snapshot.view());
+  EXPECT_EQ(restored.unused_number(), 2u);
+  EXPECT_EQ(restored.at(1).selectors.find(5), "x = 2");
+}
+
+TEST(SessionTable, ReadsOneLargeSessionFromASnapshotALittleAtATime) {
+  SessionTable source, copy;
+  source.apply(1, entry(SessionTable::Claimed{1, "a", 7}));
+  for (int id = 0; id < 1000; ++id) source.apply(2 + id, entry(SessionTable::Put{1, id, "x = 1"}));
+  source.apply(2000, entry(SessionTable::At{{3, 4}}, SessionTable::Reached{1}));
+  Buffer snapshot;
+  StateMachine::Cursor cursor;
+  ASSERT_TRUE(source.write_snapshot_part(snapshot, cursor));
+
+  for (std::size_t bytes = 0; !snapshot.empty(); snapshot.consume(bytes)) {
+    bytes = source.divide_snapshot(snapshot.view(), 100);
+    ASSERT_LT(bytes, 150u);
+    copy.read_snapshot(snapshot.view().substr(0, bytes));
+  }
+  EXPECT_EQ(copy.at(1).selectors.size(), 1000u);
+  EXPECT_EQ(*copy.at(1).cursor, (Offsets{3, 4}));
+}
+
+TEST(SessionTable, ALargeSessionIsWrittenInPartsWhileItChanges) {
+  const auto filters_of = [](const SessionTable& session_table) {
+    std::map<std::pair<SessionTable::Number, wire::SubscriptionId>, std::string> filters;
+    for (const auto& [number, session] : session_table.sessions())
+      for (const auto& [id, selector] : session.selectors) filters[{number, id}] = selector;
+    return filters;
+  };
+  for (const bool is_erased_midway : {false, true}) {
+    SessionTable source, copy;
+    Buffer entry, snapshot;
+    for (const SessionTable::Number number : {1, 2}) {
+      wire::write(entry, SessionTable::Claimed{number, number == 1 ? "one" : "two", 7});
+      for (int id = -500; id < 500; ++id) wire::write(entry, SessionTable::Put{number, id, std::string(2000, 'a')});
+    }
+    source.apply(1, entry.view());
+
+    std::mt19937 random(1);
+    const auto any_id = [&] { return static_cast<int>(random() % 1200) - 600; };
+    StateMachine::Cursor cursor;
+    int parts = 1;
+    for (; !source.write_snapshot_part(snapshot, cursor); ++parts) {
+      entry.clear();
+      for (int change = 0; change < 20; ++change) {
+        wire::write(entry, SessionTable::Put{1 + change % 2u, any_id(), std::to_string(random())});
+        wire::write(entry, SessionTable::Removed{1 + change % 2u, any_id()});
+      }
+      if (is_erased_midway && parts == 3) wire::write(entry, SessionTable::Erased{1});
+      source.apply(1 + parts, entry.view());
+      source.write_snapshot_entry(snapshot, 1 + parts, entry.view());
+    }
+    copy.read_snapshot(snapshot.view());
+    EXPECT_GT(parts, 8);
+    EXPECT_TRUE(filters_of(copy) == filters_of(source));
+  }
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,133 @@
+#include "core/flow/downstream.h"
+
+#include "base/check.h"
+
+namespace weir {
+
+void Child::wait(flow::FenceNumber fence, std::uint64_t condition) {
+  // Fences keep coming all through a partition. A later one stands for an earlier, so the queue need not grow.
+  constexpr std::size_t kMostWaiting = 256;
+  WEIR_CHECK(waiting.empty() || waiting.back().condition <= condition);  // So they are answered in order.
+  if (waiting.size() == kMostWaiting) waiting.pop_back();
+  waiting.push_back({fence, condition});
+}
+
+Child* Downstream::find(Link link, flow::Id flow) const {
+  for (const auto& child : children_)
+    if (child && child->flow == flow && child->link == link) return child.get();
+  return nullptr;
+}
+
+Child& Downstream::add(std::unique_ptr<Child> child, Link link, flow::Id flow) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(children_.size());
+    children_.emplace_back();
+    seats_.emplace_back();
+  }
+  child->link = link;
+  child->flow = flow;
+  child->slot = free_slots_.back();
+  free_slots_.pop_back();
+  WEIR_CHECK(!children_[child->slot] && !seats_[child->slot].filtered);
+  return *(children_[child->slot] = std::move(child));
+}
+
+void Downstream::remove(Child& child) {
+  WEIR_CHECK(children_[child.slot].get() == &child);
+  WEIR_CHECK(chosen_.empty());  // Those are plain pointers.
+  child.events.release();
+  child.deferred.release();
+  leaving_.push_back(std::move(children_[child.slot]));
+}
+
+void Downstream::apply(Child& child, const flow::Entries& entries) {
+  const auto foresee = [&](std::span<const Summary::EntryId> ids) { prefetch_entries(child, ids); };
+  const auto change = [&](Summary::EntryId id, const Term* term) {
+    if (id >= child.entries_.size()) child.entries_.resize(id + 1);
+    Child::Entry& entry = child.entries_[id];
+    const bool exists = entry.handle != Child::kNone;
+    if (!term) {
+      child.entry_count -= exists;
+      drop(entry);
+    } else if (exists) {
+      index_.replace(entry.handle, *term);
+      if (summary_) summary_->replace(entry.member, *term);
+    } else {
+      entry = {index_.add(*term, child.slot), summary_ ? summary_->add(*term) : 0};
+      ++child.entry_count;
+    }
+  };
+  if (!flow::read_entries(entries.changes, scratch_, foresee, change))
+    peers_.cut(child.link, "its summary is malformed");
+}
+
+void Downstream::prefetch_entries(const Child& child, std::span<const Summary::EntryId> ids) {
+  boost::container::small_vector<Index::Handle, 16> handles;
+  for (const Summary::EntryId id : ids)
+    if (id < child.entries_.size()) handles.push_back(child.entries_[id].handle);
+  index_.prefetch({handles.data(), handles.size()});
+}
+
+void Downstream::drop(Child::Entry& entry) {
+  if (entry.handle == Child::kNone) return;
+  index_.remove(std::exchange(entry.handle, Child::kNone));
+  if (summary_) summary_->remove(entry.member);
+}
+
+void Downstream::choose(Child& child, bool unfiltered) {
+  events_at_choice_ = events_;
+  child.forwarded_at_choice_ = child.forwarded;
+  chosen_.push_back(&child);
+  is_worth_matching_ |= !unfiltered && !child.match_bypass_.takes_nearly_all(context_.now);
+  if (unfiltered)
+    unfiltered_.push_back(&child);
+  else
+    seats_[child.slot].filtered = &child;
+}
+
+void Downstream::clear_choice() {
+  for (Child* child : chosen_) {
+    const bool was_matched = std::exchange(seats_[child->slot].filtered, nullptr) && is_worth_matching_;
+    const std::uint64_t offered = events_ - events_at_choice_;
+    const std::uint64_t forwarded = child->forwarded - child->forwarded_at_choice_;
+    WEIR_CHECK(forwarded <= offered);  // No child gets an event twice.
+    child->offered += offered;
+    if (was_matched) child->match_bypass_.observe(offered, forwarded, context_.now);
+    context_.counters.events_forwarded += forwarded;
+    context_.counters.events_withheld += offered - forwarded;
+  }
+  chosen_.clear();
+  unfiltered_.clear();
+  is_worth_matching_ = false;
+}
+
+void Downstream::forward(const flow::Event& event, const BatchMatcher::Tags& slots) {
+  ++events_;
+  events_wanted_ += !slots.empty();
+  for (Child* child : unfiltered_) copy(event, *child);
+  for (const std::uint32_t slot : slots) {
+    Seat& seat = seats_[slot];
+    if (seat.filtered && std::exchange(seat.last_event, events_) != events_) copy(event, *seat.filtered);
+  }
+}
+
+bool Downstream::wants(const Child& child, EventView event) {
+  std::vector<std::uint32_t> slots;
+  index_.match(event.bytes(), slots);
+  return std::ranges::count(slots, child.slot) > 0;
+}
+
+void Downstream::work() {
+  if (context_.housekeeping) spare_ = MemoryReservation(context_.audiences_spare_bytes, index_.spare_bytes());
+  for (const auto& child : children_)
+    if (child && !peers_.is_alive(child->link)) remove(*child);
+  for (int budget = 512; !leaving_.empty(); leaving_.pop_front()) {
+    for (auto& entries = leaving_.front()->entries_; !entries.empty(); entries.pop_back()) {
+      if (--budget < 0) return context_.wake_at(context_.now);
+      drop(entries.back());
+    }
+    free_slots_.push_back(leaving_.front()->slot);
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,81 @@
+#include "core/flow/stream_receiver.h"
+
+#include "base/check.h"
+
+namespace weir {
+
+/// While a lane has two parents, a fence may pass through one before the other has heard of it. What the other leaves
+/// out then proves nothing, so its batch is only a marker beyond a gap.
+bool StreamReceiver::can_pass(flow::Batch& batch, flow::FenceNumber covered) const {
+  if (covered < passed_) batch.from = batch.to;
+  return batch.from <= cursor_;
+}
+
+void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
+  if (cursor_ == 0) cursor_ = batch.from;
+  if (can_pass(batch, covered)) return pass_on(batch);
+  if (waiting_bytes_ > board_.context.settings.link_backlog_bytes) {
+    // No room. The oldest are kept, so that every repair lets some markers through, however long it takes. Of the
+    // newest we keep only where they end, which makes another gap. The very oldest is never moved on like that,
+    // or no repair would ever reach it.
+    if (flow::Batch& last = waiting_.back().head; last.from == last.to && waiting_.size() > 1) {
+      last.from = last.to = std::max(last.to, batch.to);
+      last.marker = std::max(last.marker, batch.marker);
+      return;
+    }
+    batch = {batch.flow, batch.stream, batch.to, batch.to, batch.marker};
+  }
+  waiting_.push_back({flow::KeptBatch(batch), covered});
+  waiting_bytes_ += batch.events.size() + sizeof batch;
+}
+
+void StreamReceiver::pass_on(flow::Batch batch) {
+  WEIR_CHECK(batch.from <= cursor_);  // No gap is ever passed on.
+  if (batch.to <= cursor_) batch.events = {}, batch.lost = false;
+  if (batch.to > cursor_) moved_at_ = board_.context.now;
+  batch.from = cursor_;
+  batch.to = cursor_ = std::max(cursor_, batch.to);
+  batch.marker = passed_ = std::max(passed_, batch.marker);
+  consumer_.consume(batch);
+}
+
+void StreamReceiver::pass_waiting() {
+  for (; !waiting_.empty() && can_pass(waiting_.front().head, waiting_.front().covered); waiting_.pop_front()) {
+    pass_on(waiting_.front().get());
+    waiting_bytes_ -= waiting_.front().events.size() + sizeof(flow::Batch);
+  }
+  WEIR_CHECK(waiting_.empty() == (waiting_bytes_ == 0));
+}
+
+/// A parent that is behind in fences makes a gap with every batch, far faster than they could be repaired one by one.
+Offset StreamReceiver::end_of_gaps() const {
+  Offset end = cursor_, cursor = cursor_;
+  flow::FenceNumber passed = passed_;
+  for (const Waiting& waiting : waiting_) {
+    const Offset from = waiting.covered < passed ? waiting.head.to : waiting.head.from;
+    if (from > cursor) end = from;
+    cursor = std::max(cursor, waiting.head.to);
+    passed = std::max(passed, waiting.head.marker);
+  }
+  return end;
+}
+
+void StreamReceiver::work() {
+  while (const auto batch = repair_ ? repair_->next() : std::nullopt) pass_on(batch->get());
+  pass_waiting();
+  if (repair_ && cursor_ >= repair_->until()) repair_.reset();  // Perhaps thanks to another parent.
+  if (repair_ || waiting_.empty()) return;
+  Context& context = board_.context;
+  if (waiting_.front().covered < passed_) {
+    // The parent that is ahead in fences will fill the gap in a moment, unless it has gone.
+    if (!context.due(moved_at_ + context.settings.heartbeat / 8)) return;
+    context.notice("parent_behind_in_fences");
+  }
+  context.notice("gap_repaired", context.membership.name_of(LogId{stream_}));
+  // The summary as it is now will do: a filter added later has its fence, and so its marker, beyond this range.
+  repair_ = std::make_unique<Replay>(board_, stream_, cursor_, end_of_gaps(), parents_,
+                                     [this]() -> const Summary& { return summary_; });
+  context.wake_at(context.now);
+}
+
+}  // namespace weir

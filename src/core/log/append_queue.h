@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "core/log/replica.h"
+
+namespace weir {
+
+/// Appends a role's entries in order, keeping them while the log is being handed over. The role can so end an entry at
+/// any time, which it must: an entry travels in one frame, and one too large for that could never be replicated.
+class AppendQueue {
+ public:
+  explicit AppendQueue(Replica& replica) : replica_(replica) {}
+
+  void append(Bytes body, std::function<void()> saved) {
+    work();
+    if (replica_.can_append()) return replica_.append(body, std::move(saved));
+    waiting_.push_back({std::string(body), std::move(saved)});
+    waiting_bytes_ += body.size();
+  }
+
+  void work() {
+    for (; !waiting_.empty() && replica_.can_append(); waiting_.pop_front()) {
+      waiting_bytes_ -= waiting_.front().body.size();
+      replica_.append(waiting_.front().body, std::move(waiting_.front().saved));
+    }
+  }
+
+  std::size_t waiting_bytes() const { return waiting_bytes_; }
+
+ private:
+  struct Entry {
+    std::string body;
+    std::function<void()> saved;
+  };
+
+  Replica& replica_;
+  std::deque<Entry> waiting_;
+  std::size_t waiting_bytes_ = 0;
+};
+
+}  // namespace weir

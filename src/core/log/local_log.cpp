@@ -1,0 +1,301 @@
+#include "core/log/local_log.h"
+
+#include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
+
+#include "base/check.h"
+
+namespace weir {
+
+bool LocalLog::passes_through(Offset offset) const { return offset == start() || run_.contains(offset); }
+
+LocalLog::Cached* LocalLog::find_cached(Location location) {
+  const auto order = [](Location of) { return std::pair(of.segment, of.byte_offset); };
+  if (cache_.empty() || order(location) < order(cache_.front().location)) return nullptr;
+  if (order(location) == order(cache_.back().location)) return &cache_.back();
+  const auto found = std::ranges::partition_point(
+      cache_, [&](const Cached& cached) { return order(cached.location) < order(location); });
+  // Every entry that is written goes into the cache, and the oldest leave first.
+  WEIR_CHECK(found != cache_.end() && order(found->location) == order(location));
+  return &*found;
+}
+
+Bytes LocalLog::body(const Entry& entry) {
+  if (const Cached* cached = find_cached(entry.location)) return cached->body;
+  return journal_.read(entry.location, scratch_);
+}
+
+std::uint64_t LocalLog::bytes() const {
+  std::uint64_t sum = snapshot_bytes_ + entry_bytes_;
+  for (auto entry = run_.begin(), kept = after(trimmed_); entry != kept; ++entry) sum -= entry->location.length;
+  return sum;
+}
+
+Offset LocalLog::trim_to_free(std::uint64_t segment) const {
+  if (segment == 0) return 0;
+  const Offset last = run_.end_of_oldest(run_.bytes_within(segment));
+  return last > trimmed_ ? last : 0;
+}
+
+std::string LocalLog::stored_snapshot() {
+  std::string state;
+  const std::size_t parts = snapshot_.size() - (snapshot_.size() > 1);
+  for (std::size_t part = 0; part < parts; ++part) state += journal_.read(snapshot_[part], scratch_);
+  return state;
+}
+
+void LocalLog::restore(const Record& record, Location location) {
+  note_saved(record.saved);
+  const Entry entry{record.previous, record.offset, location};
+  if (record.kind == Record::Kind::entry || record.kind == Record::Kind::older_entry) entry_bytes_ += location.length;
+  if (record.kind == Record::Kind::draft_part || record.kind == Record::Kind::draft_end) {
+    restore_draft(record, location);
+  } else if (record.kind == Record::Kind::snapshot) {
+    trim(record.previous);
+    adopt_snapshot(record.offset, {location});
+  } else if (record.kind == Record::Kind::trimmed) {
+    trim(record.previous);
+    adopt_trimmed_record(location);
+  } else if (record.kind == Record::Kind::entry && record.previous == head_) {
+    head_ = record.offset;
+    run_.push_back(entry);
+  } else if (record.offset == start() && !is_complete()) {
+    out_of_order_to_ = std::max(out_of_order_to_, start());
+    run_.push_front(entry);
+    rejoin();
+  } else {
+    set_aside(entry);
+  }
+}
+
+/// A draft may have lost parts, to damage or because it was obsolete. Then it is as if it had never been ended.
+void LocalLog::restore_draft(const Record& record, Location location) {
+  const bool is_end = record.kind == Record::Kind::draft_end;
+  if (!is_end && record.previous == 0) abandon_draft();
+  const bool fits = is_end ? !draft_.empty() && record.body == seal_of_draft() : record.previous == draft_.size();
+  draft_.push_back(location);
+  if (!fits) return abandon_draft();
+  if (!is_end) return;
+  trim(record.previous);
+  adopt_snapshot(record.offset, std::exchange(draft_, {}));
+}
+
+/// Where the draft begins and how many parts it has, which tells it from any other.
+std::string LocalLog::seal_of_draft() const {
+  Buffer seal;
+  for (const std::uint64_t number : {draft_.front().segment, std::uint64_t{draft_.front().byte_offset}, draft_.size()})
+    seal.append_varint(number);
+  return std::string(seal.view());
+}
+
+LocalLog::Entry LocalLog::write(Record::Kind kind, Offset previous, Offset offset, Bytes body) {
+  const Entry entry{previous, offset, journal_.write({kind, log_, previous, offset, saved_, body})};
+  cache_.push_back({offset, entry.location, std::string(body)});
+  cached_bytes_ += entry.location.length;
+  entry_bytes_ += entry.location.length;
+  return entry;
+}
+
+void LocalLog::append(Offset offset, Bytes body) {
+  WEIR_CHECK(offset > head_);
+  WEIR_CHECK(run_.empty() || run_.last() == head_);
+  run_.push_back(write(Record::Kind::entry, head_, offset, body));
+  head_ = offset;
+}
+
+void LocalLog::prepend(Offset previous, Bytes body) {
+  WEIR_CHECK(!is_complete() && previous < start());
+  out_of_order_to_ = std::max(out_of_order_to_, start());
+  run_.push_front(write(Record::Kind::older_entry, previous, start(), body));
+  rejoin();
+  drop_other_branches();
+}
+
+std::optional<LocalLog::Entry> LocalLog::next_to_rewrite(Offset offset, std::span<const std::uint64_t> segments) const {
+  // A restart finds the head by following entries on from the snapshot in the journal's order, so those must stay where
+  // they are. It finds history by following names back, wherever the entries lie.
+  const std::optional<Entry> entry = run_.first_range_in(segments, std::max(offset, trimmed_));
+  return entry && entry->offset <= snapshot_offset_ ? entry : std::nullopt;
+}
+
+void LocalLog::rewrite(const Entry& entry) {
+  WEIR_CHECK(entry.offset <= snapshot_offset_);
+  run_.relocate(entry.offset, write(Record::Kind::older_entry, entry.previous, entry.offset, body(entry)).location);
+  out_of_order_to_ = std::max(out_of_order_to_, entry.offset);
+  journal_.note_gap(entry.location.segment, entry.location.length);
+  release(entry);
+}
+
+void LocalLog::write_snapshot(Offset offset, Bytes state) {
+  adopt_snapshot(offset, {journal_.write({Record::Kind::snapshot, log_, trimmed_, offset, saved_, state})});
+  drop_other_branches();
+}
+
+void LocalLog::add_to_draft(Bytes part) {
+  draft_.push_back(journal_.write({Record::Kind::draft_part, log_, draft_.size(), head_, saved_, part}));
+}
+
+void LocalLog::end_draft(Offset offset) {
+  if (draft_.empty()) add_to_draft({});
+  draft_.push_back(journal_.write({Record::Kind::draft_end, log_, trimmed_, offset, saved_, seal_of_draft()}));
+  adopt_snapshot(offset, std::exchange(draft_, {}));
+  drop_other_branches();
+}
+
+void LocalLog::write_trimmed() {
+  adopt_trimmed_record(journal_.write({Record::Kind::trimmed, log_, trimmed_, 0, saved_}));
+  drop_other_branches();
+}
+
+void LocalLog::adopt_trimmed_record(Location location) {
+  journal_.release(std::exchange(trimmed_record_, location));
+  trimmed_on_disk_ = trimmed_;
+}
+
+void LocalLog::adopt_snapshot(Offset offset, std::vector<Location> records) {
+  WEIR_CHECK(!records.empty());
+  release(snapshot_);
+  snapshot_ = std::move(records);
+  snapshot_bytes_ = 0;
+  for (const Location& record : snapshot_) snapshot_bytes_ += record.length;
+  snapshot_offset_ = offset;
+  adopt_trimmed_record({});
+  if (offset != head_) {
+    if (!run_.empty()) aside_.push_back(std::exchange(run_, {}));
+    head_ = offset;
+  }
+  rejoin();
+  release_trimmed();
+  WEIR_CHECK(run_.empty() || run_.back().offset == head_);
+}
+
+void LocalLog::release_trimmed() {
+  if (run_.empty() || run_.front().offset > trimmed_) return;
+  const std::optional<std::uint64_t> first_needed = run_.first_segment_after(trimmed_);
+  for (; !run_.empty() && run_.front().offset <= trimmed_; run_.pop_front()) {
+    const Entry entry = run_.front();
+    if (first_needed && entry.location.segment > *first_needed)
+      journal_.note_gap(entry.location.segment, entry.location.length);
+    release(entry);
+  }
+}
+
+void LocalLog::set_aside(const Entry& entry) {
+  // Rewriting leaves many short runs, and an entry nearly always belongs to one of the latest.
+  for (Run& run : boost::adaptors::reverse(aside_)) {
+    if (run.back().offset == entry.previous) return run.push_back(entry);
+    if (run.front().previous == entry.offset) return run.push_front(entry);
+  }
+  aside_.emplace_back().push_back(entry);
+}
+
+void LocalLog::rejoin() {
+  for (auto run = aside_.begin(); run != aside_.end() && !is_complete();) {
+    if (!run->contains(start())) {
+      ++run;
+      continue;
+    }
+    out_of_order_to_ = std::max(out_of_order_to_, start());
+    Run other_branch;
+    for (; run->back().offset != start(); run->pop_back()) other_branch.push_front(run->back());
+    run_.join(std::exchange(*run, std::move(other_branch)));
+    if (run->empty()) aside_.erase(run);
+    run = aside_.begin();
+  }
+}
+
+void LocalLog::drop_other_branches() {
+  if (!is_complete() || aside_.empty()) return;
+  // After a restart these include the trimmed history that is still on disk, and the spare one of each rewritten pair.
+  const std::optional<std::uint64_t> first_needed = run_.first_segment_after(trimmed_);
+  for (Run& run : aside_) {
+    run.for_each_segment([&](std::uint64_t segment, std::uint64_t, std::uint64_t bytes) {
+      if (first_needed && segment > *first_needed) journal_.note_gap(segment, bytes);
+    });
+    release(run);
+  }
+  aside_.clear();
+}
+
+bool LocalLog::wants_snapshot(std::uint64_t segment_bytes) const {
+  // The index of entries is in memory, and a restart applies them all again.
+  const Iterator kept = after(trimmed_);
+  if (static_cast<std::size_t>(kept - run_.begin()) > 4096 + snapshot_bytes_ / 64) return true;
+  // The budget counts on sparse segments being emptied, and only a snapshot lets go of these records.
+  const SpaceBudget::Assessment& space = journal_.space();
+  const auto is_in_the_way = [&](Location location) {
+    return location.segment != 0 && space.is_up_to_a_sparse_one(location.segment);
+  };
+  if (!space.sparse.empty()) {
+    const Iterator since_snapshot = after(snapshot_offset_);
+    if (is_in_the_way(trimmed_record_) || (since_snapshot != end() && is_in_the_way(since_snapshot->location)))
+      return true;
+  }
+  // A snapshot keeps its own segment alive too, so even an idle log must move on. Large ones do so less often,
+  // unless the journal has outgrown its room: publishes are then refused, so nothing else would move it on.
+  const auto is_old = [&](Location location) {
+    if (is_in_the_way(location)) return true;
+    const std::uint64_t worth = location.segment <= space.remove_now ? 2 : 64;
+    return location.segment && journal_.segments_since(location) * segment_bytes > worth * snapshot_bytes_;
+  };
+  // The state may have shrunk, and then a snapshot that takes most of the room is itself what there is to free.
+  if (!snapshot_.empty() && head_ != snapshot_offset_ && snapshot_.front().segment <= journal_.space().remove_now &&
+      journal_.segments_since(snapshot_.back()) * segment_bytes > snapshot_bytes_ / 2)
+    return true;
+  // Counting segments says too little of entries that are larger than a segment, so their bytes are counted too.
+  if (journal_.space().remove_now != 0) {
+    const std::uint64_t trimmed_bytes = snapshot_bytes_ + entry_bytes_ - bytes();
+    if (trimmed_bytes > std::max<std::uint64_t>(segment_bytes, snapshot_bytes_ / 4)) return true;
+    // What was trimmed in answer to the shortage may be fetched history, which does not lie in the oldest segments.
+    const std::uint64_t asked_for = run_.bytes_within(space.remove_now);
+    if (asked_for > 0 && trimmed_bytes >= asked_for && run_.front().location.segment > space.remove_now) return true;
+  }
+  // History is fetched newest first, so any such entry may be the one in the oldest segment. Of the rest, the first is.
+  const Iterator in_order = after(out_of_order_to_);
+  const Iterator last = in_order < kept ? in_order + 1 : kept;
+  return (!snapshot_.empty() && is_old(snapshot_.front())) ||
+         std::any_of(run_.begin(), last, [&](const Entry& entry) { return is_old(entry.location); });
+}
+
+void LocalLog::evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes) {
+  for (; cached_bytes_ > keep_bytes && journal_.is_flushed(cache_.front().location); cache_.pop_front()) {
+    if (cache_.front().offset > saved_ && cached_bytes_ <= keep_unsaved_bytes) break;
+    WEIR_CHECK(cached_bytes_ >= cache_.front().location.length);
+    cached_bytes_ -= cache_.front().location.length;
+  }
+}
+
+void LocalLog::release(const Entry& entry) {
+  entry_bytes_ -= entry.location.length;
+  journal_.release(entry.location);
+  if (Cached* cached = find_cached(entry.location)) std::string().swap(cached->body);
+}
+
+void LocalLog::release(Run& run) {
+  // There may be a day's entries, which would take seconds one by one. Their bodies leave the cache in their turn.
+  run.for_each_segment([this](std::uint64_t segment, std::uint64_t count, std::uint64_t bytes) {
+    entry_bytes_ -= bytes;
+    journal_.release(segment, count);
+  });
+  run = {};
+}
+
+void LocalLog::release(std::vector<Location>& records) {
+  for (const Location& record : records) journal_.release(record);
+  records.clear();
+}
+
+void LocalLog::discard() {
+  release(run_);
+  for (Run& run : aside_) release(run);
+  aside_.clear();
+  cache_.clear();
+  cached_bytes_ = 0;
+  release(snapshot_);
+  abandon_draft();
+  adopt_trimmed_record({});
+  snapshot_bytes_ = 0;
+  head_ = trimmed_ = trimmed_on_disk_ = saved_ = snapshot_offset_ = 0;
+}
+
+}  // namespace weir

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "core/log/entry_index.h"
+#include "core/log/journal.h"
+
+namespace weir {
+
+/// This broker's copy of one log: a snapshot, and a run of entries that ends at the head.
+///
+/// An entry never changes and names its predecessor, so following those names back from a true head can only yield
+/// true history. Nothing is ever truncated: when the head moves to another branch the old run is set aside, and
+/// whichever part of it the new one turns out to descend from is joined on again.
+class LocalLog {
+ public:
+  using Entry = EntryIndex::Entry;
+  using Iterator = EntryIndex::Iterator;
+
+  LocalLog(Journal& journal, LogId log) : journal_(journal), log_(log) {}
+  LocalLog(const LocalLog&) = delete;
+
+  Offset head() const { return head_; }
+  /// Every entry after this one is here.
+  Offset start() const { return run_.empty() ? head_ : run_.start(); }
+  /// Nobody is owed the entries up to this one.
+  Offset trimmed() const { return trimmed_; }
+  Offset trimmed_on_disk() const { return trimmed_on_disk_; }
+  /// Entries up to this one were at some time on both disks.
+  Offset saved() const { return saved_; }
+  bool is_complete() const { return start() <= trimmed_; }
+  bool passes_through(Offset offset) const;
+
+  Iterator after(Offset offset) const { return run_.after(offset); }
+  Iterator end() const { return run_.end(); }
+  /// Whether body() would not have to wait for the disk. If it would, ask again in a later turn.
+  bool fetch(const Entry& entry) { return find_cached(entry.location) || journal_.fetch(entry.location); }
+  /// Good until the next call on this chain.
+  Bytes body(const Entry& entry);
+  Offset snapshot_offset() const { return snapshot_offset_; }
+  std::size_t snapshot_bytes() const { return snapshot_bytes_; }
+  /// What a new copy would take on disk.
+  std::uint64_t bytes() const;
+  /// How far the log must be trimmed to free as many bytes as it has in that segment and all before it. Zero if it has
+  /// been. Those are the very same entries, unless history was fetched.
+  Offset trim_to_free(std::uint64_t segment) const;
+  /// The snapshot found at start.
+  std::string stored_snapshot();
+
+  /// Takes a record that the journal found at start.
+  void restore(const Record& record, Location location);
+  /// Call it after the last. Until then nothing is let go of: the head may be that of an obsolete snapshot, and what
+  /// that has no use for may be the history of a later one.
+  void end_restoring() { abandon_draft(), drop_other_branches(); }
+  void append(Offset offset, Bytes body);
+  /// Adds the entry at start().
+  void prepend(Offset previous, Bytes body);
+  /// Records the state as of `offset`, which becomes the head, and lets go of the trimmed entries.
+  void write_snapshot(Offset offset, Bytes state);
+  /// A large snapshot is drafted in parts, among other records: written at once, it would hold up every event for tens
+  /// of milliseconds. The parts mean nothing until end_draft() makes them the snapshot as of `offset`.
+  void add_to_draft(Bytes part);
+  void end_draft(Offset offset);
+  void abandon_draft() { release(draft_); }
+  /// Records how far the log is trimmed. Without that, a restart would take what was trimmed since the snapshot, and
+  /// never fetched, for a hole.
+  void write_trimmed();
+  void note_saved(Offset offset) { saved_ = std::max(saved_, offset); }
+  /// Only what has been saved is ever trimmed, so this also tells that it was.
+  void trim(Offset offset) {
+    trimmed_ = std::max(trimmed_, offset);
+    note_saved(offset);
+  }
+
+  /// The first entry beyond `offset` that lies in one of those sorted segments, and can be written again now.
+  std::optional<Entry> next_to_rewrite(Offset offset, std::span<const std::uint64_t> segments) const;
+  /// Moves such an entry to the end of the journal. Call fetch() first.
+  void rewrite(const Entry& entry);
+
+  /// Whether a new snapshot would free enough of the disk to pay for itself.
+  bool wants_snapshot(std::uint64_t segment_bytes) const;
+  /// Drops the oldest bodies from memory, once they are on disk, until `keep_bytes` are left. Up to
+  /// `keep_unsaved_bytes` of those that are not yet saved stay in any case.
+  void evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes = 0);
+  /// Gives up the whole copy.
+  void discard();
+
+ private:
+  using Run = EntryIndex;
+  /// The body of an entry, while that is recent or not yet on disk.
+  struct Cached {
+    Offset offset;
+    Location location;
+    std::string body;  ///< Emptied when the entry is released.
+  };
+
+  /// Null if that record's body has been evicted.
+  Cached* find_cached(Location location);
+  Entry write(Record::Kind kind, Offset previous, Offset offset, Bytes body);
+  void restore_draft(const Record& record, Location location);
+  std::string seal_of_draft() const;
+  void adopt_snapshot(Offset offset, std::vector<Location> records);
+  void adopt_trimmed_record(Location location);
+  void set_aside(const Entry& entry);
+  void rejoin();
+  /// Only once the copy is complete, since until then any of them may be needed.
+  void drop_other_branches();
+  void release_trimmed();
+  void release(const Entry& entry);
+  void release(Run& run);
+  void release(std::vector<Location>& records);
+
+  Journal& journal_;
+  const LogId log_;
+  Offset head_ = 0, trimmed_ = 0, trimmed_on_disk_ = 0, saved_ = 0, snapshot_offset_ = 0;
+  Offset out_of_order_to_ = 0;              ///< Entries after this one lie in the journal in their own order.
+  std::vector<Location> snapshot_, draft_;  ///< A snapshot is one record, or a draft's parts and then its end.
+  Location trimmed_record_;                 ///< Needed until the next snapshot, which says the same.
+  std::size_t snapshot_bytes_ = 0;
+  std::uint64_t entry_bytes_ = 0;  ///< Of all entries that have not been released.
+  Run run_;
+  std::vector<Run> aside_;
+  std::deque<Cached> cache_;  ///< In the order of the journal.
+  std::size_t cached_bytes_ = 0;
+  std::string scratch_;
+};
+
+}  // namespace weir

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/offset.h"
+
+namespace weir {
+
+/// What a log's entries add up to. Every copy applies each entry as it is appended, before it is committed.
+///
+/// The state may be too large to write out or read in one turn, so a snapshot of it is a series of small parts. Entries
+/// go on being applied between one part and the next, and each of those joins the series too. A new machine that reads
+/// the series in order ends up with the state that the writer had at its end.
+class StateMachine {
+ public:
+  /// How far a snapshot has got. It starts empty, and only the machine knows what it means.
+  struct Cursor {
+    std::uint64_t number = 0;
+    std::string name;
+    std::optional<std::int64_t> item;
+  };
+
+  virtual ~StateMachine() = default;
+  /// Another of the same kind, in the state of a new log.
+  virtual std::unique_ptr<StateMachine> make_empty() const = 0;
+  virtual void apply(Offset offset, Bytes entry) = 0;
+
+  /// Adds the next part of a snapshot to `out`, and returns true after the last.
+  virtual bool write_snapshot_part(Buffer& out, Cursor& cursor) const = 0;
+  /// Adds an entry that has been applied since the snapshot's first part was written.
+  virtual void write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const = 0;
+  /// Takes the next of those parts and entries: any number of them, but only whole ones.
+  virtual void read_snapshot(Bytes parts) = 0;
+  /// A part may be large all the same. If read_snapshot() could take a start of `parts` by itself, this gives the
+  /// length of the shortest such start that has at least `bytes`.
+  virtual std::size_t divide_snapshot(Bytes parts, std::size_t /*bytes*/) const { return parts.size(); }
+};
+
+}  // namespace weir

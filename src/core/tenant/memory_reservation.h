@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "base/check.h"
+
+namespace weir {
+
+/// Some bytes of a broker's memory, counted in a total for as long as this lives.
+class MemoryReservation {
+ public:
+  MemoryReservation() = default;
+  MemoryReservation(std::uint64_t& total, std::uint64_t bytes) : total_(&total), bytes_(bytes) { total += bytes; }
+  MemoryReservation(MemoryReservation&& other) noexcept
+      : total_(std::exchange(other.total_, nullptr)), bytes_(other.bytes_) {}
+  MemoryReservation& operator=(MemoryReservation other) noexcept {
+    std::swap(total_, other.total_);
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~MemoryReservation() {
+    if (!total_) return;
+    WEIR_CHECK(*total_ >= bytes_);
+    *total_ -= bytes_;
+  }
+
+ private:
+  std::uint64_t* total_ = nullptr;
+  std::uint64_t bytes_ = 0;
+};
+
+}  // namespace weir

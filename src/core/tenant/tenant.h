@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "core/tenant/usage.h"
+
+namespace weir {
+
+/// Exists from the start, with every right and the credential that `weir plan` made.
+inline constexpr std::string_view kOperator = "operator";
+
+struct Rights {
+  bool publish = false, subscribe = false, administer = false;
+  /// Its publishers' names appear as they are in event IDs, and so are shared with all tenants that have this right.
+  bool public_names = false;
+
+  bool operator==(const Rights&) const = default;
+};
+
+/// Each holds across the cluster. Zero is no limit.
+struct Quotas {
+  Usage most;
+  std::uint64_t changes_per_second = 0;
+  std::uint64_t lag_seconds = 0;  ///< How long a session may be away or behind.
+  /// In a second.
+  struct Publishing {
+    std::uint64_t events = 0, bytes = 0;
+    bool operator==(const Publishing&) const = default;
+  } publishing;
+  /// Reads and writes of etcd, to find, create or delete the names of its sessions and publishers.
+  std::uint64_t lookups_per_second = 0;
+
+  bool limits_publishing() const { return publishing != Publishing{}; }
+};
+
+/// For a new tenant: far more than an honest one needs, and far less than a broker has.
+inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
+                                                .sessions = 1000,
+                                                .filter_bytes = 1'000'000'000,
+                                                .publishers = 10'000,
+                                                .filter_work = 2'000'000},
+                                       .lookups_per_second = 200};
+
+/// What the directory holds about a tenant.
+struct Tenant {
+  std::vector<std::string> hashes;  ///< Of its credentials, oldest first. None once it is revoked.
+  std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
+  Rights rights;
+  Quotas quotas;
+  std::string entitlement;                ///< A selector. Empty: everything.
+  std::uint64_t entitlement_version = 0;  ///< Rises whenever that changes.
+};
+
+}  // namespace weir

@@ -1,0 +1,118 @@
+#include "core/tenant/tenant_registry.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "base/codec.h"
+#include "core/tenant/credential.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+
+/// Answers only when told to, and its watch speaks only when told to.
+struct SlowDirectory : Directory {
+  void get(std::string key, Done done) override {
+    answers.push_back([=, this] { done({reachable, false, values[key]}); });
+  }
+  void swap(std::string key, Revision expected, std::string bytes, Done done) override {
+    const bool swapped = values[key].revision == expected;
+    if (swapped) values[key] = {bytes, ++revision};
+    answers.push_back([=, value = values[key]] { done({true, swapped, value}); });
+  }
+  void watch(std::string, std::function<void(const std::string&, const Value&)> changed) override { tell = changed; }
+
+  void answer(std::size_t most = 1000) {
+    for (; most > 0 && !answers.empty(); --most, answers.pop_front()) answers.front()();
+  }
+
+  bool reachable = true;
+  Revision revision = 0;
+  std::map<std::string, Value> values;
+  std::deque<std::function<void()>> answers;
+  std::function<void(const std::string&, const Value&)> tell;
+};
+
+class TenantRegistryTest : public testing::Test {
+ protected:
+  TenantRegistryTest() { directory_.answer(); }
+
+  void store(const Tenant& tenant) { directory_.values["tenants/acme"] = {encoded(tenant), ++directory_.revision}; }
+  Code check(const std::string& credential) {
+    Code code = Code::io_error;
+    tenants_.check(credential, [&](Result<Account*> account) { code = account ? Code::ok : account.error().code; });
+    directory_.answer();
+    return code;
+  }
+
+  const std::string operator_ = new_credential(kOperator), acme_ = new_credential("acme");
+  SlowDirectory directory_;
+  Accounts accounts_;
+  std::vector<std::string> news_;
+  TenantRegistry tenants_{directory_, accounts_, hash_of(operator_),
+                          [&](Account&, const Tenant&) { news_.push_back("changed"); }};
+};
+
+TEST_F(TenantRegistryTest, ANewCredentialWorksBeforeTheWatchTellsOfIt) {
+  EXPECT_EQ(check(acme_), Code::unauthenticated);
+  store({{hash_of(acme_)}});
+  EXPECT_EQ(check(acme_), Code::ok);
+}
+
+TEST_F(TenantRegistryTest, WithoutTheDirectoryKnownCredentialsWorkAndOthersAreNotJudged) {
+  directory_.reachable = false;
+  EXPECT_EQ(check(operator_), Code::ok);
+  EXPECT_EQ(check(acme_), Code::unavailable);
+}
+
+TEST_F(TenantRegistryTest, ALateReportDoesNotUndoARevocation) {
+  store({{hash_of(acme_)}});
+  const Directory::Value old = directory_.values["tenants/acme"];
+  store({});
+  directory_.tell("tenants/acme", directory_.values["tenants/acme"]);
+  directory_.tell("tenants/acme", old);
+  EXPECT_EQ(tenants_.recognise(acme_), nullptr);
+}
+
+TEST_F(TenantRegistryTest, WhoeverMakesAChangeHearsOfItBeforeItCanCutThemOff) {
+  store({{hash_of(acme_)}});
+  tenants_.amend(
+      "acme", [](Tenant& tenant) { return tenant.hashes.clear(), Error{}; },
+      [&](const Error& error) { news_.emplace_back(name_of(error.code)); });
+  directory_.answer(1);
+  directory_.tell("tenants/acme", directory_.values["tenants/acme"]);
+  directory_.answer();
+  EXPECT_THAT(news_, ElementsAre("ok", "changed"));
+}
+
+TEST_F(TenantRegistryTest, StrangersCanGiveTheDirectoryOnlySoMuchWork) {
+  for (int stranger = 0; stranger < 1000; ++stranger) tenants_.check(new_credential("acme"), [](auto) {});
+  EXPECT_LT(directory_.answers.size(), 100u);
+  EXPECT_EQ(check(operator_), Code::ok);
+}
+
+TEST(Account, ASecondsWorthOfChangesMayComeAtOnceHoweverLongTheWait) {
+  Account account{.tenant{.quotas{.changes_per_second = 100}}};
+  const auto spend_all = [&](Duration at) {
+    int spent = 0;
+    while (account.spend_change(Instant() + at)) ++spent;
+    return spent;
+  };
+  EXPECT_EQ(spend_all(1h), 100);
+  EXPECT_EQ(spend_all(1h + 250ms), 25);
+  EXPECT_EQ(spend_all(2h), 100);
+}
+
+TEST(Account, PublishingCostsWhicheverIsMoreOfEventsAndBytes) {
+  Account account{.tenant{.quotas{.publishing{.events = 100, .bytes = 10'000}}}};
+  const Instant now = Instant() + 1h;
+  account.spend_on_publishing(100, 500, now);
+  EXPECT_EQ(account.publishing.solvent_at(), now);
+  account.spend_on_publishing(1, 30'000, now);
+  EXPECT_EQ(account.publishing.solvent_at(), now + 3s);
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,134 @@
+#include "core/transit/stream/publisher_table.h"
+
+#include <algorithm>
+#include <span>
+
+#include "base/check.h"
+
+namespace weir {
+namespace {
+
+std::uint64_t bytes_of(std::span<const Refusal> refusals) {
+  std::uint64_t bytes = 0;
+  for (const Refusal& refusal : refusals) bytes += sizeof refusal + refusal.message.size();
+  return bytes;
+}
+
+}  // namespace
+
+const PublisherTable::Publisher* PublisherTable::find(std::string_view name) const {
+  const auto found = publishers_.find(name);
+  return found == publishers_.end() ? nullptr : &found->second;
+}
+
+PublisherTable::Share PublisherTable::share_of(std::string_view tenant) const {
+  const auto found = shares_.find(tenant);
+  return found == shares_.end() ? Share{} : found->second;
+}
+
+bool PublisherTable::advertises(const Term& term) const {
+  return std::ranges::any_of(terms_, [&](const Term& advertised) { return covers(advertised, term); });
+}
+
+void PublisherTable::apply(Offset offset, Bytes entry) {
+  apply_notes(epoch_of(offset), StreamEntry::read(entry).notes);
+}
+
+void PublisherTable::apply_notes(Epoch epoch, Bytes notes) {
+  for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;)
+    wire::dispatch<Took, Claimed, Refused, Advertised>(note, [&](const auto& read) { apply(epoch, read); });
+}
+
+void PublisherTable::apply(Epoch epoch, const Claimed& claimed) {
+  const Publisher newcomer{claimed.instance, claimed.least_id, 0, epoch, {}, std::string(claimed.tenant)};
+  const auto [found, is_new] = publishers_.try_emplace(std::string(claimed.name), newcomer);
+  Publisher& publisher = found->second;
+  shares_[publisher.tenant].names += is_new;
+  const std::uint64_t last_id = publisher.id_base + publisher.outcomes.taken;
+  // Events travel before they are on both disks, so a log can lose some that subscribers have seen. Those have IDs at
+  // most a window beyond the last that survived, and a new process must not use them for other events.
+  if (std::exchange(publisher.claimed_in, epoch) != epoch)
+    publisher.ids_possibly_seen = std::max(publisher.ids_possibly_seen, last_id + wire::kMaxUnansweredEvents);
+  if (std::exchange(publisher.instance, claimed.instance) == claimed.instance) return;
+  publisher.id_base = std::max(last_id, publisher.ids_possibly_seen);
+  release(publisher, bytes_of(std::exchange(publisher.outcomes, {}).refusals));
+}
+
+void PublisherTable::release(const Publisher& publisher, std::uint64_t refusal_bytes) {
+  if (refusal_bytes == 0) return;
+  Share& share = shares_[publisher.tenant];
+  WEIR_CHECK(share.refusal_bytes >= refusal_bytes);
+  share.refusal_bytes -= refusal_bytes;
+}
+
+void PublisherTable::apply(Epoch, const Took& took) {
+  const auto found = publishers_.find(took.name);
+  if (found == publishers_.end()) return;
+  Outcomes& outcomes = found->second.outcomes;
+  const std::span<const Refusal> collected(outcomes.refusals.cbegin(), outcomes.first_to_keep(took.answered));
+  release(found->second, bytes_of(collected));
+  outcomes.take(took.through, took.answered);
+}
+
+void PublisherTable::apply(Epoch, const Refused& refused) {
+  const auto found = publishers_.find(refused.name);
+  if (found == publishers_.end()) return;
+  found->second.outcomes.refusals.push_back(refused.refusal);
+  shares_[found->second.tenant].refusal_bytes += bytes_of({&refused.refusal, 1});
+}
+
+void PublisherTable::apply(Epoch, const Advertised& advertised) {
+  advertisement_ += advertised.term;
+  for (Reader in(advertised.term); !in.empty();) decode_term(in, terms_.emplace_back());
+}
+
+bool PublisherTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
+  constexpr std::size_t kBytes = 32 << 10;
+  const std::size_t end = out.size() + kBytes;
+  if (cursor.number++ == 0) encode(out, advertisement_);
+  for (auto next = publishers_.lower_bound(cursor.name); next != publishers_.end(); ++next) {
+    if (out.size() > end) {
+      cursor.name = next->first;
+      return false;
+    }
+    encode(out, next->first);
+    encode(out, next->second);
+  }
+  return true;
+}
+
+void PublisherTable::write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const {
+  encode(out, Bytes());
+  encode(out, epoch_of(offset));
+  encode(out, StreamEntry::read(entry).notes);
+}
+
+void PublisherTable::read_snapshot(Bytes parts) {
+  Reader in(parts);
+  if (!in.empty() && !std::exchange(has_begun_snapshot_, true)) apply(0, Advertised{in.sized_bytes()});
+  while (!in.empty()) {
+    if (const Bytes name = in.sized_bytes(); name.empty()) {
+      const Epoch epoch = in.varint();
+      apply_notes(epoch, in.sized_bytes());
+    } else {
+      Publisher publisher;
+      decode(in, publisher);
+      replace_publisher(name, std::move(publisher));
+    }
+  }
+}
+
+/// The entries within a snapshot may already have made something of this name, from too little to go on.
+void PublisherTable::replace_publisher(Bytes name, Publisher publisher) {
+  const auto [found, is_new] = publishers_.try_emplace(std::string(name));
+  if (!is_new) {
+    --shares_[found->second.tenant].names;
+    release(found->second, bytes_of(found->second.outcomes.refusals));
+  }
+  Share& share = shares_[publisher.tenant];
+  ++share.names;
+  share.refusal_bytes += bytes_of(publisher.outcomes.refusals);
+  found->second = std::move(publisher);
+}
+
+}  // namespace weir

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+
+#include "core/log/state_machine.h"
+#include "matching/filter/term.h"
+#include "protocol/channel_key.h"
+
+namespace weir {
+
+/// An entry of a stream's log: a varint length and that many bytes of notes for the PublisherTable, then the events,
+/// each a varint length and a publication.
+struct StreamEntry {
+  Bytes notes, events;
+
+  static StreamEntry read(Bytes body) {
+    Reader in(body);
+    const Bytes notes = in.sized_bytes();
+    return {notes, in.rest()};
+  }
+};
+
+/// What a stream remembers besides its events: who publishes on it, how far each has got, and what they advertise.
+class PublisherTable : public StateMachine {
+ public:
+  enum class Note : std::uint8_t { claimed = 1, took, refused, advertised };
+
+  /// A process opened the name.
+  struct Claimed {
+    static constexpr auto kType = Note::claimed;
+    Bytes name;
+    std::uint64_t instance;
+    std::uint64_t least_id;  ///< For a name that is new here.
+    Bytes tenant;            ///< Whose quota such a name counts against.
+  };
+  struct Took {
+    static constexpr auto kType = Note::took;
+    Bytes name;
+    std::uint64_t through, answered;
+  };
+  struct Refused {
+    static constexpr auto kType = Note::refused;
+    Bytes name;
+    Refusal refusal;
+  };
+  struct Advertised {
+    static constexpr auto kType = Note::advertised;
+    Bytes term;
+  };
+
+  struct Publisher {
+    std::uint64_t instance = 0, id_base = 0;
+    std::uint64_t ids_possibly_seen = 0;
+    Epoch claimed_in = 0;
+    Outcomes outcomes;
+    std::string tenant;
+  };
+  /// What is kept for one tenant.
+  struct Share {
+    std::uint64_t names = 0, refusal_bytes = 0;
+  };
+
+  const std::map<std::string, Publisher, std::less<>>& publishers() const { return publishers_; }
+  std::size_t size() const { return publishers_.size(); }
+  Share share_of(std::string_view tenant) const;
+  const Publisher* find(std::string_view name) const;
+  /// Whether the advertisement needs no widening for a publisher of this term.
+  bool advertises(const Term& term) const;
+  /// Encoded terms, one after another. It only grows, since the log still holds what was published under the old.
+  Bytes advertisement() const { return advertisement_; }
+  std::size_t advertised_terms() const { return terms_.size(); }
+
+  std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<PublisherTable>(); }
+  void apply(Offset offset, Bytes entry) override;
+  /// A snapshot is the advertisement, and then any number of items. An item is a publisher's name and all that is known
+  /// of it, or else an empty name, an epoch, and the notes of an entry.
+  bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
+  void write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const override;
+  void read_snapshot(Bytes parts) override;
+
+ private:
+  void apply_notes(Epoch epoch, Bytes notes);
+  void replace_publisher(Bytes name, Publisher publisher);
+  void apply(Epoch epoch, const Claimed& claimed);
+  void apply(Epoch, const Took& took);
+  void apply(Epoch, const Refused& refused);
+  void apply(Epoch, const Advertised& advertised);
+
+  void release(const Publisher& publisher, std::uint64_t refusal_bytes);
+
+  std::map<std::string, Publisher, std::less<>> publishers_;
+  std::map<std::string, Share, std::less<>> shares_;
+  std::string advertisement_;
+  std::vector<Term> terms_;
+  bool has_begun_snapshot_ = false;  ///< Whether the start of a snapshot has been read.
+};
+
+}  // namespace weir

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "gateway/service/pool.h"
+#include "gateway/service/time_share.h"
+#include "weir/error.h"
+
+namespace weir::gateway {
+
+/// What one connection, or all of a tenant's, hold of the gateway.
+struct Holdings {
+  std::size_t descriptors = 0;
+  std::size_t kept_bytes = 0;      ///< For connections and subscriptions, for as long as they last.
+  std::size_t buffered_bytes = 0;  ///< On their way to or from the cluster.
+};
+
+/// A connection, as the accounts see it.
+class Holder {
+ public:
+  virtual ~Holder() = default;
+  /// Its tenant's buffers have become full, or are no longer.
+  virtual void wake() = 0;
+  /// It must end, and from now on be charged for no buffers.
+  virtual void shed(const Error& why) = 0;
+
+  Holdings holdings;
+};
+
+/// One tenant's use of the gateway. Without security there is only one.
+struct TenantUse {
+  std::string name;
+  Holdings holdings;
+  std::set<Holder*> holders;
+  Instant full_since = kNever;  ///< Set while its buffers are full.
+  TimeShare time;
+
+  /// Each publisher's name counts against the tenant's quota, so it is given no more than it has had in use at once.
+  std::size_t names_made = 0;
+  std::deque<std::string> spare_names;
+
+  bool are_buffers_full() const { return full_since != kNever; }
+};
+
+/// Adds up what each tenant's STOMP connections hold, and keeps each tenant and the whole gateway within bounds. The
+/// gateway's thread owns it. It does no I/O and has no clock.
+///
+/// Descriptors and kept memory are refused when there is no room. Buffers cannot be, since their size is known only
+/// once they have been filled. Instead a tenant whose buffers are full is slowed until they have drained. Its largest
+/// connections are ended only if that has not happened after a while, or if the whole gateway is far over its limit.
+class Tenants {
+ public:
+  /// How long a tenant's connections wait for those of them that hold its buffers.
+  static constexpr Duration kPatience = 5s;
+
+  /// Half of `most_bytes` is for what is kept. Tenants are slowed within a quarter, and the last quarter is for what is
+  /// already on its way by then.
+  Tenants(std::size_t most_descriptors, std::size_t most_bytes, bool is_secure);
+
+  /// The tenant stays where it is for the life of the gateway.
+  TenantUse& named(const std::string& name);
+  std::map<std::string, TenantUse>& all() { return tenants_; }
+
+  /// Says why not, if the tenant may not have so much more.
+  Error check_room(const TenantUse& tenant, std::size_t descriptors, std::size_t kept_bytes) const;
+  /// Notes what one of the tenant's holders has now.
+  void charge(TenantUse& tenant, Holder& holder, const Holdings& holdings, Instant now);
+  /// Lets tenants go on whose buffers have drained, and sheds connections if it must. Returns when it is next due.
+  Instant review(Instant now);
+
+  std::size_t descriptors() const { return descriptors_.used(); }
+  std::size_t bytes() const { return kept_.used() + buffered_.used(); }
+
+ private:
+  bool has_buffers_to_spare(const TenantUse& tenant, std::size_t spare) const;
+  void shed_from(TenantUse& tenant);
+
+  Pool descriptors_, kept_, buffered_;
+  std::map<std::string, TenantUse> tenants_;
+  Instant next_review_ = kNever;
+};
+
+}  // namespace weir::gateway

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <algorithm>
+#include <compare>
+#include <string>
+
+#include "ports/network.h"
+#include "protocol/client_messages.h"
+
+namespace weir {
+
+/// Where a broker finds one publisher or session: a channel of a client's connection.
+struct ChannelKey {
+  ConnectionId connection{};
+  wire::Channel channel = 0;
+
+  friend auto operator<=>(const ChannelKey&, const ChannelKey&) = default;
+  friend std::size_t hash_value(const ChannelKey& channel_key) {
+    return raw(channel_key.connection) * 0x9e3779b1 + channel_key.channel;
+  }
+};
+
+struct Refusal {
+  std::uint64_t first = 0, last = 0;
+  Code code = Code::ok;
+  std::string message;
+};
+
+/// How far a client's requests have been taken, and which were refused. It is replicated, because after a failover a
+/// refusal whose answer was lost would otherwise pass for a success.
+struct Outcomes {
+  std::uint64_t taken = 0;
+  std::vector<Refusal> refusals;  ///< In order. A client can make this long, so nothing goes through it all.
+
+  auto first_after(std::uint64_t request) const {
+    return std::ranges::upper_bound(refusals, request, {}, &Refusal::last);
+  }
+
+  /// Those that the client has heard are dropped only once they are half of all, since dropping moves the rest.
+  auto first_to_keep(std::uint64_t answered) const {
+    const auto needed = first_after(answered);
+    return needed - refusals.cbegin() >= refusals.cend() - needed ? needed : refusals.cbegin();
+  }
+
+  void take(std::uint64_t through, std::uint64_t answered) {
+    taken = through;
+    refusals.erase(refusals.cbegin(), first_to_keep(answered));
+  }
+
+  /// Writes the answers to requests (after, through].
+  void answer(Buffer& out, wire::Channel channel, std::uint64_t after, std::uint64_t through) const {
+    for (auto next = first_after(after); next != refusals.end() && next->first <= through; ++next) {
+      const Refusal& refusal = *next;
+      const std::uint64_t first = std::max(refusal.first, after + 1);
+      after = std::min(refusal.last, through);
+      wire::write(out, wire::Refused{channel, first, after, refusal.code, refusal.message});
+    }
+    if (through > after) wire::write(out, wire::Answered{channel, through});
+  }
+};
+
+}  // namespace weir

@@ -1,0 +1,200 @@
+// weir tenant: who may use a secure cluster, and on what terms.
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <boost/json/value_to.hpp>
+#include <map>
+
+#include "admin/status/survey.h"
+#include "base/time.h"
+#include "core/tenant/credential.h"
+#include "tools/cli/client_flags.h"
+
+namespace weir::cli {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kTimeout = 20s, kRefreshTimeout = 5s;
+
+struct QuotaFlag {
+  const char *option, *field, *help;
+};
+constexpr QuotaFlag kQuotaFlags[] = {
+    {"--max-connections", "connections", "Connections (1,000 for a new tenant)"},
+    {"--max-sessions", "sessions", "Sessions, until they are deleted (1,000 for a new tenant)"},
+    {"--max-subscriptions", "subscriptions", "Subscriptions"},
+    {"--max-filter-bytes", "filter_bytes", "Bytes of all its filters, compiled and stored (1 GB for a new tenant)"},
+    {"--max-filter-work", "filter_work",
+     "Estimated nanoseconds that its filters take for an event (2,000,000 for a new tenant)"},
+    {"--max-publishers", "publishers", "Names that it has ever published under (10,000 for a new tenant)"},
+    {"--max-changes", "changes_per_second", "Changes in a second"},
+    {"--max-events", "events_per_second", "Events published in a second"},
+    {"--max-event-bytes", "event_bytes_per_second", "Bytes of events published in a second"},
+    {"--max-lookups", "lookups_per_second", "Names looked up, created or deleted in a second (200 for a new tenant)"},
+    {"--max-lag", "lag_seconds", "Seconds that a session may be away or behind"}};
+
+struct TenantFlags : ClientFlags {
+  std::string name, id, entitlement;
+  bool unrestricted = false;
+  std::vector<std::string> rights;
+  std::map<std::string_view, std::int64_t> quotas;  ///< By field.
+
+  json::object request(std::string_view action) const {
+    json::object request{{"op", "tenant"}, {"action", action}, {"name", name}, {"id", id}};
+    if (!rights.empty()) request["rights"] = json::array(rights.begin(), rights.end());
+    if (unrestricted || !entitlement.empty()) request["entitlement"] = entitlement;
+    for (const auto& [field, quota] : quotas)
+      if (quota >= 0) request[field] = quota;
+    return request;
+  }
+};
+
+TenantFlags& declare_tenant(Command& command) {
+  auto& flags = command.state<TenantFlags>();
+  flags.declare(command);
+  command.option("TENANT", flags.name, "The tenant's name").required();
+  return flags;
+}
+
+void declare_terms(Command& command, TenantFlags& flags) {
+  command.option("--rights", flags.rights, "What it may do")
+      .comma_separated()
+      .one_of({"publish", "subscribe", "administer", "public-names"});
+  command.option("--entitlement", flags.entitlement, "All that it may receive and publish").value_name("FILTER");
+  for (const auto& [option, field, help] : kQuotaFlags)
+    command.option(option, flags.quotas[field] = -1, fmt::format("{}; 0 for no limit, -1 to leave it", help))
+        .range(-1, 1e9);
+}
+
+/// The credential is made here and printed once. The cluster gets only its hash.
+int issue(const TenantFlags& flags, std::string_view action) {
+  const std::string credential = new_credential(flags.name), hash = hash_of(credential);
+  json::object request = flags.request(action);
+  request["hash"] = hash;
+  request["pseudonym_key"] = hash_of(new_credential(flags.name));
+  if (const auto reply = admin::ask(flags.options(), request, kTimeout); !reply) return fail(reply.error());
+  const json::object line{{"tenant", flags.name}, {"credential", credential}, {"id", hash.substr(0, 8)}};
+  fmt::print("{}\n", flags.json ? json::serialize(line) : credential);
+  return 0;
+}
+
+/// Has every broker read the tenant's record afresh, and names those that could not be seen to.
+std::vector<std::string> spread(const TenantFlags& flags, admin::Observer& cluster) {
+  std::vector<std::string> unconfirmed;
+  const auto heard = [&](std::size_t place, const admin::Reply& reply) {
+    // To be refused is proof too: the credential or the right that was just taken away may be our own.
+    const bool is_confirmed =
+        reply || reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden;
+    if (!is_confirmed) unconfirmed.push_back(cluster.membership().brokers[place].name);
+  };
+  cluster.ask_all(flags.request("refresh"), heard, kRefreshTimeout);
+  return unconfirmed;
+}
+
+int change(const TenantFlags& flags, std::string_view action) {
+  admin::Observer cluster(flags.options(), kRefreshTimeout);
+  if (const Error error = cluster.refresh_membership(); error.code != Code::ok) return fail(error);
+  json::object request = flags.request(action);
+  // An order that is repeated may find its credential gone already. A dry run tells that from a mistyped id.
+  if (!flags.id.empty()) {
+    json::object dry_run = request;
+    dry_run["dry_run"] = true;
+    if (const auto reply = admin::ask(flags.options(), dry_run, kTimeout); !reply) return fail(reply.error());
+    request["checked"] = true;
+  }
+  if (const auto reply = admin::ask(flags.options(), request, kTimeout); !reply) return fail(reply.error());
+  const auto unconfirmed = spread(flags, cluster);
+  if (flags.json) {
+    const json::object line{{"tenant", flags.name},
+                            {"unconfirmed", json::array(unconfirmed.begin(), unconfirmed.end())}};
+    fmt::print("{}\n", json::serialize(line));
+  } else if (unconfirmed.empty()) {
+    fmt::print("The change to {} is in force at every broker.\n", flags.name);
+  } else {
+    fmt::print("The change to {} is saved, but holds at these brokers only once they reach etcd: {}\n", flags.name,
+               fmt::join(unconfirmed, ", "));
+  }
+  return unconfirmed.empty() ? 0 : 1;
+}
+
+void print(const json::object& tenant) {
+  const auto list = [&](const char* field, const char* if_empty) {
+    const auto words = json::value_to<std::vector<std::string>>(tenant.at(field));
+    return words.empty() ? if_empty : fmt::format("{}", fmt::join(words, ", "));
+  };
+  fmt::print("{}\n  credentials: {}\n  rights: {}\n", tenant.at("name").as_string().c_str(),
+             list("credentials", "revoked"), list("rights", "none"));
+  if (const json::string& selector = tenant.at("entitlement").as_string(); !selector.empty())
+    fmt::print("  entitlement: {}\n", selector.c_str());
+  for (const QuotaFlag& quota : kQuotaFlags) {
+    if (tenant.at(quota.field) == 0) continue;
+    const json::value* used = tenant.at("used").as_object().if_contains(quota.field);
+    fmt::print("  most {}: {}{}\n", quota.field, json::serialize(tenant.at(quota.field)),
+               used ? fmt::format(" ({} in use)", json::serialize(*used)) : "");
+  }
+}
+
+int list(const TenantFlags& flags) {
+  const auto reply = admin::ask(flags.options(), flags.request("list"), kTimeout);
+  if (!reply) return fail(reply.error());
+  if (flags.json) return fmt::print("{}\n", json::serialize(*reply)), 0;
+  for (const json::value& tenant : reply->at("tenants").as_array()) print(tenant.as_object());
+  return 0;
+}
+
+void declare_add(Command command) {
+  TenantFlags& flags = declare_tenant(command);
+  declare_terms(command, flags);
+  command.examples(R"(weir tenant add acme > acme.credential
+weir tenant add acme --rights publish,subscribe --entitlement "venue = 'north'" --max-subscriptions 5000)");
+  command.run([&] {
+    if (flags.rights.empty()) flags.rights = {"subscribe"};
+    return issue(flags, "add");
+  });
+}
+
+void declare_set(Command command) {
+  TenantFlags& flags = declare_tenant(command);
+  declare_terms(command, flags);
+  command.flag("--no-entitlement", flags.unrestricted, "Let it receive and publish anything");
+  command.examples("weir tenant set acme --max-changes 2000");
+  command.run([&] {
+    if (flags.unrestricted && !flags.entitlement.empty())
+      return fail({Code::invalid_request, "--entitlement and --no-entitlement exclude each other"});
+    return change(flags, "set");
+  });
+}
+
+void declare_issue(Command command) {
+  TenantFlags& flags = declare_tenant(command);
+  command.examples("weir tenant issue acme > acme.credential");
+  command.run([&] { return issue(flags, "issue"); });
+}
+
+void declare_revoke(Command command) {
+  TenantFlags& flags = declare_tenant(command);
+  command.option("ID", flags.id, "One credential, as weir tenant list shows it (default: all)");
+  command.examples("weir tenant revoke acme\nweir tenant revoke acme 5f3a09c1");
+  command.run([&] { return change(flags, "revoke"); });
+}
+
+void declare_list(Command command) {
+  auto& flags = command.state<TenantFlags>();
+  flags.declare(command);
+  command.examples("weir tenant list");
+  command.run([&] { return list(flags); });
+}
+
+const Registration registration("tenant", "Manage the tenants of a secure cluster", [](Command& group) {
+  group.alias("firm");  // Operators' scripts still use the earlier name.
+  declare_add(group.subcommand("add", "Add a tenant, and print its credential. By default it may only subscribe"));
+  declare_list(group.subcommand("list", "Show every tenant's rights, entitlement and quotas"));
+  declare_set(group.subcommand("set", "Change a tenant's terms. A new entitlement ends all its sessions"));
+  declare_issue(group.subcommand("issue", "Print a further credential for a tenant"));
+  declare_revoke(group.subcommand("revoke", "Revoke a tenant's credentials, and cut the connections that use them"));
+});
+
+}  // namespace
+}  // namespace weir::cli

@@ -1,0 +1,153 @@
+"""Each tenant keeps to its rights and its entitlement, and out of the others' way."""
+
+import json
+import subprocess
+import unittest
+
+from harness import WEIR, stop, weir
+from secure_harness import TenantTest, acting_as
+
+
+class Rights(TenantTest):
+    def test_each_right_must_be_granted(self):
+        reader, writer = self.tenant("add", "reader"), self.tenant("add", "writer", "--rights", "publish")
+        self.assert_fatal(self.session(writer, "s"), "forbidden")
+        with acting_as(reader):
+            self.assert_refused(weir("pub", "--server", self.server, stdin='{"n": 1}\n'), "no right to publish")
+            for command in (["status"], ["drain", "a1"], ["tenant", "list"], ["tenant", "add", "friend"],
+                            ["tenant", "set", "reader", "--rights", "administer"]):
+                self.assert_refused(weir(*command, "--server", self.server), "right to administer")
+        subscriber = self.listen(reader, "s")
+        self.assertEqual(self.answers(writer, [{"n": 2}])[0]["type"], "ack")
+        self.assertEqual(subscriber.events(1), [{"n": 2}])
+        self.tenant("set", "reader", "--rights", "publish")
+        self.assert_fatal(subscriber, "forbidden")
+
+    def test_revoking_cuts_those_who_use_that_credential_at_every_broker(self):
+        old = self.tenant("add", "acme")
+        new = json.loads(self.tenant("issue", "acme", "--json"))
+        leaving = [self.listen(old, f"old-{name}", via=name) for name in self.brokers]
+        staying = self.listen(new["credential"], "new")
+        listed = {tenant["name"]: tenant for tenant in json.loads(self.tenant("list", "--json"))["tenants"]}
+        self.assertEqual(listed["acme"]["credentials"][1], new["id"])
+        self.tenant("revoke", "acme", listed["acme"]["credentials"][0])
+        self.publish("a1", [{"n": 1}])
+        for subscriber in [*leaving, self.session(old, "again")]:
+            self.assert_fatal(subscriber, "unauthenticated")
+        self.assertEqual(staying.events(1), [{"n": 1}])
+        self.tenant("revoke", "acme")
+        self.assert_fatal(staying, "unauthenticated")
+
+    def test_an_administrator_who_gives_up_the_right_is_told_that_it_worked(self):
+        with acting_as(self.tenant("add", "deputy", "--rights", "administer")):
+            self.assertIn("in force at every broker", self.tenant("set", "deputy", "--rights", "subscribe"))
+
+    def test_a_command_fails_plainly_if_its_output_cannot_be_written(self):
+        for command in (["tenant", "add", "acme"], ["status", "--json"]):  # Less than a buffer, and more.
+            with open("/dev/full", "w") as full:
+                result = subprocess.run([WEIR, *command, "-s", self.server], stdout=full, stderr=subprocess.PIPE, text=True)
+            self.assertEqual(result.returncode, 1, result.stderr)
+            self.assertIn("cannot write", result.stderr)
+
+    def test_the_first_operator_credential_can_be_replaced_but_not_lost(self):
+        self.assert_refused(weir("tenant", "revoke", "operator", "--server", self.server), "must keep a credential")
+        self.assert_refused(weir("tenant", "add", "operator", "--server", self.server), "exists already")
+        new = self.tenant("issue", "operator")
+        self.tenant("revoke", "operator", json.loads(self.tenant("list", "--json"))["tenants"][0]["credentials"][0])
+        stop(self.process)
+        self.up()
+        self.assert_refused(weir("tenant", "list", "--server", self.server), "unauthenticated")
+        with acting_as(new):
+            self.assertIn("administer", self.tenant("list"))
+
+
+class Entitlements(TenantTest):
+    NORTH, SOUTH = {"venue": "north", "n": 1}, {"venue": "south", "n": 2}
+
+    def test_it_confines_subscriptions_through_changes_and_failover(self):
+        acme = self.tenant("add", "acme", "--entitlement", "venue = 'north'")
+        subscriber = self.session(acme, "s")
+        home = self.home_of(subscriber)
+        self.assertEqual(subscriber.change("subscribe", 1, "n > 0) OR (n > 0")["code"], "invalid_filter")
+        self.assertEqual(subscriber.change("subscribe", 1, "venue = 'south'")["type"], "ack")
+        self.assertEqual(subscriber.change("modify", 1, "venue = 'south' OR n > 0")["type"], "ack")
+        self.publish("a1", [self.SOUTH, {"n": 3}, self.NORTH])
+        self.assertEqual(subscriber.events(1), [self.NORTH])
+        self.await_health()
+        self.kill(home)
+        self.publish(next(name for name in self.brokers if name != home), [self.SOUTH, self.NORTH])
+        self.assertEqual(subscriber.events(1), [self.NORTH])
+
+    def test_explain_knows_of_it_and_only_administrators_may_ask(self):
+        acme = self.tenant("add", "acme", "--rights", "publish,subscribe", "--entitlement", "venue = 'north'")
+        stop(self.listen(acme, "s", "n > 0").process)
+        self.answers(acme, [self.NORTH], name="desk")
+        question = ("explain", "--server", self.server, "--session", "acme/s", "--publisher", "acme/desk", "--json")
+        for event, passes in ((self.NORTH, True), (self.SOUTH, False)):
+            self.assertEqual(json.loads(weir(*question, json.dumps(event)).stdout)["hops"][-1]["passes"], passes)
+        with acting_as(self.tenant("add", "rival")):
+            self.assert_refused(weir(*question, json.dumps(self.NORTH)), "right to administer")
+
+    def test_it_bounds_what_is_published(self):
+        acme = self.tenant("add", "acme", "--rights", "publish", "--entitlement", "venue = 'north'")
+        subscriber = self.listen(self.operator, "s")
+        answers = self.answers(acme, [self.SOUTH, {"n": 3}, self.NORTH])
+        self.assertEqual([answer.get("code") for answer in answers], ["forbidden", "forbidden", None])
+        self.assertEqual(subscriber.events(1), [self.NORTH])
+
+    def test_changing_it_ends_every_session_until_that_is_deleted(self):
+        acme = self.tenant("add", "acme", "--entitlement", "venue = 'north'")
+        present, away = self.listen(acme, "present"), self.listen(acme, "away")
+        stop(away.process)
+        self.assert_refused(weir("tenant", "set", "acme", "--entitlement", "n >", "-s", self.server), "invalid_filter")
+        self.tenant("set", "acme", "--max-changes", 1000)  # Other terms leave sessions alone.
+        self.publish("a1", [self.NORTH])
+        self.assertEqual(present.events(1), [self.NORTH])
+        self.tenant("set", "acme", "--entitlement", "venue = 'south'")
+        self.publish("a1", [self.NORTH, self.SOUTH])
+        self.assert_fatal(present, "entitlement_changed")
+        for _ in range(2):
+            self.assert_fatal(self.session(acme, "away"), "entitlement_changed")
+        with acting_as(acme):
+            self.assertEqual(weir("session", "delete", "away", "--server", self.server).returncode, 0)
+        afresh = self.listen(acme, "away")
+        self.publish("a1", [self.NORTH, self.SOUTH])
+        self.assertEqual(afresh.events(1), [self.SOUTH])
+
+
+class Isolation(TenantTest):
+    def setUp(self):
+        super().setUp()
+        self.acme, self.rival = (self.tenant("add", name, "--rights", "publish,subscribe") for name in ("acme", "rival"))
+
+    def test_no_tenant_can_resume_fence_or_delete_the_session_of_another(self):
+        victim = self.listen(self.acme, "algo", "n = 1")
+        # Subscription 1 would be a duplicate if any of these had reached the victim's session.
+        others = [self.listen(credential, name, "n = 2")
+                  for credential in (self.rival, self.operator) for name in ("algo", "acme/algo", "../acme/algo")]
+        self.publish("a1", [{"n": 1}, {"n": 2}])
+        self.assertEqual([other.events(1) for other in others], [[{"n": 2}]] * 6)
+        with acting_as(self.rival):
+            for name in ("algo", "acme/algo"):
+                self.assertEqual(weir("session", "delete", name, "--server", self.server).returncode, 0)
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(victim.events(2), [{"n": 1}] * 2)
+        self.assertEqual(weir("session", "delete", "acme/algo", "--server", self.server).returncode, 0)
+        self.assert_fatal(victim, "session_deleted")
+
+    def test_publishers_of_one_name_stay_apart_and_the_name_stays_secret(self):
+        subscriber = self.listen(self.rival, "s")
+        ids = []
+        for credential in (self.acme, self.rival, self.operator, self.acme):
+            ids.append(self.answers(credential, [{"n": len(ids)}], name="secret-desk")[0]["id"])
+            self.assertEqual(subscriber.next()["id"], ids[-1])
+        names, numbers = zip(*(event_id.split(":") for event_id in ids))
+        self.assertEqual(numbers, ("1", "1", "1", "2"))
+        self.assertEqual((len(set(names)), names[2], names[3]), (3, "secret-desk", names[0]))
+        self.assertNotRegex(names[0], "acme|secret")
+        self.assertFalse(self.answers(self.rival, [{"n": 9}], name=names[0])[0]["id"].startswith(names[0]))
+        self.assert_refused(weir("pub", "-s", self.server, "--name", names[0], stdin='{"n": 9}\n'), "invalid_name")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,172 @@
+// Whom a broker sheds when it is short of time or memory, and whom it must leave alone.
+
+#include <gmock/gmock.h>
+
+#include "tests/sim/stories/secure_cluster.h"
+
+namespace weir::sim {
+namespace {
+
+using wire::Role;
+
+class AHeavyTenant : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kMemoryLimit = 1 << 30;
+
+  AHeavyTenant() : secure({.memory_limit = kMemoryLimit}) {
+    for (const char* tenant : {"acme", "rival"}) secure.add_tenant(tenant);
+    secure.cluster().on_notice = [this](Machine&, std::string_view what) { ++notices[std::string(what)]; };
+  }
+
+  RawChannel open(const std::string& tenant, Role role, std::string_view name) {
+    return secure.open(tenant, secure.connect(tenant), role, name);
+  }
+
+  /// Each filter looks selective, yet must be run for every event. It searches `s`, and accepts none of the events.
+  void subscribe_to_patterns(int count, const std::string& tenant = "acme") {
+    RawChannel desk = open(tenant, Role::subscriber, "desk");
+    for (int n = 0; n < count; ++n) desk.subscribe(fmt::format("n > -{} AND s NOT LIKE '%a%'", n));
+    secure.until([&] { return desk.is_answered(); }, "the answers");
+  }
+
+  /// Publishes 40 events at once, in which that attribute is 60,000 bytes long.
+  void publish_long(const std::string& tenant, std::string_view attribute) { publish(tenant, attribute, 60'000, 40); }
+  /// Publishes 4,000 at once, in which `s` is no longer than quotas assume.
+  void publish_many(const std::string& tenant) { publish(tenant, "s", kAssumedStringBytes, 4000); }
+
+  void publish(const std::string& tenant, std::string_view attribute, std::size_t bytes, std::size_t count) {
+    RawChannel feed = open(tenant, Role::publisher, "feed");
+    secure.world().run_for(2s);
+    Event event;
+    event.set("n", std::int64_t{1}).set(attribute, std::string(bytes, 'a'));
+    if (attribute != "s") event.set("s", "a");
+    feed.publish(std::vector(count, event));
+    secure.until([&] { return feed.is_answered(); }, "the events to be acknowledged");
+    secure.world().run_for(2s);
+  }
+
+  /// Takes a1 over its limit until it has unloaded one tenant.
+  void run_out_of_memory() {
+    secure.world().run_for(1s);
+    secure.cluster().machine("a1").memory_in_use = 2 * kMemoryLimit;
+    secure.until([&] { return notices["tenant_unloaded"] > 0; }, "a tenant to be unloaded");
+    secure.cluster().machine("a1").memory_in_use = 0;
+    secure.world().run_for(1s);
+  }
+
+  static bool was_cut(const RawConnection* connection) { return !connection->received<wire::Ended>().empty(); }
+
+  std::map<std::string, int> notices;
+  SecureCluster secure;
+};
+
+TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldAnotherUp) {
+  subscribe_to_patterns(2000);
+  publish_many("rival");
+  EXPECT_GT(notices["tenant_unloaded"], 0);
+}
+
+TEST_F(AHeavyTenant, IsToldToTryAgainIfItAsksForANewSessionWhileItIsUnloaded) {
+  subscribe_to_patterns(2000);
+  publish_many("rival");
+  RawConnection& connection = secure.connect("acme");
+  connection.send(wire::Open{.channel = 1, .role = Role::subscriber, .name = "new", .instance = 1});
+  secure.until([&] { return connection.frames().size() == 2; }, "an answer");
+  EXPECT_EQ(connection.received<wire::Redirect>().size(), 1u);
+}
+
+TEST_F(AHeavyTenant, MayHaveAllTheTimeIfItIsAlone) {
+  subscribe_to_patterns(2000);
+  publish_many("acme");
+  EXPECT_GT(notices["matching_cut_short"], 0);
+  EXPECT_EQ(notices["tenant_unloaded"], 0);
+}
+
+TEST_F(AHeavyTenant, IsNotChargedForLongStringsThatItsFiltersDoNotSearch) {
+  subscribe_to_patterns(2000);
+  publish_long("rival", "body");
+  EXPECT_EQ(notices["matching_cut_short"], 0);
+  EXPECT_EQ(notices["tenant_unloaded"], 0);
+}
+
+TEST_F(AHeavyTenant, FallsBehindAloneIfAnotherSendsLongStringsForItsFiltersToSearch) {
+  subscribe_to_patterns(4000);
+  RawChannel bystander = open("rival", Role::subscriber, "desk");
+  bystander.subscribe("s LIKE '%a%'");
+  publish_long("rival", "s");
+  EXPECT_EQ(notices["tenant_unloaded"], 0);
+  EXPECT_EQ(notices["matching_cut_short"], 0);
+  EXPECT_EQ(notices["output_overflowed"], 1);
+  secure.until([&] { return notices["caught_up"] == 1; }, "the tenant to catch up");
+}
+
+TEST_F(AHeavyTenant, CatchesUpOnLongStringsEvenIfOthersLikeItFellBehindAtTheSameMoment) {
+  for (const char* tenant : {"third", "fourth", "sender"}) secure.add_tenant(tenant);
+  for (const char* tenant : {"acme", "rival", "third", "fourth"}) subscribe_to_patterns(4000, tenant);
+  publish("sender", "s", 60'000, 4);
+  EXPECT_EQ(notices["output_overflowed"], 4);
+  EXPECT_EQ(notices["tenant_unloaded"], 0);
+  secure.until([&] { return notices["caught_up"] == 4; }, "every tenant to catch up");
+}
+
+TEST_F(AHeavyTenant, CannotSaveUpLargeChangesAndHaveThemIndexedAheadOfAnothers) {
+  RawChannel honest = open("rival", Role::subscriber, "desk");
+  RawConnection& connection = secure.connect("acme");
+  std::vector<RawChannel> desks;
+  for (int n = 0; n < 30; ++n) desks.push_back(secure.open("acme", connection, Role::subscriber, std::to_string(n)));
+  const auto answered = [&](std::uint64_t requests) {
+    return std::ranges::count_if(desks, [&](RawChannel& desk) { return connection.answered(desk.number) >= requests; });
+  };
+  for (RawChannel& desk : desks) desk.subscribe("TRUE");
+  secure.until([&] { return answered(1) == 30; }, "the first answers");
+
+  // Each session's next window waits for an event to be confirmed, and a large change waits behind that.
+  connection.withhold_confirmations();
+  publish("rival", "s", 1, 1);
+  for (RawChannel& desk : desks) desk.subscribe("n = 1");
+  secure.world().run_for(1s);
+  std::string large = "x IN (0";
+  for (int key = 1; key < 10'000; ++key) large += "," + std::to_string(key);
+  for (RawChannel& desk : desks) desk.subscribe(large + ")");
+  secure.world().run_for(10s);
+  ASSERT_EQ(answered(2), 0);
+
+  connection.resume_confirmations();
+  secure.world().run_until([&] { return answered(2) == 30; }, 10s, 100us);
+  honest.subscribe("n = 2");
+  ASSERT_TRUE(secure.world().run_until([&] { return honest.is_answered(); }, 10s, 100us));
+  EXPECT_LE(answered(3), 2);
+  secure.until([&] { return answered(3) == 30; }, "the large changes");
+}
+
+TEST_F(AHeavyTenant, CanStillConnectAndPublishWhileItIsRefusedNewFilters) {
+  open("acme", Role::subscriber, "desk");
+  for (Machine* machine : secure.cluster().machines()) machine->memory_in_use = kMemoryLimit / 10 * 9;
+  secure.until([&] { return notices["tenant_refused"] > 0; }, "the tenant to be refused");
+  RawChannel feed = open("acme", Role::publisher, "feed");
+  feed.publish({Event().set("n", std::int64_t{1})});
+  secure.until([&] { return feed.is_answered(); }, "the event to be acknowledged");
+  EXPECT_TRUE(open("acme", Role::subscriber, "desk").connection);
+}
+
+/// If they stayed, unloading the tenant would free nothing, and the next tenant would be unloaded in its place.
+TEST_F(AHeavyTenant, LosesConnectionsThatEachHoldLittleButTogetherHoldMuch) {
+  const RawConnection* idle = &secure.connect("acme");
+  std::vector<RawConnection*> hoarders;
+  for (int n = 0; n < 10; ++n) hoarders.emplace_back(&secure.connect("acme"))->send_unfinished_frame(600'000);
+  run_out_of_memory();
+  EXPECT_EQ(std::ranges::count_if(hoarders, was_cut), 9);
+  EXPECT_FALSE(was_cut(idle));
+}
+
+TEST_F(AHeavyTenant, LosesTheConnectionsThatABrokerShortOfMemoryForwardsForIt) {
+  RawConnection &heavy = secure.connect("acme", "a1", "a2"), &rival = secure.connect("rival", "a1", "a2");
+  heavy.send_unfinished_frame(100'000);
+  run_out_of_memory();
+  EXPECT_TRUE(was_cut(&heavy));
+  ASSERT_EQ(rival.received<wire::Welcome>().size(), 1u);
+  EXPECT_FALSE(was_cut(&rival));
+}
+
+}  // namespace
+}  // namespace weir::sim

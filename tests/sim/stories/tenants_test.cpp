@@ -1,0 +1,234 @@
+// What one tenant can make etcd and the streams do, and what being slowed costs it.
+
+#include <gmock/gmock.h>
+
+#include "tests/sim/stories/secure_cluster.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::HasSubstr;
+using wire::Role;
+
+class ATenant : public testing::Test {
+ protected:
+  explicit ATenant(Settings settings = {}) : secure(std::move(settings)) {
+    for (const char* tenant : {"acme", "rival"}) secure.add_tenant(tenant);
+  }
+
+  Etcd& etcd() { return secure.cluster().etcd(); }
+  std::size_t ties() {
+    return std::ranges::count_if(etcd().keys(), [](const auto& key) { return key.first.starts_with("sessions/"); });
+  }
+  static wire::Channel ask_for(RawConnection& connection, std::string_view name, bool erase, LogId log = kNoLog) {
+    const wire::Channel channel = connection.new_channel();
+    connection.send(wire::Open{
+        .channel = channel, .role = Role::subscriber, .name = name, .instance = 1, .log = log, .erase = erase});
+    return channel;
+  }
+  RawChannel open(const std::string& tenant, Role role, std::string_view name, std::string_view advertisement = {}) {
+    return secure.open(tenant, secure.connect(tenant), role, name, advertisement);
+  }
+  static std::vector<Event> kilobytes(int count) {
+    return std::vector(count, Event().set("n", std::int64_t{1}).set_payload(std::string(1000, 'x')));
+  }
+
+  SecureCluster secure;
+};
+
+TEST_F(ATenant, WritesNothingByDeletingSessionsThatDoNotExist) {
+  const Directory::Revision before = etcd().revision();
+  RawConnection& connection = secure.connect("acme");
+  for (int n = 0; n < 100; ++n) ask_for(connection, fmt::format("nobody-{}", n), /*erase=*/true);
+  secure.until([&] { return connection.received<wire::Ended>().size() == 100; }, "the answers");
+  for (const wire::Ended& ended : connection.received<wire::Ended>()) EXPECT_EQ(ended.code, Code::session_deleted);
+  EXPECT_EQ(etcd().revision(), before);
+}
+
+TEST_F(ATenant, ThatFloodsEveryBrokerGetsOneQuotaInAllAndIsToldWhyWhileARivalGoesOn) {
+  secure.set_terms("acme", R"(,"lookups_per_second":20)");
+  std::vector<RawConnection*> connections;
+  for (const char* broker : {"a1", "a2", "a3"}) connections.push_back(&secure.connect("acme", broker));
+  const std::uint64_t before = etcd().requests(), root_reads_before = etcd().root_reads();
+  for (RawConnection* connection : connections)
+    for (int n = 0; n < 3000; ++n) ask_for(*connection, fmt::format("nobody-{}", n), /*erase=*/true);
+  secure.world().run_for(1s);
+
+  RawConnection& rival = secure.connect("rival");
+  for (int n = 0; n < 1000; ++n) ask_for(rival, fmt::format("algo-{}", n), /*erase=*/false);
+  secure.world().run_for(1s);
+  EXPECT_EQ(rival.received<wire::Opened>().size(), 1000u);
+
+  // It had a burst of 400 at each broker before they heard of each other, and owes that for the next 40 s.
+  secure.world().run_for(58s);
+  EXPECT_LE(etcd().requests() - before - 1000, 400 + 60 * 20 + 50u);
+  // Each broker reads the root once a second. The rival sends 32 names at a time, and they share one or two reads.
+  EXPECT_LE(etcd().root_reads() - root_reads_before, 3 * 61 + 2 * (1000 / 32 + 1u));
+  const auto endings = connections[0]->received<wire::Ended>();
+  const auto refusal = std::ranges::find(endings, Code::quota_exceeded, &wire::Ended::code);
+  ASSERT_NE(refusal, endings.end());
+  EXPECT_THAT(refusal->message, HasSubstr("at most 20 names a second"));
+}
+
+TEST_F(ATenant, LeavesNoKeysBehindHoweverItRacesOpeningWithDeleting) {
+  RawConnection& connection = secure.connect("acme");
+  Random& random = secure.world().random();
+  for (int n = 0; n < 300; ++n) {
+    const std::string name = fmt::format("s{}", n);
+    secure.open("acme", connection, Role::subscriber, name);
+    ask_for(connection, name, /*erase=*/true);
+    const wire::Channel again = ask_for(connection, name, /*erase=*/false);
+    secure.world().run_for(random.between(0us, Duration(1ms)));
+    connection.send(wire::Close{again, /*graceful=*/false});
+    secure.world().run_for(50ms);
+  }
+  const std::string report = secure.cluster().ask(secure.cluster().machine("a1"), R"({"op":"report"})");
+  EXPECT_THAT(report, HasSubstr(fmt::format(R"("sessions":{},)", ties())));
+}
+
+TEST_F(ATenant, CannotKeepEtcdBusyByNamingLogsThatAreElsewhere) {
+  secure.set_terms("acme", R"(,"lookups_per_second":1)");
+  RawConnection& connection = secure.connect("acme");
+  const std::uint64_t before = etcd().requests(), root_reads_before = etcd().root_reads();
+  for (int round = 0; round < 1000; ++round) {
+    for (std::uint32_t group_of_a2_or_a3 = 4; group_of_a2_or_a3 < 10; ++group_of_a2_or_a3)
+      ask_for(connection, "s", /*erase=*/false, LogId{group_of_a2_or_a3});
+    secure.world().run_for(10ms);
+  }
+  EXPECT_EQ(connection.received<wire::Redirect>().size(), 6000u);
+  EXPECT_LE(etcd().requests() - before, 20 + 10 + 1u);
+  EXPECT_LE(etcd().root_reads() - root_reads_before, 3 * 11u);  // Each broker reads the root once a second.
+}
+
+TEST_F(ATenant, ThatDoesNotExistCannotKeepEtcdBusyWithItsCredential) {
+  const std::uint64_t before = etcd().requests(), root_reads_before = etcd().root_reads();
+  for (int n = 0; n < 1000; ++n) {
+    secure.connect("stranger");
+    secure.world().run_for(2ms);
+  }
+  EXPECT_LE(etcd().requests() - before, 200 + 2 * 10 + 1u);
+  EXPECT_LE(etcd().root_reads() - root_reads_before, 3 * 3u);
+  open("acme", Role::subscriber, "unaffected");
+}
+
+TEST_F(ATenant, OverItsRateStillHasChangesAndCheckpointsAnsweredOnTheSameConnection) {
+  secure.set_terms("acme", R"(,"events_per_second":10)");
+  RawChannel feed = open("acme", Role::publisher, "feed");
+  RawChannel desk = secure.open("acme", *feed.connection, Role::subscriber, "desk");
+  ASSERT_EQ(desk.connection, feed.connection);
+  desk.subscribe("n > 0");
+  secure.until([&] { return desk.is_answered(); }, "the first subscription");
+  for (int frame = 0; frame < 4; ++frame) feed.publish(kilobytes(60));
+  secure.until([&] { return feed.connection->answered(feed.number) > 0; }, "the first frame");
+  desk.subscribe("n > 1");
+  secure.world().run_for(1s);
+  EXPECT_TRUE(desk.is_answered());
+  EXPECT_EQ(feed.connection->answered(feed.number), 60u);
+
+  feed.connection->send(wire::Close{feed.number, /*graceful=*/true});
+  secure.until([&] { return !feed.connection->received<wire::Ended>().empty(); }, "the publisher to close");
+  EXPECT_TRUE(feed.is_answered());
+}
+
+TEST_F(ATenant, CannotFillTheBrokersLogWithWhatItCausesAtWill) {
+  int lines = 0;
+  secure.cluster().on_notice = [&](Machine&, std::string_view what) { lines += what == "publisher_fenced"; };
+  RawConnection& connection = *open("acme", Role::publisher, "feed").connection;
+  for (std::uint64_t instance = 2; instance < 20'000; ++instance)
+    connection.send(wire::Open{.channel = connection.new_channel(), .name = "feed", .instance = instance});
+  secure.world().run_for(5s);
+  EXPECT_EQ(connection.received<wire::Ended>().size(), 19'998u);
+  EXPECT_NEAR(lines, 10'000, 60);
+}
+
+TEST_F(ATenant, CannotAdvertiseWhatWouldStallTheStream) {
+  std::string text = "n = 1";
+  for (int n = 0; n < 2000; ++n) text += fmt::format(" AND (x{} = 1 OR n = 1)", n);
+  RawConnection& connection = secure.connect("acme");
+  connection.send(wire::Open{.channel = 1, .name = "feed", .instance = 1, .advertisement = text});
+  secure.until([&] { return connection.frames().size() == 2; }, "an answer");
+  ASSERT_EQ(connection.received<wire::Ended>().size(), 1u);
+  EXPECT_THAT(connection.received<wire::Ended>().front().message, HasSubstr("too much work"));
+}
+
+TEST_F(ATenant, MayReopenItsNamesOnlySoFastAndIsThenToldToTryAgain) {
+  secure.set_terms("acme", R"(,"publishers":10,"sessions":10)");
+  for (const Role role : {Role::publisher, Role::subscriber}) {
+    RawConnection& connection = *open("acme", role, "again").connection;
+    for (std::uint64_t instance = 2; instance < 8000; ++instance)
+      connection.send(
+          wire::Open{.channel = connection.new_channel(), .role = role, .name = "again", .instance = instance});
+    secure.world().run_for(200ms);
+    EXPECT_NEAR(connection.received<wire::Ended>().size(), 5000, 200) << "each that is let in fences the one before";
+    EXPECT_NEAR(connection.received<wire::Redirect>().size(), 3000, 200);
+    secure.world().run_for(5s);
+    EXPECT_EQ(secure.open("acme", connection, role, "again").connection, &connection);
+  }
+}
+
+TEST_F(ATenant, AddsNothingToAStreamByClosingAPublisherOverAndOver) {
+  RawChannel feed = open("acme", Role::publisher, "feed");
+  for (int n = 0; n < 1000; ++n) feed.connection->send(wire::Close{feed.number, /*graceful=*/true});
+  secure.world().run_for(1s);
+  EXPECT_EQ(feed.connection->received<wire::Ended>().size(), 1u) << "each answer took an entry in the log";
+}
+
+class ATenantWithLittleRoom : public ATenant {
+ protected:
+  ATenantWithLittleRoom() : ATenant({.pending_bytes = 400'000}) {
+    secure.set_terms("acme", R"(,"events_per_second":100)");
+  }
+};
+
+TEST_F(ATenantWithLittleRoom, IsNotReadWhileItHasFilledThatRoomAndLosesNothing) {
+  RawChannel feed = open("acme", Role::publisher, "feed");
+  for (int frame = 0; frame < 30; ++frame) feed.publish(kilobytes(50));
+  const wire::Channel last = ask_for(*feed.connection, "", /*erase=*/false);
+  secure.until([&] { return !feed.connection->received<wire::Ended>().empty(); }, "the last frame to be read");
+  EXPECT_EQ(feed.connection->received<wire::Ended>().back().channel, last);
+  EXPECT_GE(feed.connection->answered(feed.number), 25 * 50u);
+  secure.until([&] { return feed.is_answered(); }, "all the answers");
+}
+
+TEST_F(ATenantWithLittleRoom, GainsNoMoreByUsingManyConnections) {
+  std::vector<RawChannel> feeds;
+  for (int n = 0; n < 20; ++n) feeds.push_back(open("acme", Role::publisher, fmt::format("feed-{}", n)));
+  for (RawChannel& feed : feeds) feed.publish(kilobytes(150));
+  secure.world().run_for(300ms);
+  const auto was_redirected = [](RawChannel& feed) { return !feed.connection->received<wire::Redirect>().empty(); };
+  EXPECT_EQ(std::ranges::count_if(feeds, was_redirected), 17);  // One frame was taken, and two fit in the queue.
+}
+
+TEST_F(ATenantWithLittleRoom, IsChargedForAnAdvertisementAsItIsCompiled) {
+  std::string text = "s IN (0";
+  for (int n = 1; n < 1900; ++n) text += fmt::format(",{}", 2 * n);
+  text += ")";
+  ASSERT_LT(30 * text.size(), 400'000u) << "the texts alone must fit";
+  RawConnection& connection = secure.connect("acme");
+  for (wire::Channel n = 1; n <= 30; ++n) {
+    connection.send(wire::Open{.channel = n, .name = fmt::format("feed-{}", n), .instance = 1, .advertisement = text});
+    secure.until([&] { return connection.frames().size() > n; }, "an answer");
+  }
+  ASSERT_FALSE(connection.received<wire::Ended>().empty());
+  EXPECT_THAT(connection.received<wire::Ended>().front().message, HasSubstr("bytes of advertisements"));
+}
+
+TEST_F(ATenantWithLittleRoom, MayHaveAnyNumberOfEventsRefusedButOnlySoManyBytesOfRefusalsKept) {
+  secure.set_terms("acme", R"(,"events_per_second":0)");
+  RawChannel feed = open("acme", Role::publisher, "feed", "n = 1");
+  Buffer events;
+  for (std::int64_t n = 0; n < 200; ++n) encode(events, Event().set("n", n % 2).bytes());
+  const auto send = [&](std::uint64_t answered) {
+    feed.connection->send(wire::Publish{feed.number, feed.requests + 1, answered, false, events.view()});
+    feed.requests += 200;
+    secure.world().run_for(50ms);
+  };
+  for (int frame = 0; frame < 50; ++frame) send(/*answered=*/feed.requests);
+  EXPECT_TRUE(feed.is_answered());
+  for (int frame = 0; frame < 6; ++frame) send(/*answered=*/0);  // Each leaves about 11 KB.
+  ASSERT_EQ(feed.connection->received<wire::Ended>().size(), 1u);
+  EXPECT_THAT(feed.connection->received<wire::Ended>().front().message, HasSubstr("collected"));
+}
+
+}  // namespace
+}  // namespace weir::sim
