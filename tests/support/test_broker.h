@@ -20,8 +20,8 @@ struct Nowhere : Network, Directory {
 /// For tests: a cluster of one, in which whatever is sent can be read back.
 struct TestBroker {
   TestBroker() {
-    context.membership.members.resize(1);
-    self = peers.reach(context.self = BrokerId{0});
+    context.cluster.membership.members.resize(1);
+    self = peers.reach(context.cluster.self = BrokerId{0});
   }
 
   /// Visits the messages of that type that have been sent since the last call, and forgets the rest.

@@ -26,7 +26,7 @@ std::string text(const json::object& request, std::string_view field) {
 }
 
 json::object describe(const Context& context) {
-  const Membership& membership = context.membership;
+  const Membership& membership = context.cluster.membership;
   json::array members;
   for (const Member& member : membership.members) {
     members.push_back({{"name", member.name},
@@ -36,7 +36,9 @@ json::object describe(const Context& context) {
                        {"draining", member.draining},
                        {"retired", member.retired}});
   }
-  return {{"revision", context.membership_revision}, {"logs", membership.log_count()}, {"members", std::move(members)}};
+  return {{"revision", context.cluster.membership_revision},
+          {"logs", membership.log_count()},
+          {"members", std::move(members)}};
 }
 
 void drain(const json::object& request, MembershipWatcher& membership_watcher, Reply reply) {
@@ -51,7 +53,7 @@ void drain(const json::object& request, MembershipWatcher& membership_watcher, R
 }
 
 void recover(const json::object& request, Roles& roles, Reply reply) {
-  const Membership& membership = roles.host.context.membership;
+  const Membership& membership = roles.host.context.cluster.membership;
   std::uint32_t log = 0;
   while (log < membership.log_count() && membership.name_of(LogId{log}) != text(request, "log")) ++log;
   if (log == membership.log_count())
@@ -68,7 +70,7 @@ void tenants(const json::object& request, Roles& roles, Reply reply) {
   if (!roles.front_end.tenants())
     return reply(outcome({Code::invalid_request, "a cluster without security has no tenants"}));
   administer_tenants(
-      request, *roles.front_end.tenants(), roles.host.context.accounts,
+      request, *roles.front_end.tenants(), roles.host.context.tenants.accounts,
       [reply](Result<json::object> answer) { reply(answer ? json::serialize(*answer) : outcome(answer.error())); });
 }
 
@@ -103,7 +105,7 @@ Result<json::object> explain(const json::object& request, Roles& roles) {
   if (Error error = validate_event(bytes); error.code != Code::ok) return error;
   const EventView event(bytes);
   if (!request.contains("stream")) return locate(roles, event, session, text(request, "publisher"));
-  if (number(request, "stream") >= roles.host.context.membership.shape.streams)
+  if (number(request, "stream") >= roles.host.context.cluster.membership.shape.streams)
     return Error{Code::invalid_request, "there is no such stream"};
   const Probe probe{event, flow::Stream(number(request, "stream")), Summary::EntryId(number(request, "first_entry"))};
   if (!request.contains("flow")) return explain_at_edge(roles, probe, session);

@@ -15,13 +15,13 @@ const Error kNotEnrolled{Code::unavailable, "this broker has not reached etcd ye
 struct Broker::Parts {
   Parts(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now)
       : context{.settings = options.settings,
-                .operator_hash = std::move(options.operator_hash),
-                .least_share_to_shed = options.least_share_to_shed,
-                .read_memory = std::move(options.read_memory),
-                .started = now,
-                .now = now,
-                .random = std::mt19937_64(options.seed),
-                .listener = std::move(options.notice)},
+                .clock = {.started = now, .now = now},
+                .tenants = {.operator_hash = std::move(options.operator_hash),
+                            .settle = options.settings.settle,
+                            .least_share_to_shed = options.least_share_to_shed,
+                            .read_memory = std::move(options.read_memory)},
+                .telemetry = {.clock = context.clock, .listener = std::move(options.notice)},
+                .random = std::mt19937_64(options.seed)},
         network(network),
         peers(context, network),
         journal(context, disk),
@@ -35,7 +35,7 @@ struct Broker::Parts {
 
   /// The directory's entries for the names in this broker's logs, once all of those have been read.
   std::optional<directory::Entries> names() {
-    if (roles) return bindings_in(roles->logs, context.membership, directory.local_copy());
+    if (roles) return bindings_in(roles->logs, context.cluster.membership, directory.local_copy());
     return found.empty() ? std::optional(directory::Entries{}) : std::nullopt;
   }
 
@@ -73,11 +73,12 @@ Broker::~Broker() = default;
 
 void Broker::begin_turn(Instant now, Pressure pressure) {
   Context& context = parts_->context;
-  if (context.priority.events_first()) context.counters.events_first_us += (now - context.now) / 1us;
-  context.priority.on_turn(now, pressure, context.settings.events_first);
-  context.now = now;
+  if (context.clock.priority.events_first())
+    context.telemetry.counters.events_first_us += (now - context.clock.now) / 1us;
+  context.clock.priority.on_turn(now, pressure, context.settings.events_first);
+  context.clock.now = now;
   if (now > parts_->next_housekeeping) parts_->peers.excuse(now - parts_->next_housekeeping);
-  context.next_turn = kNever;
+  context.clock.next_turn = kNever;
   if (parts_->roles) parts_->roles->board.replay_allowance.begin_turn();
 }
 
@@ -90,8 +91,8 @@ Instant Broker::end_turn() {
         parts.host, parts.network, parts.directory, parts.membership_watcher, std::move(parts.found),
         [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory);
   }
-  context.housekeeping = context.now >= parts.next_housekeeping;
-  if (context.housekeeping) parts.next_housekeeping = context.now + context.settings.heartbeat;
+  context.clock.housekeeping = context.clock.now >= parts.next_housekeeping;
+  if (context.clock.housekeeping) parts.next_housekeeping = context.clock.now + context.settings.heartbeat;
   // This comes before anything that may dial, or the first greeting would say that the disk is full.
   if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
   if (parts.roles) parts.peers.set_disk_health(parts.journal.disk_health());
@@ -102,7 +103,7 @@ Instant Broker::end_turn() {
   // What one role here tells another need not wait for the next turn.
   for (int pass = 0; parts.roles; ++pass) {
     parts.roles->work();
-    context.housekeeping = false;
+    context.clock.housekeeping = false;
     parts.loopback.clear();
     parts.peers.take_loopback(parts.loopback);
     Bytes frames = parts.loopback.view();
@@ -110,22 +111,22 @@ Instant Broker::end_turn() {
     for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
       parts.roles->on_peer_frame(parts.peers.self(), frame);
     if (pass == 3) {
-      context.wake_at(context.now);
+      context.clock.wake_at(context.clock.now);
       break;
     }
   }
-  context.housekeeping = false;
+  context.clock.housekeeping = false;
   if (parts.roles) parts.roles->edge.end_turn();
   // Until this broker has enrolled, the folder may yet turn out to be another cluster's.
   if (parts.roles) parts.journal.probe_idle_disk();
   parts.journal.work();
-  return std::min(context.next_turn, parts.next_housekeeping);
+  return std::min(context.clock.next_turn, parts.next_housekeeping);
 }
 
 bool Broker::holds_a_stream() const {
   if (!parts_->roles) return false;
   const auto& replicas = parts_->roles->logs.replicas();
-  return !replicas.empty() && parts_->context.membership.is_stream(replicas.begin()->first);
+  return !replicas.empty() && parts_->context.cluster.membership.is_stream(replicas.begin()->first);
 }
 
 bool Broker::awaits_the_disk() const { return parts_->journal.is_hurrying(); }
@@ -166,7 +167,7 @@ void Broker::ask(std::string_view json, std::function<void(std::string)> reply) 
 }
 
 void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> verdict) {
-  if (parts_->context.operator_hash.empty()) return verdict(Rights{true, true, true, true});
+  if (parts_->context.tenants.operator_hash.empty()) return verdict(Rights{true, true, true, true});
   if (!parts_->roles) return verdict(kNotEnrolled);
   parts_->roles->front_end.tenants()->check(std::move(credential),
                                             [verdict = std::move(verdict)](Result<Account*> account) {

@@ -12,9 +12,10 @@ ClientProxy::ClientProxy(Context& context, Network& network, Forwarder::OnClosed
       forwarder_(context, network, Forwarder::Callers::clients, std::bind_front(&ClientProxy::forget, this)) {}
 
 BrokerId ClientProxy::broker_at(std::string_view address) const {
-  for (std::uint32_t id = 0; id < context_.membership.members.size(); ++id) {
-    const Member& member = context_.membership[BrokerId{id}];
-    if (member.client_address == address && !member.retired && BrokerId{id} != context_.self) return BrokerId{id};
+  for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id) {
+    const Member& member = context_.cluster.membership[BrokerId{id}];
+    if (member.client_address == address && !member.retired && BrokerId{id} != context_.cluster.self)
+      return BrokerId{id};
   }
   return kNoBroker;
 }
@@ -28,19 +29,19 @@ bool ClientProxy::has_room(const Account* account, const TenantUse& tenant) cons
 }
 
 Error ClientProxy::open(ConnectionId caller, BrokerId target, Bytes credential, const Account* account) {
-  WEIR_CHECK(context_.membership.has(target) && target != context_.self);
+  WEIR_CHECK(context_.cluster.membership.has(target) && target != context_.cluster.self);
   TenantUse& tenant = tenants_[account];
   if (!has_room(account, tenant))
     return {Code::unavailable, "it forwards as many of the tenant's connections as it may"};
-  if (tenant.opening.solvent_at() > context_.now)
+  if (tenant.opening.solvent_at() > context_.clock.now)
     return {Code::unavailable, "the tenant asks too often for connections to be forwarded"};
-  tenant.opening.owe(Meter::price_of(1, kOpensPerSecond), context_.now);
+  tenant.opening.owe(Meter::price_of(1, kOpensPerSecond), context_.clock.now);
   ++tenant.connections;
   callers_.emplace(caller, Caller{&tenant, target});
 
   Buffer hello;
   wire::write(hello, wire::Hello{.credential = credential});
-  forwarder_.open(caller, context_.membership[target].client_address, hello.view().substr(wire::kLengthBytes));
+  forwarder_.open(caller, context_.cluster.membership[target].client_address, hello.view().substr(wire::kLengthBytes));
   return {};
 }
 

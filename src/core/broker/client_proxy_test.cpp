@@ -12,9 +12,9 @@ constexpr BrokerId kFar{1};
 class Proxying : public testing::Test, protected Network {
  protected:
   Proxying() {
-    context.now = Instant{1h};
-    context.self = BrokerId{0};
-    context.membership.members = {
+    context.clock.now = Instant{1h};
+    context.cluster.self = BrokerId{0};
+    context.cluster.membership.members = {
         {.client_address = "self:1"}, {.client_address = "far:1"}, {.client_address = "gone:1", .retired = true}};
   }
 
@@ -34,7 +34,7 @@ class Proxying : public testing::Test, protected Network {
   }
   std::size_t open_until_refused(const Account* account, Duration pause) {
     std::size_t count = 0;
-    for (; open(account); context.now += pause) ++count;
+    for (; open(account); context.clock.now += pause) ++count;
     return count;
   }
 
@@ -92,7 +92,7 @@ TEST_F(Proxying, WithoutSecurityAllClientsShareTheLimit) {
 TEST_F(Proxying, ATenantThatOpensTooFastSlowsOnlyItself) {
   EXPECT_NEAR(open_until_refused(&acme, 0s), ClientProxy::kOpensPerSecond, 1);
   EXPECT_TRUE(open(&rival));
-  context.now += 100ms;
+  context.clock.now += 100ms;
   EXPECT_TRUE(open(&acme));
 }
 

@@ -60,7 +60,7 @@ void add_upstream(json::object& hop, const Context& context, const Upstream& ups
   hop["summary"] = judge_summary(upstream.summary(), probe);
   upstream.uplinks().for_each([&](const Uplink& uplink) {
     if (uplink.carries(probe.stream) && uplink.is_attached())
-      hop["parent"] = json::object{{"broker", context.name_of(uplink.link().peer)}, {"flow", uplink.id()}};
+      hop["parent"] = json::object{{"broker", context.cluster.name_of(uplink.link().peer)}, {"flow", uplink.id()}};
   });
 }
 
@@ -109,7 +109,7 @@ const Child* find_child(Downstream& downstream, BrokerId broker, flow::Id flow) 
 }  // namespace
 
 json::object locate(Roles& roles, EventView event, std::string_view session, std::string_view publisher) {
-  const std::string known_as = known_name(roles.host.context.accounts, publisher);
+  const std::string known_as = known_name(roles.host.context.tenants.accounts, publisher);
   json::array streams;
   for (const auto& [log, stream] : roles.logs.streams()) {
     streams.push_back({{"stream", raw(log)},
@@ -127,7 +127,7 @@ Result<json::object> explain_at_edge(Roles& roles, const Probe& probe, std::stri
   json::object hop{{"role", "edge"},
                    {"state", record->ended == Code::ok ? state_of(attached) : name_of(record->ended)},
                    {"subscriptions", record->selectors.size()}};
-  const Account* account = roles.host.context.accounts.owner_of(session);
+  const Account* account = roles.host.context.tenants.accounts.owner_of(session);
   std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, event);
   if (attached && attached->is_active() && attached->state > Session::State::joining)
     accepting = roles.edge.dispatcher().accepting(*attached, event.bytes());
@@ -146,12 +146,12 @@ Result<json::object> explain_at_edge(Roles& roles, const Probe& probe, std::stri
 Result<json::object> explain_at_parent(Roles& roles, const Probe& probe, std::string_view child_name, flow::Id flow) {
   const EventView event = probe.event;
   const Context& context = roles.host.context;
-  const BrokerId broker = context.membership.find(child_name);
+  const BrokerId broker = context.cluster.membership.find(child_name);
   for (auto& [tier, relay] : roles.relays) {
     const Child* child = find_child(relay.downstream(), broker, flow);
     if (!child) continue;
     json::object hop{{"role", "relay"},
-                     {"lane", probe.stream % context.membership.shape.lanes},
+                     {"lane", probe.stream % context.cluster.membership.shape.lanes},
                      {"passes", relay.downstream().wants(*child, event)}};
     add_upstream(hop, context, relay.upstream(), probe);
     return hop;

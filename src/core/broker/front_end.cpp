@@ -20,12 +20,12 @@ FrontEnd::FrontEnd(Host& host, Network& network, Directory& directory, Logs& log
       peers_(host.peers),
       placements_(host.placements),
       network_(network),
-      limiter_(directory, context_.accounts, context_.now),
+      limiter_(directory, context_.tenants.accounts, context_.clock.now),
       logs_(logs),
       edge_(edge),
       ask_(std::move(ask)) {
-  if (context_.operator_hash.empty()) return;
-  tenants_.emplace(directory, context_.accounts, context_.operator_hash,
+  if (context_.tenants.operator_hash.empty()) return;
+  tenants_.emplace(directory, context_.tenants.accounts, context_.tenants.operator_hash,
                    std::bind_front(&FrontEnd::on_tenant_changed, this),
                    [this] { return limiter_.allow_credential_check(); });
 }
@@ -41,7 +41,8 @@ wire::Open FrontEnd::Request::get() const {
 std::size_t FrontEnd::Request::bytes() const { return 1024 + 2 * advertisement.size(); }
 
 void FrontEnd::unbind(const std::string& name, std::uint64_t revision) {
-  if (revision) limiter_.erase(context_.accounts.owner_of(name), key_of(wire::Role::subscriber, name), revision);
+  if (revision)
+    limiter_.erase(context_.tenants.accounts.owner_of(name), key_of(wire::Role::subscriber, name), revision);
 }
 
 void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
@@ -63,7 +64,7 @@ void FrontEnd::on_closed(ConnectionId connection) {
   if (found != visitors_.end() && found->second.account && !found->second.is_forwarded()) {
     WEIR_CHECK(found->second.account->here.connections > 0);
     --found->second.account->here.connections;
-    context_.accounts.have_news = true;
+    context_.tenants.accounts.have_news = true;
   }
   visitors_.erase(connection);
   edge_.disconnect(connection);
@@ -71,7 +72,7 @@ void FrontEnd::on_closed(ConnectionId connection) {
 }
 
 void FrontEnd::expel(ConnectionId connection, std::string_view why) {
-  context_.notice("client_expelled", why);
+  context_.telemetry.notice("client_expelled", why);
   hang_up(connection, {Code::protocol_error, std::string(why)});
 }
 
@@ -92,13 +93,13 @@ void FrontEnd::on(ConnectionId connection, Visitor& visitor, const wire::Hello& 
 void FrontEnd::on(ConnectionId connection, Visitor& visitor, const wire::Forward& forward) {
   // A stranger must not learn which addresses are brokers, so an unknown one is refused only by pass_on().
   const BrokerId target = proxy_.broker_at(forward.address);
-  visitor.forward_to = target == kNoBroker ? context_.self : target;
+  visitor.forward_to = target == kNoBroker ? context_.cluster.self : target;
   on(connection, visitor, forward.hello);
 }
 
 void FrontEnd::pass_on(ConnectionId connection, Visitor& visitor, Bytes credential) {
   WEIR_CHECK(tenants_.has_value() == (visitor.account != nullptr));
-  if (visitor.forward_to == context_.self)
+  if (visitor.forward_to == context_.cluster.self)
     return hang_up(connection, {Code::unavailable, "it knows of no other broker at that address"});
   if (peers_.is_down(visitor.forward_to))
     return hang_up(connection, {Code::unavailable, "it cannot reach that broker either"});
@@ -111,16 +112,16 @@ void FrontEnd::welcome(ConnectionId connection, Visitor& visitor) {
   // A visitor without an account may do anything, so a secure cluster must never greet one.
   WEIR_CHECK(tenants_.has_value() == (visitor.account != nullptr));
   visitor.has_greeted = true;
-  const Member& self = context_.membership[context_.self];
+  const Member& self = context_.cluster.membership[context_.cluster.self];
   wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.silence / 1ms)};
-  for (const BrokerId neighbour : context_.layout.neighbours(context_.self))
-    welcome.neighbours.push_back(context_.membership[neighbour].client_address);
+  for (const BrokerId neighbour : context_.cluster.layout.neighbours(context_.cluster.self))
+    welcome.neighbours.push_back(context_.cluster.membership[neighbour].client_address);
   wire::write(network_.output(connection), welcome);
 }
 
 /// A connection may outlast every broker that was named to it.
 void FrontEnd::name_new_neighbours() {
-  std::vector<BrokerId> neighbours = context_.layout.neighbours(context_.self);
+  std::vector<BrokerId> neighbours = context_.cluster.layout.neighbours(context_.cluster.self);
   if (std::exchange(neighbours_, neighbours) == neighbours) return;
   for (auto& [connection, visitor] : visitors_)
     if (visitor.has_greeted && !visitor.is_forwarded()) welcome(connection, visitor);
@@ -163,14 +164,14 @@ void FrontEnd::on(ConnectionId connection, Visitor& visitor, const wire::Ask& as
 }
 
 bool FrontEnd::is_log_for(wire::Role role, LogId log) const {
-  return raw(log) < context_.membership.log_count() &&
-         context_.membership.is_stream(log) == (role == wire::Role::publisher);
+  return raw(log) < context_.cluster.membership.log_count() &&
+         context_.cluster.membership.is_stream(log) == (role == wire::Role::publisher);
 }
 
 bool FrontEnd::leads(LogId log) const { return logs_.streams().contains(log) || edge_.groups().contains(log); }
 
 bool FrontEnd::knows(LogId log, std::string_view name) const {
-  if (context_.membership.is_stream(log)) return logs_.streams().at(log).stream_writer.knows(name);
+  if (context_.cluster.membership.is_stream(log)) return logs_.streams().at(log).stream_writer.knows(name);
   return edge_.groups().at(log).session_table().find(name);
 }
 
@@ -217,19 +218,19 @@ LogId FrontEnd::choose_log(Visitor& visitor, wire::Role role) {
   // Tenants start at different logs, or all those with a single connection would have the same one.
   const std::uint32_t start = visitor.account ? std::hash<std::string>()(visitor.account->name) % 1024 : 0;
   RoundRobin& next = round_robins_.try_emplace(visitor.account, RoundRobin{start, start}).first->second;
-  if (role == wire::Role::publisher) return context_.layout.stream_for(context_.self, next.streams++);
+  if (role == wire::Role::publisher) return context_.cluster.layout.stream_for(context_.cluster.self, next.streams++);
   if (leads(visitor.group)) return visitor.group;
   // Groups that we hold for another broker will go back to it, and take their sessions along.
   std::vector<LogId> own, held;
   for (const auto& [log, group] : edge_.groups())
-    (context_.layout.home_of(log) == context_.self ? own : held).push_back(log);
+    (context_.cluster.layout.home_of(log) == context_.cluster.self ? own : held).push_back(log);
   const std::vector<LogId>& choices = own.empty() ? held : own;
   return visitor.group = choices.empty() ? kNoLog : choices[next.groups++ % choices.size()];
 }
 
 void FrontEnd::resolve(Visitor& visitor, Request request) {
   Account* const account = visitor.account;
-  std::uint64_t& pending_bytes = context_.accounts.pending_bytes_of(account);
+  std::uint64_t& pending_bytes = context_.tenants.accounts.pending_bytes_of(account);
   if (const Error error = limiter_.check_backlog(account); error.code != Code::ok)
     return refuse(request.channel_key, error);
   if (pending_bytes > context_.most_pending_bytes()) return redirect(request.channel_key, kNoLog);
@@ -311,7 +312,8 @@ void FrontEnd::admit(ChannelKey channel_key, const wire::Open& open, LogId log, 
   WEIR_CHECK(is_log_for(open.role, log));
   // A tenant reaches only its own sessions, except that an administrator may delete any.
   if (account && open.role == wire::Role::subscriber)
-    WEIR_CHECK(context_.accounts.owner_of(open.name) == account || (open.erase && account->tenant.rights.administer));
+    WEIR_CHECK(context_.tenants.accounts.owner_of(open.name) == account ||
+               (open.erase && account->tenant.rights.administer));
   if (account && open.role == wire::Role::publisher) WEIR_CHECK(account->tenant.rights.publish);
   if (const auto stream = logs_.streams().find(log);
       stream != logs_.streams().end() && stream->second.stream_writer.is_accepting())
@@ -336,7 +338,7 @@ void FrontEnd::admit_newcomer(ChannelKey channel_key, const wire::Open& open, Lo
 
 void FrontEnd::refuse(ChannelKey channel_key, const Error& why) {
   if (why.code == Code::unavailable) return redirect(channel_key, kNoLog);  // The client will try again.
-  if (why.code == Code::quota_exceeded) context_.notice("name_refused", why.message);
+  if (why.code == Code::quota_exceeded) context_.telemetry.notice("name_refused", why.message);
   wire::write(network_.output(channel_key.connection), wire::Ended{channel_key.channel, why.code, why.message});
 }
 
@@ -346,18 +348,18 @@ void FrontEnd::redirect(ChannelKey channel_key, LogId log) {
     if (placements_.is_refresh_due(log) && limiter_.allow_placement_read(visitors_.at(channel_key.connection).account))
       placements_.refresh(log);
     const BrokerId primary = placements_.of(log).primary;
-    if (context_.membership.has(primary) && primary != context_.self)
-      address = context_.membership[primary].client_address;
+    if (context_.cluster.membership.has(primary) && primary != context_.cluster.self)
+      address = context_.cluster.membership[primary].client_address;
   }
   wire::write(network_.output(channel_key.connection), wire::Redirect{channel_key.channel, log, address});
 }
 
 void FrontEnd::work() {
-  context_.wake_at(limiter_.work());
+  context_.clock.wake_at(limiter_.work());
   proxy_.work();
   if (is_memory_check_due()) check_memory();
   shed_tenants();
-  if (!context_.housekeeping) return;
+  if (!context_.clock.housekeeping) return;
   for (const auto& [log, stream] : logs_.streams()) {
     // A client that is held back from a healthy stream has only its own flood to blame, and could keep that up for
     // ever.
@@ -369,7 +371,7 @@ void FrontEnd::work() {
     cut_hoarders();
     cut_vanished_clients();
   }
-  if (std::exchange(neighbours_revision_, context_.membership_revision) != context_.membership_revision)
+  if (std::exchange(neighbours_revision_, context_.cluster.membership_revision) != context_.cluster.membership_revision)
     name_new_neighbours();
   // Either way a client hears something at least once in two rounds of housekeeping.
   for (auto& [connection, visitor] : visitors_) {

@@ -129,7 +129,7 @@ class FrontEnd {
   std::optional<TenantRegistry> tenants_;
   boost::unordered_flat_map<ConnectionId, Visitor> visitors_;
   ClientProxy proxy_{context_, network_, [this](ConnectionId caller) { visitors_.erase(caller); }};
-  std::vector<BrokerId> neighbours_ = context_.layout.neighbours(context_.self);
+  std::vector<BrokerId> neighbours_ = context_.cluster.layout.neighbours(context_.cluster.self);
   std::uint64_t neighbours_revision_ = 0;
   Instant next_search_for_vanished_;
   std::map<const Account*, RoundRobin> round_robins_;

@@ -18,7 +18,7 @@ void FrontEnd::count_publishers(Account& account) {
 Error FrontEnd::check_room_for_name(Account* account, wire::Role role, LogId log) {
   const Settings& settings = context_.settings;
   if (role == wire::Role::subscriber) {
-    if (const auto* shed = context_.shedder.find(tenant_of(account)))
+    if (const auto* shed = context_.tenants.shedder.find(tenant_of(account)))
       return {shed->stage == LoadShedder::Stage::unloaded ? Code::unavailable : Code::quota_exceeded, shed->reason()};
     std::size_t sessions = 0;
     for (const auto& [id, group] : edge_.groups()) sessions += group.session_table().sessions().size();
@@ -43,20 +43,20 @@ Error FrontEnd::check_room_for_binding(Account* account, wire::Role role, LogId 
 
 /// Opening a known name takes no lookup, but it does add an entry to the name's log.
 bool FrontEnd::may_reopen(Account* account, const wire::Open& open) {
-  if (!account || account->spend_on_reopening(resource_of(open.role), open.advertisement.size(), context_.now))
+  if (!account || account->spend_on_reopening(resource_of(open.role), open.advertisement.size(), context_.clock.now))
     return true;
-  context_.notice("reopening_slowed", account->name);
+  context_.telemetry.notice("reopening_slowed", account->name);
   return false;
 }
 
 void FrontEnd::recount_if_changed() {
-  std::uint64_t mark = context_.accounts.size();
+  std::uint64_t mark = context_.tenants.accounts.size();
   for (const auto& [log, group] : edge_.groups()) mark = mark * 31 + raw(log) + group.replica().local_log().head();
   for (const auto& [log, stream] : logs_.streams())
     mark = mark * 31 + raw(log) + stream.stream_writer.publisher_table().size();
   if (std::exchange(logs_when_counted_, mark) == mark) return;
   edge_.count_usage();
-  for (auto& [name, account] : context_.accounts) count_publishers(account);
+  for (auto& [name, account] : context_.tenants.accounts) count_publishers(account);
 }
 
 /// Each connection's buffers have a limit, but a tenant has many. Those that are cut come back and lose nothing.
@@ -79,8 +79,8 @@ void FrontEnd::cut_hoarders() {
 /// tenant's quota, and could keep out the very connection that is to replace it.
 void FrontEnd::cut_vanished_clients() {
   constexpr Duration kBetweenSearches = 1s, kVanishedAfter = 4 * kLongestRoundTrip;
-  if (context_.now < next_search_for_vanished_) return;
-  next_search_for_vanished_ = context_.now + kBetweenSearches;
+  if (context_.clock.now < next_search_for_vanished_) return;
+  next_search_for_vanished_ = context_.clock.now + kBetweenSearches;
   std::vector<ConnectionId> vanished;
   for (const auto& [connection, visitor] : visitors_) {
     const Account* account = visitor.account;

@@ -21,7 +21,7 @@ void FrontEnd::identify(ConnectionId connection, Visitor& visitor, std::string_v
 void FrontEnd::let_in(ConnectionId connection, Visitor& visitor, Account& account, std::string_view credential) {
   WEIR_CHECK(!visitor.has_greeted && !visitor.account);
   // A forwarded connection is counted by the broker at its far end.
-  if (!visitor.is_forwarded() && !context_.accounts.has_room(account, kConnections, 1, context_.now)) {
+  if (!visitor.is_forwarded() && !context_.tenants.accounts.has_room(account, kConnections, 1, context_.clock.now)) {
     Error why = account.refusal(kConnections);
     // The count from elsewhere may include this very client, at the broker that it is leaving. So let it try again.
     if (account.here.connections < account.tenant.quotas.most.connections) why.code = Code::unavailable;
@@ -29,7 +29,7 @@ void FrontEnd::let_in(ConnectionId connection, Visitor& visitor, Account& accoun
   }
   // Operators must be able to see what is wrong. A tenant that is shed for its filters' work may come in to delete
   // them.
-  const LoadShedder::Shed* shed = context_.shedder.find(account.name);
+  const LoadShedder::Shed* shed = context_.tenants.shedder.find(account.name);
   if (shed && shed->stage == LoadShedder::Stage::unloaded && shed->cause == LoadShedder::Cause::memory &&
       !account.tenant.rights.administer)
     return hang_up(connection, {Code::unavailable, shed->reason()});
@@ -37,19 +37,19 @@ void FrontEnd::let_in(ConnectionId connection, Visitor& visitor, Account& accoun
   visitor.credential_hash = hash_of(credential);
   if (visitor.is_forwarded()) return pass_on(connection, visitor, credential);
   ++account.here.connections;
-  context_.accounts.have_news = true;
+  context_.tenants.accounts.have_news = true;
   welcome(connection, visitor);
 }
 
 void FrontEnd::turn_away(ConnectionId connection, const Error& why) {
-  context_.notice("client_turned_away", why.message);
+  context_.telemetry.notice("client_turned_away", why.message);
   hang_up(connection, why);
 }
 
 /// Clients whose rights or entitlement have changed are only sent round again, so that there is one place, their way
 /// in, where each rule is applied.
 void FrontEnd::on_tenant_changed(const Account& account, const Tenant& before) {
-  context_.notice("tenant_changed", account.name);
+  context_.telemetry.notice("tenant_changed", account.name);
   const Tenant& tenant = account.tenant;
   const bool terms_changed = tenant.rights != before.rights || tenant.entitlement_version != before.entitlement_version;
   std::map<ConnectionId, Error> to_cut;

@@ -52,18 +52,18 @@ HealthCheck::Number HealthCheck::request() {
 
 void HealthCheck::await(Number check, Duration patience, std::function<void()> done) {
   is_idle_ = false;
-  waiters_.push_back({check, context_.now + patience, std::move(done)});
+  waiters_.push_back({check, context_.clock.now + patience, std::move(done)});
 }
 
 void HealthCheck::work() {
-  if (context_.housekeeping && is_idle_ && context_.now >= next_check_ + kRecheck) {
+  if (context_.clock.housekeeping && is_idle_ && context_.clock.now >= next_check_ + kRecheck) {
     const auto is_troubled = [](const DirectoryMember& member) { return !member.trouble.empty(); };
     if (!unreachable_.empty() || std::ranges::any_of(members_, is_troubled)) request();
   }
   if (is_idle_) return;
-  if (requested_ > begun_ && context_.due(next_check_)) {
+  if (requested_ > begun_ && context_.clock.due(next_check_)) {
     begun_ = requested_;
-    next_check_ = context_.now + least_between_checks(context_.membership);
+    next_check_ = context_.clock.now + least_between_checks(context_.cluster.membership);
   }
   probe_logs();
   probe_disk();
@@ -86,7 +86,7 @@ bool HealthCheck::has_finished(Number check) const {
 
 void HealthCheck::answer_waiters() {
   for (std::size_t index = 0; index < waiters_.size();) {
-    if (!has_finished(waiters_[index].check) && !context_.due(waiters_[index].deadline)) {
+    if (!has_finished(waiters_[index].check) && !context_.clock.due(waiters_[index].deadline)) {
       ++index;
       continue;
     }
@@ -99,8 +99,9 @@ void HealthCheck::answer_waiters() {
 // ---- The probes. Each first sees whether its attempt has succeeded, and then whether another is needed. ----
 
 bool HealthCheck::begin(HealthProbe& probe) {
-  if (!probe.begin(begun_, context_.now)) return false;
-  context_.wake_at(context_.now);  // The roles have had this turn already, and must act on what is asked of them.
+  if (!probe.begin(begun_, context_.clock.now)) return false;
+  context_.clock.wake_at(
+      context_.clock.now);  // The roles have had this turn already, and must act on what is asked of them.
   return true;
 }
 
@@ -123,9 +124,9 @@ void HealthCheck::probe_logs() {
     if (!probe.is_running() || goal || !replica->can_append()) continue;
     // An entry in a stream would put every absent session behind, and be kept for it, so a stream gets none. Its two
     // disks are tested by their own brokers' checks.
-    if (!context_.membership.is_stream(id)) replica->append({});
+    if (!context_.cluster.membership.is_stream(id)) replica->append({});
     goal = replica->set_goal();
-    context_.wake_at(context_.now);
+    context_.clock.wake_at(context_.clock.now);
   }
 }
 
@@ -145,12 +146,13 @@ void HealthCheck::probe_replays() {
 }
 
 void HealthCheck::probe_etcd() {
-  if (begin(etcd_)) next_etcd_read_ = context_.now;
-  if (!etcd_.is_running() || is_reading_etcd_ || !context_.due(next_etcd_read_)) return;
+  if (begin(etcd_)) next_etcd_read_ = context_.clock.now;
+  if (!etcd_.is_running() || is_reading_etcd_ || !context_.clock.due(next_etcd_read_)) return;
   is_reading_etcd_ = true;
   const auto on_answer = [this](bool reached) {
     is_reading_etcd_ = false;
-    next_etcd_read_ = context_.now + std::max(context_.settings.heartbeat, least_between_checks(context_.membership));
+    next_etcd_read_ =
+        context_.clock.now + std::max(context_.settings.heartbeat, least_between_checks(context_.cluster.membership));
     if (reached) etcd_.finish();
   };
   // The membership can be large, so only a few read it. That is enough to show if the asker's is out of date.
@@ -163,12 +165,12 @@ void HealthCheck::probe_etcd() {
 
 /// The first brokers of each site do. If one of them is down, the cluster is unhealthy anyway.
 bool HealthCheck::inspects_etcd() const {
-  const Membership& membership = context_.membership;
+  const Membership& membership = context_.cluster.membership;
   const auto is_ahead = [&](const Member& member) {
-    return !member.retired && member.site == membership[context_.self].site;
+    return !member.retired && member.site == membership[context_.cluster.self].site;
   };
   const std::size_t ahead =
-      std::count_if(membership.members.begin(), membership.members.begin() + raw(context_.self), is_ahead);
+      std::count_if(membership.members.begin(), membership.members.begin() + raw(context_.cluster.self), is_ahead);
   return ahead < std::max(1u, kInspectors / membership.shape.sites);
 }
 
@@ -188,12 +190,12 @@ void HealthCheck::probe_etcd_members() {
 void HealthCheck::probe_links() {
   begin(links_);
   if (!links_.is_running()) return;
-  const Membership& membership = context_.membership;
-  std::vector<BrokerId> candidates = context_.layout.neighbours(context_.self);
+  const Membership& membership = context_.cluster.membership;
+  std::vector<BrokerId> candidates = context_.cluster.layout.neighbours(context_.cluster.self);
   // A draining broker takes a log if no other can.
   for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
     const BrokerId broker{id};
-    if (broker != context_.self && membership[broker].draining && !membership[broker].retired)
+    if (broker != context_.cluster.self && membership[broker].draining && !membership[broker].retired)
       candidates.push_back(broker);
   }
 
@@ -212,16 +214,16 @@ void HealthCheck::probe_links() {
   // A cluster that has no third broker is small on purpose, and `weir status` only warns of that.
   const bool has_enough = linked == kLinksNeeded || candidates.size() < kLinksNeeded;
   // A broker that is marked as down may be back, or only far away, so the calls are given time.
-  if (!has_enough && (dialling > 0 || !context_.due(links_.began_at() + kTimeToLink))) return;
+  if (!has_enough && (dialling > 0 || !context_.clock.due(links_.began_at() + kTimeToLink))) return;
   unreachable_ = has_enough ? std::vector<BrokerId>{} : down;
   links_.finish();
-  context_.wake_at(context_.now);  // A later check may be waiting.
+  context_.clock.wake_at(context_.clock.now);  // A later check may be waiting.
 }
 
 // ---- Saying what is late ----
 
 void HealthCheck::add_findings(Number check, Findings& findings) const {
-  const Instant now = context_.now;
+  const Instant now = context_.clock.now;
   const auto causes_named = [&findings] { return findings.problems.size() + findings.risks.size(); };
   const std::size_t named_before = causes_named();
   if (disk_.is_late(check, now)) findings.problems.push_back("its disk does not finish a write");
@@ -234,7 +236,7 @@ void HealthCheck::add_findings(Number check, Findings& findings) const {
   add_etcd_members(check, findings);
 
   std::vector<std::string> names;
-  for (const BrokerId broker : unreachable_) names.push_back(context_.name_of(broker));
+  for (const BrokerId broker : unreachable_) names.push_back(context_.cluster.name_of(broker));
   if (!names.empty()) {
     findings.risks.push_back(fmt::format("it has no third broker to fail over to: it cannot reach {}", list_of(names)));
   } else if (links_.is_late(check, now)) {
@@ -249,9 +251,9 @@ void HealthCheck::add_late_logs(Number check, Findings& findings) const {
   NamesByCause late;
   for (const auto& [id, log] : led_logs_) {
     const auto replica = logs_.replicas().find(id);
-    if (replica == logs_.replicas().end() || !log.probe.is_late(check, context_.now)) continue;
+    if (replica == logs_.replicas().end() || !log.probe.is_late(check, context_.clock.now)) continue;
     const std::string cause = log.goal ? replica->second->obstacle_to(*log.goal) : "a handover to the backup";
-    late[cause].push_back(context_.membership.name_of(id));
+    late[cause].push_back(context_.cluster.membership.name_of(id));
   }
   for (const auto& [cause, names] : late)
     findings.problems.push_back(fmt::format("writes to {} are waiting for {}", list_of(names), cause));
@@ -262,15 +264,15 @@ void HealthCheck::add_late_streams(Findings& findings) const {
     const bool is_direct = upstream.uplinks().tier() == 0;
     const std::string kind = is_direct ? "primary" : "relay";
     if (const Link link = upstream.uplinks().source_of(stream))
-      return fmt::format("nothing new arrives from the {} {}", kind, context_.name_of(link.peer));
-    const std::string primary = context_.name_of(host_.placements.of(LogId{stream}).primary);
+      return fmt::format("nothing new arrives from the {} {}", kind, context_.cluster.name_of(link.peer));
+    const std::string primary = context_.cluster.name_of(host_.placements.of(LogId{stream}).primary);
     if (!is_direct || primary.empty()) return "it has no link to a " + kind;
     return "it has no link to the primary " + primary;
   };
 
   NamesByCause at_edge, at_relay;
-  for (flow::Stream stream = 0; stream < context_.membership.shape.streams; ++stream) {
-    const std::string name = context_.membership.name_of(LogId{stream});
+  for (flow::Stream stream = 0; stream < context_.cluster.membership.shape.streams; ++stream) {
+    const std::string name = context_.cluster.membership.name_of(LogId{stream});
     if (edge_.upstream().awaits(stream, fence_number_)) at_edge[source_of(edge_.upstream(), stream)].push_back(name);
     for (const auto& [tier, relay] : relays_) {
       const Upstream& upstream = relay.upstream();
@@ -288,11 +290,12 @@ void HealthCheck::add_late_replays(Findings& findings) const {
   NamesByCause late;
   for (const Replay* replay : edge_.catch_up().replays_waiting_since(replays_.began_at())) {
     const LogId stream{replay->stream()};
-    const std::string cause = replay->is_attached() ? "nothing arrives from " + context_.name_of(replay->link().peer)
-                                                    : "it has no link to a relay or to the primary " +
-                                                          context_.name_of(host_.placements.of(stream).primary);
+    const std::string cause = replay->is_attached()
+                                  ? "nothing arrives from " + context_.cluster.name_of(replay->link().peer)
+                                  : "it has no link to a relay or to the primary " +
+                                        context_.cluster.name_of(host_.placements.of(stream).primary);
     std::vector<std::string>& names = late[cause];
-    const std::string name = context_.membership.name_of(stream);
+    const std::string name = context_.cluster.membership.name_of(stream);
     if (std::ranges::count(names, name) == 0) names.push_back(name);
   }
   for (const auto& [cause, names] : late)
@@ -304,7 +307,7 @@ void HealthCheck::add_etcd_members(Number check, Findings& findings) const {
   const std::size_t risks_before = findings.risks.size();
   for (const auto& [address, trouble] : members_)
     if (!trouble.empty()) findings.risks.push_back(fmt::format("the etcd member at {} {}", address, trouble));
-  if (findings.risks.size() == risks_before && etcd_members_.is_late(check, context_.now))
+  if (findings.risks.size() == risks_before && etcd_members_.is_late(check, context_.clock.now))
     findings.risks.push_back("not every etcd member has answered it yet");
   if (!members_.empty() && members_.size() < 3)
     findings.warnings.push_back("it knows fewer than three etcd members, so failover would wait if one were lost");

@@ -8,7 +8,7 @@ Logs::Logs(Host& host, Network& network, MembershipWatcher& membership_watcher, 
     : host_(host), network_(network), membership_watcher_(membership_watcher), edge_(edge), found_(std::move(found)) {}
 
 Replica* Logs::replica(LogId log) {
-  const Membership& membership = host_.context.membership;
+  const Membership& membership = host_.context.cluster.membership;
   if (raw(log) >= membership.log_count()) return nullptr;
   std::unique_ptr<Replica>& replica = replicas_[log];
   if (replica) return replica.get();
@@ -26,21 +26,21 @@ Replica* Logs::replica(LogId log) {
 /// Those on our disk, and those that we may have to found. Any other that involves us, its holders tell us of.
 void Logs::take_up_ours() {
   const Context& context = host_.context;
-  for (; logs_considered_ < context.membership.log_count(); ++logs_considered_) {
+  for (; logs_considered_ < context.cluster.membership.log_count(); ++logs_considered_) {
     const LogId log{logs_considered_};
-    std::vector<BrokerId> founders = context.layout.holders(log);
+    std::vector<BrokerId> founders = context.cluster.layout.holders(log);
     founders.resize(std::min(founders.size(), kPossibleFounders));
-    if (found_.contains(log) || std::ranges::count(founders, context.self)) replica(log);
+    if (found_.contains(log) || std::ranges::count(founders, context.cluster.self)) replica(log);
   }
 }
 
 /// For when the directory does not answer. Whoever hears old news replies with newer.
 void Logs::ask_holders(LogId log) {
   constexpr std::size_t kAsked = 3;
-  if (raw(log) >= host_.context.membership.log_count()) return;
+  if (raw(log) >= host_.context.cluster.membership.log_count()) return;
   std::size_t asked = 0;
-  for (const BrokerId holder : host_.context.layout.holders(log)) {
-    if (holder == host_.context.self) continue;
+  for (const BrokerId holder : host_.context.cluster.layout.holders(log)) {
+    if (holder == host_.context.cluster.self) continue;
     if (const Link link = host_.peers.reach(holder))
       host_.peers.send(link, replication::News{log, host_.placements.of(log)});
     if (!host_.peers.is_down(holder) && ++asked == kAsked) return;
@@ -50,8 +50,9 @@ void Logs::ask_holders(LogId log) {
 void Logs::on_leading(LogId log, bool leading) {
   Replica& replica = *replicas_.at(log);
   WEIR_CHECK(leading != (streams_.contains(log) || edge_.groups().contains(log)));
-  if (leading) host_.context.accounts.in_doubt_until = host_.context.now + 2 * host_.context.settings.silence;
-  if (!host_.context.membership.is_stream(log)) return leading ? edge_.lead(replica) : edge_.stop_leading(log);
+  if (leading)
+    host_.context.tenants.accounts.in_doubt_until = host_.context.clock.now + 2 * host_.context.settings.silence;
+  if (!host_.context.cluster.membership.is_stream(log)) return leading ? edge_.lead(replica) : edge_.stop_leading(log);
   if (leading)
     streams_.try_emplace(log, host_, network_, membership_watcher_, replica);
   else
@@ -63,7 +64,7 @@ void Logs::work() {
   for (auto& [log, stream] : streams_) stream.stream_writer.work();
   for (const auto& [log, replica] : replicas_) replica->work();
   for (auto& [log, stream] : streams_) stream.stream_sender.work();
-  if (!host_.context.housekeeping) return;
+  if (!host_.context.clock.housekeeping) return;
   for (const LogId log : host_.placements.take_unanswered()) ask_holders(log);
   std::erase_if(replicas_, [this](const auto& held) {
     if (!held.second->is_finished()) return false;

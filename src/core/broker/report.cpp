@@ -18,11 +18,11 @@ json::array logs_of(Roles& roles) {
     if (replica->is_finished()) continue;
     const Replica::Standing standing = replica->standing();
     const LocalLog& local_log = replica->local_log();
-    logs.push_back({{"log", context.membership.name_of(log)},
+    logs.push_back({{"log", context.cluster.membership.name_of(log)},
                     {"role", standing.role},
                     {"epoch", replica->placement().epoch},
-                    {"partner", context.name_of(standing.partner)},
-                    {"learner", context.name_of(replica->learner())},
+                    {"partner", context.cluster.name_of(standing.partner)},
+                    {"learner", context.cluster.name_of(replica->learner())},
                     {"complete", standing.complete},
                     {"settled", standing.settled},
                     {"state", standing.state},
@@ -40,7 +40,7 @@ json::array links_of(Roles& roles) {
   const auto add = [&](Downstream& downstream, std::string_view role, auto lane_of) {
     for (const auto& child : downstream.children()) {
       if (!child) continue;
-      links.push_back({{"peer", context.name_of(child->link.peer)},
+      links.push_back({{"peer", context.cluster.name_of(child->link.peer)},
                        {"role", role},
                        {"lane", lane_of(*child)},
                        {"flow", child->flow},
@@ -51,16 +51,16 @@ json::array links_of(Roles& roles) {
   };
   for (auto& [log, stream] : roles.logs.streams())
     add(stream.stream_sender.downstream(), "stream",
-        [&, log = log](const Child&) { return raw(log) % context.membership.shape.lanes; });
+        [&, log = log](const Child&) { return raw(log) % context.cluster.membership.shape.lanes; });
   for (auto& [tier, relay] : roles.relays)  // A flow that carries several lanes is listed under the first.
     add(relay.downstream(), "relay", [&, &relay = relay](const Child& child) {
-      return std::countr_zero(relay.sublanes_of(child)) % context.membership.shape.lanes;
+      return std::countr_zero(relay.sublanes_of(child)) % context.cluster.membership.shape.lanes;
     });
   return links;
 }
 
 json::object counters_of(const Context& context) {
-  const Counters& counters = context.counters;
+  const Counters& counters = context.telemetry.counters;
   json::object all{{"events_published", counters.events_published},
                    {"events_refused", counters.events_refused},
                    {"publishers_slowed", counters.publishers_slowed},
@@ -82,7 +82,7 @@ json::object counters_of(const Context& context) {
                    {"edge_summary_updates", counters.edge_summary_updates},
                    {"relay_summary_updates", counters.relay_summary_updates},
                    {"bytes_between_sites", counters.bytes_between_sites}};
-  for (const auto& [what, kind] : context.notices.kinds()) all[what] = kind.count;
+  for (const auto& [what, kind] : context.telemetry.notices.kinds()) all[what] = kind.count;
   return all;
 }
 
@@ -92,12 +92,12 @@ std::set<std::string> quarantined_at(Roles& roles) {
     for (const auto& [number, record] : group.session_table().sessions())
       if (record.is_reported && record.ended == Code::ok) names.insert(record.name);
   for (const auto& [name, end] : roles.edge.quarantine().sessions())
-    if (roles.host.context.now < end) names.insert(name);
+    if (roles.host.context.clock.now < end) names.insert(name);
   return names;
 }
 
 json::object gauges_of(Roles& roles) {
-  const LoadShedder& shedder = roles.host.context.shedder;
+  const LoadShedder& shedder = roles.host.context.tenants.shedder;
   std::size_t sessions = 0, publishers = 0, awaiting_room = 0, entries = roles.edge.upstream().summary().entries();
   for (const auto& [log, group] : roles.edge.groups()) sessions += group.session_table().sessions().size();
   for (const auto& [log, stream] : roles.logs.streams()) {
@@ -174,16 +174,16 @@ json::object notices_of(const Notices& notices) {
 json::array news_of(const Context& context) {
   constexpr Duration kFresh = 60s;
   json::array news;
-  for (const auto& [what, kind] : context.notices.kinds())
+  for (const auto& [what, kind] : context.telemetry.notices.kinds())
     for (const auto& [number, when, detail] : kind.latest)
-      if (const Duration age = context.now - when; age < kFresh)
+      if (const Duration age = context.clock.now - when; age < kFresh)
         news.push_back({{"number", number}, {"age_ms", age / 1ms}, {"what", what}, {"detail", detail}});
   return news;
 }
 
 /// A tenant that is unloaded gets no deliveries, which is a problem even if it has only itself to blame.
 void add_shedding(Findings& findings, Roles& roles) {
-  const LoadShedder& shedder = roles.host.context.shedder;
+  const LoadShedder& shedder = roles.host.context.tenants.shedder;
   const LoadShedder::Reading reading = shedder.reading();
   if (reading.is_near_limit())
     findings.warnings.push_back("it uses " + std::to_string(reading.used >> 20) + " MiB of its memory_limit of " +
@@ -208,7 +208,7 @@ json::array unreachable_of(Roles& roles) {
   const Context& context = roles.host.context;
   const Peers& peers = roles.host.peers;
   const bool holds_a_log = std::ranges::any_of(
-      roles.logs.replicas(), [&](const auto& held) { return held.second->placement().names(context.self); });
+      roles.logs.replicas(), [&](const auto& held) { return held.second->placement().names(context.cluster.self); });
   json::array list;
   for (const auto& [peer, is_needed, via] : peers.unreachable()) {
     std::string harm;
@@ -217,8 +217,8 @@ json::array unreachable_of(Roles& roles) {
       harm = "no other broker forwards for it, so what needs that broker waits";
     else if (holds_a_log && peers.linked_peers() < 2)
       harm = "it reaches too few other brokers to replace a log's partner";
-    list.push_back({{"peer", context.name_of(peer)},
-                    {"via", context.name_of(via)},
+    list.push_back({{"peer", context.cluster.name_of(peer)},
+                    {"via", context.cluster.name_of(via)},
                     {"harm", harm},
                     {"only_a_risk", !holds_up_work}});
   }
@@ -228,10 +228,11 @@ json::array unreachable_of(Roles& roles) {
 void add_refusing_streams(Roles& roles, Findings& findings) {
   const Context& context = roles.host.context;
   for (const auto& [log, replica] : roles.logs.replicas()) {
-    if (!context.membership.is_stream(log) || !replica->is_leading() || !replica->is_disk_nearly_full()) continue;
-    const BrokerId full = roles.host.journal.is_nearly_full() ? context.self : replica->placement().backup;
+    if (!context.cluster.membership.is_stream(log) || !replica->is_leading() || !replica->is_disk_nearly_full())
+      continue;
+    const BrokerId full = roles.host.journal.is_nearly_full() ? context.cluster.self : replica->placement().backup;
     findings.problems.push_back(fmt::format("{} refuses publishes, because the disk of {} is nearly full",
-                                            context.membership.name_of(log), context.name_of(full)));
+                                            context.cluster.membership.name_of(log), context.cluster.name_of(full)));
   }
 }
 
@@ -239,10 +240,10 @@ void add_refusing_streams(Roles& roles, Findings& findings) {
 /// so, and one broker gives a warning for all.
 void note_shared_machines(Roles& roles, Findings& findings) {
   const Context& context = roles.host.context;
-  const std::string& machine = context.membership[context.self].machine;
-  if (!context.layout.can_keep_copies_apart()) {
-    const auto first = std::ranges::find(context.membership.members, false, &Member::draining);
-    if (first - context.membership.members.begin() == raw(context.self)) {
+  const std::string& machine = context.cluster.membership[context.cluster.self].machine;
+  if (!context.cluster.layout.can_keep_copies_apart()) {
+    const auto first = std::ranges::find(context.cluster.membership.members, false, &Member::draining);
+    if (first - context.cluster.membership.members.begin() == raw(context.cluster.self)) {
       findings.warnings.push_back("every broker in service is on the host " + machine +
                                   ", so copies cannot be kept apart, and losing that host would be unsafe");
     }
@@ -251,8 +252,9 @@ void note_shared_machines(Roles& roles, Findings& findings) {
   std::string logs;
   for (const auto& [log, replica] : roles.logs.replicas()) {
     const Placement& placement = replica->placement();
-    if (placement.primary == context.self && context.layout.share_a_machine(placement.primary, placement.backup))
-      logs += (logs.empty() ? "" : ", ") + context.membership.name_of(log);
+    if (placement.primary == context.cluster.self &&
+        context.cluster.layout.share_a_machine(placement.primary, placement.backup))
+      logs += (logs.empty() ? "" : ", ") + context.cluster.membership.name_of(log);
   }
   if (!logs.empty())
     findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
@@ -264,7 +266,7 @@ void note_logs_without_room(Roles& roles, Findings& findings) {
     if (const auto bytes = replica->room_that_nobody_has())
       findings.warnings.push_back(
           fmt::format("a copy of {} ought to move, but no broker has room for it: it needs {} KiB",
-                      roles.host.context.membership.name_of(log), *bytes / 1024 + 1));
+                      roles.host.context.cluster.membership.name_of(log), *bytes / 1024 + 1));
 }
 
 Findings findings_of(Roles& roles) {
@@ -287,7 +289,7 @@ Findings findings_of(Roles& roles) {
                                 "% of its room in memory; more disk will not help, but raising log_index_bytes will");
   for (const auto& [target, count] : roles.front_end.proxy().by_target())
     findings.warnings.push_back(fmt::format("it forwards connections for clients that cannot reach {}: {} in all",
-                                            roles.host.context.name_of(target), count));
+                                            roles.host.context.cluster.name_of(target), count));
   roles.edge.retention().add_to(findings);
   add_shedding(findings, roles);
   return findings;
@@ -310,7 +312,7 @@ json::object empty_report() {
 
 json::object report_of(Roles& roles, HealthCheck::Number check) {
   const Context& context = roles.host.context;
-  const Member& self = context.membership[context.self];
+  const Member& self = context.cluster.membership[context.cluster.self];
   const bool logs_are_settled = std::ranges::all_of(roles.logs.replicas(), [](const auto& held) {
     const Replica::Standing standing = held.second->standing();
     return standing.settled || (standing.role == "spare" && held.second->placement().revision != 0);
@@ -324,8 +326,8 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"draining", self.draining},
           {"incarnation", std::to_string(roles.host.peers.incarnation())},
           {"check_unfinished", !roles.health_check.has_finished(check)},
-          {"membership_revision", context.membership_revision},
-          {"uptime_ms", (context.now - context.started) / 1ms},
+          {"membership_revision", context.cluster.membership_revision},
+          {"uptime_ms", (context.clock.now - context.clock.started) / 1ms},
           {"problems", json::value_from(findings.problems)},
           {"risks", json::value_from(findings.risks)},
           {"warnings", json::value_from(findings.warnings)},
@@ -334,8 +336,8 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"unreachable", unreachable_of(roles)},
           {"counters", counters_of(context)},
           {"gauges", gauges_of(roles)},
-          {"timings", timings_of(context.timings)},
-          {"notices", notices_of(context.notices)},
+          {"timings", timings_of(context.telemetry.timings)},
+          {"notices", notices_of(context.telemetry.notices)},
           {"news", news_of(context)},
           {"slowest", slowest_of(roles.edge)}};
 }

@@ -38,7 +38,7 @@ void Roles::attach(Link from, const flow::Attach& attach) {
   if (attach.tier == 0) {
     const auto stream = logs.streams().find(LogId{attach.stream});
     if (stream != logs.streams().end()) return stream->second.stream_sender.on(from, attach);
-    if (const LogId log{attach.stream}; host.context.membership.is_stream(log))
+    if (const LogId log{attach.stream}; host.context.cluster.membership.is_stream(log))
       return host.peers.send(from, flow::Dismiss{attach.flow, log, host.placements.of(log)});
   } else if (attach.tier <= 2) {
     return relays.try_emplace(attach.tier, board, attach.tier).first->second.on(from, attach);
@@ -63,7 +63,7 @@ void Roles::pass_to_parent(Link from, const Message& message) {
 void Roles::work() {
   logs.work();
   for (auto& [tier, relay] : relays) relay.work();
-  if (host.context.housekeeping) std::erase_if(relays, [](auto& relay) { return relay.second.is_idle(); });
+  if (host.context.clock.housekeeping) std::erase_if(relays, [](auto& relay) { return relay.second.is_idle(); });
   // Events that are only passing through need not wait for our own subscribers to be served.
   if ((!relays.empty() || !logs.streams().empty()) && edge.has_much_to_deliver()) {
     host.journal.work();

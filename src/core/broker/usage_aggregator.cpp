@@ -49,33 +49,34 @@ void UsageAggregator::receive(Link from, const Statement& statement) {
 }
 
 void UsageAggregator::work() {
-  if (context_.accounts.empty()) return;
-  if (context_.housekeeping && context_.accounts.have_news) report_own_usage();
-  if (context_.housekeeping) context_.accounts.has_several_in_use = count_tenants_in_use() > 1;
+  if (context_.tenants.accounts.empty()) return;
+  if (context_.clock.housekeeping && context_.tenants.accounts.have_news) report_own_usage();
+  if (context_.clock.housekeeping) context_.tenants.accounts.has_several_in_use = count_tenants_in_use() > 1;
   for (std::uint32_t tier = kLeaf + 1; tier-- > 0;) {
     Node& node = nodes_[tier];
-    if (context_.housekeeping) {
+    if (context_.clock.housekeeping) {
       drop_dead_bonds(node);
       const bool is_needed = tier == kLeaf ? has_quotas_ : node.bonds.size() > node.bonds.count(kParent);
       set_parent(tier, is_needed && tier > 0 ? choose_parent(tier) : Bond{});
     }
-    if (node.usage_node.has_news() && (tier == kLeaf || context_.due(node.next_telling))) tell(tier);
+    if (node.usage_node.has_news() && (tier == kLeaf || context_.clock.due(node.next_telling))) tell(tier);
   }
 }
 
 std::size_t UsageAggregator::count_tenants_in_use() const {
   std::size_t tenants = 0;
-  for (const auto& [name, account] : context_.accounts) tenants += is_in_use(Usage(account.here) += account.elsewhere);
+  for (const auto& [name, account] : context_.tenants.accounts)
+    tenants += is_in_use(Usage(account.here) += account.elsewhere);
   for (const auto& [name, usage] : elsewhere_) tenants += is_in_use(usage);
   return tenants;
 }
 
 void UsageAggregator::report_own_usage() {
-  const bool is_in_doubt = context_.now < context_.accounts.in_doubt_until;
-  context_.accounts.have_news = is_in_doubt;
+  const bool is_in_doubt = context_.clock.now < context_.tenants.accounts.in_doubt_until;
+  context_.tenants.accounts.have_news = is_in_doubt;
   has_quotas_ = false;
   std::vector<Reading> readings;
-  for (auto& [name, account] : context_.accounts) {
+  for (auto& [name, account] : context_.tenants.accounts) {
     const Quotas& quotas = account.tenant.quotas;
     has_quotas_ |= quotas.most != Usage{} || quotas.changes_per_second != 0 || quotas.limits_publishing() ||
                    quotas.lookups_per_second != 0;
@@ -92,15 +93,15 @@ void UsageAggregator::report_own_usage() {
 
 void UsageAggregator::adopt(const std::vector<Reading>& elsewhere) {
   for (const Reading& reading : elsewhere) {
-    if (Account* account = context_.accounts.named(reading.tenant)) {
+    if (Account* account = context_.tenants.accounts.named(reading.tenant)) {
       elsewhere_.erase(reading.tenant);
       account->elsewhere = reading.usage;
-      account->changes.owe(Duration(reading.spent.changes_ns), context_.now);
+      account->changes.owe(Duration(reading.spent.changes_ns), context_.clock.now);
       // A reading may come after its quota has been lifted.
       if (account->tenant.quotas.limits_publishing())
-        account->publishing.owe(Duration(reading.spent.publishing_ns), context_.now);
-      account->lookups.owe(Duration(reading.spent.lookups_ns), context_.now);
-      account->placement_reads.owe(Duration(reading.spent.placement_reads_ns), context_.now);
+        account->publishing.owe(Duration(reading.spent.publishing_ns), context_.clock.now);
+      account->lookups.owe(Duration(reading.spent.lookups_ns), context_.clock.now);
+      account->placement_reads.owe(Duration(reading.spent.placement_reads_ns), context_.clock.now);
     } else {
       elsewhere_[reading.tenant] = reading.usage;
     }
@@ -116,9 +117,9 @@ void UsageAggregator::drop_dead_bonds(Node& node) {
 }
 
 UsageAggregator::Bond UsageAggregator::choose_parent(std::uint32_t tier) {
-  const std::uint32_t above = tier == kLeaf ? context_.layout.relay_tiers(context_.self) : tier - 1;
+  const std::uint32_t above = tier == kLeaf ? context_.cluster.layout.relay_tiers(context_.cluster.self) : tier - 1;
   if (above == 0) return {peers_.reach_by_any_path(placements_.of(kFirstStream).primary), above};
-  for (const BrokerId relay : context_.layout.relays(context_.self, /*lane=*/0, above))
+  for (const BrokerId relay : context_.cluster.layout.relays(context_.cluster.self, /*lane=*/0, above))
     if (const Link link = peers_.reach(relay); link || !peers_.is_down(relay)) return {link, above};
   return {};
 }
@@ -142,7 +143,7 @@ void UsageAggregator::set_parent(std::uint32_t tier, Bond parent) {
 
 void UsageAggregator::tell(std::uint32_t tier) {
   Node& node = nodes_[tier];
-  node.next_telling = context_.now + kPace;
+  node.next_telling = context_.clock.now + kPace;
   node.usage_node.tell([&](UsageNode::SideId side, std::vector<Reading> readings) {
     if (side == kOwnAccounts) return adopt(readings);
     const Bond& bond = node.bonds.at(side);

@@ -17,8 +17,8 @@ constexpr std::size_t kMostForwarders = 24;
 void Forwarder::open(ConnectionId caller, std::string_view address, Bytes first_frame) {
   const ConnectionId onward = callers_ == Callers::peers ? network_.dial(address) : network_.dial_for_client(address);
   WEIR_CHECK(!owns(caller) && !owns(onward));
-  sides_[caller] = {onward, context_.now, /*is_caller=*/true};
-  sides_[onward] = {caller, context_.now};
+  sides_[caller] = {onward, context_.clock.now, /*is_caller=*/true};
+  sides_[onward] = {caller, context_.clock.now};
   on_frame(caller, first_frame);
 }
 
@@ -29,7 +29,7 @@ bool Forwarder::is_backed_up(ConnectionId connection) const {
 
 void Forwarder::on_frame(ConnectionId connection, Bytes frame) {
   Side& side = sides_.at(connection);
-  side.heard_at = context_.now;
+  side.heard_at = context_.clock.now;
   Buffer& output = network_.output(side.other);
   output.append_fixed(static_cast<std::uint32_t>(frame.size()));
   output.append(frame);
@@ -57,16 +57,16 @@ void Forwarder::work() {
     return true;
   });
   // No event tells us when a backlog has drained, so poll.
-  if (!paused_.empty()) context_.wake_at(context_.now + context_.settings.heartbeat / 32);
-  if (context_.now >= next_idle_check_) close_idle_pairs();
+  if (!paused_.empty()) context_.clock.wake_at(context_.clock.now + context_.settings.heartbeat / 32);
+  if (context_.clock.now >= next_idle_check_) close_idle_pairs();
 }
 
 void Forwarder::close_idle_pairs() {
-  next_idle_check_ = context_.now + kBetweenIdleChecks;
+  next_idle_check_ = context_.clock.now + kBetweenIdleChecks;
   std::vector<ConnectionId> idle;
   for (const auto& [connection, side] : sides_) {
     const Instant heard_at = std::max(side.heard_at, sides_.at(side.other).heard_at);
-    if (side.is_caller && context_.now - heard_at > kMostIdleTime + context_.settings.silence)
+    if (side.is_caller && context_.clock.now - heard_at > kMostIdleTime + context_.settings.silence)
       idle.push_back(connection);
   }
   for (const ConnectionId connection : idle) on_closed(connection);
@@ -75,16 +75,18 @@ void Forwarder::close_idle_pairs() {
 std::vector<BrokerId> possible_forwarders(const Context& context, BrokerId peer) {
   std::vector<BrokerId> list;
   const auto add = [&](BrokerId broker) {
-    const bool is_third = broker != context.self && broker != peer && !context.membership[broker].retired;
+    const bool is_third =
+        broker != context.cluster.self && broker != peer && !context.cluster.membership[broker].retired;
     if (is_third && list.size() < kMostForwarders && !std::ranges::count(list, broker)) list.push_back(broker);
   };
-  const std::vector<BrokerId> ours = context.layout.neighbours(context.self), theirs = context.layout.neighbours(peer);
+  const std::vector<BrokerId> ours = context.cluster.layout.neighbours(context.cluster.self),
+                              theirs = context.cluster.layout.neighbours(peer);
   for (std::size_t rank = 0; rank < std::max(ours.size(), theirs.size()); ++rank) {
     if (rank < ours.size()) add(ours[rank]);
     if (rank < theirs.size()) add(theirs[rank]);
   }
   // A small cluster may have nobody else but a broker that is draining, which is nobody's neighbour.
-  for (std::uint32_t id = 0; id < context.membership.members.size(); ++id) add(BrokerId{id});
+  for (std::uint32_t id = 0; id < context.cluster.membership.members.size(); ++id) add(BrokerId{id});
   return list;
 }
 

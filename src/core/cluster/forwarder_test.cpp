@@ -54,24 +54,24 @@ TEST_F(Forwarding, ClosesBothSidesWhenOneCloses) {
 }
 
 TEST_F(Forwarding, ClosesBothSidesWhenNeitherHasSpokenForLong) {
-  context.now += 10s;
+  context.clock.now += 10s;
   forwarder.on_frame(kOnward, "still here");
-  context.now += 10s;
+  context.clock.now += 10s;
   forwarder.work();
   EXPECT_THAT(closed, ElementsAre());
-  context.now += 10s;
+  context.clock.now += 10s;
   forwarder.work();
   EXPECT_THAT(closed, ElementsAre(kCaller, kOnward));
 }
 
 TEST(PossibleForwarders, AreNearEachEndInTurnAndThenAnyThatHasNotRetired) {
   Context context;
-  context.self = BrokerId{0};
-  context.membership.shape = {.sites = 2, .streams = 2};
-  for (const std::uint32_t site : {0, 0, 0, 1, 1, 1}) context.membership.members.push_back({.site = site});
-  context.membership.members[1].draining = true;
-  context.membership.members[5].retired = true;
-  context.layout = Layout(context.membership, 40);
+  context.cluster.self = BrokerId{0};
+  context.cluster.membership.shape = {.sites = 2, .streams = 2};
+  for (const std::uint32_t site : {0, 0, 0, 1, 1, 1}) context.cluster.membership.members.push_back({.site = site});
+  context.cluster.membership.members[1].draining = true;
+  context.cluster.membership.members[5].retired = true;
+  context.cluster.layout = Layout(context.cluster.membership, 40);
   EXPECT_THAT(possible_forwarders(context, BrokerId{3}), ElementsAre(BrokerId{2}, BrokerId{4}, BrokerId{1}));
 }
 

@@ -20,7 +20,7 @@ MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Mem
 }
 
 void MembershipWatcher::work() {
-  if (enrolled() || enrolling_ || !context_.housekeeping) return;
+  if (enrolled() || enrolling_ || !context_.clock.housekeeping) return;
   enrolling_ = true;
   directory_.get(Membership::kKey, [this](const Directory::Answer& answer) {
     enrolling_ = false;
@@ -52,13 +52,14 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
 
 void MembershipWatcher::adopt(const Directory::Value& value) {
   auto membership = decoded<Membership>(value.bytes);
-  if (!membership || value.revision <= context_.membership_revision) return;
+  if (!membership || value.revision <= context_.cluster.membership_revision) return;
   // A running broker never changes clusters: it would bring the old one's logs into the new one.
-  if (enrolled() ? membership->identity != context_.membership.identity : !is_listed(*membership, self_)) return;
-  context_.self = membership->find(self_.name);
-  context_.membership = std::move(*membership);
-  context_.membership_revision = value.revision;
-  context_.layout = Layout(context_.membership, context_.settings.relay_fanout);
+  if (enrolled() ? membership->identity != context_.cluster.membership.identity : !is_listed(*membership, self_))
+    return;
+  context_.cluster.self = membership->find(self_.name);
+  context_.cluster.membership = std::move(*membership);
+  context_.cluster.membership_revision = value.revision;
+  context_.cluster.layout = Layout(context_.cluster.membership, context_.settings.relay_fanout);
 }
 
 void MembershipWatcher::refresh(std::function<void(bool)> done) {
@@ -72,11 +73,11 @@ void MembershipWatcher::amend(std::string name, std::function<void(Member&)> cha
   refresh([=, this](bool reached) {
     const Error unreachable{Code::unavailable, "etcd did not answer"};
     if (!reached) return done(unreachable);
-    Membership membership = context_.membership;
+    Membership membership = context_.cluster.membership;
     const BrokerId id = membership.find(name);
     if (id == kNoBroker) return done({Code::invalid_request, "there is no broker named " + name});
     change(membership.members[raw(id)]);
-    directory_.swap(Membership::kKey, context_.membership_revision, encoded(membership),
+    directory_.swap(Membership::kKey, context_.cluster.membership_revision, encoded(membership),
                     [=, this](const Directory::Answer& answer) {
                       if (!answer.reached) return done(unreachable);
                       adopt(answer.value);

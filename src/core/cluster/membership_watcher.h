@@ -13,7 +13,7 @@ class MembershipWatcher {
   MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders);
 
   /// Until then the context has no membership, and the broker can do nothing.
-  bool enrolled() const { return context_.self != kNoBroker; }
+  bool enrolled() const { return context_.cluster.self != kNoBroker; }
   void work();
 
   /// Reads the membership afresh, and says whether the directory answered.

@@ -45,10 +45,10 @@ Peers::Peers(Context& context, Network& network)
     : context_(context), network_(network), incarnation_(context.random()) {}
 
 Peers::Slot& Peers::slot(BrokerId peer) {
-  if (slots_.size() < context_.membership.members.size()) {
-    slots_.resize(context_.membership.members.size());
+  if (slots_.size() < context_.cluster.membership.members.size()) {
+    slots_.resize(context_.cluster.membership.members.size());
     detours_.resize(slots_.size());
-    slots_[raw(context_.self)].established = kLoopback;
+    slots_[raw(context_.cluster.self)].established = kLoopback;
   }
   return slots_[raw(peer)];
 }
@@ -58,40 +58,41 @@ Peers::Slot& Peers::slot(Path path) {
   return path.is_detour ? detours_[raw(path.peer)] : direct;
 }
 
-Link Peers::reach(BrokerId peer) { return context_.membership.has(peer) ? reach(Path{peer}) : Link{}; }
+Link Peers::reach(BrokerId peer) { return context_.cluster.membership.has(peer) ? reach(Path{peer}) : Link{}; }
 
 Link Peers::reach(Path path) {
   Slot& state = slot(path);
-  state.wanted_at = context_.now;
+  state.wanted_at = context_.clock.now;
   if (raw(state.established)) return {path.peer, state.established};
-  if (!raw(state.dialling) && context_.due(state.redial_at)) dial(path);
+  if (!raw(state.dialling) && context_.clock.due(state.redial_at)) dial(path);
   return {};
 }
 
 Link Peers::reach_by_any_path(BrokerId peer) {
   const Link link = reach(peer);
-  if (!context_.membership.has(peer) || is_steady(peer)) return link;
+  if (!context_.cluster.membership.has(peer) || is_steady(peer)) return link;
   const Slot &direct = slots_[raw(peer)], &detour = detours_[raw(peer)];
   // A direct link that has only just come back may not last. If both have only just come up, the first will do.
   if (raw(detour.established) && (!link || detour.since < direct.since)) return reach(Path{peer, true});
   // Most failures are of the peer itself, and by the end of this wait its roles have moved.
-  if (link || direct.troubled_since == kNever || !context_.due(direct.troubled_since + context_.settings.silence / 2))
+  if (link || direct.troubled_since == kNever ||
+      !context_.clock.due(direct.troubled_since + context_.settings.silence / 2))
     return link;
   return reach(Path{peer, true});
 }
 
 void Peers::keep(Link link) {
   if (is_alive(link))
-    slot(Path{link.peer, link.connection != slots_[raw(link.peer)].established}).wanted_at = context_.now;
+    slot(Path{link.peer, link.connection != slots_[raw(link.peer)].established}).wanted_at = context_.clock.now;
 }
 
 std::vector<Peers::Unreachable> Peers::unreachable() const {
   std::vector<Unreachable> list;
   for (std::uint32_t id = 0; id < slots_.size(); ++id) {
     const Slot &direct = slots_[id], &detour = detours_[id];
-    if (!direct.down || context_.now - direct.troubled_since < context_.settings.silence) continue;
-    if (context_.now - direct.wanted_at > kLinger / 2) continue;
-    const bool is_needed = context_.now - detour.wanted_at < context_.settings.silence;
+    if (!direct.down || context_.clock.now - direct.troubled_since < context_.settings.silence) continue;
+    if (context_.clock.now - direct.wanted_at > kLinger / 2) continue;
+    const bool is_needed = context_.clock.now - detour.wanted_at < context_.settings.silence;
     list.push_back({BrokerId{id}, is_needed, raw(detour.established) ? detour.via : kNoBroker});
   }
   return list;
@@ -109,26 +110,26 @@ std::size_t Peers::detours() const {
 bool Peers::is_down(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].down; }
 
 bool Peers::is_silent(BrokerId peer) const {
-  return peer != context_.self && raw(peer) < slots_.size() &&
-         context_.now - slots_[raw(peer)].heard_at >= context_.settings.silence;
+  return peer != context_.cluster.self && raw(peer) < slots_.size() &&
+         context_.clock.now - slots_[raw(peer)].heard_at >= context_.settings.silence;
 }
 
 bool Peers::is_steady(BrokerId peer) const {
-  if (peer == context_.self) return true;
+  if (peer == context_.cluster.self) return true;
   if (raw(peer) >= slots_.size()) return false;
   const Slot& state = slots_[raw(peer)];
-  return raw(state.established) && context_.now - state.since >= context_.settings.settle;
+  return raw(state.established) && context_.clock.now - state.since >= context_.settings.settle;
 }
 
 bool Peers::is_full(BrokerId peer) const {
   if (raw(peer) >= slots_.size()) return false;
   const Slot& state = slots_[raw(peer)];
-  return raw(state.established) && (state.spare_bytes == 0 || context_.now < state.full_until);
+  return raw(state.established) && (state.spare_bytes == 0 || context_.clock.now < state.full_until);
 }
 
 void Peers::note_spare_bytes(Slot& state, std::uint64_t bytes) {
   state.spare_bytes = bytes;
-  if (bytes == 0) state.full_until = context_.now + context_.settings.settle;
+  if (bytes == 0) state.full_until = context_.clock.now + context_.settings.settle;
 }
 
 Duration Peers::round_trip(Link link) const {
@@ -182,29 +183,29 @@ BrokerId Peers::next_forwarder(BrokerId peer) {
 
 void Peers::dial(Path path) {
   Slot& state = slot(path);
-  WEIR_CHECK(path.peer != context_.self && !raw(state.established) && !raw(state.dialling));
+  WEIR_CHECK(path.peer != context_.cluster.self && !raw(state.established) && !raw(state.dialling));
   const BrokerId via = path.is_detour ? next_forwarder(path.peer) : kNoBroker;
   if (path.is_detour && via == kNoBroker) return note_failure(state);
-  state.dialling = network_.dial(context_.membership[path.is_detour ? via : path.peer].peer_address);
-  state.dialled_at = context_.now;
-  state.calls.push_back({state.dialling, context_.now});
+  state.dialling = network_.dial(context_.cluster.membership[path.is_detour ? via : path.peer].peer_address);
+  state.dialled_at = context_.clock.now;
+  state.calls.push_back({state.dialling, context_.clock.now});
   connections_[state.dialling] = path;
   greet(state.dialling, path, via);
 }
 
 void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
-  const std::uint64_t links_made = context_.membership.has(path.peer) ? slot(path).links_made : 0;
+  const std::uint64_t links_made = context_.cluster.membership.has(path.peer) ? slot(path).links_made : 0;
   wire::write(network_.output(connection), Greeting{kMagic,
                                                     wire::kVersion,
-                                                    context_.self,
+                                                    context_.cluster.self,
                                                     path.peer,
                                                     via,
                                                     /*is_forwarded=*/false,
                                                     links_made,
                                                     incarnation_,
-                                                    slot(context_.self).spare_bytes,
-                                                    context_.membership.identity,
-                                                    disk_of(context_.self),
+                                                    slot(context_.cluster.self).spare_bytes,
+                                                    context_.cluster.membership.identity,
+                                                    disk_of(context_.cluster.self),
                                                     {known_write_, confirmed_}});
 }
 
@@ -219,7 +220,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   const Path path = found->second;
   const BrokerId peer = path.peer;
   const auto take_report = [&](const CrashReport& report) {
-    if (report.cluster == context_.membership.identity && report.kind <= CrashReport::Kind::recovered)
+    if (report.cluster == context_.cluster.membership.identity && report.kind <= CrashReport::Kind::recovered)
       on_crash_report(report);
     hang_up(connection);
   };
@@ -231,16 +232,16 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   }
   Slot& state = slot(path);
   hear(state);
-  if (context_.membership[peer].site != context_.membership[context_.self].site)
-    context_.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
+  if (context_.cluster.membership[peer].site != context_.cluster.membership[context_.cluster.self].site)
+    context_.telemetry.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
   if (wire::dispatch<NewKnownWrite>(frame,
                                     [this](const NewKnownWrite& news) { on_known_write(news.write, news.confirmed); }))
     return {};
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
-    state.round_trip.on_received(heartbeat.stamps, context_.now);
+    state.round_trip.on_received(heartbeat.stamps, context_.clock.now);
     note_spare_bytes(state, heartbeat.spare_bytes);
     state.disk = heartbeat.disk;
-    if (heartbeat.wanted) state.wanted_by_peer_at = context_.now;
+    if (heartbeat.wanted) state.wanted_by_peer_at = context_.clock.now;
     if (!heartbeat.is_answer) beat(state, /*is_answer=*/true);
   });
   frames_since_housekeeping_ += !was_heartbeat;
@@ -253,28 +254,30 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
   const Path expected = connections_.at(connection), path{greeting.from, greeting.via != kNoBroker};
   const BrokerId peer = path.peer;
   const bool is_new_caller = expected.peer == kNoBroker;
-  const bool can_talk =
-      greeting.magic == kMagic && greeting.version == wire::kVersion && context_.membership.has(context_.self);
-  if (can_talk && greeting.cluster != context_.membership.identity) return refuse_foreigner(connection, greeting);
-  if (can_talk && is_new_caller && greeting.via == context_.self && greeting.to != context_.self &&
-      context_.membership.has(greeting.to))
+  const bool can_talk = greeting.magic == kMagic && greeting.version == wire::kVersion &&
+                        context_.cluster.membership.has(context_.cluster.self);
+  if (can_talk && greeting.cluster != context_.cluster.membership.identity)
+    return refuse_foreigner(connection, greeting);
+  if (can_talk && is_new_caller && greeting.via == context_.cluster.self && greeting.to != context_.cluster.self &&
+      context_.cluster.membership.has(greeting.to))
     return forward(connection, greeting);
   // A broker that joined after our membership was written is refused below, but what it knows of etcd counts.
-  if (can_talk && is_new_caller && greeting.to == context_.self && !context_.membership.has(peer))
+  if (can_talk && is_new_caller && greeting.to == context_.cluster.self && !context_.cluster.membership.has(peer))
     on_known_write(greeting.known.write, greeting.known.confirmed);
-  if (!can_talk || greeting.to != context_.self || !context_.membership.has(peer) || peer == context_.self ||
+  if (!can_talk || greeting.to != context_.cluster.self || !context_.cluster.membership.has(peer) ||
+      peer == context_.cluster.self ||
       (!is_new_caller && (peer != expected.peer || path.is_detour != expected.is_detour)))
     return fail(connection, "it is not who we expected");
 
   Slot& state = slot(path);
-  if (context_.self < peer) {
+  if (context_.cluster.self < peer) {
     const bool is_superfluous = raw(state.established) && greeting.incarnation == state.incarnation &&
                                 greeting.links_made <= state.links_made_by_peer;
     if (is_superfluous) return hang_up(connection);
     greet(connection, path, greeting.via);
   } else if (is_new_caller) {
     connections_[connection] = path;
-    state.calls.push_back({connection, context_.now});
+    state.calls.push_back({connection, context_.clock.now});
     return greet(connection, path, greeting.via);
   }
   establish(connection, path, greeting);
@@ -287,7 +290,8 @@ void Peers::forward(ConnectionId connection, Greeting greeting) {
   Buffer frame;
   wire::write(frame, greeting);
   connections_.erase(connection);
-  forwarder_.open(connection, context_.membership[greeting.to].peer_address, frame.view().substr(wire::kLengthBytes));
+  forwarder_.open(connection, context_.cluster.membership[greeting.to].peer_address,
+                  frame.view().substr(wire::kLengthBytes));
 }
 
 void Peers::establish(ConnectionId connection, Path path, const Greeting& greeting) {
@@ -297,16 +301,17 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
   Duration round_trip = kLongestRoundTrip * (path.is_detour ? 2 : 1);
   for (const Call& call : std::exchange(state.calls, {})) {
     if (call.connection == connection)
-      round_trip = std::min(round_trip, context_.now - call.began);
+      round_trip = std::min(round_trip, context_.clock.now - call.began);
     else
       hang_up(call.connection);
   }
   hang_up(state.established);
   connections_[connection] = path;
   if (path.is_detour)
-    context_.notice("detour_made", context_.name_of(path.peer) + " through " + context_.name_of(greeting.via));
+    context_.telemetry.notice(
+        "detour_made", context_.cluster.name_of(path.peer) + " through " + context_.cluster.name_of(greeting.via));
   else if (state.down)
-    context_.notice("peer_up", context_.name_of(path.peer));
+    context_.telemetry.notice("peer_up", context_.cluster.name_of(path.peer));
   state = {.established = connection,
            .links_made = state.links_made + 1,
            .links_made_by_peer = greeting.links_made,
@@ -314,10 +319,10 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .round_trip = RoundTrip(round_trip),
            .troubled_since = state.troubled_since,
            .incarnation = greeting.incarnation,
-           .since = context_.now,
-           .heard_at = context_.now,
+           .since = context_.clock.now,
+           .heard_at = context_.clock.now,
            .wanted_at = state.wanted_at,
-           .wanted_by_peer_at = context_.now};
+           .wanted_by_peer_at = context_.clock.now};
   note_spare_bytes(state, greeting.spare_bytes);
   state.disk = greeting.disk;
   on_known_write(greeting.known.write, greeting.known.confirmed);
@@ -326,11 +331,11 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
 
 void Peers::refuse_foreigner(ConnectionId connection, const Greeting& greeting) {
   const BrokerId expected = connections_.at(connection).peer;
-  if (context_.now >= next_foreigner_notice_) {
-    next_foreigner_notice_ = context_.now + kBetweenForeignerNotices;
-    const std::string name = context_.name_of(greeting.from);
-    context_.notice("foreign_peer",
-                    "refused a broker of another cluster" + (name.empty() ? "" : ", in the place of " + name));
+  if (context_.clock.now >= next_foreigner_notice_) {
+    next_foreigner_notice_ = context_.clock.now + kBetweenForeignerNotices;
+    const std::string name = context_.cluster.name_of(greeting.from);
+    context_.telemetry.notice(
+        "foreign_peer", "refused a broker of another cluster" + (name.empty() ? "" : ", in the place of " + name));
   }
   if (expected == kNoBroker) greet(connection, Path{greeting.from}, kNoBroker);  // So that the caller can say why, too.
   fail(connection, "it belongs to another cluster");
@@ -339,10 +344,10 @@ void Peers::refuse_foreigner(ConnectionId connection, const Greeting& greeting) 
 void Peers::on_closed(ConnectionId connection) {
   if (forwarder_.owns(connection)) return forwarder_.on_closed(connection);
   const BrokerId peer = connections_.at(connection).peer;
-  if (peer == kNoBroker || context_.now >= suspect_until_ || slot(peer).established != connection)
+  if (peer == kNoBroker || context_.clock.now >= suspect_until_ || slot(peer).established != connection)
     return fail(connection, "connection closed");
   // If it is dead after all, the call is refused at once.
-  context_.notice("peer_recalled", context_.name_of(peer) + " hung up while this broker was held up");
+  context_.telemetry.notice("peer_recalled", context_.cluster.name_of(peer) + " hung up while this broker was held up");
   hang_up(connection);
   slot(peer).recalled = true;
   dial(Path{peer});
@@ -354,11 +359,11 @@ void Peers::fail(ConnectionId connection, std::string_view why) {
   Slot& state = slot(path);
   const bool was_established = connection == state.established, was_dialling = connection == state.dialling;
   hang_up(connection);
-  if (was_established && !path.is_detour && context_.now - state.wanted_at <= kLinger / 2)
-    context_.notice("peer_down", context_.name_of(path.peer) + ": " + std::string(why));
+  if (was_established && !path.is_detour && context_.clock.now - state.wanted_at <= kLinger / 2)
+    context_.telemetry.notice("peer_down", context_.cluster.name_of(path.peer) + ": " + std::string(why));
   // When two brokers call each other at once, one call is turned down. That is no failure while the other is open.
   const bool may_have_crossed =
-      !state.down && !state.calls.empty() && context_.now - state.calls.back().began < context_.settings.silence;
+      !state.down && !state.calls.empty() && context_.clock.now - state.calls.back().began < context_.settings.silence;
   if (was_established || (!may_have_crossed && !raw(state.established) && (was_dialling || state.recalled)))
     note_failure(state);
 }
@@ -366,10 +371,10 @@ void Peers::fail(ConnectionId connection, std::string_view why) {
 void Peers::note_failure(Slot& state) {
   WEIR_CHECK(!raw(state.established));
   state.recalled = false;
-  if (context_.now - state.wanted_at > kLinger / 2) return;  // Nobody here was relying on it.
+  if (context_.clock.now - state.wanted_at > kLinger / 2) return;  // Nobody here was relying on it.
   state.down = true;
-  state.troubled_since = std::min(state.troubled_since, context_.now);
-  state.redial_at = context_.now + std::min(kLastRedial, kFirstRedial * (1 << std::min(state.failures++, 8)));
+  state.troubled_since = std::min(state.troubled_since, context_.clock.now);
+  state.redial_at = context_.clock.now + std::min(kLastRedial, kFirstRedial * (1 << std::min(state.failures++, 8)));
 }
 
 void Peers::hang_up(ConnectionId connection) {
@@ -387,19 +392,19 @@ void Peers::hang_up(ConnectionId connection) {
 }
 
 void Peers::hear(Slot& state) {
-  state.heard_at = context_.now;
+  state.heard_at = context_.clock.now;
   state.excused = {};
   state.given_fresh_start = false;
 }
 
 void Peers::excuse(Duration lateness) {
   const bool was_stall = lateness > context_.settings.heartbeat;
-  if (was_stall) suspect_until_ = context_.now + context_.settings.silence;
+  if (was_stall) suspect_until_ = context_.clock.now + context_.settings.silence;
   const auto excuse_path = [&](Slot& state) {
-    state.dialled_at = std::min(state.dialled_at + lateness, context_.now);
+    state.dialled_at = std::min(state.dialled_at + lateness, context_.clock.now);
     state.excused += lateness;
     // Whatever stalled us may have stalled them. Only once, or a broker that is always late would never miss anyone.
-    if (was_stall && !std::exchange(state.given_fresh_start, true)) state.excused = context_.now - state.heard_at;
+    if (was_stall && !std::exchange(state.given_fresh_start, true)) state.excused = context_.clock.now - state.heard_at;
   };
   std::ranges::for_each(slots_, excuse_path);
   std::ranges::for_each(detours_, excuse_path);
@@ -407,19 +412,19 @@ void Peers::excuse(Duration lateness) {
 
 void Peers::work() {
   forwarder_.work();
-  if (!context_.housekeeping && !context_.due(next_verdict_)) return;
-  if (context_.housekeeping) is_busy_ = std::exchange(frames_since_housekeeping_, 0) > connections_.size();
+  if (!context_.clock.housekeeping && !context_.clock.due(next_verdict_)) return;
+  if (context_.clock.housekeeping) is_busy_ = std::exchange(frames_since_housekeeping_, 0) > connections_.size();
   next_verdict_ = kNever;
   for (std::uint32_t id = 0; id < slots_.size(); ++id) {
-    if (BrokerId{id} == context_.self) continue;
+    if (BrokerId{id} == context_.cluster.self) continue;
     tend(Path{BrokerId{id}}, slots_[id]);
     tend(Path{BrokerId{id}, true}, detours_[id]);
   }
-  context_.wake_at(next_verdict_);
+  context_.clock.wake_at(next_verdict_);
 }
 
 void Peers::tend_calls(Path path, Slot& state) {
-  const Instant now = context_.now;
+  const Instant now = context_.clock.now;
   WEIR_CHECK(!raw(state.dialling) || std::ranges::count(state.calls, state.dialling, &Call::connection) == 1);
   if (raw(state.dialling) && now - state.dialled_at > context_.settings.silence) {
     state.dialling = {};
@@ -431,7 +436,7 @@ void Peers::tend_calls(Path path, Slot& state) {
 }
 
 void Peers::tend(Path path, Slot& state) {
-  const Instant now = context_.now;
+  const Instant now = context_.clock.now;
   tend_calls(path, state);
   if (!raw(state.established)) {
     if (now - state.wanted_at <= kLinger) return;
@@ -458,14 +463,15 @@ void Peers::tend(Path path, Slot& state) {
 void Peers::beat(Slot& state, bool is_answer) {
   const Duration period =
       context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
-  if (context_.now - state.beat_at < (is_answer ? period / 2 : period)) return;
-  state.beat_at = context_.now;
+  if (context_.clock.now - state.beat_at < (is_answer ? period / 2 : period)) return;
+  state.beat_at = context_.clock.now;
   // A heartbeat that has to queue measures nothing. Otherwise a replay on a narrow link would take its own queue for a
   // longer path, widen its window, and so lengthen the queue.
   const bool must_queue = network_.backlog(state.established) > context_.settings.chunk_bytes;
-  const RoundTrip::Stamps stamps = must_queue ? RoundTrip::Stamps{} : state.round_trip.stamps_to_send(context_.now);
-  wire::write(output(state), Heartbeat{stamps, context_.now - state.wanted_at < kLinger / 2, is_answer,
-                                       spare_bytes(context_.self), disk_of(context_.self)});
+  const RoundTrip::Stamps stamps =
+      must_queue ? RoundTrip::Stamps{} : state.round_trip.stamps_to_send(context_.clock.now);
+  wire::write(output(state), Heartbeat{stamps, context_.clock.now - state.wanted_at < kLinger / 2, is_answer,
+                                       spare_bytes(context_.cluster.self), disk_of(context_.cluster.self)});
 }
 
 }  // namespace weir

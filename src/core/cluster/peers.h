@@ -75,13 +75,13 @@ class Peers {
   std::size_t detours() const;
 
   /// Says how much our disk has free beyond its reserve. Heartbeats pass that on.
-  void set_spare_bytes(std::uint64_t bytes) { note_spare_bytes(slot(context_.self), bytes); }
+  void set_spare_bytes(std::uint64_t bytes) { note_spare_bytes(slot(context_.cluster.self), bytes); }
   /// As it last told us. Only for a broker that is linked.
   std::uint64_t spare_bytes(BrokerId peer) const { return slots_[raw(peer)].spare_bytes; }
   /// Whether it is linked, and has lately had nothing to spare.
   bool is_full(BrokerId peer) const;
   /// Says how our disk is doing. Heartbeats pass that on.
-  void set_disk_health(DiskHealth health) { slot(context_.self).disk = health; }
+  void set_disk_health(DiskHealth health) { slot(context_.cluster.self).disk = health; }
   /// As it last told us. Nothing is known against the disk of a broker that is not linked.
   DiskHealth disk_of(BrokerId peer) const {
     return raw(peer) < slots_.size() && raw(slots_[raw(peer)].established) ? slots_[raw(peer)].disk : DiskHealth{};
@@ -117,7 +117,7 @@ class Peers {
   void excuse(Duration lateness);
   void work();
 
-  Link self() const { return {context_.self, kLoopback}; }
+  Link self() const { return {context_.cluster.self, kLoopback}; }
   /// Swaps `frames` with what this broker has sent to itself.
   void take_loopback(Buffer& frames) { frames.swap(loopback_); }
 

@@ -10,11 +10,12 @@ using testing::ElementsAre;
 /// One of three brokers, on a network that only notes what is dialled and written.
 struct OneBroker : Network {
   explicit OneBroker(std::uint32_t id) {
-    context.now = Instant{1h};
-    context.self = BrokerId{id};
-    context.membership.shape = {.sites = 1, .streams = 1};
-    for (const char* address : {"zero", "one", "two"}) context.membership.members.emplace_back().peer_address = address;
-    context.layout = Layout(context.membership, 40);
+    context.clock.now = Instant{1h};
+    context.cluster.self = BrokerId{id};
+    context.cluster.membership.shape = {.sites = 1, .streams = 1};
+    for (const char* address : {"zero", "one", "two"})
+      context.cluster.membership.members.emplace_back().peer_address = address;
+    context.cluster.layout = Layout(context.cluster.membership, 40);
   }
 
   ConnectionId dial(std::string_view address) override {
@@ -50,7 +51,7 @@ class Detour : public testing::Test {
   void SetUp() override {
     caller.peers.reach_by_any_path(kTarget);
     caller.peers.on_closed(caller.latest_call);
-    caller.context.now += caller.context.settings.silence;
+    caller.context.clock.now += caller.context.settings.silence;
     caller.peers.reach_by_any_path(kTarget);
     ASSERT_EQ(caller.dialled.back(), "one");
     middle.accept_from(caller);

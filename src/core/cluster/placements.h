@@ -42,7 +42,7 @@ class Placements {
   /// Reads the placement again soon. Call it as often as you like: reads are spaced out while nothing changes.
   void refresh(LogId log);
   /// Whether refresh() would read it now.
-  bool is_refresh_due(LogId log) { return !known_[log].reading && known_[log].next_read <= context_.now; }
+  bool is_refresh_due(LogId log) { return !known_[log].reading && known_[log].next_read <= context_.clock.now; }
   /// The logs whose refresh has failed since the last call. Their holders may know more than we do.
   std::set<LogId> take_unanswered() { return std::exchange(unanswered_, {}); }
   /// Reads it now, and says whether the directory answered.
@@ -65,7 +65,7 @@ class Placements {
     bool reading = false, swapping = false;
   };
 
-  std::string key_of(LogId log) const { return key_of(context_.membership, log); }
+  std::string key_of(LogId log) const { return key_of(context_.cluster.membership, log); }
   void learn(LogId log, const Directory::Value& value);
 
   Context& context_;

@@ -24,9 +24,9 @@ void Guard::work() {
   if (must_restart_) return;
   if (!has_started_) start();
   for (const auto& callback : std::exchange(next_turn_, {})) callback();
-  if (context_.housekeeping) {
-    unchecked_.expire(context_.now);
-    unconfirmed_.expire(context_.now);
+  if (context_.clock.housekeeping) {
+    unchecked_.expire(context_.clock.now);
+    unconfirmed_.expire(context_.clock.now);
     local_.compact(context_.settings.segment_bytes);
   }
   poll_.send_replies();
@@ -39,7 +39,7 @@ void Guard::work() {
 bool Guard::refuses(Done& done) {
   if (state_ == State::checking || state_ == State::in_use) return false;
   next_turn_.push_back([done = std::move(done)] { done({}); });
-  context_.wake_at(context_.now);
+  context_.clock.wake_at(context_.clock.now);
   return true;
 }
 
@@ -109,7 +109,7 @@ Store::Done Guard::answering(const std::string& key, Done done) {
       deliver_when_confirmed(answer.swapped ? newest.revision : std::min(written, newest.revision), confirmed, deliver);
     };
     if (state_ == State::in_use) return on_checked(true);
-    unchecked_.add(context_.now, 0, on_checked);
+    unchecked_.add(context_.clock.now, 0, on_checked);
   });
 }
 
@@ -118,7 +118,7 @@ Store::Done Guard::answering(const std::string& key, Done done) {
 void Guard::deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver) {
   WEIR_CHECK(state_ == State::in_use && revision <= required().revision);
   if (revision <= std::max(confirmed, confirmed_at_root_)) return deliver(true);
-  unconfirmed_.add(context_.now, revision, std::move(deliver));
+  unconfirmed_.add(context_.clock.now, revision, std::move(deliver));
   want_confirmed(revision);
 }
 
@@ -131,7 +131,7 @@ void Guard::watch(std::string prefix, Changed changed) {
   if (watched_generation_) start_watch(watch);
   if (!rebuild_ || !rebuild_->has_joined()) return;
   next_turn_.push_back([this] { tell_watchers_of_local_values(); });
-  context_.wake_at(context_.now);
+  context_.clock.wake_at(context_.clock.now);
 }
 
 /// What etcd's watch reports carries no evidence, so it counts only as a sign that the key should be read.
@@ -145,17 +145,17 @@ void Guard::start_watch(const Watch& watch) {
     if (revision == told_[key]) return;
     // Every broker hears of this change, and they must not all poll the witnesses. So the others wait to hear that the
     // writer or a witness has confirmed it. Whoever cannot wait reads the key itself.
-    const bool can_wait = state_ == State::in_use && !witnesses_.includes(context_.self);
-    const Instant deadline = context_.now + (can_wait ? context_.settings.silence : Duration{});
+    const bool can_wait = state_ == State::in_use && !witnesses_.includes(context_.cluster.self);
+    const Instant deadline = context_.clock.now + (can_wait ? context_.settings.silence : Duration{});
     unfetched_.try_emplace(key, Unfetched{store_revision_of(watched, revision).value_or(0), deadline});
-    context_.wake_at(context_.now);
+    context_.clock.wake_at(context_.clock.now);
   });
 }
 
 void Guard::fetch_watched_keys() {
   std::erase_if(unfetched_, [this](const auto& entry) {
     const auto& [key, unfetched] = entry;
-    if (unfetched.revision > confirmed_ && context_.now < unfetched.deadline) return false;
+    if (unfetched.revision > confirmed_ && context_.clock.now < unfetched.deadline) return false;
     fetch_watched(key);
     return true;
   });
@@ -164,7 +164,7 @@ void Guard::fetch_watched_keys() {
 void Guard::fetch_watched(const std::string& key) {
   get(key, [this, key](const Answer& answer) {
     if (!answer.reached)
-      unfetched_[key] = {.revision = ~Store::Revision{0}, .deadline = context_.now + context_.settings.heartbeat};
+      unfetched_[key] = {.revision = ~Store::Revision{0}, .deadline = context_.clock.now + context_.settings.heartbeat};
     else if (answer.value.revision != 0)
       tell_watchers(key, answer.value);
   });

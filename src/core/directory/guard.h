@@ -96,7 +96,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   using Then = std::function<void(const Store::Answer&)>;
 
   // Operations (guard.cpp).
-  bool is_enrolled() const { return context_.self != kNoBroker; }
+  bool is_enrolled() const { return context_.cluster.self != kNoBroker; }
   bool refuses(Done& done);
   const Store::WriteId& required() const { return local_.header().newest.write; }
   Store::Done screened(Then then);

@@ -35,9 +35,9 @@ void Guard::note_write(const Store::WriteId& write) {
 /// A broker passes on only writes that it has checked, so a peer that knows of any belongs to a real cluster.
 void Guard::hear(const KnownWrite& theirs, Store::Revision confirmed) {
   if (must_restart_ || theirs == KnownWrite{} || theirs.generation < generation()) return;
-  if (local_.header().has_cluster && local_.header().identity != context_.membership.identity)
+  if (local_.header().has_cluster && local_.header().identity != context_.cluster.membership.identity)
     return restart_broker(kMistakenMembership);
-  local_.set_cluster(context_.membership.identity);
+  local_.set_cluster(context_.cluster.membership.identity);
   if (theirs.generation > generation()) on_generation(theirs.generation);
   note_write(theirs.write);
   note_confirmed(confirmed);
@@ -47,7 +47,7 @@ void Guard::enter(State state) {
   if (state == State::rebuilding || state == State::starting) ++rebuilds_;
   state_ = state;
   next_root_check_ = {};
-  context_.wake_at(context_.now);
+  context_.clock.wake_at(context_.clock.now);
   wanted_ = 0;
   announced_.reset();
   unconfirmed_.release_all(false);
@@ -74,14 +74,15 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
     if (check.knew_cluster) return begin_rebuilding();
     // The cluster is being founded. It gets a root once enough of its founders have found each other.
     if (ends_poll && state_ == State::checking) {
-      const Root root{context_.membership.identity, 0, true, ideal_witnesses(context_.membership)};
+      const Root root{context_.cluster.membership.identity, 0, true, ideal_witnesses(context_.cluster.membership)};
       return store_.swap(Root::kKey, 0, encoded(root), required(), expect_root(check));
     }
   } else {
     const std::optional<Root> root = decoded<Root>(answer.value.bytes);
     if (!local_.header().has_cluster) {
       if (!root) return on_foreign_root();
-      if (is_enrolled() && root->cluster != context_.membership.identity) return restart_broker(kMistakenMembership);
+      if (is_enrolled() && root->cluster != context_.cluster.membership.identity)
+        return restart_broker(kMistakenMembership);
       local_.set_cluster(root->cluster);
     }
     // If this broker took part in a rebuild that the root does not show, others may have finished it and gone on.
@@ -119,7 +120,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
 void Guard::begin_using() {
   if (!std::exchange(has_been_in_use_, true)) runtime_.on_joined(local_.header().identity);
   // The membership with which this broker enrolled was read before any check, and so was not remembered then.
-  local_.remember(Membership::kKey, {encoded(context_.membership), context_.membership_revision});
+  local_.remember(Membership::kKey, {encoded(context_.cluster.membership), context_.cluster.membership_revision});
   enter(State::in_use);
 }
 
@@ -137,13 +138,15 @@ void Guard::order_rebuild(std::set<std::string> without) {
 
 void Guard::on_foreign_root() {
   if (!is_enrolled()) return runtime_.on_foreign_etcd();
-  if (!std::exchange(is_etcd_foreign_, true)) context_.notice("foreign_membership", "etcd now holds another cluster");
+  if (!std::exchange(is_etcd_foreign_, true))
+    context_.telemetry.notice("foreign_membership", "etcd now holds another cluster");
 }
 
 void Guard::on_rebuild_joined() {
   is_etcd_foreign_ = false;
-  context_.notice("etcd_rebuilding", "failover and new names wait until every broker has written what it knows");
-  if (!has_been_in_use_ && context_.membership_revision > local_.revision_of(Membership::kKey))
+  context_.telemetry.notice("etcd_rebuilding",
+                            "failover and new names wait until every broker has written what it knows");
+  if (!has_been_in_use_ && context_.cluster.membership_revision > local_.revision_of(Membership::kKey))
     return restart_broker(kMistakenMembership);
   tell_watchers_of_local_values();
 }
@@ -161,7 +164,8 @@ void Guard::on_generation(std::uint64_t generation) {
   local_.set_newest({generation});
   confirmed_ = confirmed_at_root_ = 0;
   tell_peers();
-  if (rebuild_ && rebuild_->has_joined()) context_.notice("etcd_rebuilt", fmt::format("generation {}", generation));
+  if (rebuild_ && rebuild_->has_joined())
+    context_.telemetry.notice("etcd_rebuilt", fmt::format("generation {}", generation));
   rebuild_.reset();
   enter(State::starting);
   if (was_left_out && is_enrolled()) restart_broker("etcd was rebuilt without it");
@@ -169,7 +173,7 @@ void Guard::on_generation(std::uint64_t generation) {
 
 void Guard::restart_broker(std::string_view why) {
   if (std::exchange(must_restart_, true)) return;
-  context_.notice("broker_restarting", why);
+  context_.telemetry.notice("broker_restarting", why);
   runtime_.on_must_restart();
 }
 

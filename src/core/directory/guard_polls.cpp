@@ -20,7 +20,7 @@ void Guard::expect_change() {
 
 void Guard::want_confirmed(Store::Revision revision) {
   wanted_ = std::max(wanted_, revision);
-  context_.wake_at(context_.now);
+  context_.clock.wake_at(context_.clock.now);
 }
 
 void Guard::note_confirmed(Store::Revision revision) {
@@ -36,18 +36,19 @@ void Guard::start_or_stop_confirming() {
   } else if (!announced_ || *announced_ <= confirmed_) {
     announced_ = required().revision;
     poll_.begin(PeerPoll::Purpose::confirm);
-    const Duration while_polling = routine_interval(context_.membership, context_.settings.heartbeat);
-    next_root_check_ = std::min(next_root_check_, context_.now + while_polling);
+    const Duration while_polling = routine_interval(context_.cluster.membership, context_.settings.heartbeat);
+    next_root_check_ = std::min(next_root_check_, context_.clock.now + while_polling);
   }
 }
 
 void Guard::keep_polling() {
   // Until the cluster has a root, its founders poll the witnesses that the root will name, all as one group.
-  if (is_enrolled() && witnesses_.current.empty()) witnesses_.current = {{ideal_witnesses(context_.membership).all()}};
+  if (is_enrolled() && witnesses_.current.empty())
+    witnesses_.current = {{ideal_witnesses(context_.cluster.membership).all()}};
   if (state_ == State::in_use) start_or_stop_confirming();
   if (is_polling()) poll_.ask(witnesses_);
   // This is how a broker soon learns that it has been made a witness.
-  if (poll_.take_was_asked() && !witnesses_.includes(context_.self)) next_root_check_ = {};
+  if (poll_.take_was_asked() && !witnesses_.includes(context_.cluster.self)) next_root_check_ = {};
   if (is_enrolled() && keeper_.is_review_due(witnesses_))
     is_review_due_ = is_keeper_ = keeper_.is_in_charge(witnesses_);
   if (is_keeper_ && state_ == State::in_use && !is_reading_root_) keep_witnesses();
@@ -58,15 +59,15 @@ void Guard::read_root_if_due() {
   const std::uint64_t finished_poll = is_polling() && poll_.has_enough_replies(witnesses_) ? poll_.number() : 0;
   const bool is_awaited = finished_poll != 0 || unconfirmed_.has_any_through(confirmed_);
   const bool has_news = finished_poll > last_root_check_.finished_poll || confirmed_ > last_root_check_.confirmed;
-  if (!(is_awaited && has_news) && context_.now < next_root_check_) return;
+  if (!(is_awaited && has_news) && context_.clock.now < next_root_check_) return;
 
   const Duration heartbeat = context_.settings.heartbeat;
   // If nothing waits but for this read, it is soon tried again.
   if (state_ == State::starting || is_awaited)
-    next_root_check_ = context_.now + heartbeat;
+    next_root_check_ = context_.clock.now + heartbeat;
   else
-    next_root_check_ =
-        context_.now + routine_interval(context_.membership, is_polling() ? heartbeat : kBetweenRootChecks);
+    next_root_check_ = context_.clock.now +
+                       routine_interval(context_.cluster.membership, is_polling() ? heartbeat : kBetweenRootChecks);
   // The read requires the newest write that this broker knows of. After a poll, that includes what the witnesses knew.
   last_root_check_ = {local_.header().has_cluster, finished_poll, confirmed_};
   store_.get(Root::kKey, required(), expect_root(last_root_check_));
@@ -75,7 +76,8 @@ void Guard::read_root_if_due() {
 
 /// A broker cannot poll a witness that joined while it was away. So it takes the membership unchecked, as at its start.
 void Guard::read_membership_if_it_lacks_a_witness() {
-  if (std::ranges::all_of(witnesses_.all(), [this](BrokerId witness) { return context_.membership.has(witness); }))
+  if (std::ranges::all_of(witnesses_.all(),
+                          [this](BrokerId witness) { return context_.cluster.membership.has(witness); }))
     return;
   store_.get(prefix_of(generation()) + Membership::kKey, required(), screened([this](const Store::Answer& answer) {
                if (answer.value.revision != 0) tell_watchers(Membership::kKey, value_from(generation(), answer.value));
@@ -95,13 +97,14 @@ void Guard::keep_witnesses() {
 }
 
 void Guard::swap_witnesses(const Witnesses& next) {
-  if (context_.now < next_root_swap_) return;
+  if (context_.clock.now < next_root_swap_) return;
   const Root root{local_.header().identity, generation(), true, next};
   const Store::Done finish = expect_root({.knew_cluster = true, .confirmed = confirmed_});
   store_.swap(Root::kKey, root_revision_, encoded(root), required(), [=, this](const Store::Answer& answer) {
-    if (!answer.reached) next_root_swap_ = context_.now + context_.settings.heartbeat;
+    if (!answer.reached) next_root_swap_ = context_.clock.now + context_.settings.heartbeat;
     if (answer.swapped && next.former.empty())
-      context_.notice("witnesses_replaced", fmt::format("they are now {}", fmt::join(names_of(next.all()), ", ")));
+      context_.telemetry.notice("witnesses_replaced",
+                                fmt::format("they are now {}", fmt::join(names_of(next.all()), ", ")));
     finish(answer);
   });
 }
@@ -110,7 +113,7 @@ void Guard::swap_witnesses(const Witnesses& next) {
 std::vector<std::string> Guard::names_of(const std::vector<BrokerId>& brokers) const {
   std::vector<std::string> names;
   for (const BrokerId broker : brokers)
-    if (context_.membership.has(broker)) names.push_back(context_.name_of(broker));
+    if (context_.cluster.membership.has(broker)) names.push_back(context_.cluster.name_of(broker));
   return names;
 }
 
@@ -129,7 +132,7 @@ std::string Guard::trouble_with_poll() const {
 }
 
 std::string Guard::risk() const {
-  const Membership& membership = context_.membership;
+  const Membership& membership = context_.cluster.membership;
   const auto is_known = [&membership](BrokerId witness) { return membership.has(witness); };
   if (!is_keeper_ || state_ != State::in_use || !std::ranges::all_of(witnesses_.all(), is_known)) return {};
   const Tolerance ideal = tolerance_of(membership, ideal_witnesses(membership).current);

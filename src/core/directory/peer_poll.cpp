@@ -5,7 +5,7 @@ namespace weir::directory {
 void PeerPoll::begin(Purpose purpose) {
   ++number_;
   purpose_ = purpose;
-  began_ = context_.now;
+  began_ = context_.clock.now;
   asked_.clear();
 }
 
@@ -14,7 +14,7 @@ void PeerPoll::ask(const Witnesses& witnesses) {
   for (const BrokerId broker : witnesses.all()) {
     if (has_replied(broker)) continue;
     // Usually enough reply without the few that cannot be reached, so detours are a last resort.
-    const bool is_late = context_.due(began_ + context_.settings.heartbeat);
+    const bool is_late = context_.clock.due(began_ + context_.settings.heartbeat);
     const Link link = is_late ? peers_.reach_by_any_path(broker) : peers_.reach(broker);
     if (!link || asked_[broker].link == link) continue;
     asked_[broker].link = link;
@@ -32,7 +32,7 @@ bool PeerPoll::on_frame(Link from, Bytes frame) {
     // A reply on another link may be meant for an earlier process of this broker, which used the same numbers.
     if (reply.number != number_ || asked_[from.peer].link != from) return;
     asked_[from.peer].has_replied = true;
-    context_.wake_at(context_.now);
+    context_.clock.wake_at(context_.clock.now);
   };
   return wire::dispatch<Query>(frame, on_query) || wire::dispatch<Reply>(frame, on_reply);
 }

@@ -16,14 +16,15 @@ Rebuild::Rebuild(Context& context, Store& store, LocalCopy& local, std::string n
 }
 
 void Rebuild::work() {
-  if (!context_.due(next_look_)) return;
+  if (!context_.clock.due(next_look_)) return;
   Attempt& attempt = *attempt_;
   for (; !attempt.unwritten.empty() && attempt.in_flight < kMostInFlight; attempt.unwritten.pop_front())
     write_entry(std::move(attempt.unwritten.front()));
   // Each look at the root leads to one further step, so a step that fails is simply tried again by the next look.
   if (attempt.in_flight > 0) return;
   const Duration heartbeat = context_.settings.heartbeat;
-  next_look_ = context_.now + (attempt.is_done ? routine_interval(context_.membership, heartbeat) : heartbeat);
+  next_look_ =
+      context_.clock.now + (attempt.is_done ? routine_interval(context_.cluster.membership, heartbeat) : heartbeat);
   get(Root::kKey, [this](const Store::Answer& answer) { on_root(answer.value); });
 }
 
@@ -38,7 +39,7 @@ Store::Done Rebuild::expect_answer(Then then, std::function<void()> if_unreached
     if (!attempt) return;
     --attempt->in_flight;
     if (!answer.reached) {
-      next_look_ = context_.now + context_.settings.heartbeat;
+      next_look_ = context_.clock.now + context_.settings.heartbeat;
       if (if_unreached) if_unreached();
       return;
     }
@@ -124,8 +125,8 @@ void Rebuild::finish_own_part() {
   // A broker that restarts without this record believes that it was left out, and forgets what it knew. If its disk
   // hangs, that is still better than holding up every failover in the cluster.
   local_.set_contributed_to(attempt.generation);
-  attempt.disk_deadline = std::min(attempt.disk_deadline, context_.now + context_.settings.settle);
-  if (!local_.is_contribution_on_disk() && context_.now < attempt.disk_deadline) return;
+  attempt.disk_deadline = std::min(attempt.disk_deadline, context_.clock.now + context_.settings.settle);
+  if (!local_.is_contribution_on_disk() && context_.clock.now < attempt.disk_deadline) return;
   next_look_ = {};
   swap(done_key(attempt.generation, name_), 0, "done", [this](const Store::Answer&) { attempt_->is_done = true; });
 }

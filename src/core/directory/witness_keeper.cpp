@@ -13,10 +13,10 @@ bool WitnessKeeper::is_review_due(const Witnesses& witnesses) {
     return std::ranges::any_of(group, [this](BrokerId broker) { return peers_.is_down(broker); });
   };
   // It is urgent only at first, since a witness that cannot be replaced may stay down for ever.
-  const bool is_fresh = lost_since_ == kNever || context_.now - lost_since_ < heartbeat;
+  const bool is_fresh = lost_since_ == kNever || context_.clock.now - lost_since_ < heartbeat;
   const bool is_urgent = is_fresh && std::ranges::any_of(witnesses.current.groups, has_one_down);
-  if (!context_.housekeeping && !(is_urgent && context_.now - reviewed_at_ >= heartbeat / 16)) return false;
-  reviewed_at_ = context_.now;
+  if (!context_.clock.housekeeping && !(is_urgent && context_.clock.now - reviewed_at_ >= heartbeat / 16)) return false;
+  reviewed_at_ = context_.clock.now;
   return true;
 }
 
@@ -32,34 +32,34 @@ bool WitnessKeeper::is_fit(BrokerId broker) {
     unlinked_since_.erase(broker);
     return !has_slow_disk(broker);
   }
-  const Instant since = unlinked_since_.try_emplace(broker, context_.now).first->second;
-  return context_.now - since >= context_.settings.heartbeat && peers_.reach_by_any_path(broker);
+  const Instant since = unlinked_since_.try_emplace(broker, context_.clock.now).first->second;
+  return context_.clock.now - since >= context_.settings.heartbeat && peers_.reach_by_any_path(broker);
 }
 
 /// One that is still being dialled is neither fit nor lost.
 bool WitnessKeeper::is_lost(BrokerId broker) {
-  if (context_.membership[broker].retired) return true;
+  if (context_.cluster.membership[broker].retired) return true;
   return !is_fit(broker) && (peers_.is_down(broker) || has_slow_disk(broker));
 }
 
 bool WitnessKeeper::is_in_charge(const Witnesses& witnesses) {
   const std::vector<BrokerId> all = witnesses.all();
   // One that is missing from this broker's membership cannot be judged until a newer membership has come.
-  const auto is_known = [this](BrokerId broker) { return context_.membership.has(broker); };
-  if (witnesses.includes(context_.self) && std::ranges::all_of(all, is_known)) {
+  const auto is_known = [this](BrokerId broker) { return context_.cluster.membership.has(broker); };
+  if (witnesses.includes(context_.cluster.self) && std::ranges::all_of(all, is_known)) {
     const auto first = std::ranges::find_if(all, [this](BrokerId broker) { return !is_lost(broker); });
     // If all are lost, as when all have been retired, any of them may hand the task on.
-    if (first == all.end() || *first == context_.self) return true;
+    if (first == all.end() || *first == context_.cluster.self) return true;
   }
   searching_since_ = lost_since_ = kNever;
   return false;
 }
 
 std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& current) {
-  const Membership& membership = context_.membership;
+  const Membership& membership = context_.cluster.membership;
   std::vector<BrokerId> kept = current.members();
   const bool has_lost_any = std::erase_if(kept, [this](BrokerId broker) { return is_lost(broker); }) > 0;
-  lost_since_ = has_lost_any ? std::min(lost_since_, context_.now) : kNever;
+  lost_since_ = has_lost_any ? std::min(lost_since_, context_.clock.now) : kNever;
   if (!has_lost_any && !is_better(membership, ideal_witnesses(membership).current, current)) {
     searching_since_ = kNever;
     return std::nullopt;
@@ -74,10 +74,10 @@ std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& curr
 
 /// A lost witness may soon be back. Without it the set may bear less, and another broker may then be the one to die.
 bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& choice) {
-  const Membership& membership = context_.membership;
+  const Membership& membership = context_.cluster.membership;
   const Tolerance tolerance = tolerance_of(membership, choice);
   if (tolerance >= tolerance_of(membership, current)) return true;
-  if (context_.now - lost_since_ < context_.settings.settle) return false;
+  if (context_.clock.now - lost_since_ < context_.settings.settle) return false;
   // Two of three are no better off on their own than with a third that may yet return.
   const bool has_retired =
       std::ranges::any_of(current.members(), [&](BrokerId one) { return membership[one].retired; });
@@ -87,10 +87,11 @@ bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& cho
 
 /// Returns the witnesses that are kept, followed by other brokers that are up.
 std::vector<BrokerId> WitnessKeeper::find_candidates(std::vector<BrokerId> kept) {
-  std::vector<BrokerId> others = spread_out(context_.membership, possible_witnesses(context_.membership));
+  std::vector<BrokerId> others =
+      spread_out(context_.cluster.membership, possible_witnesses(context_.cluster.membership));
   std::erase_if(others, [&](BrokerId broker) { return std::ranges::count(kept, broker) > 0; });
-  searching_since_ = std::min(searching_since_, context_.now);
-  const std::size_t tried_before = (context_.now - searching_since_) / kTriedFor * kTriedAtOnce;
+  searching_since_ = std::min(searching_since_, context_.clock.now);
+  const std::size_t tried_before = (context_.clock.now - searching_since_) / kTriedFor * kTriedAtOnce;
   for (std::size_t n = 0; n < std::min(kTriedAtOnce, others.size()); ++n)
     if (const BrokerId broker = others[(tried_before + n) % others.size()]; is_fit(broker)) kept.push_back(broker);
   return kept;

@@ -51,7 +51,7 @@ void CatchUp::record(const flow::Batch& batch) {
 /// An edge has no links to the primaries as a rule, and one to a far site takes two round trips to make.
 void CatchUp::expect(const Session& session) {
   if (!is_orphan(session)) return;
-  for (flow::Stream stream = 0; stream < board_.context.membership.shape.streams; ++stream)
+  for (flow::Stream stream = 0; stream < board_.context.cluster.membership.shape.streams; ++stream)
     board_.peers.reach(board_.placements.of(LogId{stream}).primary);
 }
 
@@ -69,13 +69,14 @@ void CatchUp::fall_behind(Session& session, OffsetVector sent) {
 }
 
 void CatchUp::start(const OffsetVector& now) {
-  if (!board_.context.due(next_start_)) return;
+  if (!board_.context.clock.due(next_start_)) return;
   std::erase_if(waiting_, [](const SessionRef& session) { return session->state != State::behind; });
   const std::size_t replay_groups = replay_groups_.size();
   for (const bool far : {false, true}) start(now, far);
   // Those left are waiting for their clients to read, which wakes nobody.
-  if (replay_groups_.size() == replay_groups) next_start_ = board_.context.now + board_.context.settings.heartbeat / 16;
-  if (!waiting_.empty()) board_.context.wake_at(next_start_);
+  if (replay_groups_.size() == replay_groups)
+    next_start_ = board_.context.clock.now + board_.context.settings.heartbeat / 16;
+  if (!waiting_.empty()) board_.context.clock.wake_at(next_start_);
 }
 
 bool CatchUp::is_ready(const Session& session, const Offsets& now, bool far) const {
@@ -95,7 +96,7 @@ void CatchUp::start(const OffsetVector& now, bool far) {
   for (const SessionRef& session : waiting_)
     if (is_ready(*session, *now, far))
       requests.push_back({session->account, far ? entries_behind(*session->sent, *now) : 0, session->needs_own_replay});
-  const ReplayTurns::Tenants chosen = turns_[far].choose(requests, running, board_.context.now);
+  const ReplayTurns::Tenants chosen = turns_[far].choose(requests, running, board_.context.clock.now);
   if (chosen.empty()) return;
   const auto stays = [&](const SessionRef& session) {
     return !chosen.contains(session->account) || !is_ready(*session, *now, far);
@@ -106,7 +107,7 @@ void CatchUp::start(const OffsetVector& now, bool far) {
       replay_groups_.emplace_back(ReplayGroup{far, *now, Offsets(now->size()), {going, waiting_.end()}});
   waiting_.erase(going, waiting_.end());
   replay_group.replays.resize(now->size());
-  replay_group.last_delivery = board_.context.now;
+  replay_group.last_delivery = board_.context.clock.now;
   for (const SessionRef& member : replay_group.members) {
     WEIR_CHECK(member->state == State::behind && !member->replayed && member->held.empty());
     lower(replay_group.cursor, *member->sent);
@@ -117,8 +118,8 @@ void CatchUp::start(const OffsetVector& now, bool far) {
   find_barrier(replay_group);
   if (is_lone(replay_group, *now))
     replay_group.description.emplace(*replay_group.summarise(board_.context.settings, dispatcher_.load_marker()));
-  board_.context.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
-  board_.context.wake_at(board_.context.now);
+  board_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
+  board_.context.clock.wake_at(board_.context.clock.now);
 }
 
 std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
@@ -162,7 +163,7 @@ bool CatchUp::pause_for(const Line& line) {
   if (!is_reading_a_log || std::ranges::any_of(replay_group->members, could_go_on)) return false;
   if (std::ranges::count(replay_groups_, true, &ReplayGroup::is_paused) >= kMostPausedReplayGroups) return false;
   replay_group->is_paused = true;
-  board_.context.wake_at(board_.context.now);
+  board_.context.clock.wake_at(board_.context.clock.now);
   return true;
 }
 
@@ -177,23 +178,23 @@ bool CatchUp::resume(ReplayGroup& replay_group) {
   replay_group.is_paused = !has_reader_with_room(replay_group);
   if (replay_group.is_paused) {
     // No event tells us when a client has read, so poll.
-    board_.context.wake_at(board_.context.now + board_.context.settings.heartbeat / 16);
+    board_.context.clock.wake_at(board_.context.clock.now + board_.context.settings.heartbeat / 16);
     return false;
   }
-  replay_group.last_delivery = board_.context.now;
+  replay_group.last_delivery = board_.context.clock.now;
   find_barrier(replay_group);
   return true;
 }
 
 bool CatchUp::is_orphan(const Session& session) const {
-  return board_.peers.is_silent(board_.context.layout.home_of(session.group->id()));
+  return board_.peers.is_silent(board_.context.cluster.layout.home_of(session.group->id()));
 }
 
 /// Sessions that have come from a broker that fell silent, to one that stayed up. Their range is long, and only its few
 /// failover targets want it, so relays would fetch the whole feed with nobody to share it.
 bool CatchUp::is_lone(const ReplayGroup& replay_group, const Offsets& now) const {
   const Context& context = board_.context;
-  return context.now - context.started > context.settings.settle &&
+  return context.clock.now - context.clock.started > context.settings.settle &&
          std::ranges::all_of(replay_group.members, [&](const SessionRef& member) { return is_orphan(*member); }) &&
          replay_group.filters() <= kMostLoneFilters && is_behind_by(kLeastLoneEntries, replay_group.cursor, now);
 }
@@ -256,7 +257,7 @@ void CatchUp::deliver_slice(ReplayGroup& replay_group) {
   batch.next =
       dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, replay_group.cursor, batch.long_searches);
   for (const SessionRef& session : dispatcher_.take_overflowed()) listener_.on_overflowed(*session);
-  replay_group.last_delivery = board_.context.now;
+  replay_group.last_delivery = board_.context.clock.now;
   const bool is_finished = batch.next == batch.events.size();
   if (is_finished) replay_group.cursor[batch.stream] = batch.to;
   if (is_finished && !replay_group.is_within_batch) return;
@@ -266,7 +267,7 @@ void CatchUp::deliver_slice(ReplayGroup& replay_group) {
     member->is_within_batch = !is_finished;
     if (is_finished) listener_.on_batch_finished(*member);
   }
-  board_.context.wake_at(board_.context.now);
+  board_.context.clock.wake_at(board_.context.clock.now);
 }
 
 /// A session that falls behind again starts from the beginning of its batch. If that is more than a connection may
@@ -304,7 +305,7 @@ bool CatchUp::read_log(ReplayGroup& replay_group, flow::Stream stream) {
 void CatchUp::read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
   while (const auto batch = catch_up_buffer_.after(stream, replay_group.cursor[stream])) {
     if (replay_group.waits_on(stream) || replay_group.is_within_batch) return;
-    if (budget <= 0) return board_.context.wake_at(board_.context.now);
+    if (budget <= 0) return board_.context.clock.wake_at(board_.context.clock.now);
     budget -= batch->events.size();
     deliver(replay_group, *batch);
   }
@@ -321,7 +322,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
   }
   if (!resume(replay_group)) return is_empty();
   // A stream that is out of reach must not hold up the others.
-  const bool is_stalled = board_.context.now - replay_group.last_delivery > board_.context.settings.silence;
+  const bool is_stalled = board_.context.clock.now - replay_group.last_delivery > board_.context.settings.silence;
   if (is_stalled) replay_group.barrier = nullptr;
   // More than has just come in, so that it gains however long the edge's turns are.
   std::ptrdiff_t budget = board_.context.settings.chunk_bytes + 2 * newly_recorded_bytes_;
@@ -339,7 +340,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
   }
   if (replay_group.barrier && !is_short_of(replay_group.cursor, *replay_group.barrier)) {
     replay_group.barrier = nullptr;
-    board_.context.wake_at(board_.context.now);
+    board_.context.clock.wake_at(board_.context.clock.now);
   }
   if (!is_level) return is_empty();
   const OffsetVector level = offset_vector_at(replay_group.cursor);
@@ -350,14 +351,14 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
     member->sent = level;
     listener_.on_caught_up(*member);
   }
-  board_.context.notice("caught_up", std::to_string(replay_group.members.size()) + " sessions");
+  board_.context.telemetry.notice("caught_up", std::to_string(replay_group.members.size()) + " sessions");
   return true;
 }
 
 /// This also frees a replay group that has reached the end of a catch-up buffer which stopped short, because for a
 /// moment nobody was behind: once that is gone, it goes to the log for the rest.
 void CatchUp::trim_catch_up_buffer() {
-  Offsets needed(board_.context.membership.shape.streams, std::numeric_limits<Offset>::max());
+  Offsets needed(board_.context.cluster.membership.shape.streams, std::numeric_limits<Offset>::max());
   for (const ReplayGroup& replay_group : replay_groups_) lower(needed, replay_group.cursor);
   for (const SessionRef& session : waiting_) lower(needed, *session->sent);
   catch_up_buffer_.forget_through(needed);
@@ -373,7 +374,7 @@ void CatchUp::work() {
   newly_recorded_bytes_ = 0;
   if (waiting_.empty() && replay_groups_.empty())
     catch_up_buffer_.clear();
-  else if (board_.context.housekeeping)
+  else if (board_.context.clock.housekeeping)
     trim_catch_up_buffer();
 }
 

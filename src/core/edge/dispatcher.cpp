@@ -104,7 +104,7 @@ void Dispatcher::sort_by_session(const Matches::Tags& matches) {
                        is_first && entry.phase == Phase::steady};
     session.first_match = match;
   }
-  if (sessions_.size() < 2 || context_.operator_hash.empty()) return;
+  if (sessions_.size() < 2 || context_.tenants.operator_hash.empty()) return;
   // The index finds matches in an order that all tenants' filters have shaped, so a client must not be shown that
   // order. Only sessions that share a connection could show it.
   const auto is_alone = [](const Session* session) { return session->line->sessions.size() == 1; };
@@ -127,7 +127,7 @@ Buffer& Dispatcher::output(Line& line) {
   line.has_unconfirmed = true;
   if (!line.output) {
     line.output = &network_.output(line.connection);
-    line.written_at = context_.now;
+    line.written_at = context_.clock.now;
     written_.push_back(&line);
   }
   return *line.output;
@@ -169,7 +169,7 @@ void Dispatcher::begin_frame(Line& line) {
   const wire::Channel channel = session.channel;
   const std::size_t recipient_bytes = most_recipient_bytes(ids.size());
   room_ -= (1 + ids.size()) * kMaxVarintBytes;
-  ++context_.counters.deliveries;
+  ++context_.telemetry.counters.deliveries;
   if (std::exchange(line.last_event, event_) == event_) {
     // The list of sessions has not ended after all, so its last byte is written over.
     Buffer& out = *line.output;
@@ -325,8 +325,8 @@ bool Dispatcher::deliver_live() {
   gathered_.clear();
   live_.bytes = bytes_per_turn() - room_;
   live_.work.count_events(event_ - events, arrived);
-  context_.counters.events_pulled += event_ - events;
-  context_.counters.events_wanted += events_matched_ - matched;
+  context_.telemetry.counters.events_pulled += event_ - events;
+  context_.telemetry.counters.events_wanted += events_matched_ - matched;
   return event_ - events == arrived;
 }
 
@@ -355,7 +355,7 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
   });
   end_frames();
   replay_.bytes += bytes_per_turn() - room_;
-  context_.counters.events_replayed += next - first;
+  context_.telemetry.counters.events_replayed += next - first;
   return next;
 }
 
@@ -363,10 +363,11 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
 /// turn count against the tenant, and they do even if it is alone, since they could have the broker taken for dead.
 void Dispatcher::charge_tenants() {
   work_since_clearing_ += live_.work.total() + replay_.work.total();
-  for (const Account* account : live_.work.charge_tenants(context_.now))
-    if (context_.accounts.has_several_in_use) context_.shedder.on_overwork(account->name, context_.now);
+  for (const Account* account : live_.work.charge_tenants(context_.clock.now))
+    if (context_.tenants.accounts.has_several_in_use)
+      context_.tenants.shedder.on_overwork(account->name, context_.clock.now);
   for (const Account* account : replay_.work.take_tenants_beyond(most_work_of_a_replay()))
-    context_.shedder.on_overwork(account->name, context_.now);
+    context_.tenants.shedder.on_overwork(account->name, context_.clock.now);
   live_.bytes = replay_.bytes = 0;
   live_.long_searches.clear();
 }
@@ -378,10 +379,10 @@ void Dispatcher::hold(Session& session, const flow::Event& event) {
   const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
   wire::DeltaEncoder::write_alone(out, event.publication);
   out.commit_to(write_recipient(out.room(most_recipient_bytes(ids_.size())), session.channel, collected()));
-  ++context_.counters.deliveries;
+  ++context_.telemetry.counters.deliveries;
   wire::end_frame(out, start);
   held_bytes_ += out.size() - start;
-  ++context_.counters.deliveries_held;
+  ++context_.telemetry.counters.deliveries_held;
 }
 
 void Dispatcher::release(Session& session) {
@@ -404,8 +405,9 @@ void Dispatcher::forget(Line& line) {
 /// A change takes several turns, and must not have to wait for a large filter to be cleared away in each of them.
 bool Dispatcher::rests_from_clearing() {
   constexpr Duration kRest = 20ms;
-  if (std::exchange(has_cleared_a_large_filter_, false)) next_clearing_ = context_.now + kRest;
-  return context_.accounts.has_several_in_use && context_.shedder.shed().empty() && !context_.due(next_clearing_);
+  if (std::exchange(has_cleared_a_large_filter_, false)) next_clearing_ = context_.clock.now + kRest;
+  return context_.tenants.accounts.has_several_in_use && context_.tenants.shedder.shed().empty() &&
+         !context_.clock.due(next_clearing_);
 }
 
 void Dispatcher::end_turn() {
@@ -421,7 +423,7 @@ void Dispatcher::end_turn() {
   for (std::size_t done = 0; !retired_.empty(); retired_.pop_back(), ++done) {
     if (work > std::max(kLeastWork, matching)) {
       has_cleared_a_large_filter_ = work > 2 * kLeastWork;
-      return context_.wake_at(context_.now);
+      return context_.clock.wake_at(context_.clock.now);
     }
     if (done % kTogether == 0) prefetch_index(std::span(retired_).last(std::min(kTogether, retired_.size())));
     const Version version = retired_.back();

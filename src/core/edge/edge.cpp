@@ -45,7 +45,7 @@ Session* Edge::find(ChannelKey channel_key) const {
 
 const OffsetVector& Edge::offset_vector() {
   if (offset_vector_) return offset_vector_;
-  Offsets offsets(context_.membership.shape.streams);
+  Offsets offsets(context_.cluster.membership.shape.streams);
   for (flow::Stream stream = 0; stream < offsets.size(); ++stream) offsets[stream] = upstream_.cursor(stream);
   return offset_vector_ = offset_vector_at(std::move(offsets));
 }
@@ -71,14 +71,14 @@ void Edge::consume(const flow::Batch& batch) {
   dispatcher_.gather_live(batch);
   if (dispatcher_.gathered_bytes() <= 2 * context_.settings.chunk_bytes) return;
   deliver();
-  next_beat_ = context_.now;  // It must see what has been written.
+  next_beat_ = context_.clock.now;  // It must see what has been written.
 }
 
 /// Until this has been called, offset_vector() is ahead of what sessions have been sent.
 void Edge::deliver() {
   const bool is_complete = dispatcher_.deliver_live();
   for (const SessionRef& session : dispatcher_.take_overflowed()) {
-    context_.notice(session->is_holding ? "hold_overflowed" : "output_overflowed", session->record().name);
+    context_.telemetry.notice(session->is_holding ? "hold_overflowed" : "output_overflowed", session->record().name);
     fall_behind_partly_sent(*session, session->is_holding ? session->sent : delivered_);
   }
   if (!is_complete) leave_all_to_catch_up();
@@ -86,7 +86,7 @@ void Edge::deliver() {
 }
 
 bool Edge::has_much_to_deliver() const {
-  return context_.now >= next_beat_ && dispatcher_.gathered_bytes() > context_.settings.chunk_bytes / 16;
+  return context_.clock.now >= next_beat_ && dispatcher_.gathered_bytes() > context_.settings.chunk_bytes / 16;
 }
 
 /// All that makes a packet is done together, so that each client, relay and backup gets one for each beat. An edge that
@@ -94,11 +94,11 @@ bool Edge::has_much_to_deliver() const {
 void Edge::work() {
   upstream_.pull();
   release_paced();
-  if (context_.housekeeping || context_.due(next_beat_))
+  if (context_.clock.housekeeping || context_.clock.due(next_beat_))
     beat();
   else if (int budget = kFiltersPerTurn; !to_admit_.empty())
     admit_changes(budget);
-  context_.wake_at(std::min(pacer_.next_release(), change_batch_pacer_.next_release()));
+  context_.clock.wake_at(std::min(pacer_.next_release(), change_batch_pacer_.next_release()));
 }
 
 void Edge::beat() {
@@ -118,18 +118,18 @@ void Edge::beat() {
   budget = std::max(budget, kFiltersPerTurn / 2);
   admit_changes(budget);
   const bool has_more = !to_install_.empty() || !to_wake_.empty();
-  if (has_more) context_.wake_at(context_.now);
+  if (has_more) context_.clock.wake_at(context_.clock.now);
   const bool rests = !has_more && !catch_up_.is_replaying() && !dispatcher_.written().empty();
-  next_beat_ = context_.now + (rests ? context_.priority.stretched(context_.settings.edge_tick) : 0s);
+  next_beat_ = context_.clock.now + (rests ? context_.clock.priority.stretched(context_.settings.edge_tick) : 0s);
 
   for (Line* line : dispatcher_.written()) check_backlog(*line);
   if (catch_up_.has_waiting() && !join_batch_) catch_up_.start(offset_vector());
-  if (context_.housekeeping) do_housekeeping();
-  if (context_.housekeeping) tidy_quarantine();
+  if (context_.clock.housekeeping) do_housekeeping();
+  if (context_.clock.housekeeping) tidy_quarantine();
   if (!context_.puts_off()) checkpoint_lines();
   send_checkpoints();
   for (auto& [id, group] : groups_) group.flush();
-  upstream_.push(context_.counters.events_pulled, context_.counters.events_wanted);
+  upstream_.push(context_.telemetry.counters.events_pulled, context_.telemetry.counters.events_wanted);
 }
 
 }  // namespace weir

@@ -25,7 +25,7 @@ void Edge::change(ChannelKey channel_key, const wire::Change& change) {
   // One byte too many is enough for the parser to refuse it.
   const Bytes selector = change.selector.substr(0, kMaxSelectorBytes + 1);
   arrivals_.push_back(
-      {channel_key, change.number, change.answered, {change.op, change.id, std::string(selector), context_.now}});
+      {channel_key, change.number, change.answered, {change.op, change.id, std::string(selector), context_.clock.now}});
   if (arrivals_.size() == kMostArrivals || selector.size() > kLongSelectorBytes) take_arrivals();
 }
 
@@ -94,9 +94,9 @@ void Edge::admit_changes(int& budget) {
     to_admit_.pop_front();
     session->is_queued_to_admit = false;
     if (!session->is_active() || session->join_fence == 0 || session->admitted == session->changes.size()) continue;
-    if (pacer_.must_wait(*session, context_.now)) {
+    if (pacer_.must_wait(*session, context_.clock.now)) {
       session->is_queued_to_admit = true;
-      pacer_.hold(session, context_.now);
+      pacer_.hold(session, context_.clock.now);
       continue;
     }
     // Sessions take turns, so that one with thousands of changes does not make the others wait.
@@ -111,12 +111,12 @@ void Edge::admit_changes(int& budget) {
     if (session->admitted < session->changes.size() && !std::exchange(session->is_queued_to_admit, true))
       to_admit_.push_back(session);
   }
-  if (!to_admit_.empty()) context_.wake_at(context_.now);
+  if (!to_admit_.empty()) context_.clock.wake_at(context_.clock.now);
 }
 
 Cost Edge::admit(Session& session, Change& change) {
   const PlantedBugs& planted = context_.settings.planted;
-  ++context_.counters.changes;
+  ++context_.telemetry.counters.changes;
   const bool is_covered = change.op == wire::Op::unsubscribe;
   change.fence = planted.acknowledge_covered_change_locally && is_covered ? 0 : upstream_.request_fence();
 
@@ -135,7 +135,7 @@ Cost Edge::admit(Session& session, Change& change) {
   if (change.op == wire::Op::unsubscribe) {
     if (session.account) {
       --session.account->here.subscriptions;
-      context_.accounts.have_news = true;
+      context_.tenants.accounts.have_news = true;
     }
     change.replaces = current->second;
     session.versions.erase(current);
@@ -165,7 +165,7 @@ void Edge::retire(Session& session, Version version) {
     const Cost cost = dispatcher_.cost(version);
     account->here.filter_bytes -= cost.bytes;
     account->here.filter_work -= cost.work;
-    context_.accounts.have_news = true;
+    context_.tenants.accounts.have_news = true;
   }
   dispatcher_.retire(version);
 }
@@ -175,7 +175,7 @@ void Edge::note_cost(Session& session, Cost cost) {
 }
 
 void Edge::open_change_batches(int& budget) {
-  if (context_.housekeeping && (catch_up_.has_waiting() || catch_up_.has_replay_groups())) wake_those_behind();
+  if (context_.clock.housekeeping && (catch_up_.has_waiting() || catch_up_.has_replay_groups())) wake_those_behind();
   const flow::FenceNumber passed = fenced_.empty() ? 0 : upstream_.passed();
   for (; !fenced_.empty() && fenced_.front().first <= passed; fenced_.pop_front())
     to_wake_.emplace_back(std::move(fenced_.front().second))->prefetch();
@@ -195,8 +195,8 @@ void Edge::open_change_batches(int& budget) {
     Session& session = *to_wake_.front();
     if (!session.is_active() || session.state == State::opening || session.change_batch || session.is_within_batch)
       continue;
-    if (session.admitted > 0 && change_batch_pacer_.must_wait(session, context_.now)) {
-      change_batch_pacer_.hold(&session, context_.now);
+    if (session.admitted > 0 && change_batch_pacer_.must_wait(session, context_.clock.now)) {
+      change_batch_pacer_.hold(&session, context_.clock.now);
       continue;
     }
     if (session.state == State::live && session.admitted > 0)
@@ -226,11 +226,12 @@ void Edge::check_barrier(Session& session, int& budget) {
   if (barrier.fence < fence || !session.awaits_barrier(context_)) return;
   const OffsetVector at = reached(session);
   if (is_short_of(*at, *barrier.offset_vector)) return;
-  if (std::exchange(session.is_ahead_of_sent, false)) context_.notice("landmark_reached", session.record().name);
+  if (std::exchange(session.is_ahead_of_sent, false))
+    context_.telemetry.notice("landmark_reached", session.record().name);
   if (!session.admitted) return;
   catch_up_.fall_behind(session, at);
   open_change_batch(session, barrier.fence, at, budget);
-  context_.notice("window_opened_behind", session.record().name);
+  context_.telemetry.notice("window_opened_behind", session.record().name);
 }
 
 void Edge::open_change_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget) {
@@ -262,7 +263,7 @@ void Edge::open_change_batch(Session& session, flow::FenceNumber passed, const O
     }
   }
   if (!session.change_batch) return;
-  if (context_.accounts.has_several_in_use) change_batch_pacer_.charge(session, work, context_.now);
+  if (context_.tenants.accounts.has_several_in_use) change_batch_pacer_.charge(session, work, context_.clock.now);
   if (!session.logged) session.first_change_batch = at;
   claim(session, Claim::Kind::change_batch, session.sent = at);
 }
@@ -317,7 +318,7 @@ void Edge::close_change_batch(Session& session) {
     const std::uint64_t request = ++session.answered;
     if (change.error.code != Code::ok)
       outcomes.refusals.push_back({request, request, change.error.code, change.error.message});
-    context_.timings.change.record(context_.now - change.arrived);
+    context_.telemetry.timings.change.record(context_.clock.now - change.arrived);
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.brings != kNoVersion) dispatcher_.set_phase(change.brings, Phase::steady);
   }
@@ -342,7 +343,7 @@ void Edge::send_checkpoints() {
     if (found == lines_.end()) continue;
     Line& line = found->second;
     if (std::exchange(line.has_unconfirmed, false)) {
-      line.awaiting.push_back({++line.last_checkpoint, std::exchange(line.gathering, {}), context_.now});
+      line.awaiting.push_back({++line.last_checkpoint, std::exchange(line.gathering, {}), context_.clock.now});
       wire::write(network_.output(connection), wire::Checkpoint{line.last_checkpoint});
       continue;
     }

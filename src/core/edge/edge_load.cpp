@@ -10,7 +10,7 @@ void Edge::weigh_tenants(LoadShedder::Weights& weights) const {
   for (const auto& [id, group] : groups_) {
     for (const auto& [number, record] : group.session_table().sessions()) {
       const Session* session = group.attached(number);
-      weights[tenant_of(context_.accounts.owner_of(record.name))] +=
+      weights[tenant_of(context_.tenants.accounts.owner_of(record.name))] +=
           session ? sizeof(Session) + std::max(session->loaded.bytes, record.cost.bytes) + session->held.size()
                   : record.selectors.text_bytes();
     }
@@ -30,21 +30,21 @@ int Edge::share_of_turn(Work work) {
 int Edge::charge_for_loading(const Session& session, Cost cost) {
   bytes_loaded_ += cost.bytes;
   const Work work = dispatcher_.forms().work_to_load(session.account, cost);
-  if (context_.accounts.has_several_in_use) pacer_.charge(session, work, context_.now);
+  if (context_.tenants.accounts.has_several_in_use) pacer_.charge(session, work, context_.clock.now);
   return share_of_turn(work);
 }
 
 /// The sessions that were joining with it do not wait for it.
 void Edge::postpone_loading(Session& session) {
   if (join_batch_ && join_batch_->last == &session) join_batch_->last = nullptr;
-  pacer_.hold(&session, context_.now);
+  pacer_.hold(&session, context_.clock.now);
 }
 
 void Edge::release_paced() {
-  if (context_.due(change_batch_pacer_.next_release()))
-    for (SessionRef& session : change_batch_pacer_.release(context_.now)) to_wake_.push_back(std::move(session));
-  if (!context_.due(pacer_.next_release())) return;
-  for (const SessionRef& session : pacer_.release(context_.now)) {
+  if (context_.clock.due(change_batch_pacer_.next_release()))
+    for (SessionRef& session : change_batch_pacer_.release(context_.clock.now)) to_wake_.push_back(std::move(session));
+  if (!context_.clock.due(pacer_.next_release())) return;
+  for (const SessionRef& session : pacer_.release(context_.clock.now)) {
     if (!session->is_active()) continue;
     if (session->join_fence)
       to_admit_.push_back(session);
@@ -71,24 +71,24 @@ void Edge::leave_all_to_catch_up() {
       has_any = true;
     }
   }
-  if (has_any) context_.notice("matching_cut_short");
+  if (has_any) context_.telemetry.notice("matching_cut_short");
 }
 
 bool Edge::check_quarantine(Session& session, const SessionTable::Session& record) {
   // One that is attached was let in, and its own attempt is among those counted.
   if (session.group->attached(record.number)) return true;
-  if (quarantine_.awaits_verdict(record.name, context_.now)) {
+  if (quarantine_.awaits_verdict(record.name, context_.clock.now)) {
     // The client tries again.
     wire::write(network_.output(session.line->connection), wire::Redirect{session.channel, session.group->id()});
     remove(session);
     return false;
   }
-  const bool was_held = quarantine_.holds(record.name, context_.now);
-  if (quarantine_.admits(record.name, record.failed_loads, context_.now, record.is_reported)) {
+  const bool was_held = quarantine_.holds(record.name, context_.clock.now);
+  if (quarantine_.admits(record.name, record.failed_loads, context_.clock.now, record.is_reported)) {
     if (record.is_reported) session.group->note(SessionTable::Reported{record.number, false});
     return true;
   }
-  if (!was_held) context_.notice("session_quarantined", record.name);
+  if (!was_held) context_.telemetry.notice("session_quarantined", record.name);
   end(session, reason_for_quarantine(record));
   return false;
 }
@@ -106,24 +106,26 @@ Error Edge::reason_for_quarantine(const SessionTable::Session& record) {
 std::optional<Suspect> Edge::suspect() const {
   const Session* session = dispatcher_.session_at_work();
   if (!session) return std::nullopt;
-  Suspect suspect{{.cluster = context_.membership.identity, .from = context_.self, .session = session->name}};
-  if (const BrokerId backup = session->group->replica().placement().backup; context_.membership.has(backup))
-    suspect.successor_address = context_.membership[backup].peer_address;
+  Suspect suspect{
+      {.cluster = context_.cluster.membership.identity, .from = context_.cluster.self, .session = session->name}};
+  if (const BrokerId backup = session->group->replica().placement().backup; context_.cluster.membership.has(backup))
+    suspect.successor_address = context_.cluster.membership[backup].peer_address;
   return suspect;
 }
 
 void Edge::on_crash_report(const CrashReport& report) {
-  if (report.kind == CrashReport::Kind::stalled) return quarantine_.on_stall(std::string(report.session), context_.now);
+  if (report.kind == CrashReport::Kind::stalled)
+    return quarantine_.on_stall(std::string(report.session), context_.clock.now);
   const bool is_guilty = report.kind != CrashReport::Kind::recovered;
-  context_.notice(is_guilty ? "crash_reported" : "crash_report_withdrawn",
-                  std::string(report.session) + " at " + context_.name_of(report.from));
-  quarantine_.on_report(std::string(report.session), is_guilty, context_.now);
+  context_.telemetry.notice(is_guilty ? "crash_reported" : "crash_report_withdrawn",
+                            std::string(report.session) + " at " + context_.cluster.name_of(report.from));
+  quarantine_.on_report(std::string(report.session), is_guilty, context_.clock.now);
   log_crash_reports();
 }
 
 /// Once a report is in the group's log, every later primary knows of it, the broker that crashed included.
 void Edge::log_crash_reports() {
-  quarantine_.log_reports(context_.now, [this](const std::string& name, bool is_guilty) {
+  quarantine_.log_reports(context_.clock.now, [this](const std::string& name, bool is_guilty) {
     for (auto& [id, group] : groups_) {
       const SessionTable::Session* record = group.is_accepting() ? group.session_table().find(name) : nullptr;
       if (!record) continue;

@@ -47,7 +47,7 @@ bool Edge::check_entitlement(Session& session, const SessionTable::Session& reco
 }
 
 bool Edge::is_temporary(std::string_view name) const {
-  const std::size_t own_name = context_.operator_hash.empty() ? 0 : name.find('/') + 1;
+  const std::size_t own_name = context_.tenants.operator_hash.empty() ? 0 : name.find('/') + 1;
   return name.substr(own_name).starts_with(wire::kTemporaryMark);
 }
 
@@ -56,7 +56,7 @@ bool Edge::is_temporary(std::string_view name) const {
 bool Edge::queue_change(Session& session, Change request) {
   static const Error kTooMuch{Code::quota_exceeded, "too many bytes of changes are unanswered"};
   const std::uint64_t most = context_.most_pending_bytes();
-  std::uint64_t& pending = context_.accounts.pending_bytes_of(session.account);
+  std::uint64_t& pending = context_.tenants.accounts.pending_bytes_of(session.account);
   // A refusal takes memory too, until its turn comes.
   if (pending > 2 * most && !session.changes.empty()) return end(session, kTooMuch), false;
 
@@ -73,23 +73,23 @@ bool Edge::queue_change(Session& session, Change request) {
 
 /// Sessions that are away count too, since they cost memory and could all come back.
 void Edge::count_usage() {
-  usage_counted_at_ = context_.now;
+  usage_counted_at_ = context_.clock.now;
   usage_may_have_fallen_ = false;
-  context_.accounts.have_news = true;
-  for (auto& [name, account] : context_.accounts) {
+  context_.tenants.accounts.have_news = true;
+  for (auto& [name, account] : context_.tenants.accounts) {
     account.here.sessions = account.here.subscriptions = account.here.filter_work = 0;
     account.here.filter_bytes = account.summary_bytes;
   }
   for (const auto& [id, group] : groups_)
     for (const auto& [number, record] : group.session_table().sessions())
-      if (Account* account = context_.accounts.owner_of(record.name))
+      if (Account* account = context_.tenants.accounts.owner_of(record.name))
         account->here += usage_of(record, group.attached(number));
 }
 
 Error Edge::check_room(const Account& account, const Resource& resource, std::uint64_t more) {
-  const auto has_room = [&] { return context_.accounts.has_room(account, resource, more, context_.now); };
+  const auto has_room = [&] { return context_.tenants.accounts.has_room(account, resource, more, context_.clock.now); };
   // Changes keep the usage exact. Sessions that go do not, so then it is not trusted for a refusal.
-  if (!has_room() && usage_may_have_fallen_ && usage_counted_at_ < context_.now) count_usage();
+  if (!has_room() && usage_may_have_fallen_ && usage_counted_at_ < context_.clock.now) count_usage();
   return has_room() ? Error{} : account.refusal(resource);
 }
 
@@ -101,12 +101,12 @@ Error Edge::charge(const Session& session, Change& change, const Filter& filter,
   const bool takes_more_bytes = std::int64_t(cost.bytes) + in_summaries > std::int64_t(before.bytes);
   const bool takes_more_work = cost.work > before.work;
   if (takes_more_work && cost.work > kMostWorkOfAFilter) return too_dear(cost.work);
-  if (const auto* shed = context_.shedder.find(tenant_of(session.account)); shed && takes_more_bytes)
+  if (const auto* shed = context_.tenants.shedder.find(tenant_of(session.account)); shed && takes_more_bytes)
     return {Code::quota_exceeded, shed->reason()};
   if (!session.account) return {};
 
   Account& account = *session.account;
-  context_.accounts.have_news = true;
+  context_.tenants.accounts.have_news = true;
   if (is_new)
     if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
   if (account.has_time_quota() && !dispatcher_.forms().has_room(account, filter)) return too_many_forms(account);
@@ -117,7 +117,7 @@ Error Edge::charge(const Session& session, Change& change, const Filter& filter,
   const bool borrows = error.code != Code::ok;
   if (borrows && (takes_more_bytes || !may_borrow)) return error;
   if (takes_more_work && (error = check_room(account, kFilterWork, cost.work)).code != Code::ok) return error;
-  if (!account.spend_change(context_.now)) {
+  if (!account.spend_change(context_.clock.now)) {
     const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
   }

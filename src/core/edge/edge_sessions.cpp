@@ -55,7 +55,7 @@ void Edge::open(LogId log, ChannelKey channel_key, const wire::Open& open, NameB
   session.channel = channel_key.channel;
   session.line = &line;
   session.group = &group;
-  session.account = context_.accounts.owner_of(open.name);
+  session.account = context_.tenants.accounts.owner_of(open.name);
   session.name = open.name;
   session.client_has = open.answered;
   session.is_ahead_of_sent = open.resuming;
@@ -113,7 +113,7 @@ void Edge::release_if_unused(LogId log, const std::string& name, std::uint64_t b
 
 void Edge::displace(Session& holder, const wire::Open& open) {
   if (holder.record().instance != open.instance) {
-    context_.notice("session_fenced", open.name);
+    context_.telemetry.notice("session_fenced", open.name);
     return end(holder, reason_for(Code::fenced));
   }
   wire::write(network_.output(holder.line->connection), wire::Redirect{holder.channel, holder.group->id()});
@@ -140,7 +140,7 @@ void Edge::join(int& budget) {
   for (; !to_install_.empty() && budget > 0; to_install_.pop_front()) {
     Session& session = *to_install_.front();
     if (session.state != State::joining) continue;
-    if (pacer_.must_wait(session, context_.now)) {
+    if (pacer_.must_wait(session, context_.clock.now)) {
       postpone_loading(session);
       continue;
     }
@@ -151,11 +151,11 @@ void Edge::join(int& budget) {
     for (std::size_t installed = session.versions.size(); installed > 0; --installed) ++next;
     for (; next != selectors.end(); ++next) {
       if (budget <= 0) return;
-      if (pacer_.must_wait(session, context_.now)) break;
+      if (pacer_.must_wait(session, context_.clock.now)) break;
       const LoadMarker::Step step(dispatcher_.load_marker(), &session);
       const auto filter = session.compile(next->selector);
       if (!filter) {
-        context_.notice("stored_filter_invalid", session.record().name);
+        context_.telemetry.notice("stored_filter_invalid", session.record().name);
         end(session, reason_for_bad_filter(next->id, filter.error()));
         break;
       }
@@ -190,7 +190,7 @@ void Edge::join(int& budget) {
     const bool is_owed = session.sent && !session.record().selectors.empty();
     session.joined = offset_vector();
     note_load_ended(session, /*is_finished=*/true);
-    if (!join_batch_) join_batch_ = JoinBatch{context_.now};
+    if (!join_batch_) join_batch_ = JoinBatch{context_.clock.now};
     is_owed ? catch_up_.fall_behind(session, session.sent) : on_caught_up(session);
   }
   if (join_batch_) gather_join_batch();
@@ -199,7 +199,7 @@ void Edge::join(int& budget) {
 /// Sessions that arrive together are better replayed together, since a few cost as much as many. After an outage they
 /// come through their fences over seconds, so those that were under way by the end of a moment are all waited for.
 void Edge::gather_join_batch() {
-  const Duration age = context_.now - join_batch_->since;
+  const Duration age = context_.clock.now - join_batch_->since;
   const auto& last_queue = to_install_.empty() ? to_join_ : to_install_;
   if (age < context_.settings.silence) join_batch_->last = last_queue.empty() ? nullptr : last_queue.back();
   const bool is_complete = !join_batch_->last || join_batch_->last->state != State::joining;
@@ -250,7 +250,7 @@ void Edge::end(Session& session, Error why) {
 
 void Edge::end_for_good(Group& group, const SessionTable::Session& record, Code code) {
   WEIR_CHECK(record.ended == Code::ok);
-  context_.notice(name_of(code), record.name);
+  context_.telemetry.notice(name_of(code), record.name);
   usage_may_have_fallen_ = true;
   if (code == Code::session_expired && is_temporary(record.name)) {
     group.note(SessionTable::Erased{record.number});

@@ -30,24 +30,24 @@ void Edge::check_backlog(Line& line) {
   backlog_bytes_ -= line.backlog;
   backlog_bytes_ += line.backlog = network_.backlog(line.connection);
   const std::size_t limit = backlog_limit();
-  if (line.backlog > limit / kShareOfBacklogForReplays) line.backed_up_at = context_.now;
+  if (line.backlog > limit / kShareOfBacklogForReplays) line.backed_up_at = context_.clock.now;
   if (line.backlog <= limit || catch_up_.pause_for(line)) return;
   for (const auto& [channel, session] : line.sessions) {
     if (session->state != State::live && session->state != State::catching_up) continue;
     if (!session->logged && !session->change_batch) continue;  // It has never had a filter, so is owed nothing.
     if (session->is_within_batch) continue;                    // Its replay waits for it, or lets it go.
-    context_.notice("session_fell_behind", session->record().name);
+    context_.telemetry.notice("session_fell_behind", session->record().name);
     catch_up_.fall_behind(*session, reached(*session));
   }
 }
 
 bool Edge::was_recently_written(ConnectionId connection) const {
   const auto line = lines_.find(connection);
-  return line != lines_.end() && context_.now - line->second.written_at < context_.settings.heartbeat;
+  return line != lines_.end() && context_.clock.now - line->second.written_at < context_.settings.heartbeat;
 }
 
 void Edge::note_unread(ConnectionId connection) {
-  if (const auto line = lines_.find(connection); line != lines_.end()) line->second.unread_at = context_.now;
+  if (const auto line = lines_.find(connection); line != lines_.end()) line->second.unread_at = context_.clock.now;
 }
 
 void Edge::do_housekeeping() {
@@ -61,11 +61,12 @@ void Edge::do_housekeeping() {
 
 /// Goes round the lines at an even pace, in whatever turns there are: all at once would make one long turn.
 void Edge::checkpoint_lines() {
-  if (lines_.empty() || context_.now < next_routine_) return;
+  if (lines_.empty() || context_.clock.now < next_routine_) return;
   const Duration round = context_.settings.checkpoint;
   const Duration spacing = std::max<Duration>(round / lines_.size(), kLeastBetweenRoutineCheckpoints);
-  next_routine_ = std::max(next_routine_, context_.now - round);
-  for (auto next = lines_.upper_bound(last_routine_); next_routine_ <= context_.now; ++next, next_routine_ += spacing) {
+  next_routine_ = std::max(next_routine_, context_.clock.now - round);
+  for (auto next = lines_.upper_bound(last_routine_); next_routine_ <= context_.clock.now;
+       ++next, next_routine_ += spacing) {
     if (next == lines_.end()) next = lines_.begin();
     last_routine_ = next->first;
     checkpoint(next->second);

@@ -31,11 +31,11 @@ Retention::Retention(FlowTable& board, Upstream& upstream, Sessions& sessions)
       placements_(board.placements),
       upstream_(upstream),
       sessions_(sessions),
-      last_work_(context_.now),
-      last_tick_(context_.now) {}
+      last_work_(context_.clock.now),
+      last_tick_(context_.clock.now) {}
 
 void Retention::on_shortage(flow::Stream stream, const Shortage& shortage) {
-  shortages_[stream] = {shortage, context_.now};
+  shortages_[stream] = {shortage, context_.clock.now};
 }
 
 OffsetVector Retention::held_by(const Group& group, const SessionTable::Session& record) {
@@ -50,20 +50,20 @@ OffsetVector Retention::held_by(const Group& group, const SessionTable::Session&
 void Retention::work(std::map<LogId, Group>& groups, const OffsetVector& edge) {
   const Settings& settings = context_.settings;
   // Clients give up on a broker that has been silent for so long.
-  const bool was_stalled = context_.now - std::exchange(last_work_, context_.now) > settings.silence;
+  const bool was_stalled = context_.clock.now - std::exchange(last_work_, context_.clock.now) > settings.silence;
   // Without security all clients are shed together, so none is to blame. A tenant that is shed by name is to blame, or
   // it could hold the disks for ever.
-  const bool are_all_shed = context_.shedder.is_unloaded(tenant_of(nullptr));
+  const bool are_all_shed = context_.tenants.shedder.is_unloaded(tenant_of(nullptr));
   for (const auto& [id, group] : groups)
     watches_[id].is_disrupted |= was_stalled || are_all_shed || !group.is_accepting();
   WEIR_CHECK(watches_.size() == groups.size());
 
-  const Duration elapsed = context_.now - last_tick_;
+  const Duration elapsed = context_.clock.now - last_tick_;
   if (elapsed < settings.watermark_interval) return;
-  last_tick_ = context_.now;
+  last_tick_ = context_.clock.now;
   history_.add(std::min(elapsed, settings.watermark_interval + settings.heartbeat), edge);
   std::erase_if(shortages_, [&](const auto& notice) {
-    return context_.now - notice.second.heard_at > 2 * (settings.watermark_interval + settings.heartbeat);
+    return context_.clock.now - notice.second.heard_at > 2 * (settings.watermark_interval + settings.heartbeat);
   });
   at_risk_.clear();
   for (auto& [id, group] : groups) review(group, watches_.at(id), edge);
@@ -73,7 +73,7 @@ void Retention::review(Group& group, Watch& watch, const OffsetVector& edge) {
   if (!group.is_accepting()) return;
   const Settings& settings = context_.settings;
   group.flush();  // So that the session table is up to date.
-  watch.is_disrupted |= context_.now - watch.began > 2 * settings.watermark_interval + 6 * settings.silence;
+  watch.is_disrupted |= context_.clock.now - watch.began > 2 * settings.watermark_interval + 6 * settings.silence;
   if (upstream_.passed() >= watch.fence && group.replica().local_log().saved() >= watch.head) {
     end_round(group, watch, edge);
     group.flush();
@@ -83,7 +83,7 @@ void Retention::review(Group& group, Watch& watch, const OffsetVector& edge) {
 }
 
 void Retention::begin_round(Group& group, Watch& watch) {
-  watch.began = context_.now;
+  watch.began = context_.clock.now;
   watch.fence = group.session_table().sessions().empty() ? 0 : upstream_.request_fence();
   watch.head = group.replica().local_log().head();
   watch.is_disrupted = false;
@@ -91,7 +91,7 @@ void Retention::begin_round(Group& group, Watch& watch) {
 
 void Retention::end_round(Group& group, Watch& watch, const OffsetVector& edge) {
   WEIR_CHECK(group.is_accepting());
-  const Duration length = context_.settings.watermark_interval, elapsed = context_.now - watch.began;
+  const Duration length = context_.settings.watermark_interval, elapsed = context_.clock.now - watch.began;
   watch.served_for = watch.is_disrupted ? Duration{} : watch.served_for + length;
   const std::set<SessionTable::Number> departed = group.take_departed();
   const auto& records = group.session_table().sessions();
@@ -142,7 +142,7 @@ bool Retention::is_waiting_for_client(const Session& session, const Watch& watch
   if (session.is_behind() && session.change_batch && line.unread_at < watch.began) return true;
   // While we were not reading the connection, its confirmation may have been waiting in it.
   const Instant since = std::max(line.awaiting.front().sent_at, line.unread_at);
-  return context_.now - since >= context_.settings.watermark_interval + context_.settings.silence;
+  return context_.clock.now - since >= context_.settings.watermark_interval + context_.settings.silence;
 }
 
 /// A new process may need the directory to find its session. That is checked only when the session's end may be near.
@@ -157,7 +157,7 @@ Duration Retention::time_limit_of(const SessionTable::Session& record) const {
   const Settings& settings = context_.settings;
   Duration limit = settings.session_limit;
   if (sessions_.is_temporary(record.name)) limit = std::min(limit, settings.temporary_session_limit);
-  const Account* account = context_.accounts.owner_of(record.name);
+  const Account* account = context_.tenants.accounts.owner_of(record.name);
   if (account && account->tenant.quotas.lag_seconds > 0) {
     constexpr std::uint64_t kLongest = kNoTimeLimit / 1s;
     limit = std::min<Duration>(
@@ -171,8 +171,9 @@ bool Retention::make_room(Group& group, const SessionTable::Session& record, con
   for (const auto& [stream, notice] : shortages_) {
     if (stream >= held.size()) continue;
     if (may_end && held[stream] < notice.shortage.trim_now && context_.settings.when_full == "end-sessions") {
-      context_.notice("room_made",
-                      fmt::format("on {} by ending {}", context_.membership.name_of(LogId{stream}), record.name));
+      context_.telemetry.notice(
+          "room_made",
+          fmt::format("on {} by ending {}", context_.cluster.membership.name_of(LogId{stream}), record.name));
       sessions_.expire(group, record);
       return true;
     }
@@ -211,10 +212,11 @@ void Retention::add_to(Findings& findings) const {
   const std::string_view outcome =
       context_.settings.when_full == "end-sessions" ? "the session is ended" : "publishes will soon be refused";
   for (const Risk& risk : oldest)
-    findings.warnings.push_back(fmt::format(
-        "session {} is {} s behind and keeps {} from being trimmed; a broker that holds that stream has "
-        "used {}% of its room for events, and at 100% {}",
-        risk.session, risk.lag / 1s, context_.membership.name_of(LogId{risk.stream}), risk.used_percent, outcome));
+    findings.warnings.push_back(
+        fmt::format("session {} is {} s behind and keeps {} from being trimmed; a broker that holds that stream has "
+                    "used {}% of its room for events, and at 100% {}",
+                    risk.session, risk.lag / 1s, context_.cluster.membership.name_of(LogId{risk.stream}),
+                    risk.used_percent, outcome));
   if (at_risk_.size() > oldest.size())
     findings.warnings.push_back(fmt::format("{} more sessions keep streams that are short of room from being trimmed",
                                             at_risk_.size() - oldest.size()));

@@ -100,7 +100,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   bool is_behind() const { return state == State::behind || state == State::catching_up; }
   /// Most that are behind are live in a moment, and are quicker for letting their changes wait until then.
   bool awaits_barrier(const Context& context) const {
-    return wants_to_close || (admitted && context.now - changes.front().arrived >= 4 * context.settings.checkpoint);
+    return wants_to_close ||
+           (admitted && context.clock.now - changes.front().arrived >= 4 * context.settings.checkpoint);
   }
   ChannelKey channel_key() const;
   /// Only while it is attached. Too slow to ask at every change, since it makes the session table catch up.

@@ -78,7 +78,7 @@ void Downstream::choose(Child& child, bool unfiltered) {
   events_at_choice_ = events_;
   child.forwarded_at_choice_ = child.forwarded;
   chosen_.push_back(&child);
-  is_worth_matching_ |= !unfiltered && !child.match_bypass_.takes_nearly_all(context_.now);
+  is_worth_matching_ |= !unfiltered && !child.match_bypass_.takes_nearly_all(context_.clock.now);
   if (unfiltered)
     unfiltered_.push_back(&child);
   else
@@ -92,9 +92,9 @@ void Downstream::clear_choice() {
     const std::uint64_t forwarded = child->forwarded - child->forwarded_at_choice_;
     WEIR_CHECK(forwarded <= offered);  // No child gets an event twice.
     child->offered += offered;
-    if (was_matched) child->match_bypass_.observe(offered, forwarded, context_.now);
-    context_.counters.events_forwarded += forwarded;
-    context_.counters.events_withheld += offered - forwarded;
+    if (was_matched) child->match_bypass_.observe(offered, forwarded, context_.clock.now);
+    context_.telemetry.counters.events_forwarded += forwarded;
+    context_.telemetry.counters.events_withheld += offered - forwarded;
   }
   chosen_.clear();
   unfiltered_.clear();
@@ -118,12 +118,13 @@ bool Downstream::wants(const Child& child, EventView event) {
 }
 
 void Downstream::work() {
-  if (context_.housekeeping) spare_ = MemoryReservation(context_.audiences_spare_bytes, index_.spare_bytes());
+  if (context_.clock.housekeeping)
+    spare_ = MemoryReservation(context_.tenants.downstream_spare_bytes, index_.spare_bytes());
   for (const auto& child : children_)
     if (child && !peers_.is_alive(child->link)) remove(*child);
   for (int budget = 512; !leaving_.empty(); leaving_.pop_front()) {
     for (auto& entries = leaving_.front()->entries_; !entries.empty(); entries.pop_back()) {
-      if (--budget < 0) return context_.wake_at(context_.now);
+      if (--budget < 0) return context_.clock.wake_at(context_.clock.now);
       drop(entries.back());
     }
     free_slots_.push_back(leaving_.front()->slot);

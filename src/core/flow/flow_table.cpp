@@ -7,15 +7,16 @@ namespace weir {
 
 void FlowTable::receive(Link from, const flow::Batch& batch) {
   if (flow::is_well_formed(batch)) return receive<flow::Batch>(from, batch);
-  context.notice("malformed_batch", "from " + context.name_of(from.peer));
+  context.telemetry.notice("malformed_batch", "from " + context.cluster.name_of(from.peer));
   peers.cut(from, "it sent a malformed batch");
 }
 
 void ChildEnd::on(const flow::Dismiss& dismiss) {
-  if (board_.context.membership.is_stream(dismiss.stream)) board_.placements.learn(dismiss.stream, dismiss.placement);
+  if (board_.context.cluster.membership.is_stream(dismiss.stream))
+    board_.placements.learn(dismiss.stream, dismiss.placement);
   detach();
   was_dismissed_ = true;
-  retry_at_ = board_.context.now + board_.context.settings.heartbeat / 16;
+  retry_at_ = board_.context.clock.now + board_.context.settings.heartbeat / 16;
 }
 
 Link ChildEnd::find_primary(flow::Stream stream) {

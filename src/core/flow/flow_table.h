@@ -58,7 +58,7 @@ class ChildEnd {
   }
   void detach();
   /// False for a moment after a dismissal.
-  bool may_retry() { return board_.context.due(retry_at_); }
+  bool may_retry() { return board_.context.clock.due(retry_at_); }
 
   template <class Message>
   void send(const Message& message) {

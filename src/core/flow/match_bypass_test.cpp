@@ -62,7 +62,7 @@ TEST_F(MatchBypasses, SpareTheMatchingOnlyIfEveryChildTakesNearlyAll) {
   EXPECT_EQ(offer({&greedy, &choosy}), 900u);
   EXPECT_EQ(offer({&choosy, &greedy}), 10u);
   EXPECT_EQ(offer({&greedy}), 1000u);
-  context.now += 1s;
+  context.clock.now += 1s;
   EXPECT_EQ(offer({&greedy}), 900u);
 }
 

@@ -27,7 +27,7 @@ void Parent::handle_deferred() {
           frame, [&](const auto& read) { handle(*child, read); });
     child->deferred_bytes_handled += child->deferred.size() - frames.size();
     frames.empty() ? child->deferred.release() : child->deferred.consume(child->deferred.size() - frames.size());
-    context_.wake_at(context_.now);
+    context_.clock.wake_at(context_.clock.now);
   }
   ++next_deferred_;
   entry_budget_ = budget;

@@ -82,8 +82,8 @@ void Replay::on(const flow::Batch& batch) {
 }
 
 void Replay::describe(const Description& description) {
-  board_.context.notice("replay_filtered");
-  board_.context.counters.replay_entries_sent += description.entries;
+  board_.context.telemetry.notice("replay_filtered");
+  board_.context.telemetry.counters.replay_entries_sent += description.entries;
   for (const std::string& piece : description.pieces) send(flow::Entries{id(), piece});
   send(flow::SummarySynced{id(), 0});
 }
@@ -93,13 +93,13 @@ std::optional<flow::KeptBatch> Replay::take() {
     start();
     widen_window();
   }
-  if (board_.context.housekeeping) board_.peers.keep(link());
+  if (board_.context.clock.housekeeping) board_.peers.keep(link());
   if (arrived_.empty()) return std::nullopt;
-  board_.context.wake_at(board_.context.now);
+  board_.context.clock.wake_at(board_.context.clock.now);
   std::optional<flow::KeptBatch> batch = std::move(arrived_.front());
   arrived_.pop_front();
   WEIR_CHECK(batch->head.to == (arrived_.empty() ? received_ : arrived_.front().head.from));
-  taken_at_ = board_.context.now;
+  taken_at_ = board_.context.clock.now;
   if (is_attached()) {
     send(flow::More{id()});
     widen_window();
@@ -109,7 +109,7 @@ std::optional<flow::KeptBatch> Replay::take() {
 
 std::optional<flow::KeptBatch> Replay::next() {
   if (!arrived_.empty() && board_.replay_allowance.is_spent())
-    return board_.context.wake_at(board_.context.now), std::nullopt;
+    return board_.context.clock.wake_at(board_.context.clock.now), std::nullopt;
   std::optional<flow::KeptBatch> batch = take();
   if (batch) board_.replay_allowance.spend(batch->events.size() + 1);
   return batch;

@@ -66,7 +66,7 @@ class Replay : public ChildEnd {
   const Description* const description_ = nullptr;
   const std::function<const Summary&()> summary_;
   std::deque<flow::KeptBatch> arrived_;
-  Instant taken_at_ = board_.context.now;  ///< Of the last batch, or when the replay was made.
+  Instant taken_at_ = board_.context.clock.now;  ///< Of the last batch, or when the replay was made.
   /// How many more batches may come unfiltered before the summary is sent after all. Zero if it will not be.
   std::uint32_t patience_ = 0;
   std::uint64_t window_ = flow::kReplayWindow;  ///< How many batches the sender may be ahead of take().

@@ -32,7 +32,7 @@ void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
 void StreamReceiver::pass_on(flow::Batch batch) {
   WEIR_CHECK(batch.from <= cursor_);  // No gap is ever passed on.
   if (batch.to <= cursor_) batch.events = {}, batch.lost = false;
-  if (batch.to > cursor_) moved_at_ = board_.context.now;
+  if (batch.to > cursor_) moved_at_ = board_.context.clock.now;
   batch.from = cursor_;
   batch.to = cursor_ = std::max(cursor_, batch.to);
   batch.marker = passed_ = std::max(passed_, batch.marker);
@@ -68,14 +68,14 @@ void StreamReceiver::work() {
   Context& context = board_.context;
   if (waiting_.front().covered < passed_) {
     // The parent that is ahead in fences will fill the gap in a moment, unless it has gone.
-    if (!context.due(moved_at_ + context.settings.heartbeat / 8)) return;
-    context.notice("parent_behind_in_fences");
+    if (!context.clock.due(moved_at_ + context.settings.heartbeat / 8)) return;
+    context.telemetry.notice("parent_behind_in_fences");
   }
-  context.notice("gap_repaired", context.membership.name_of(LogId{stream_}));
+  context.telemetry.notice("gap_repaired", context.cluster.membership.name_of(LogId{stream_}));
   // The summary as it is now will do: a filter added later has its fence, and so its marker, beyond this range.
   repair_ = std::make_unique<Replay>(board_, stream_, cursor_, end_of_gaps(), parents_,
                                      [this]() -> const Summary& { return summary_; });
-  context.wake_at(context.now);
+  context.clock.wake_at(context.clock.now);
 }
 
 }  // namespace weir

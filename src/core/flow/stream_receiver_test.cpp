@@ -21,7 +21,7 @@ class StreamReceiverTest : public testing::Test, protected TestBroker, Consumer,
   const ChildEnd* relay_of(flow::Stream) const override { return &standing; }
 
   std::vector<Range> repairs_asked_for_within(Duration time) {
-    context.now += time;
+    context.clock.now += time;
     stream_receiver.work(), stream_receiver.work();
     std::vector<Range> ranges;
     read_sent<flow::RelayReplay>([&](const flow::RelayReplay& asked) { ranges.emplace_back(asked.from, asked.until); });

@@ -62,16 +62,16 @@ void Uplink::send_low_watermarks(const std::vector<flow::LowWatermark>& low_wate
 }
 
 bool StreamUplink::tend() {
-  if (is_attached() && !board_.context.housekeeping) return false;
+  if (is_attached() && !board_.context.clock.housekeeping) return false;
   board_.peers.keep(link());
   const Link primary = find_primary(stream_);
   if (!primary || primary == link()) return false;
   if (link() && link().peer != primary.peer)
-    board_.context.notice("primary_changed", board_.context.name_of(primary.peer));
+    board_.context.telemetry.notice("primary_changed", board_.context.cluster.name_of(primary.peer));
   attach(primary, 0, stream_, stream_receivers_[stream_]->cursor(), 0);
   forget_summary();
   describing_.reset();
-  attached_at_ = board_.context.now;
+  attached_at_ = board_.context.clock.now;
   is_paused_ = false;
   return true;
 }
@@ -92,7 +92,7 @@ void StreamUplink::describe_slice() {
   if (!describing_) return;
   const Summary::EntryId first = describing_->next;
   // A new flow means that something has failed, and both ends have replays to give. A large summary can wait for those.
-  if (first > 0 && board_.context.now - attached_at_ < board_.context.settings.silence) return;
+  if (first > 0 && board_.context.clock.now - attached_at_ < board_.context.settings.silence) return;
   describing_->next += board_.context.settings.chunk_bytes / 128 + 1;
   const bool has_more = summary_.inspect(first, describing_->next, std::bind_front(&StreamUplink::send_entry, this));
   flush();
@@ -111,7 +111,7 @@ RelayUplink::RelayUplink(FlowTable& board, const Summary& summary, const StreamR
 }
 
 bool RelayUplink::carries(flow::Stream stream) const {
-  return (sublanes_ | leaving_ | left_) & flow::sublane_of(stream, board_.context.membership.shape.sublanes());
+  return (sublanes_ | leaving_ | left_) & flow::sublane_of(stream, board_.context.cluster.membership.shape.sublanes());
 }
 
 void RelayUplink::fence(flow::FenceNumber number, std::uint32_t membership_size) {

@@ -7,7 +7,7 @@
 namespace weir {
 
 void Uplinks::want(flow::SublaneSet sublanes, std::uint32_t tier) {
-  const Shape& shape = board_.context.membership.shape;
+  const Shape& shape = board_.context.cluster.membership.shape;
   const flow::SublaneSet added = sublanes & ~sublanes_;
   sublanes_ = sublanes;
   if (std::exchange(tier_, tier) != tier) relays_.clear();
@@ -52,7 +52,7 @@ void Uplinks::describe_slices() {
 }
 
 const ChildEnd* Uplinks::relay_of(flow::Stream stream) const {
-  const RelayUplink* relay = serving(stream % board_.context.membership.shape.sublanes());
+  const RelayUplink* relay = serving(stream % board_.context.cluster.membership.shape.sublanes());
   return relay && relay->is_attached() ? relay : nullptr;
 }
 
@@ -65,13 +65,13 @@ Link Uplinks::source_of(flow::Stream stream) const {
 
 bool Uplinks::tend_relays() {
   Context& context = board_.context;
-  if (!context.housekeeping && are_attached()) return false;
+  if (!context.clock.housekeeping && are_attached()) return false;
   std::erase_if(relays_, [](const auto& relay) { return !relay->is_attached(); });
-  if (context.housekeeping)
+  if (context.clock.housekeeping)
     for (const auto& relay : relays_) relay->do_housekeeping();
   bool has_moved = false;
   std::vector<const RelayUplink*> awaited;
-  for (std::uint32_t sublane = 0; sublane < context.membership.shape.sublanes(); ++sublane)
+  for (std::uint32_t sublane = 0; sublane < context.cluster.membership.shape.sublanes(); ++sublane)
     if (sublanes_ >> sublane & 1) has_moved |= tend_sublane(sublane, awaited);
   std::erase_if(relays_,
                 [&](const auto& relay) { return relay->is_unused() && !std::ranges::count(awaited, relay.get()); });
@@ -98,8 +98,8 @@ bool Uplinks::tend_sublane(std::uint32_t sublane, std::vector<const RelayUplink*
   WEIR_CHECK(next != nullptr);  // A sublane is never taken from a relay without being given to another.
   if (current) current->hand_on(flow::SublaneSet{1} << sublane);
   if (summary_.members() > 0)
-    board_.context.notice(next->sublanes() && !current ? "lane_borrowed" : "relay_changed",
-                          board_.context.name_of(next->link().peer));
+    board_.context.telemetry.notice(next->sublanes() && !current ? "lane_borrowed" : "relay_changed",
+                                    board_.context.cluster.name_of(next->link().peer));
   next->take(flow::SublaneSet{1} << sublane);
   return true;
 }
@@ -108,7 +108,8 @@ bool Uplinks::tend_sublane(std::uint32_t sublane, std::vector<const RelayUplink*
 /// while.
 Link Uplinks::best_relay(std::uint32_t sublane, const RelayUplink* current) {
   Context& context = board_.context;
-  for (const BrokerId relay : context.layout.relays(context.self, sublane % context.membership.shape.lanes, tier_)) {
+  for (const BrokerId relay :
+       context.cluster.layout.relays(context.cluster.self, sublane % context.cluster.membership.shape.lanes, tier_)) {
     const Link link = board_.peers.reach(relay);
     if (link && (!current || summary_.members() == 0 || board_.peers.is_steady(relay))) return link;
     if (link && std::ranges::count(relays_, link, [](const auto& uplink) { return uplink->link(); })) return link;
@@ -124,7 +125,7 @@ RelayUplink* Uplinks::serving(std::uint32_t sublane) const {
 
 /// All of a relay's children choose alike, so that the sublane still crosses to the site only once.
 RelayUplink* Uplinks::lender(std::uint32_t sublane) const {
-  const std::uint32_t lanes = board_.context.membership.shape.lanes;
+  const std::uint32_t lanes = board_.context.cluster.membership.shape.lanes;
   for (std::uint32_t step = 0; step + 1 < lanes; ++step) {
     const std::uint32_t lane = (sublane + 1 + (sublane / lanes + step) % (lanes - 1)) % lanes;
     if (RelayUplink* relay = serving(lane); relay && relay->has_delivered()) return relay;

@@ -12,7 +12,7 @@ constexpr std::size_t kMostTimedFences = 1024;
 }
 
 Upstream::Upstream(FlowTable& board, Consumer& consumer) : Upstream(board, consumer, 0) {
-  want(~flow::SublaneSet{0} >> (flow::kMostSublanes - board.context.membership.shape.sublanes()));
+  want(~flow::SublaneSet{0} >> (flow::kMostSublanes - board.context.cluster.membership.shape.sublanes()));
 }
 
 Upstream::Upstream(FlowTable& board, Consumer& consumer, std::uint32_t tier)
@@ -20,18 +20,18 @@ Upstream::Upstream(FlowTable& board, Consumer& consumer, std::uint32_t tier)
       consumer_(consumer),
       relay_tier_(tier),
       summary_(make_summary(board.context.settings.summary_policy, is_edge())),
-      stream_receivers_(board.context.membership.shape.streams) {}
+      stream_receivers_(board.context.cluster.membership.shape.streams) {}
 
 std::uint32_t Upstream::parent_tier() const {
-  return is_edge() ? board_.context.layout.relay_tiers(board_.context.self) : relay_tier_ - 1;
+  return is_edge() ? board_.context.cluster.layout.relay_tiers(board_.context.cluster.self) : relay_tier_ - 1;
 }
 
 void Upstream::want(flow::SublaneSet sublanes) {
-  WEIR_CHECK(std::bit_width(sublanes) <= board_.context.membership.shape.sublanes());
+  WEIR_CHECK(std::bit_width(sublanes) <= board_.context.cluster.membership.shape.sublanes());
   sublanes_ = sublanes;
   uplinks_.want(sublanes, parent_tier());
   for (flow::Stream stream = 0; stream < stream_receivers_.size(); ++stream) {
-    if (!(flow::sublane_of(stream, board_.context.membership.shape.sublanes()) & sublanes))
+    if (!(flow::sublane_of(stream, board_.context.cluster.membership.shape.sublanes()) & sublanes))
       stream_receivers_[stream].reset();
     else if (!stream_receivers_[stream])
       stream_receivers_[stream] = std::make_unique<StreamReceiver>(board_, stream, *summary_, uplinks_, consumer_);
@@ -57,37 +57,37 @@ void Upstream::pull() {
 void Upstream::narrow() {
   Context& context = board_.context;
   if (context.puts_off()) return;
-  if (summary_->has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.now, summary_->members());
+  if (summary_->has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_->members());
   const bool was_resting = summary_->is_resting();
-  if (was_resting && !narrowing_.is_worthwhile(context.now, summary_->members())) return;
-  if (!was_resting && !context.due(last_slice_ + narrowing_.pause(summary_->members()))) return;
-  last_slice_ = context.now;
-  context.wake_at(summary_->work(context.now));
-  if (was_resting && !summary_->is_resting()) narrowing_.on_begun(context.now, summary_->members());
+  if (was_resting && !narrowing_.is_worthwhile(context.clock.now, summary_->members())) return;
+  if (!was_resting && !context.clock.due(last_slice_ + narrowing_.pause(summary_->members()))) return;
+  last_slice_ = context.clock.now;
+  context.clock.wake_at(summary_->work(context.clock.now));
+  if (was_resting && !summary_->is_resting()) narrowing_.on_begun(context.clock.now, summary_->members());
 }
 
 void Upstream::push(std::uint64_t pulled, std::uint64_t wanted) {
   Context& context = board_.context;
-  if (context.housekeeping && is_edge()) want(sublanes_);  // The site may have grown a tier.
+  if (context.clock.housekeeping && is_edge()) want(sublanes_);  // The site may have grown a tier.
   narrowing_.observe(pulled, wanted);
   narrow();
   time_fences();
   if (uplinks_.tend()) request_fence();
   describe();
 
-  if (requested_ > sent_ && context.due(next_fence_)) {
+  if (requested_ > sent_ && context.clock.due(next_fence_)) {
     WEIR_CHECK(requested_ == sent_ + 1);  // Fences are numbered without gaps.
     send_changes();
-    note_membership_size(context.membership.members.size());
+    note_membership_size(context.cluster.membership.members.size());
     uplinks_.for_each([&](Uplink& uplink) { uplink.fence(requested_, membership_size_); });
     sent_ = requested_;
     // Every step of a change follows the fence's rhythm, so fencing on every other beat halves all their packets.
-    next_fence_ = context.now + context.priority.stretched(is_edge() ? context.settings.edge_tick * 3 / 2
-                                                                     : context.settings.relay_tick);
-    context.counters.fences += is_edge();
-    if (is_edge() && timed_.size() < kMostTimedFences) timed_.emplace_back(sent_, context.now);
+    next_fence_ = context.clock.now + context.clock.priority.stretched(is_edge() ? context.settings.edge_tick * 3 / 2
+                                                                                 : context.settings.relay_tick);
+    context.telemetry.counters.fences += is_edge();
+    if (is_edge() && timed_.size() < kMostTimedFences) timed_.emplace_back(sent_, context.clock.now);
   }
-  if (!context.housekeeping) return;
+  if (!context.clock.housekeeping) return;
   send_changes();  // Narrowing has no fence of its own.
   uplinks_.for_each([&](Uplink& uplink) { uplink.send_low_watermarks(low_watermarks_); });
   low_watermarks_.clear();
@@ -95,22 +95,22 @@ void Upstream::push(std::uint64_t pulled, std::uint64_t wanted) {
 
 void Upstream::describe() {
   Context& context = board_.context;
-  if (!uplinks_.are_describing() || !context.due(next_slice_)) return;
+  if (!uplinks_.are_describing() || !context.clock.due(next_slice_)) return;
   send_changes();
   uplinks_.describe_slices();
-  next_slice_ = context.now + context.settings.heartbeat / 32;
-  if (uplinks_.are_describing()) context.wake_at(next_slice_);
+  next_slice_ = context.clock.now + context.settings.heartbeat / 32;
+  if (uplinks_.are_describing()) context.clock.wake_at(next_slice_);
 }
 
 void Upstream::time_fences() {
   Context& context = board_.context;
   const flow::FenceNumber done = timed_.empty() ? 0 : passed();
   for (; !timed_.empty() && timed_.front().first <= done; timed_.pop_front())
-    context.timings.fence.record(context.now - timed_.front().second);
+    context.telemetry.timings.fence.record(context.clock.now - timed_.front().second);
 }
 
 void Upstream::send_changes() {
-  Counters& counters = board_.context.counters;
+  Counters& counters = board_.context.telemetry.counters;
   const auto change = [&](Summary::EntryId entry, const Term* term) {
     encoded_.clear();
     term ? flow::write_put(encoded_, entry, *term) : flow::write_drop(encoded_, entry);

@@ -28,7 +28,7 @@ class Upstream {
   /// had a marker cut before an event that the caller is owed.
   flow::FenceNumber request_fence();
   /// Whether a fence requested now would go in this turn. If not, there will be a turn when one would.
-  bool may_fence() { return board_.context.due(next_fence_); }
+  bool may_fence() { return board_.context.clock.due(next_fence_); }
   /// The latest fence that has passed on every stream. Every event acknowledged before it was requested has been
   /// consumed, and every event from here on that the summary covered by then will be.
   flow::FenceNumber passed() const;

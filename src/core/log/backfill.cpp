@@ -14,15 +14,17 @@ constexpr Duration kPauseForReading = 2ms;
 void Backfill::work(std::array<BrokerId, 2> holders) {
   const Host& host = copy_.host();
   const LocalLog& local_log = copy_.local_log();
-  if (local_log.is_complete() || host.peers.is_alive(asked_) || !host.context.due(ask_again_at_)) return;
+  if (local_log.is_complete() || host.peers.is_alive(asked_) || !host.context.clock.due(ask_again_at_)) return;
   // History must not crowd the live tail out of the disk.
   if (host.journal.unflushed_bytes() > 8 * host.context.settings.chunk_bytes) return;
   if (host.peers.disk_of(holders[0]).is_slow() && !host.peers.disk_of(holders[1]).is_slow())
     std::swap(holders[0], holders[1]);
   for (const BrokerId holder : holders) {
     const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
-    const bool just_refused = was_refused_by(holder) && host.context.now - refusal->at < host.context.settings.silence;
-    if (holder == host.context.self || just_refused || !(asked_ = host.peers.reach_by_any_path(holder))) continue;
+    const bool just_refused =
+        was_refused_by(holder) && host.context.clock.now - refusal->at < host.context.settings.silence;
+    if (holder == host.context.cluster.self || just_refused || !(asked_ = host.peers.reach_by_any_path(holder)))
+      continue;
     WEIR_CHECK(local_log.trimmed() < local_log.start());
     return host.peers.send(asked_, Fetch{copy_.id(), asked_for_ = local_log.start(), local_log.trimmed()});
   }
@@ -68,10 +70,10 @@ void Backfill::on(Link from, const Fetched& fetched) {
     if (entry.offset == local_log.start() && entry.previous < entry.offset && !local_log.is_complete())
       local_log.prepend(entry.previous, entry.body);
   Context& context = copy_.host().context;
-  if (fetched.is_still_reading) context.wake_at(ask_again_at_ = context.now + kPauseForReading);
+  if (fetched.is_still_reading) context.clock.wake_at(ask_again_at_ = context.clock.now + kPauseForReading);
   if (!fetched.entries.empty() || fetched.is_still_reading) return;
   std::erase_if(refusals_, [&](const Refusal& refusal) { return refusal.holder == from.peer; });
-  refusals_.push_back({from.peer, asked_for_, context.now});
+  refusals_.push_back({from.peer, asked_for_, context.clock.now});
 }
 
 }  // namespace weir

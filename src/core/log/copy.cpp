@@ -76,12 +76,12 @@ void Copy::work() {
     complete_at_ = host_.journal.written();
   }
   // A partner that reconnects is sent the unsaved entries at once, and that must not have to wait for the disk.
-  local_log_->evict(context.membership.is_stream(id_) ? context.settings.cache_bytes : 0,
+  local_log_->evict(context.cluster.membership.is_stream(id_) ? context.settings.cache_bytes : 0,
                     2 * context.settings.unsaved_bytes);
-  if (context.membership.is_stream(id_)) assess_shortage();
+  if (context.cluster.membership.is_stream(id_)) assess_shortage();
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
-  if (context.priority.events_first() || incoming_) return;
-  if (context.housekeeping && !draft_ && wants_snapshot()) draft_ = Draft{};
+  if (context.clock.priority.events_first() || incoming_) return;
+  if (context.clock.housekeeping && !draft_ && wants_snapshot()) draft_ = Draft{};
   if (draft_) compact();
   cleaner_.work();
 }
@@ -93,7 +93,7 @@ bool Copy::wants_snapshot() {
   constexpr std::uint64_t kShareOfRoom = 16;
   const std::size_t stored = local_log_->snapshot_bytes();
   return stored > context.settings.segment_bytes && stored > host_.journal.spare_bytes() / kShareOfRoom &&
-         shrink_detector_.has_shrunk(context.now, *machine_, local_log_->head(), stored);
+         shrink_detector_.has_shrunk(context.clock.now, *machine_, local_log_->head(), stored);
 }
 
 /// It is done before this log releases anything more, or bytes that it had freed since would be asked for again.
@@ -106,8 +106,8 @@ void Copy::assess_shortage() {
 
 void Copy::compact() {
   Context& context = host_.context;
-  if (!context.due(draft_->next_part)) return;
-  context.wake_at(draft_->next_part = context.now + 4ms);
+  if (!context.clock.due(draft_->next_part)) return;
+  context.clock.wake_at(draft_->next_part = context.clock.now + 4ms);
   if (!draft_->is_whole) draft_->is_whole = machine_->write_snapshot_part(draft_->bytes, draft_->cursor);
   add_to_draft(draft_->bytes.view());
   draft_->bytes.clear();

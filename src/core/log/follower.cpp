@@ -66,7 +66,7 @@ void Follower::work() {
   if (!goal_) acknowledge_snapshot();
   if (!is_in_step()) return;
   const Host& host = copy_.host();
-  if (host.context.membership.is_stream(copy_.id())) host.peers.expedite(link_);
+  if (host.context.cluster.membership.is_stream(copy_.id())) host.peers.expedite(link_);
   if (!in_step_at_) in_step_at_ = host.journal.written();
 
   // Older entries are written after the head, so the head's being on disk says nothing about them.
@@ -90,7 +90,7 @@ void Follower::work() {
   Progress but_for_head = progress;
   but_for_head.head = told_.head;
   const bool is_urgent =
-      host.context.membership.is_stream(copy_.id()) || host.context.settings.acknowledge_before_flush;
+      host.context.cluster.membership.is_stream(copy_.id()) || host.context.settings.acknowledge_before_flush;
   if (is_urgent || but_for_head != told_) host.peers.send(link_, told_ = progress);
 }
 

@@ -122,7 +122,7 @@ Bytes Journal::read(Location location, std::string& scratch) {
 
 bool Journal::fetch(Location location) {
   const bool at_hand = disk_.fetch(location.segment, location.byte_offset, location.length);
-  if (!at_hand) context_.wake_at(context_.now + 1ms);
+  if (!at_hand) context_.clock.wake_at(context_.clock.now + 1ms);
   return at_hand;
 }
 
@@ -156,7 +156,7 @@ void Journal::on_flushed(Mark mark) {
   WEIR_CHECK(mark == requested_ && mark > flushed_);  // One flush is under way at a time.
   flushed_ = mark;
   bytes_flushed_ = bytes_requested_;
-  context_.timings.flush.record(context_.now - flush_began_);
+  context_.telemetry.timings.flush.record(context_.clock.now - flush_began_);
 }
 
 void Journal::probe_idle_disk() {
@@ -169,8 +169,8 @@ void Journal::work() {
     disk_.remove(doomed_.front().first);
     budget_.remove_segment(doomed_.front().first);
   }
-  if (context_.now >= next_assessment_) {
-    next_assessment_ = context_.now + context_.settings.watermark_interval;
+  if (context_.clock.now >= next_assessment_) {
+    next_assessment_ = context_.clock.now + context_.settings.watermark_interval;
     budget_.assess(disk_.free_bytes(), live_records_);
   }
   // One flush at a time: whatever is written meanwhile shares the next.
@@ -181,24 +181,24 @@ void Journal::work() {
 void Journal::begin_flush() {
   const Duration tick = context_.settings.flush_tick;
   // A stream's entries are made only once a turn, and turns are paced already.
-  if (!context_.due(flush_began_ + (is_awaited_ ? tick / 4 : context_.priority.stretched(tick)))) return;
+  if (!context_.clock.due(flush_began_ + (is_awaited_ ? tick / 4 : context_.clock.priority.stretched(tick)))) return;
   is_flush_awaited_ = std::exchange(is_awaited_, false);
   hand_over();
   disk_.flush(requested_ = written_);
   bytes_requested_ = bytes_written_;
-  flush_began_ = context_.now;
+  flush_began_ = context_.clock.now;
 }
 
 void Journal::watch_disk() {
   const DiskMonitor::Request flush = flushed_ < requested_ ? requested_ : 0, read = disk_.read_in_progress();
   const DiskHealth before = monitor_.health();
-  monitor_.observe(context_.now, flush, read);
+  monitor_.observe(context_.clock.now, flush, read);
   const DiskHealth after = monitor_.health();
-  if (flush || read || after.is_slow()) context_.wake_at(context_.now + context_.settings.slow_disk / 2);
+  if (flush || read || after.is_slow()) context_.clock.wake_at(context_.clock.now + context_.settings.slow_disk / 2);
   if (after.state == before.state) return;
   if (after.is_slow())
-    context_.notice("disk_became_slow", fmt::format("a read or a flush has waited {} ms", after.latency_ms));
-  if (after.is_healthy()) context_.notice("disk_became_healthy", "this broker takes logs again");
+    context_.telemetry.notice("disk_became_slow", fmt::format("a read or a flush has waited {} ms", after.latency_ms));
+  if (after.is_healthy()) context_.telemetry.notice("disk_became_healthy", "this broker takes logs again");
 }
 
 }  // namespace weir

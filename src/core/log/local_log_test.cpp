@@ -104,7 +104,7 @@ TEST_F(LocalLogTest, LetsGoOfTrimmedEntriesSoonerWhenTheyFillTheBroker) {
 
   context.settings.retention_bytes = 2000;
   for (int tick = 0; tick < 5; ++tick) {  // A sudden loss of room is believed only after a few ticks.
-    context.now += context.settings.watermark_interval;
+    context.clock.now += context.settings.watermark_interval;
     process.flush();
   }
   ASSERT_TRUE(process.journal.is_nearly_full());
@@ -156,7 +156,7 @@ class HalfTrimmedHistory : public LocalLogTest {
     process.context.settings.retention_bytes = 5500;
   }
   static void turn(Process& process, SegmentCleaner& cleaner) {
-    process.context.now += process.context.settings.watermark_interval;
+    process.context.clock.now += process.context.settings.watermark_interval;
     process.flush();
     if (process.local_log.wants_snapshot(500)) process.local_log.write_snapshot(process.local_log.head(), "state");
     cleaner.work();
@@ -190,7 +190,7 @@ TEST_F(HalfTrimmedHistory, IsNotAskedForMoreWhileItWaitsToBeCleaned) {
   Process process(disk);
   fetch_and_trim(process);
   for (int tick = 0; tick < 70; ++tick) {
-    process.context.now += process.context.settings.watermark_interval;
+    process.context.clock.now += process.context.settings.watermark_interval;
     process.flush();
   }
   EXPECT_GE(process.journal.space().used_percent, 100);
@@ -243,7 +243,7 @@ TEST_F(HalfTrimmedHistory, TakesLittleExtraRoomToCleanThoughAnotherLogsHistoryLi
       theirs(process.context, process.journal, other);
   for (int turns = 0; turns < 400; ++turns) {
     if (turns > 100) turn(process, ours);  // The other log has a long start.
-    process.context.now += process.context.settings.watermark_interval;
+    process.context.clock.now += process.context.settings.watermark_interval;
     theirs.work();
     process.flush();
     ASSERT_LT(used(), before + 2 * process.context.settings.segment_bytes);
@@ -273,7 +273,7 @@ class CleaningLog {
   void take_a_step() {
     LocalLog& local_log = process_->local_log;
     Journal& journal = process_->journal;
-    process_->context.now += process_->context.settings.watermark_interval;
+    process_->context.clock.now += process_->context.settings.watermark_interval;
     if (one_in(4)) append();
     if (one_in(3) && local_log.trimmed() < acknowledged_)
       local_log.trim(std::max(local_log.trimmed() + 1, offset_at(1, 1)));
@@ -310,7 +310,7 @@ class CleaningLog {
   }
 
   void restart_from(const MemoryDisk& left) {
-    rewritten_ += process_->context.counters.bytes_rewritten;
+    rewritten_ += process_->context.telemetry.counters.bytes_rewritten;
     disk_ = left;
     flushed_ = left.files;
     removed_.clear();
@@ -320,7 +320,7 @@ class CleaningLog {
   bool one_in(unsigned count) { return random_() % count == 0; }
   Offset acknowledged() const { return acknowledged_; }
   Offset trimmed() const { return process_->local_log.trimmed(); }
-  std::uint64_t rewritten() const { return rewritten_ + process_->context.counters.bytes_rewritten; }
+  std::uint64_t rewritten() const { return rewritten_ + process_->context.telemetry.counters.bytes_rewritten; }
 
  private:
   using Files = std::map<std::uint64_t, std::string>;
@@ -376,7 +376,7 @@ TEST_F(LocalLogTest, RewritesNothingThatIsTrimmedInTheOrderOfTheJournal) {
   for (std::uint32_t count = 1; count <= 10; ++count) {
     process.local_log.trim(offset_at(1, count));
     process.local_log.write_snapshot(process.local_log.head(), "");
-    process.context.now += process.context.settings.watermark_interval;
+    process.context.clock.now += process.context.settings.watermark_interval;
     process.flush();
     ASSERT_GE(process.journal.space().used_percent, 50);
     ASSERT_THAT(process.journal.space().sparse, testing::IsEmpty());

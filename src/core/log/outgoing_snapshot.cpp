@@ -8,7 +8,7 @@ bool OutgoingSnapshot::work() {
   Context& context = copy_.host().context;
   for (std::uint64_t slices = 0; sent_ - acknowledged_ < kMostUnacknowledged; ++slices) {
     if (slices == kSlicesInATurn) {
-      context.wake_at(context.now);
+      context.clock.wake_at(context.clock.now);
       break;
     }
     Buffer slice;

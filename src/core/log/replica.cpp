@@ -26,7 +26,7 @@ Replica::Replica(Host& host, LogId id, std::unique_ptr<LocalLog> found, std::uni
       latest_known_(placements_.of(id)),
       copy_(host, id, std::move(found), std::move(machine)),
       on_leading_(std::move(on_leading)),
-      since_(context_.now) {}
+      since_(context_.clock.now) {}
 
 void Replica::work() {
   if (latest_known_.revision > placement_.revision) adopt(latest_known_);
@@ -35,10 +35,10 @@ void Replica::work() {
     if (follower) follower->work();
   if (proposal_) placements_.propose(id(), *proposal_);
   leading_ ? lead() : stand_by();
-  if (learner_ && !proposal_ && context_.housekeeping) replace_slow_learner();
+  if (learner_ && !proposal_ && context_.clock.housekeeping) replace_slow_learner();
   if (learner_ && !proposal_) advance_learner();
-  if (context_.housekeeping && placement_.names(context_.self)) keep_links_warm();
-  if (context_.housekeeping) check_invariants();
+  if (context_.clock.housekeeping && placement_.names(context_.cluster.self)) keep_links_warm();
+  if (context_.clock.housekeeping) check_invariants();
 }
 
 /// What must hold between one turn and the next, whatever part this broker has.
@@ -50,13 +50,13 @@ void Replica::check_invariants() const {
   WEIR_CHECK(!follower_ || (!leading_ && !learner_ && !proposal_));
   WEIR_CHECK(!learner_counts_ || learner_);
   WEIR_CHECK(!proposal_ || proposal_->revision == placement_.revision);
-  WEIR_CHECK(!evacuation_ || (backup_ && (evacuation_->from == context_.self) == !learner_));
+  WEIR_CHECK(!evacuation_ || (backup_ && (evacuation_->from == context_.cluster.self) == !learner_));
   if (!leading_) {
     WEIR_CHECK(!backup_ && !handing_over_);
     WEIR_CHECK(unsaved_.empty() && unsaved_bytes_ == 0);
     return;
   }
-  WEIR_CHECK(trusted_ && placement_.primary == context_.self);
+  WEIR_CHECK(trusted_ && placement_.primary == context_.cluster.self);
   WEIR_CHECK(local_log.is_complete());
   WEIR_CHECK(epoch_of(local_log.head()) == placement_.epoch);
   WEIR_CHECK(!backup_ || backup_->link().peer == placement_.backup);
@@ -67,7 +67,7 @@ void Replica::check_invariants() const {
 
 /// A stand-in is no use in a hurry unless its link is already up.
 void Replica::keep_links_warm() {
-  peers_.reach(placement_.partner_of(context_.self));
+  peers_.reach(placement_.partner_of(context_.cluster.self));
   std::size_t wanted = 3, passed_over = 0, on_our_machine = 0;
   for (const BrokerId holder : holders()) {
     if (shares_our_machine(holder) && on_our_machine == kMostWarmOnOurMachine) continue;
@@ -82,13 +82,14 @@ void Replica::keep_links_warm() {
 }
 
 const std::vector<BrokerId>& Replica::holders() {
-  if (std::exchange(holders_revision_, context_.membership_revision) == context_.membership_revision) return holders_;
-  holders_ = context_.layout.holders(id());
+  if (std::exchange(holders_revision_, context_.cluster.membership_revision) == context_.cluster.membership_revision)
+    return holders_;
+  holders_ = context_.cluster.layout.holders(id());
   // The layout's list is short, and all on it may be dead.
   const std::size_t listed = holders_.size();
-  for (std::uint32_t id = 0; id < context_.membership.members.size(); ++id)
-    if (const BrokerId broker{id};
-        !context_.membership[broker].draining && !std::count(holders_.begin(), holders_.begin() + listed, broker))
+  for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id)
+    if (const BrokerId broker{id}; !context_.cluster.membership[broker].draining &&
+                                   !std::count(holders_.begin(), holders_.begin() + listed, broker))
       holders_.push_back(broker);
   return holders_;
 }
@@ -100,7 +101,7 @@ void Replica::hear(const Placement& placement) {
 
 void Replica::adopt(const Placement& next) {
   WEIR_CHECK(next.revision > placement_.revision);
-  const BrokerId self = context_.self;
+  const BrokerId self = context_.cluster.self;
   const bool is_our_proposal = proposal_ && proposal_->replication_id == next.replication_id &&
                                proposal_->epoch == next.epoch && proposal_->primary == next.primary &&
                                proposal_->backup == next.backup;
@@ -115,7 +116,7 @@ void Replica::adopt(const Placement& next) {
   forced_era_.reset();
   trusted_ = is_party_ = is_our_proposal || we_were_recruited;
   partner_restarted_ = false;
-  since_ = context_.now;
+  since_ = context_.clock.now;
   next_invite_ = next_offer_ = {};
   source_lock_ = {};
 
@@ -146,7 +147,7 @@ void Replica::enlist(BrokerId candidate) {
   placements_.expect_change();
   learner_ = std::make_unique<Replicator>(copy_, link, placement_, forced_era_.has_value());
   // Only the first try, or two brokers that keep taking one learner from each other would never have read in time.
-  if (enlisted_at_ < since_) enlisted_at_ = context_.now;
+  if (enlisted_at_ < since_) enlisted_at_ = context_.clock.now;
 }
 
 bool Replica::is_last_resort(BrokerId broker) const {
@@ -154,21 +155,21 @@ bool Replica::is_last_resort(BrokerId broker) const {
 }
 
 void Replica::enlist_stand_in() {
-  if (!context_.due(next_invite_)) return;
+  if (!context_.clock.due(next_invite_)) return;
   std::vector<BrokerId> elsewhere, on_our_machine;
   for (const BrokerId holder : holders())
-    if (holder != context_.self) (shares_our_machine(holder) ? on_our_machine : elsewhere).push_back(holder);
+    if (holder != context_.cluster.self) (shares_our_machine(holder) ? on_our_machine : elsewhere).push_back(holder);
   enlist_first_of(elsewhere);
   // With both copies on one machine the log can at least go on. It parts them again as soon as it can.
-  if (!learner_ &&
-      (!can_reach_a_machine_besides(context_.self) || context_.due(since_ + 2 * context_.settings.silence)))
+  if (!learner_ && (!can_reach_a_machine_besides(context_.cluster.self) ||
+                    context_.clock.due(since_ + 2 * context_.settings.silence)))
     enlist_first_of(on_our_machine);
   // A draining broker is on nobody's list, but is better than no partner at all.
-  const auto is_down = [this](BrokerId holder) { return holder == context_.self || peers_.is_down(holder); };
-  if (!std::ranges::all_of(holders(), is_down) && !context_.due(since_ + context_.settings.heartbeat)) return;
-  for (std::uint32_t id = 0; id < context_.membership.members.size() && !learner_; ++id)
-    if (const BrokerId broker{id};
-        broker != context_.self && context_.membership[broker].draining && !context_.membership[broker].retired)
+  const auto is_down = [this](BrokerId holder) { return holder == context_.cluster.self || peers_.is_down(holder); };
+  if (!std::ranges::all_of(holders(), is_down) && !context_.clock.due(since_ + context_.settings.heartbeat)) return;
+  for (std::uint32_t id = 0; id < context_.cluster.membership.members.size() && !learner_; ++id)
+    if (const BrokerId broker{id}; broker != context_.cluster.self && context_.cluster.membership[broker].draining &&
+                                   !context_.cluster.membership[broker].retired)
       enlist(broker);
 }
 
@@ -183,7 +184,7 @@ void Replica::enlist_first_of(const std::vector<BrokerId>& candidates) {
     }
     enlist(holder);
     // In a hurry take whoever is up, but do not go far afield just because a nearer link is still being dialled.
-    if (learner_ || (!peers_.is_down(holder) && !context_.due(since_ + context_.settings.heartbeat))) return;
+    if (learner_ || (!peers_.is_down(holder) && !context_.clock.due(since_ + context_.settings.heartbeat))) return;
   }
   // A disk that was slow a while ago is better than a full one, which at least answers, and that than a slow one.
   const auto drawback = [this](BrokerId broker) {
@@ -196,8 +197,8 @@ void Replica::enlist_first_of(const std::vector<BrokerId>& candidates) {
 /// Whether some broker that may hold the log, and is not on that one's machine, is up or has yet to be found down.
 bool Replica::can_reach_a_machine_besides(BrokerId broker) {
   return std::ranges::any_of(holders(), [&](BrokerId holder) {
-    if (holder == broker || context_.layout.share_a_machine(broker, holder)) return false;
-    return holder == context_.self || peers_.reach(holder) || !peers_.is_down(holder);
+    if (holder == broker || context_.cluster.layout.share_a_machine(broker, holder)) return false;
+    return holder == context_.cluster.self || peers_.reach(holder) || !peers_.is_down(holder);
   });
 }
 
@@ -212,7 +213,7 @@ void Replica::dismiss_learner() {
 bool Replica::directory_is_answering() {
   const Instant read_at = placements_.read_at(id());
   const bool is_since_change = read_at >= std::max(since_, enlisted_at_);
-  const Duration age = context_.now - read_at, lifetime = 4 * context_.settings.silence;
+  const Duration age = context_.clock.now - read_at, lifetime = 4 * context_.settings.silence;
   // The next read begins early, so that the answer stays yes for as long as a far learner or a far directory takes.
   if (!is_since_change || age > lifetime / 2) placements_.refresh(id());
   return is_since_change && age <= lifetime + 2 * std::min(placements_.read_took(id()), kLongestRoundTrip);
@@ -222,16 +223,17 @@ bool Replica::directory_is_answering() {
 /// for a planned move.
 bool Replica::is_learner_leaving() {
   const BrokerId broker = learner();
-  if (!context_.membership.has(broker) || !context_.membership[broker].draining || placement_.names(broker))
+  if (!context_.cluster.membership.has(broker) || !context_.cluster.membership[broker].draining ||
+      placement_.names(broker))
     return false;
-  if (context_.membership[broker].retired) return true;
+  if (context_.cluster.membership[broker].retired) return true;
   return backup_ && !evacuation_ && std::ranges::count(holders(), broker) == 0;
 }
 
 void Replica::advance_learner() {
   const bool may_be_full = !backup_ || evacuation_ || is_draining_a_holder();
   if (learner_->is_gone() || is_learner_leaving() || (learner_->progress().disk_nearly_full && !may_be_full)) {
-    next_invite_ = context_.now + context_.settings.heartbeat / 4;
+    next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
     return dismiss_learner();
   }
   const Progress& progress = learner_->progress();
@@ -250,11 +252,11 @@ void Replica::advance_learner() {
     if (std::min(progress.flushed, copy_.flushed()) < local_log().head()) return;
     local_log().note_saved(local_log().head());
   }
-  propose(context_.self, *learner_);
+  propose(context_.cluster.self, *learner_);
 }
 
 void Replica::propose(BrokerId primary, const Replicator& partner) {
-  const BrokerId self = context_.self, other = partner.link().peer;
+  const BrokerId self = context_.cluster.self, other = partner.link().peer;
   WEIR_CHECK(trusted_ || placement_.revision == 0);
   WEIR_CHECK(!proposal_ && local_log().is_complete());
   WEIR_CHECK(primary == self || primary == other);
@@ -318,7 +320,7 @@ void Replica::on(Link from, const News& news) {
 }
 
 Replica::Standing Replica::standing() const {
-  const BrokerId self = context_.self;
+  const BrokerId self = context_.cluster.self;
   Standing standing{"spare", "keeping a copy", kNoBroker, local_log().is_complete() && trusted_, false};
   if (follower_) standing.state = "being recruited";
   if (!placement_.names(self)) return standing;
@@ -338,8 +340,8 @@ Replica::Standing Replica::standing() const {
 }
 
 void Replica::notice(std::string_view what, std::string_view detail) const {
-  context_.notice(what, fmt::format("{} at epoch {}{}{}", context_.membership.name_of(id()), placement_.epoch,
-                                    detail.empty() ? "" : ": ", detail));
+  context_.telemetry.notice(what, fmt::format("{} at epoch {}{}{}", context_.cluster.membership.name_of(id()),
+                                              placement_.epoch, detail.empty() ? "" : ": ", detail));
 }
 
 }  // namespace weir

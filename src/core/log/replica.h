@@ -120,7 +120,9 @@ class Replica {
   void enlist(BrokerId candidate);
   void enlist_stand_in();
   void enlist_first_of(const std::vector<BrokerId>& candidates);
-  bool shares_our_machine(BrokerId broker) const { return context_.layout.share_a_machine(context_.self, broker); }
+  bool shares_our_machine(BrokerId broker) const {
+    return context_.cluster.layout.share_a_machine(context_.cluster.self, broker);
+  }
   bool can_reach_a_machine_besides(BrokerId broker);
   bool is_last_resort(BrokerId broker) const;
   void dismiss_learner();

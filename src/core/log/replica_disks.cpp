@@ -22,13 +22,14 @@ BrokerId Replica::find_faster_than(BrokerId slow) {
   if (!peers_.disk_of(slow).is_slow()) return kNoBroker;
   std::vector<BrokerId> candidates = holders();
   // A draining broker is on nobody's list, but is better than a disk that hangs.
-  for (std::uint32_t id = 0; id < context_.membership.members.size(); ++id)
-    if (const Member& member = context_.membership[BrokerId{id}]; member.draining && !member.retired)
+  for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id)
+    if (const Member& member = context_.cluster.membership[BrokerId{id}]; member.draining && !member.retired)
       candidates.push_back(BrokerId{id});
 
   std::vector<BrokerId> elsewhere, on_our_machine;
   for (const BrokerId candidate : candidates) {
-    if (candidate == context_.self || candidate == slow || (backup_ && candidate == placement_.backup)) continue;
+    if (candidate == context_.cluster.self || candidate == slow || (backup_ && candidate == placement_.backup))
+      continue;
     (shares_our_machine(candidate) ? on_our_machine : elsewhere).push_back(candidate);
   }
   if (const BrokerId faster = first_faster_than(slow, elsewhere); faster != kNoBroker) return faster;
@@ -48,7 +49,7 @@ BrokerId Replica::first_faster_than(BrokerId slow, const std::vector<BrokerId>& 
   // it saves its low watermark so slowly, and so holds back the trimming of every stream.
   const bool has_all_but_stopped = weir::is_worth_leaving(
       peers_.disk_of(slow), {.state = DiskHealth::State::recovering}, context_.settings.slow_disk);
-  const bool would_a_full_one_do = has_all_but_stopped || !context_.membership.is_stream(id());
+  const bool would_a_full_one_do = has_all_but_stopped || !context_.cluster.membership.is_stream(id());
   BrokerId lately_slow = kNoBroker, full = kNoBroker;
   std::size_t tried = 0;
   for (const BrokerId candidate : candidates) {
@@ -68,31 +69,31 @@ void Replica::leave_slow_disk() {
   // A planned handover would wait for ever for a backup whose disk has hung.
   if (handing_over_ && !evacuation_ && !is_fit_to_lead(placement_.backup)) handing_over_ = false;
   if (handing_over_) return;
-  if (!evacuation_ && context_.housekeeping) begin_evacuation();
-  if (evacuation_ && evacuation_->from == context_.self) handing_over_ = may_evacuate_to(*backup_);
+  if (!evacuation_ && context_.clock.housekeeping) begin_evacuation();
+  if (evacuation_ && evacuation_->from == context_.cluster.self) handing_over_ = may_evacuate_to(*backup_);
 }
 
 void Replica::begin_evacuation() {
-  BrokerId from = context_.self, to = placement_.backup;
+  BrokerId from = context_.cluster.self, to = placement_.backup;
   if (backup_->progress().complete && is_worth_leaving(from, to)) {
     dismiss_learner();
   } else {
     from = placement_.backup;
     to = find_faster_than(from);
-    if (to == kNoBroker || context_.now < next_invite_) return;
+    if (to == kNoBroker || context_.clock.now < next_invite_) return;
     // The log may have been on its way there already.
     if (learner_ && learner_->link().peer != to) dismiss_learner();
     if (!learner_) enlist(to);
   }
   append({});
-  evacuation_ = Evacuation{from, to, local_log().head(), context_.now};
+  evacuation_ = Evacuation{from, to, local_log().head(), context_.clock.now};
 }
 
 bool Replica::may_evacuate_to(const Replicator& successor) {
   // When a stall of all disks ends, one broker's heartbeat says so before another's does. So between two disks that
   // have both been slow, the difference must outlast a round of heartbeats.
   const bool is_confirmed = peers_.disk_of(evacuation_->to).is_healthy() ||
-                            context_.due(evacuation_->began + 3 * context_.settings.heartbeat);
+                            context_.clock.due(evacuation_->began + 3 * context_.settings.heartbeat);
   return directory_is_answering() && is_confirmed && successor.progress().flushed >= evacuation_->test_entry;
 }
 
@@ -102,7 +103,7 @@ void Replica::replace_slow_learner() {
   if (evacuation_ || peers_.disk_of(learner).is_healthy()) return;
   if (backup_) {
     // This is a planned move, which can wait. Only a drain is worth going on with.
-    if (!is_draining_a_holder() || is_worth_leaving(learner, context_.self)) dismiss_learner();
+    if (!is_draining_a_holder() || is_worth_leaving(learner, context_.cluster.self)) dismiss_learner();
   } else if (const BrokerId faster = find_faster_than(learner); faster != kNoBroker) {
     dismiss_learner();
     enlist(faster);

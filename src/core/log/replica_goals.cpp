@@ -17,10 +17,10 @@ bool Replica::has_reached(const Goal& goal) const {
 std::string Replica::obstacle_to(const Goal& goal) const {
   if (handing_over_) return "a handover to the backup";
   if (copy_.flushed() < goal.head) return "its own disk";
-  if (!backup_) return "a backup to replace " + context_.name_of(placement_.backup);
+  if (!backup_) return "a backup to replace " + context_.cluster.name_of(placement_.backup);
   for (const Replicator* follower : {backup_.get(), learner_counts_ ? learner_.get() : nullptr}) {
     if (!follower) continue;
-    const std::string name = context_.name_of(follower->link().peer);
+    const std::string name = context_.cluster.name_of(follower->link().peer);
     if (follower->is_gone() || follower->progress().round < goal.round) return "an answer from the backup " + name;
     if (follower->progress().flushed < goal.head) return "the disk of the backup " + name;
   }

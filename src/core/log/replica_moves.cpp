@@ -7,35 +7,36 @@ namespace weir {
 
 /// Takes one step toward the best placement. There are two complete copies throughout.
 void Replica::rebalance() {
-  if (context_.now - since_ < 2 * context_.settings.heartbeat || context_.now < next_invite_) return;
+  if (context_.clock.now - since_ < 2 * context_.settings.heartbeat || context_.clock.now < next_invite_) return;
   const std::vector<BrokerId> best = best_holders();
   if (best.empty()) return;
   const bool is_together = shares_our_machine(placement_.backup);
   // A broken link may keep us, but not our backup, from the only broker on another machine.
   const bool only_backup_can_part = is_together && backup_->progress().intent == replication::Intent::part_copies &&
-                                    !can_reach_a_machine_besides(context_.self);
+                                    !can_reach_a_machine_besides(context_.cluster.self);
   if (const BrokerId elsewhere = first_on_another_machine(best); is_together && elsewhere != kNoBroker) {
     enlist(elsewhere);  // Parting the copies comes before any other step.
   } else if (best[0] == placement_.backup || only_backup_can_part) {
     begin_handing_over();
   } else if (shares_our_machine(best[0]) && !shares_our_machine(placement_.backup) &&
-             can_reach_a_machine_besides(context_.self)) {
+             can_reach_a_machine_besides(context_.cluster.self)) {
     make_way_for(best);
-  } else if (const BrokerId newcomer = best[0] == context_.self ? best.back() : best[0]; !placement_.names(newcomer)) {
+  } else if (const BrokerId newcomer = best[0] == context_.cluster.self ? best.back() : best[0];
+             !placement_.names(newcomer)) {
     enlist(newcomer);
   }
 }
 
 BrokerId Replica::first_on_another_machine(const std::vector<BrokerId>& brokers) const {
   const auto found = std::ranges::find_if(
-      brokers, [this](BrokerId broker) { return broker != context_.self && !shares_our_machine(broker); });
+      brokers, [this](BrokerId broker) { return broker != context_.cluster.self && !shares_our_machine(broker); });
   return found == brokers.end() ? kNoBroker : *found;
 }
 
 /// As the backup. The primary hands the log over for the sake of a further step only if we would take that step.
 replication::Intent Replica::intent_if_leading() {
   using replication::Intent;
-  if (placement_.backup != context_.self) return Intent::none;
+  if (placement_.backup != context_.cluster.self) return Intent::none;
   const std::vector<BrokerId> best = best_holders();
   if (shares_our_machine(placement_.primary))
     return first_on_another_machine(best) != kNoBroker ? Intent::part_copies : Intent::none;
@@ -52,17 +53,17 @@ void Replica::begin_handing_over() {
 /// The best primary is on our machine, so it must not become our backup. We hand the log to the best backup instead,
 /// which then takes it on in our place.
 void Replica::make_way_for(const std::vector<BrokerId>& best) {
-  if (best.size() < 2 || best[1] == context_.self || shares_our_machine(best[1])) return;
+  if (best.size() < 2 || best[1] == context_.cluster.self || shares_our_machine(best[1])) return;
   if (best[1] != placement_.backup) return enlist(best[1]);
   // A backup that cannot reach that broker, or finds too little room there, would hand the log back unless we are full.
   // It may still do so if things change meanwhile, and we must not then pass the log to and fro without rest.
   const bool is_agreed = backup_->progress().intent == replication::Intent::keep_log;
-  if ((!is_agreed || context_.now < next_making_way_) && !is_draining_a_holder()) return;
+  if ((!is_agreed || context_.clock.now < next_making_way_) && !is_draining_a_holder()) return;
   begin_handing_over();
   if (!handing_over_) return;
   // Every handover interrupts the log's clients and adds entries to be trimmed, so each wait is twice the last.
   constexpr int kMostDoublings = 5;
-  next_making_way_ = context_.now + 10 * context_.settings.settle * (1 << times_made_way_);
+  next_making_way_ = context_.clock.now + 10 * context_.settings.settle * (1 << times_made_way_);
   times_made_way_ = std::min(times_made_way_ + 1, kMostDoublings);
 }
 
@@ -70,7 +71,7 @@ Replica::RoomNeeded Replica::room_needed() const {
   const std::uint64_t bytes = local_log().bytes();
   // A new holder without room for the traffic that comes with the log would soon be full, and pass the log on. Only
   // parting the copies is worth that.
-  if (shares_our_machine(placement_.partner_of(context_.self))) return {.least = bytes, .ample = 2 * bytes};
+  if (shares_our_machine(placement_.partner_of(context_.cluster.self))) return {.least = bytes, .ample = 2 * bytes};
   // A broker that the log has left has room again for that very reason, so it takes more than that to get it back. Our
   // other logs may be going there too, and absent sessions would not last long on a broker that is all but full.
   const Journal& journal = copy_.host().journal;
@@ -80,7 +81,7 @@ Replica::RoomNeeded Replica::room_needed() const {
 std::optional<std::uint64_t> Replica::room_that_nobody_has() {
   if (!leading_ || !backup_ || learner_) return std::nullopt;
   const bool is_together = shares_our_machine(placement_.backup);
-  if (!is_together && !peers_.is_full(context_.self) && !peers_.is_full(placement_.backup)) return std::nullopt;
+  if (!is_together && !peers_.is_full(context_.cluster.self) && !peers_.is_full(placement_.backup)) return std::nullopt;
   const std::uint64_t needed = room_needed().least;
   bool has_a_candidate = false;
   for (const BrokerId holder : holders()) {
@@ -92,13 +93,13 @@ std::optional<std::uint64_t> Replica::room_that_nobody_has() {
 }
 
 std::vector<BrokerId> Replica::best_holders() {
-  const BrokerId partner = placement_.partner_of(context_.self);
+  const BrokerId partner = placement_.partner_of(context_.cluster.self);
   bool may_share = false;
   const auto first_two = [&](auto is_fit) {
     std::vector<BrokerId> best;
     for (const BrokerId holder : holders()) {
       if (best.size() == 2) break;
-      if (!best.empty() && !may_share && context_.layout.share_a_machine(best[0], holder)) continue;
+      if (!best.empty() && !may_share && context_.cluster.layout.share_a_machine(best[0], holder)) continue;
       if ((placement_.names(holder) || peers_.is_steady(holder)) && is_fit(holder)) best.push_back(holder);
     }
     return best;
@@ -126,7 +127,7 @@ std::vector<BrokerId> Replica::best_holders() {
     // A drain must go somewhere: to healthy disks if there are any, or else to any that are not far worse than ours.
     auto best = first_two([&](BrokerId holder) { return placement_.names(holder) || is_healthy(holder); });
     if (best.size() == 2) return best;
-    return first_two([&](BrokerId holder) { return !is_worth_leaving(holder, context_.self); });
+    return first_two([&](BrokerId holder) { return !is_worth_leaving(holder, context_.cluster.self); });
   };
   const std::vector<BrokerId> apart = choose();
   if (apart.size() != 1) return apart;
@@ -138,12 +139,13 @@ std::vector<BrokerId> Replica::best_holders() {
 
 /// Whether a planned handover may go to this backup, as far as the speed of its disk goes.
 bool Replica::is_fit_to_lead(BrokerId backup) const {
-  return peers_.disk_of(backup).is_healthy() || (is_draining_a_holder() && !is_worth_leaving(backup, context_.self));
+  return peers_.disk_of(backup).is_healthy() ||
+         (is_draining_a_holder() && !is_worth_leaving(backup, context_.cluster.self));
 }
 
 bool Replica::is_draining_a_holder() const {
   const auto is_draining = [this](BrokerId holder) {
-    return context_.membership.has(holder) && context_.membership[holder].draining;
+    return context_.cluster.membership.has(holder) && context_.cluster.membership[holder].draining;
   };
   return is_draining(placement_.primary) || is_draining(placement_.backup);
 }
@@ -151,11 +153,11 @@ bool Replica::is_draining_a_holder() const {
 void Replica::hand_over() {
   if (!proposal_ && backup_->progress().complete && backup_->progress().head == local_log().head()) {
     propose(placement_.backup, *backup_);
-    resume_at_ = context_.now + context_.settings.heartbeat;
+    resume_at_ = context_.clock.now + context_.settings.heartbeat;
   }
   // Writers wait only so that the move is clean, which is not worth waiting out an outage of the directory. Whichever
   // way the swap went, what commits is on the same two brokers.
-  if (proposal_ && context_.due(resume_at_)) handing_over_ = false;
+  if (proposal_ && context_.clock.due(resume_at_)) handing_over_ = false;
 }
 
 }  // namespace weir

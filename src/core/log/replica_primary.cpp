@@ -12,13 +12,13 @@ void Replica::start_epoch() {
   WEIR_CHECK(placement_.epoch > epoch_of(local_log().head()));  // So no offset is ever used twice.
   const bool was_leading = std::exchange(leading_, true);
   handing_over_ = backup_was_complete_ = false;
-  partnered_at_ = context_.now;
+  partnered_at_ = context_.clock.now;
   if (!was_leading) committed_ = local_log().saved();
   // An inherited tail may hold acknowledged entries. It is known to be committed once an entry of our own is.
   append({});
   epoch_start_ = local_log().head();
   const std::string_view what = was_leading ? "backup_replaced" : placement_.epoch == 1 ? "log_founded" : "took_over";
-  notice(what, "the backup is " + context_.name_of(placement_.backup));
+  notice(what, "the backup is " + context_.cluster.name_of(placement_.backup));
   if (!was_leading) on_leading_(true);
 }
 
@@ -36,7 +36,7 @@ void Replica::append(Bytes body, std::function<void()> saved) {
   const Offset previous = local_log().head(), offset = offset_at(placement_.epoch, count_of(previous) + 1);
   WEIR_CHECK(epoch_of(offset) == placement_.epoch && count_of(offset) != 0);  // Neither part has overflowed.
   copy_.append(offset, body);
-  if (context_.membership.is_stream(id())) copy_.host().journal.hurry();
+  if (context_.cluster.membership.is_stream(id())) copy_.host().journal.hurry();
   for (Replicator* follower : {backup_.get(), learner_.get()})
     if (follower) follower->send(previous, offset, body);
   unsaved_.push_back({offset, body.size() + sizeof(Unsaved), std::move(saved)});
@@ -47,7 +47,7 @@ bool Replica::is_stranded() const {
   // With a learner in step only the directory is missing, and that is often just an election.
   const Settings& settings = context_.settings;
   const Duration patience = learner_ && learner_->is_in_step() ? 4 * settings.silence : 2 * settings.heartbeat;
-  return !backup_ && context_.now - partnered_at_ > patience;
+  return !backup_ && context_.clock.now - partnered_at_ > patience;
 }
 
 bool Replica::is_disk_nearly_full() const {
@@ -69,18 +69,19 @@ void Replica::lead() {
   if (!backup_) return;
   backup_->probe(round_);
   const bool only_backup_is_missing = backup_->progress().head < durable_enough({});
-  if (only_backup_is_missing && context_.membership.is_stream(id())) peers_.expedite(backup_->link());
+  if (only_backup_is_missing && context_.cluster.membership.is_stream(id())) peers_.expedite(backup_->link());
   if (!proposal_) leave_slow_disk();
   if (handing_over_) return hand_over();
-  if (context_.housekeeping && !learner_ && !evacuation_ && !proposal_ && backup_->progress().complete) rebalance();
+  if (context_.clock.housekeeping && !learner_ && !evacuation_ && !proposal_ && backup_->progress().complete)
+    rebalance();
 }
 
 void Replica::keep_backup() {
   if (backup_ && backup_->is_gone()) {
-    if (peers_.is_alive(backup_->link())) next_invite_ = context_.now + context_.settings.heartbeat / 4;
+    if (peers_.is_alive(backup_->link())) next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
     backup_.reset();
     evacuation_.reset();
-    since_ = partnered_at_ = context_.now;
+    since_ = partnered_at_ = context_.clock.now;
   }
   if (backup_) {
     backup_was_complete_ |= backup_->progress().complete;
@@ -89,7 +90,7 @@ void Replica::keep_backup() {
   handing_over_ = false;
   if (const Link link = peers_.reach(placement_.backup)) {
     // The same process, back on a new link, needs no new epoch, and so no directory.
-    if ((learner_ && learner_->link().peer == link.peer) || !context_.due(next_invite_)) return;
+    if ((learner_ && learner_->link().peer == link.peer) || !context_.clock.due(next_invite_)) return;
     // A new process is only one learner among others, so its slow disk must not displace the one chosen in its place.
     if (learner_ && partner_restarted_ && peers_.disk_of(link.peer).is_slow()) return;
     // Meanwhile it may have recruited our learner, and set it back. What that one told us before no longer holds.
@@ -107,10 +108,10 @@ void Replica::keep_backup() {
 void Replica::keep_proposed_learner() {
   if (!learner_->is_gone() || !backup_->is_in_step()) return;
   const Link link = peers_.reach(learner_->link().peer);
-  if (!link || peers_.incarnation_of(link.peer) != proposed_process_ || !context_.due(next_invite_)) return;
-  next_invite_ = context_.now + context_.settings.heartbeat / 4;
+  if (!link || peers_.incarnation_of(link.peer) != proposed_process_ || !context_.clock.due(next_invite_)) return;
+  next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
   learner_ = std::make_unique<Replicator>(copy_, link, placement_, false, proposal_->replication_id);
-  notice("learner_invited_again", context_.name_of(link.peer));
+  notice("learner_invited_again", context_.cluster.name_of(link.peer));
 }
 
 /// An event that was delivered and then lost with both holders would be published again, out of order for a subscriber

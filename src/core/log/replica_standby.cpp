@@ -15,10 +15,10 @@ constexpr Offset kFirstEntry = offset_at(0, 1);
 }
 
 void Replica::stand_by() {
-  const BrokerId self = context_.self;
+  const BrokerId self = context_.cluster.self;
   if (follower_ && follower_->is_gone()) {
     follower_.reset();
-    since_ = context_.now;
+    since_ = context_.clock.now;
     next_offer_ = {};
   }
   const bool is_member = placement_.names(self);
@@ -26,8 +26,8 @@ void Replica::stand_by() {
     backfill_.work({follower_ ? follower_->link().peer : placement_.partner_of(self), placement_.former});
 
   if (follower_) {
-    if (context_.housekeeping) peers_.reach(follower_->link().peer);
-    if (context_.housekeeping) follower_->set_intent(intent_if_leading());
+    if (context_.clock.housekeeping) peers_.reach(follower_->link().peer);
+    if (context_.clock.housekeeping) follower_->set_intent(intent_if_leading());
     follower_->work();
     if (!follower_->is_in_step()) return;
     proposal_tokens_[follower_->link().peer] = follower_->proposal_token();
@@ -35,7 +35,8 @@ void Replica::stand_by() {
     return;
   }
   // Nobody is telling us what happens to the log, so we must ask.
-  if (placements_.read_at(id()) < std::max(since_, context_.now - context_.settings.silence)) placements_.refresh(id());
+  if (placements_.read_at(id()) < std::max(since_, context_.clock.now - context_.settings.silence))
+    placements_.refresh(id());
   if (proposal_) return;
   if (trusted_) return take_over();
   placement_.revision == 0 ? found_log() : offer();
@@ -47,39 +48,42 @@ void Replica::take_over() {
   // not be proposed before this flush anyway.
   if (learner_ || !copy_.is_complete_on_disk()) return;
   // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
-  const BrokerId partner = placement_.partner_of(context_.self);
-  const bool partner_may_lead = placement_.names(context_.self) && !partner_restarted_ && !forced_era_ &&
+  const BrokerId partner = placement_.partner_of(context_.cluster.self);
+  const bool partner_may_lead = placement_.names(context_.cluster.self) && !partner_restarted_ && !forced_era_ &&
                                 (peers_.reach(partner) || peers_.is_being_recalled(partner));
-  if (!partner_may_lead || context_.due(since_ + context_.settings.silence)) enlist_stand_in();
+  if (!partner_may_lead || context_.clock.due(since_ + context_.settings.silence)) enlist_stand_in();
 }
 
 void Replica::found_log() {
   const auto& choices = holders();
-  const auto rank = std::ranges::find(choices, context_.self) - choices.begin();
+  const auto rank = std::ranges::find(choices, context_.cluster.self) - choices.begin();
   // A copy with real entries and no placement means that the directory was lost, which is for an operator to judge.
   const bool is_new = placements_.read_at(id()) != Instant{} && local_log().head() <= kFirstEntry;
   // The first entry would never reach a disk that hangs, and meanwhile we would keep our learner from founding the log.
   const auto founders = std::span(choices).first(std::min<std::size_t>(choices.size(), kPossibleFounders));
   const auto is_faster = [this](BrokerId founder) {
-    return peers_.disk_of(context_.self).is_slow() && peers_.reach(founder) && is_worth_leaving(context_.self, founder);
+    return peers_.disk_of(context_.cluster.self).is_slow() && peers_.reach(founder) &&
+           is_worth_leaving(context_.cluster.self, founder);
   };
   if (std::ranges::any_of(founders, is_faster)) return dismiss_learner();
-  if (learner_ || !is_new || !context_.due(std::max(next_invite_, since_ + rank * context_.settings.settle))) return;
+  if (learner_ || !is_new || !context_.clock.due(std::max(next_invite_, since_ + rank * context_.settings.settle)))
+    return;
   if (!local_log().is_complete()) copy_.discard();  // Another founder got half-way through recruiting us.
   if (local_log().head() == 0) copy_.append(kFirstEntry, {});
   // Brokers start at slightly different times. Waiting for the right backup saves moving it later.
-  if (rank == 0 && choices.size() > 1 && context_.now < since_ + context_.settings.settle) return enlist(choices[1]);
+  if (rank == 0 && choices.size() > 1 && context_.clock.now < since_ + context_.settings.settle)
+    return enlist(choices[1]);
   enlist_stand_in();
 }
 
 void Replica::offer() {
   WEIR_CHECK(!trusted_ && placement_.revision != 0);
-  const bool is_member = placement_.names(context_.self);
-  const BrokerId judge = is_member ? placement_.partner_of(context_.self) : placement_.primary;
+  const bool is_member = placement_.names(context_.cluster.self);
+  const BrokerId judge = is_member ? placement_.partner_of(context_.cluster.self) : placement_.primary;
   if (!is_member && local_log().head() == 0) return;
   const Link link = peers_.reach_by_any_path(judge);
-  if (!link || context_.now < next_offer_) return;
-  next_offer_ = context_.now + context_.settings.heartbeat;
+  if (!link || context_.clock.now < next_offer_) return;
+  next_offer_ = context_.clock.now + context_.settings.heartbeat;
   // With its holes filled this copy might be the better one, so it is not offered before that has been tried.
   if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(judge))
     return peers_.send(link, News{id(), placement_});
@@ -87,7 +91,7 @@ void Replica::offer() {
 }
 
 void Replica::on(Link from, const Offer& theirs) {
-  const BrokerId self = context_.self;
+  const BrokerId self = context_.cluster.self;
   if (theirs.placement.revision < placement_.revision) return peers_.send(from, News{id(), placement_});
   if (!placement_.names(from.peer)) {
     if (leading_ && standing().settled) peers_.send(from, Release{id(), placement_});
@@ -108,7 +112,7 @@ void Replica::on(Link from, const Offer& theirs) {
 }
 
 void Replica::on(Link, const Release& release) {
-  const bool is_spare = !placement_.names(context_.self) && !follower_ && !trusted_;
+  const bool is_spare = !placement_.names(context_.cluster.self) && !follower_ && !trusted_;
   // The sender may have been deposed, with us as the new backup, and neither of us know it yet.
   if (!is_spare || release.placement.revision != placement_.revision || epoch_of(local_log().head()) > placement_.epoch)
     return;
@@ -128,15 +132,16 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
   const Journal& journal = copy_.host().journal;
   const bool is_backed_up =
       journal.disk_health().is_slow() && journal.unflushed_bytes() > context_.settings.unsaved_bytes;
-  if (is_backed_up && !placement_.names(context_.self)) return false;
+  if (is_backed_up && !placement_.names(context_.cluster.self)) return false;
   // After a restart our disk may know of a later epoch than we do, and a deposed primary must not overwrite it.
   // If the directory does not know that epoch either, it was lost in a rebuild, and no invitation will ever name it.
   // Its entries may then go, unless some were saved.
   const bool has_read_directory = placements_.read_at(id()) != Instant{};
   if (epoch_of(has_read_directory ? local_log().saved() : local_log().head()) > invite.placement.epoch) return false;
-  if (follows_another_than(from.peer) && source_lock_.is_held(context_.now)) return false;
+  if (follows_another_than(from.peer) && source_lock_.is_held(context_.clock.now)) return false;
   // When two invite each other at once, one must not give way, or both would, and again each time they retried.
-  const bool we_go_first = placement_.revision ? placement_.primary == context_.self : context_.self < from.peer;
+  const bool we_go_first =
+      placement_.revision ? placement_.primary == context_.cluster.self : context_.cluster.self < from.peer;
   if (learner_ && learner_->link().peer == from.peer && we_go_first) return false;
   if (placement_.revision == 0) return local_log().head() <= kFirstEntry;
   return placement_.names(from.peer);
@@ -145,7 +150,7 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
 void Replica::on(Link from, const Invite& invite) {
   if (!may_accept(from, invite)) return peers_.send(from, Part{id(), invite.replication_id, placement_});
   dismiss_learner();
-  if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.now, context_.settings.heartbeat);
+  if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.clock.now, context_.settings.heartbeat);
   if (follower_) peers_.send(follower_->link(), Part{id(), follower_->replication_id(), placement_});
   if (std::exchange(forced_era_, std::nullopt)) trusted_ = false;
   if (invite.forced) proposal_tokens_.clear();
@@ -186,7 +191,7 @@ Error Replica::force(bool empty) {
 }
 
 bool Replica::is_finished() const {
-  const bool is_spare = placement_.revision != 0 && !placement_.names(context_.self) && !follower_ && !trusted_;
+  const bool is_spare = placement_.revision != 0 && !placement_.names(context_.cluster.self) && !follower_ && !trusted_;
   return is_spare && local_log().head() == 0;
 }
 

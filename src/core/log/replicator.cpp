@@ -11,7 +11,7 @@ Replicator::Replicator(Copy& copy, Link link, const Placement& placement, bool f
       link_(link),
       replication_id_(copy.host().context.random() | 1),
       proposal_token_(proposal_token ? proposal_token : replication_id_) {
-  WEIR_CHECK(link && link.peer != copy.host().context.self);  // Two copies must be on two brokers.
+  WEIR_CHECK(link && link.peer != copy.host().context.cluster.self);  // Two copies must be on two brokers.
   copy_.host().peers.send(link_, Invite{copy_.id(), replication_id_, proposal_token_, placement, forced});
 }
 
@@ -64,7 +64,7 @@ void Replicator::send(Offset previous, Offset offset, Bytes body) {
 void Replicator::probe(std::uint64_t round) {
   const LocalLog& local_log = copy_.local_log();
   const bool has_news =
-      round > round_told_ || (copy_.host().context.housekeeping && local_log.trimmed() > trimmed_told_);
+      round > round_told_ || (copy_.host().context.clock.housekeeping && local_log.trimmed() > trimmed_told_);
   if (!begun_ || parted_ || !has_news) return;
   WEIR_CHECK(round >= round_told_ && local_log.trimmed() >= trimmed_told_);
   round_told_ = round;

@@ -5,11 +5,11 @@ namespace weir {
 constexpr Duration kPauseBetweenChunks = 2ms;
 
 void SegmentCleaner::work() {
-  if (journal_.space().sparse.empty() || context_.now < next_chunk_) return;
+  if (journal_.space().sparse.empty() || context_.clock.now < next_chunk_) return;
   // The copies must not crowd new entries out of the disk. The end of the flush brings another turn.
   const std::uint64_t chunk_bytes = context_.settings.chunk_bytes;
   if (journal_.unflushed_bytes() > 8 * chunk_bytes) return;
-  next_chunk_ = context_.now + kPauseBetweenChunks;
+  next_chunk_ = context_.clock.now + kPauseBetweenChunks;
 
   std::vector<std::uint64_t> segments;
   for (const std::uint64_t segment : journal_.space().sparse)
@@ -20,12 +20,12 @@ void SegmentCleaner::work() {
   for (std::uint64_t bytes = 0; bytes < chunk_bytes;) {
     const std::optional<LocalLog::Entry> entry = local_log_.next_to_rewrite(passed, segments);
     if (!entry) return;
-    context_.wake_at(next_chunk_);
+    context_.clock.wake_at(next_chunk_);
     if (!local_log_.fetch(*entry)) return;
     local_log_.rewrite(*entry);
     passed = entry->offset;
     bytes += entry->location.length;
-    context_.counters.bytes_rewritten += entry->location.length;
+    context_.telemetry.counters.bytes_rewritten += entry->location.length;
   }
 }
 

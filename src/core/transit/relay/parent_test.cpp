@@ -63,14 +63,14 @@ TEST_F(DeferredEntries, AreOvertakenByTheFenceOfAChildThatIsFloodedUntilTheyAreI
 }
 
 TEST_F(DeferredEntries, HoldBackARelayReplayThatMayNeedThem) {
-  placements.learn(LogId{0}, {.revision = 1, .primary = context.self});
+  placements.learn(LogId{0}, {.revision = 1, .primary = context.cluster.self});
   RelayReplays relay_replays(board, children);
   relay_replays.on(self, {kRelayReplay, kStanding, 1, 0, 10, 20});
   const auto run = [&] { relay_replays.work(), answer_fetches(), relay_replays.work(); };
   run();
   handle_deferred();
   run();
-  EXPECT_EQ(context.counters.replay_events_sent, 1u);
+  EXPECT_EQ(context.telemetry.counters.replay_events_sent, 1u);
 }
 
 }  // namespace

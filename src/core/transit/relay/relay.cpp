@@ -22,7 +22,7 @@ void Relay::for_each_child(Visit&& visit) {
 
 void Relay::on(Link from, const flow::Attach& attach) {
   auto child = std::make_unique<Subscriber>();
-  child->streams.resize(context_.membership.shape.streams);
+  child->streams.resize(context_.cluster.membership.shape.streams);
   downstream_.add(std::move(child), from, attach.flow);
 }
 
@@ -50,7 +50,8 @@ void Relay::want_sublanes() {
   // A sublane that comes back starts further on, and must not be joined to what is left of it from before.
   for (flow::Stream stream = 0; stream < gathered_.size(); ++stream)
     if (!(sublanes & sublane_of(stream))) gathered_[stream] = {};
-  upstream_.want(sublanes & ~flow::SublaneSet{0} >> (flow::kMostSublanes - context_.membership.shape.sublanes()));
+  upstream_.want(sublanes &
+                 ~flow::SublaneSet{0} >> (flow::kMostSublanes - context_.cluster.membership.shape.sublanes()));
 }
 
 /// It stays so until the link has half drained: every gap costs the child a round trip, so one long is better than
@@ -58,7 +59,8 @@ void Relay::want_sublanes() {
 bool Relay::is_congested(Subscriber& child) const {
   const std::uint64_t limit = context_.settings.link_backlog_bytes;
   const bool is_over = peers_.backlog(child.link) > (child.is_skipped ? limit / 2 : limit);
-  if (is_over && !child.is_skipped) context_.notice("child_skipped", context_.name_of(child.link.peer));
+  if (is_over && !child.is_skipped)
+    context_.telemetry.notice("child_skipped", context_.cluster.name_of(child.link.peer));
   return child.is_skipped = is_over;
 }
 
@@ -73,14 +75,15 @@ void Relay::push_back() {
     backed_up += is_backed_up;
     nearly_skipped += is_backed_up && !child.is_skipped;
   });
-  if (2 * backed_up > children) most_backed_up_at_ = context_.now;
+  if (2 * backed_up > children) most_backed_up_at_ = context_.clock.now;
   // The last few get a moment more, or they would start each round a little further behind.
   const bool waits_for_last =
-      is_paused_ && nearly_skipped > 0 && context_.now - most_backed_up_at_ < context_.settings.heartbeat / 2;
+      is_paused_ && nearly_skipped > 0 && context_.clock.now - most_backed_up_at_ < context_.settings.heartbeat / 2;
   const bool was_paused = std::exchange(is_paused_, 2 * backed_up > children || waits_for_last);
   upstream_.pause(is_paused_);
-  if (is_paused_ && !was_paused) context_.notice("lane_paused");
-  if (is_paused_) context_.wake_at(context_.now + context_.settings.heartbeat / 32);  // Draining wakes nobody.
+  if (is_paused_ && !was_paused) context_.telemetry.notice("lane_paused");
+  if (is_paused_)
+    context_.clock.wake_at(context_.clock.now + context_.settings.heartbeat / 32);  // Draining wakes nobody.
 }
 
 void Relay::consume(const flow::Batch& batch) {
@@ -168,19 +171,19 @@ void Relay::beat() {
     // A child can do nothing with some of the markers, so they are not worth a packet until all are in.
     const bool is_answered = !child.waiting.empty() && child.waiting.front().condition <= passed;
     while (!child.waiting.empty() && child.waiting.front().condition <= passed) child.waiting.pop_front();
-    if (is_answered || context_.housekeeping) send_news(child);
+    if (is_answered || context_.clock.housekeeping) send_news(child);
     written += std::exchange(child.was_sent_events, false);
   });
-  next_beat_ = context_.now + context_.priority.stretched(context_.settings.relay_pace) *
-                                  std::min(written, kManyChildren) / kManyChildren;
+  next_beat_ = context_.clock.now + context_.clock.priority.stretched(context_.settings.relay_pace) *
+                                        std::min(written, kManyChildren) / kManyChildren;
 }
 
 void Relay::work() {
   downstream_.work();
   handle_deferred();
-  if (context_.housekeeping) want_sublanes();
+  if (context_.clock.housekeeping) want_sublanes();
   upstream_.pull();
-  if (context_.housekeeping || context_.due(next_beat_)) beat();
+  if (context_.clock.housekeeping || context_.clock.due(next_beat_)) beat();
   relay_replays_.work();
   push_back();
   upstream_.push(downstream_.offered(), downstream_.wanted());

@@ -58,12 +58,12 @@ class Relay : public Parent, private Consumer {
   void for_each_child(Visit&& visit);
 
   flow::SublaneSet sublane_of(flow::Stream stream) const {
-    return flow::sublane_of(stream, context_.membership.shape.sublanes());
+    return flow::sublane_of(stream, context_.cluster.membership.shape.sublanes());
   }
   void want_sublanes();
   Upstream upstream_;
   Downstream downstream_;
-  std::vector<Gathered> gathered_ = std::vector<Gathered>(context_.membership.shape.streams);
+  std::vector<Gathered> gathered_ = std::vector<Gathered>(context_.cluster.membership.shape.streams);
   Instant next_beat_, most_backed_up_at_;
   RelayReplays relay_replays_;
   bool is_paused_ = false;

@@ -12,7 +12,7 @@ constexpr std::ptrdiff_t kCopiesForEachMatch = 8;
 
 void RelayReplays::on(Link from, const flow::RelayReplay& request) {
   const Child* child = downstream_.find(from, request.under);
-  if (!child || request.stream >= board_.context.membership.shape.streams || request.until <= request.from)
+  if (!child || request.stream >= board_.context.cluster.membership.shape.streams || request.until <= request.from)
     return board_.peers.send(from, flow::Dismiss{request.flow});
   viewers_.push_back({from, request, child->slot, child->mark()});
 }
@@ -53,7 +53,7 @@ void RelayReplays::put_in_order() {
 
 void RelayReplays::work() {
   Context& context = board_.context;
-  if (context.housekeeping || bytes_since_trim_ > context.settings.replay_cache_bytes / 8) trim();
+  if (context.clock.housekeeping || bytes_since_trim_ > context.settings.replay_cache_bytes / 8) trim();
   if (viewers_.empty()) return;
   ++round_;
   viewers_.remove_if([&](Viewer& viewer) { return !follow_child(viewer); });
@@ -62,7 +62,7 @@ void RelayReplays::work() {
   for (Viewer& viewer : viewers_)
     if (viewer.first_round) advance(viewer);
   viewers_.remove_if([](const Viewer& viewer) { return viewer.sent >= viewer.request.until; });
-  if (budget_ <= 0) context.wake_at(context.now);
+  if (budget_ <= 0) context.clock.wake_at(context.clock.now);
 }
 
 void RelayReplays::advance(Viewer& viewer) {
@@ -106,7 +106,7 @@ void RelayReplays::pick(ReplayCache::Stretch& stretch) {
       if (auto& picks = stretch.picks[slot]; picks.empty() || picks.back() != count) picks.push_back(count);
     ++count;
   });
-  board_.context.counters.replay_events_scanned += count;
+  board_.context.telemetry.counters.replay_events_scanned += count;
   budget_ -= stretch.events.size();
   bytes_since_trim_ += stretch.bytes();
 }
@@ -120,7 +120,7 @@ void RelayReplays::copy(const ReplayCache::Stretch& stretch, Viewer& viewer) {
     const flow::Event event = events_[pick];
     if (event.offset <= viewer.cursor || event.offset > to) continue;
     viewer.events.add(event);
-    ++board_.context.counters.replay_events_sent;
+    ++board_.context.telemetry.counters.replay_events_sent;
   }
   viewer.cursor = to;
   viewer.scanned_bytes += stretch.events.size();

@@ -14,12 +14,12 @@ class RelayTest : public testing::Test, protected TestBroker {
   static constexpr flow::Id kChild = 100;
 
   RelayTest() {
-    placements.learn(LogId{0}, {.revision = 1, .primary = context.self});
+    placements.learn(LogId{0}, {.revision = 1, .primary = context.cluster.self});
     relay.on(self, flow::Attach{kChild, 1});
   }
 
   void carry(flow::SublaneSet sublanes) { relay.receive(self, flow::Sublanes{kChild, sublanes}); }
-  void take_turn() { context.now += 10ms, relay.work(); }
+  void take_turn() { context.clock.now += 10ms, relay.work(); }
 
   /// As the primary would, for the relay's latest flow, and for every fence.
   void place_marker_at(Offset offset) {
@@ -45,7 +45,7 @@ TEST_F(RelayTest, DoesNotVouchForTheTimeWhenItHadDroppedALane) {
   carry(1);
   take_turn();
   place_marker_at(20);
-  context.housekeeping = true;
+  context.clock.housekeeping = true;
   take_turn();
   EXPECT_THAT(vouched_for(), testing::ElementsAre(Range{20, 20}));
 }

@@ -21,7 +21,7 @@ ReplayCache::Stretch* ReplayCache::after(Offset cursor, Offset until) {
   if (next != stretches_.end()) until = std::min(until, next->first);
   Stretch* const stretch = is_here ? &std::prev(next)->second : fetch(cursor, until);
   WEIR_CHECK(!stretch || (stretch->head.from <= cursor && cursor < stretch->head.to));
-  if (stretch) stretch->used_at = board_.context.now;
+  if (stretch) stretch->used_at = board_.context.clock.now;
   return stretch;
 }
 
@@ -40,16 +40,16 @@ std::list<ReplayCache::Fetch>::iterator ReplayCache::fetch_for(Offset cursor, Of
 /// A fetch runs only a window ahead of whoever is reading it.
 ReplayCache::Stretch* ReplayCache::fetch(Offset cursor, Offset until) {
   const auto fetch = fetch_for(cursor, until);
-  fetch->used_at = board_.context.now;
+  fetch->used_at = board_.context.clock.now;
   while (const auto batch = fetch->replay->take()) {
     WEIR_CHECK(batch->head.from == fetch->cursor);
-    board_.context.counters.replay_bytes_fetched += batch->events.size();
+    board_.context.telemetry.counters.replay_bytes_fetched += batch->events.size();
     // So that each cursor lies in the last stretch to start at or before it.
     for (auto inner = stretches_.upper_bound(fetch->cursor);
          inner != stretches_.end() && inner->second.head.to <= batch->head.to;)
       inner = stretches_.erase(inner);
     Stretch& stretch = stretches_.insert_or_assign(fetch->cursor, Stretch(batch->get())).first->second;
-    stretch.used_at = board_.context.now;
+    stretch.used_at = board_.context.clock.now;
     if ((fetch->cursor = batch->head.to) <= cursor) continue;
     if (fetch->replay->is_done()) fetches_.erase(fetch);
     return &stretch;
@@ -59,9 +59,9 @@ ReplayCache::Stretch* ReplayCache::fetch(Offset cursor, Offset until) {
 
 void ReplayCache::trim(std::size_t most_bytes) {
   const Context& context = board_.context;
-  fetches_.remove_if([&](const Fetch& fetch) { return context.now - fetch.used_at > context.settings.settle; });
+  fetches_.remove_if([&](const Fetch& fetch) { return context.clock.now - fetch.used_at > context.settings.settle; });
   // After an outage, children come asking for the same range over many seconds.
-  const Instant stale = context.now - 10 * context.settings.settle;
+  const Instant stale = context.clock.now - 10 * context.settings.settle;
   std::vector<const Stretch*> by_use;
   for (const auto& [from, stretch] : stretches_) by_use.push_back(&stretch);
   std::ranges::stable_sort(by_use, std::greater<>{}, &Stretch::used_at);

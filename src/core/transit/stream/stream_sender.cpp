@@ -35,9 +35,9 @@ void StreamSender::on(Child& child, const flow::SummarySynced& summary_synced) {
 }
 
 void StreamSender::on(Child&, const flow::LowWatermarks& low_watermarks) {
-  low_watermarks_.set_groups(context_.membership.shape.streams, context_.membership.log_count());
+  low_watermarks_.set_groups(context_.cluster.membership.shape.streams, context_.cluster.membership.log_count());
   for (const flow::LowWatermark& low_watermark : low_watermarks.low_watermarks)
-    if (LogId{low_watermark.stream} == replica_.id()) low_watermarks_.note(low_watermark, context_.now);
+    if (LogId{low_watermark.stream} == replica_.id()) low_watermarks_.note(low_watermark, context_.clock.now);
 }
 
 void StreamSender::place_markers(Reading& child) {
@@ -100,7 +100,7 @@ void StreamSender::read_for(const std::vector<Reading*>& children, Offset limit)
   }
   downstream_.clear_choice();
   for (Reading* child : children) child->cursor = cursor, child->scanned_bytes += bytes;
-  if (cursor < limit) context_.wake_at(context_.now);
+  if (cursor < limit) context_.clock.wake_at(context_.clock.now);
 }
 
 void StreamSender::flush(Reading& child) {
@@ -114,7 +114,7 @@ void StreamSender::flush(Reading& child) {
   const flow::FenceNumber told = child.marker;
   for (; !child.markers.empty() && child.markers.front().second <= child.cursor; child.markers.pop_front())
     child.marker = child.markers.front().first;
-  if (!child.events.empty() || child.marker != told || (context_.housekeeping && child.cursor != child.sent))
+  if (!child.events.empty() || child.marker != told || (context_.clock.housekeeping && child.cursor != child.sent))
     send(child);
 }
 
@@ -159,7 +159,7 @@ void StreamSender::work() {
     for (Reading* child : together_) flush(*child);
   }
   if (!replays.empty()) advance(replays);
-  if (!context_.housekeeping) return;
+  if (!context_.clock.housekeeping) return;
   trim();
   announce_shortage();
 }
@@ -175,13 +175,13 @@ void StreamSender::advance(std::vector<Reading*>& replays) {
   together_.assign(first, ahead);
   Offset limit = ahead == replays.end() ? replica_.committed() : (*ahead)->cursor;
   for (const Reading* child : together_) limit = std::min(limit, limit_of(*child));
-  Counters& counters = context_.counters;
+  Counters& counters = context_.telemetry.counters;
   const std::uint64_t offered = downstream_.offered(), forwarded = counters.events_forwarded;
   read_for(together_, limit);
   counters.replay_events_scanned += downstream_.offered() - offered;
   counters.replay_events_sent += counters.events_forwarded - forwarded;
   for (Reading* child : together_) flush(*child);
-  if (replays.size() > 1) context_.wake_at(context_.now);
+  if (replays.size() > 1) context_.clock.wake_at(context_.clock.now);
 }
 
 void StreamSender::trim() {
@@ -192,7 +192,7 @@ void StreamSender::trim() {
     membership_watcher_.refresh(
         [membership = membership_](bool reached) { *membership = reached ? Freshness::fresh : Freshness::stale; });
   }
-  const Membership& membership = context_.membership;
+  const Membership& membership = context_.cluster.membership;
   if (*membership_ != Freshness::fresh || membership_size_ > membership.members.size()) return;
   WEIR_CHECK(membership.log_count() > membership.shape.streams);
   low_watermarks_.set_groups(membership.shape.streams, membership.log_count());
@@ -208,10 +208,10 @@ void StreamSender::trim() {
 void StreamSender::announce_shortage() {
   const Settings& settings = context_.settings;
   Shortage shortage = replica_.shortage();
-  if (shortage.trim_soon <= replica_.local_log().trimmed() || context_.now < next_announcement_) return;
-  next_announcement_ = context_.now + settings.watermark_interval;
+  if (shortage.trim_soon <= replica_.local_log().trimmed() || context_.clock.now < next_announcement_) return;
+  next_announcement_ = context_.clock.now + settings.watermark_interval;
   // If something else holds the stream back too, such as a site that is cut off, ending sessions would be for nothing.
-  const Instant lately = context_.now - 2 * settings.watermark_interval - 8 * settings.heartbeat;
+  const Instant lately = context_.clock.now - 2 * settings.watermark_interval - 8 * settings.heartbeat;
   if (low_watermarks_.lowest_after_ending(lately) < shortage.trim_now) shortage.trim_now = 0;
   for (const auto& child : downstream_.children())
     if (child && !static_cast<const Reading&>(*child).until)

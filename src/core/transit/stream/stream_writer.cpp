@@ -34,7 +34,7 @@ StreamWriter::StreamWriter(Context& context, Network& network, Replica& replica)
       network_(network),
       replica_(replica),
       publisher_table_(static_cast<const PublisherTable&>(replica.machine())),
-      queue_(context.accounts, context.settings.pending_bytes / 2) {}
+      queue_(context.tenants.accounts, context.settings.pending_bytes / 2) {}
 
 StreamWriter::~StreamWriter() { send_all_elsewhere(); }
 
@@ -50,7 +50,7 @@ void StreamWriter::open(ChannelKey channel_key, const wire::Open& open, Account*
                  {Code::quota_exceeded, "the advertisement takes too much work to check against every event"});
     // Its terms can be many times as large as its text.
     const std::uint64_t bytes = open.advertisement.size() + filter->encoded_terms().size();
-    std::uint64_t& pending_bytes = context_.accounts.pending_bytes_of(account);
+    std::uint64_t& pending_bytes = context_.tenants.accounts.pending_bytes_of(account);
     if (pending_bytes + bytes > context_.most_pending_bytes())
       return end(channel_key,
                  {Code::quota_exceeded, "too many bytes of advertisements and unanswered changes are held"});
@@ -73,7 +73,7 @@ void StreamWriter::open(ChannelKey channel_key, const wire::Open& open, Account*
     if (known->instance == open.instance) {
       redirect(holder->second);
     } else {
-      context_.notice("publisher_fenced", open.name);
+      context_.telemetry.notice("publisher_fenced", open.name);
       end(holder->second, {Code::fenced, "another process is publishing under this name"});
     }
   }
@@ -152,13 +152,13 @@ bool StreamWriter::take(Channel& channel, Bytes events, Room room) {
         --channel.taken;
         break;
       }
-      ++context_.counters.events_refused;
+      ++context_.telemetry.counters.events_refused;
       if (refusals.empty() || refusals.back().last + 1 != channel.taken || refusals.back().code != error.code)
         refusals.push_back({channel.taken, 0, error.code, std::move(error.message)});
       refusals.back().last = channel.taken;
       continue;
     }
-    ++context_.counters.events_published;
+    ++context_.telemetry.counters.events_published;
     ++event_count_;
     if (room == Room::reserve) reserve_used_ += publication.size();
     events_.append_varint(publication.size());
@@ -176,7 +176,7 @@ bool StreamWriter::publish(ChannelKey channel_key, const wire::Publish& publish)
   const auto found = channels_.find(channel_key);
   if (found == channels_.end()) return false;
   const Channel& channel = found->second;
-  const bool is_over_rate = channel.account && channel.account->publishing.solvent_at() > context_.now;
+  const bool is_over_rate = channel.account && channel.account->publishing.solvent_at() > context_.clock.now;
   if (!channel.is_open)
     end(channel_key, kOutOfTurn);
   else if (is_over_rate || is_backed_up() || queue_.has_frames(channel_key))
@@ -190,9 +190,9 @@ void StreamWriter::enqueue(ChannelKey channel_key, const Channel& channel, const
                            bool is_over_rate) {
   if (!queue_.has_frames(channel_key)) {
     if (is_over_rate)
-      ++context_.counters.publishers_slowed;
+      ++context_.telemetry.counters.publishers_slowed;
     else
-      context_.notice("publisher_held_back");
+      context_.telemetry.notice("publisher_held_back");
   }
   queue_.push(channel_key, channel.account, publish);
   const PublishQueue::Pressure pressure = queue_.pressure(channel_key);
@@ -213,9 +213,9 @@ void StreamWriter::take_queued() {
     take_frame(channel_key, publish);
     finish_closing(channel_key);
   };
-  while (bytes < most_bytes && !is_backed_up() && queue_.pop(context_.now, take_one)) {
+  while (bytes < most_bytes && !is_backed_up() && queue_.pop(context_.clock.now, take_one)) {
   }
-  if (!is_backed_up()) context_.wake_at(std::max(queue_.next_due(), context_.now));
+  if (!is_backed_up()) context_.clock.wake_at(std::max(queue_.next_due(), context_.clock.now));
 }
 
 void StreamWriter::take_frame(ChannelKey channel_key, const wire::Publish& publish) {
@@ -223,9 +223,9 @@ void StreamWriter::take_frame(ChannelKey channel_key, const wire::Publish& publi
   WEIR_CHECK(channel.is_open);
   // The frame is taken whatever it costs. It is the next that waits.
   if (Account* account = channel.account; account && account->tenant.quotas.limits_publishing()) {
-    account->spend_on_publishing(std::max<std::size_t>(publish.count(), 1), publish.events.size(), context_.now);
-    context_.accounts.have_news = true;
-    context_.counters.publishers_slowed += account->publishing.solvent_at() > context_.now;
+    account->spend_on_publishing(std::max<std::size_t>(publish.count(), 1), publish.events.size(), context_.clock.now);
+    context_.tenants.accounts.have_news = true;
+    context_.telemetry.counters.publishers_slowed += account->publishing.solvent_at() > context_.clock.now;
   }
   if (channel.awaits_room) return;
   if (publish.first != channel.taken + 1 || publish.answered > channel.answered) return end(channel_key, kOutOfTurn);
@@ -236,7 +236,7 @@ void StreamWriter::take_frame(ChannelKey channel_key, const wire::Publish& publi
   const bool is_full = replica_.is_disk_nearly_full(), uses_reserve = is_full && may_have_been_seen;
   // No more than was unsaved can have been lost, but we cannot tell which. The rest is neither taken nor refused.
   if (uses_reserve && reserve_used_ >= context_.settings.unsaved_bytes) {
-    context_.notice("publisher_awaits_room", channel.name);
+    context_.telemetry.notice("publisher_awaits_room", channel.name);
     channel.awaits_room = true;
     return;
   }
@@ -266,11 +266,11 @@ void StreamWriter::append(std::function<void()> saved) {
   notes_.clear();
   events_.clear();
   append_queue_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),
-                                       began = context_.now, events = std::exchange(event_count_, 0)] {
-    context_.timings.publish.record(context_.now - began, events);
+                                       began = context_.clock.now, events = std::exchange(event_count_, 0)] {
+    context_.telemetry.timings.publish.record(context_.clock.now - began, events);
     for (const auto& [channel_key, through] : answers) answer(channel_key, through);
     if (saved) saved();
-    if (!queue_.empty()) context_.wake_at(context_.now);  // The stream may no longer be congested.
+    if (!queue_.empty()) context_.clock.wake_at(context_.clock.now);  // The stream may no longer be congested.
   });
 }
 
@@ -351,7 +351,7 @@ void StreamWriter::recall_those_awaiting_room() {
 }
 
 void StreamWriter::work() {
-  if (!replica_.is_congested()) uncongested_at_ = context_.now;
+  if (!replica_.is_congested()) uncongested_at_ = context_.clock.now;
   if (reserve_used_ > 0 && !replica_.is_disk_nearly_full()) recall_those_awaiting_room();
   if (!queue_.empty()) take_queued();
   if (replica_.can_append()) append();

@@ -24,7 +24,7 @@ class StreamWriter {
   /// Those whose resent events can be neither taken nor refused until there is room.
   std::size_t publishers_awaiting_room() const;
   /// Whether the log has had too much unsaved for longer than any flood of events could cause on healthy disks.
-  bool is_stalled() const { return context_.now - uncongested_at_ > context_.settings.silence; }
+  bool is_stalled() const { return context_.clock.now - uncongested_at_ > context_.settings.silence; }
   /// The channels whose connections are not being read, because too many of their events are waiting.
   const std::set<ChannelKey>& held_back() const { return paused_; }
 
@@ -80,7 +80,7 @@ class StreamWriter {
   PublishQueue queue_;
   std::set<ChannelKey> paused_;     ///< Channels with so much in the queue that their connections are not read.
   std::uint64_t reserve_used_ = 0;  ///< By events that could not be refused, since a disk became full.
-  Instant uncongested_at_ = context_.now;
+  Instant uncongested_at_ = context_.clock.now;
 
   // The entry being gathered.
   Buffer notes_, events_, entry_;
