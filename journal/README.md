@@ -82,6 +82,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [monitoring.md](monitoring.md) | Metrics, explanations and the console | Stands |
 | [status.md](status.md) | What `weir status` proves | Stands |
 | [settings.md](settings.md) | The ranges of settings | Stands |
+| [names.md](names.md) | Plain names, with the old and new words | Stands |
 
 ## Measurements
 
