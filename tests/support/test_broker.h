@@ -4,7 +4,7 @@
 
 namespace weir {
 
-struct Nowhere : Network, Directory {
+struct NullPorts : Network, Directory {
   ConnectionId dial(std::string_view) override { return {}; }
   Buffer& output(ConnectionId) override { return discarded; }
   std::size_t backlog(ConnectionId) const override { return 0; }
@@ -34,11 +34,11 @@ struct TestBroker {
       wire::dispatch<Message>(frame, visit);
   }
 
-  Nowhere nowhere;
+  NullPorts null_ports;
   Context context;
-  Peers peers{context, nowhere};
-  Placements placements{context, nowhere};
-  FlowTable board{context, peers, placements};
+  Peers peers{context, null_ports};
+  Placements placements{context, null_ports};
+  FlowTable flows{context, peers, placements};
   Link self;
 };
 

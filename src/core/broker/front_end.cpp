@@ -364,7 +364,8 @@ void FrontEnd::work() {
     // A client that is held back from a healthy stream has only its own flood to blame, and could keep that up for
     // ever.
     if (!stream.stream_writer.is_stalled()) continue;
-    for (const ChannelKey channel_key : stream.stream_writer.held_back()) edge_.note_unread(channel_key.connection);
+    for (const ChannelKey channel_key : stream.stream_writer.paused_channels())
+      edge_.note_unread(channel_key.connection);
   }
   if (tenants_) {
     recount_if_changed();

@@ -12,7 +12,7 @@ const Resource& resource_of(wire::Role role) { return role == wire::Role::publis
 void FrontEnd::count_publishers(Account& account) {
   account.here.publishers = 0;
   for (const auto& [log, stream] : logs_.streams())
-    account.here.publishers += stream.stream_writer.publisher_table().share_of(account.name).names;
+    account.here.publishers += stream.stream_writer.publisher_table().usage_of(account.name).names;
 }
 
 Error FrontEnd::check_room_for_name(Account* account, wire::Role role, LogId log) {

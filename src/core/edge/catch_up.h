@@ -58,7 +58,7 @@ class CatchUp {
     Offsets joined;
     std::vector<SessionRef> members;
     std::unique_ptr<Summary> summary;
-    std::optional<Description> description;        ///< Only if it is lone.
+    std::optional<EncodedSummary> description;     ///< Only if it is lone.
     std::vector<std::unique_ptr<Replay>> replays;  ///< By stream. Null while it is not reading that log.
     /// The first barrier that a member's change or close is waiting for. No stream goes beyond it until all are there,
     /// or else the streams that are quickest to hand could fill a slow reader for ever.

@@ -92,7 +92,7 @@ bool Edge::has_much_to_deliver() const {
 /// All that makes a packet is done together, so that each client, relay and backup gets one for each beat. An edge that
 /// has delivered nothing lately does not wait.
 void Edge::work() {
-  upstream_.pull();
+  upstream_.repair_gaps();
   release_paced();
   if (context_.clock.housekeeping || context_.clock.due(next_beat_))
     beat();
@@ -129,7 +129,7 @@ void Edge::beat() {
   if (!context_.puts_off()) checkpoint_lines();
   send_checkpoints();
   for (auto& [id, group] : groups_) group.flush();
-  upstream_.push(context_.telemetry.counters.events_pulled, context_.telemetry.counters.events_wanted);
+  upstream_.work(context_.telemetry.counters.events_pulled, context_.telemetry.counters.events_wanted);
 }
 
 }  // namespace weir

@@ -11,7 +11,7 @@ namespace weir {
 
 /// The broker's subscribers: the sessions of every group that it leads, fed by one upstream.
 /// docs/architecture.md follows a change through it.
-class Edge : private Consumer, private CatchUp::Listener, private Retention::Sessions {
+class Edge : private BatchSink, private CatchUp::Listener, private Retention::Sessions {
  public:
   /// The directory's binding from a session's name to its group.
   struct NameBinding {

@@ -12,19 +12,19 @@ void FlowTable::receive(Link from, const flow::Batch& batch) {
 }
 
 void ChildEnd::on(const flow::Dismiss& dismiss) {
-  if (board_.context.cluster.membership.is_stream(dismiss.stream))
-    board_.placements.learn(dismiss.stream, dismiss.placement);
+  if (flows_.context.cluster.membership.is_stream(dismiss.stream))
+    flows_.placements.learn(dismiss.stream, dismiss.placement);
   detach();
   was_dismissed_ = true;
-  retry_at_ = board_.context.clock.now + board_.context.settings.heartbeat / 16;
+  retry_at_ = flows_.context.clock.now + flows_.context.settings.heartbeat / 16;
 }
 
 Link ChildEnd::find_primary(flow::Stream stream) {
   const LogId log{stream};
-  const Link link = board_.peers.reach_by_any_path(board_.placements.of(log).primary);
+  const Link link = flows_.peers.reach_by_any_path(flows_.placements.of(log).primary);
   // The watch may be stuck behind the very fault that we are waiting out.
-  if (!link || std::exchange(was_dismissed_, false)) board_.placements.refresh(log);
-  if (!link && board_.peers.is_down(board_.placements.of(log).primary)) board_.placements.expect_change();
+  if (!link || std::exchange(was_dismissed_, false)) flows_.placements.refresh(log);
+  if (!link && flows_.peers.is_down(flows_.placements.of(log).primary)) flows_.placements.expect_change();
   return link && may_retry() ? link : Link{};
 }
 
@@ -35,7 +35,7 @@ void ChildEnd::attach(Link link, std::uint32_t tier, flow::Stream stream, Offset
 void ChildEnd::detach() {
   if (!link_) return;
   send(flow::Detach{id_});
-  const bool was_listed = board_.ends.erase(id_) == 1;
+  const bool was_listed = flows_.ends.erase(id_) == 1;
   WEIR_CHECK(was_listed);
   link_ = {};
 }

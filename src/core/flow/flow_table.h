@@ -30,11 +30,11 @@ struct FlowTable {
 /// The child's end of a flow. It outlives any one attachment.
 class ChildEnd {
  public:
-  explicit ChildEnd(FlowTable& board) : board_(board) {}
+  explicit ChildEnd(FlowTable& flows) : flows_(flows) {}
   ChildEnd(const ChildEnd&) = delete;
   virtual ~ChildEnd() { detach(); }
 
-  bool is_attached() const { return board_.peers.is_alive(link_); }
+  bool is_attached() const { return flows_.peers.is_alive(link_); }
   Link link() const { return link_; }
   flow::Id id() const { return id_; }
 
@@ -52,20 +52,20 @@ class ChildEnd {
   void attach(Link link, Request request) {
     detach();
     link_ = link;
-    request.flow = id_ = ++board_.last_flow;
-    board_.ends[id_] = this;
+    request.flow = id_ = ++flows_.last_flow;
+    flows_.ends[id_] = this;
     send(request);
   }
   void detach();
   /// False for a moment after a dismissal.
-  bool may_retry() { return board_.context.clock.due(retry_at_); }
+  bool may_retry() { return flows_.context.clock.due(retry_at_); }
 
   template <class Message>
   void send(const Message& message) {
-    board_.peers.send(link_, message);
+    flows_.peers.send(link_, message);
   }
 
-  FlowTable& board_;
+  FlowTable& flows_;
 
  private:
   flow::Id id_ = 0;

@@ -15,7 +15,7 @@ constexpr Duration kRoundTripForEachWindow = 50ms;
 constexpr std::uint64_t kBatchesAlwaysAllowed = 64;
 }  // namespace
 
-Description::Description(const Summary& summary) : entries(summary.entries()) {
+EncodedSummary::EncodedSummary(const Summary& summary) : entries(summary.entries()) {
   Buffer changes;
   summary.for_each_entry([&](Summary::EntryId entry, const Term& term) {
     flow::write_put(changes, entry, term);
@@ -26,24 +26,24 @@ Description::Description(const Summary& summary) : entries(summary.entries()) {
   pieces.emplace_back(changes.view());
 }
 
-Replay::Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until)
-    : ChildEnd(board), stream_(stream), until_(until), received_(from) {}
+Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until)
+    : ChildEnd(flows), stream_(stream), until_(until), received_(from) {}
 
-Replay::Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until, const Parents& parents,
+Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const Parents& parents,
                std::function<const Summary&()> summary)
-    : ChildEnd(board),
+    : ChildEnd(flows),
       stream_(stream),
       until_(until),
       received_(from),
       parents_(&parents),
       summary_(std::move(summary)) {}
 
-Replay::Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until, const Description& description)
-    : ChildEnd(board), stream_(stream), until_(until), received_(from), description_(&description) {}
+Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const EncodedSummary& description)
+    : ChildEnd(flows), stream_(stream), until_(until), received_(from), description_(&description) {}
 
 bool Replay::is_worth_describing() const {
   return summary_ && count_of(until_) > count_of(received_) + kLogEntriesInShortRange &&
-         summary_().entries() * kBytesInAnEntry <= board_.context.settings.chunk_bytes;
+         summary_().entries() * kBytesInAnEntry <= flows_.context.settings.chunk_bytes;
 }
 
 void Replay::start() {
@@ -59,31 +59,31 @@ void Replay::start() {
     attach(primary, 0, stream_, received_, until_);
     if (description_) return describe(*description_);
     // A short range is cheaper to take whole than to describe, so a large summary is sent only if the replay goes on.
-    is_described ? describe(Description(summary_())) : void(patience_ = summary_ ? kUnfilteredBatches : 0);
+    is_described ? describe(EncodedSummary(summary_())) : void(patience_ = summary_ ? kUnfilteredBatches : 0);
   }
 }
 
 /// A replay moves one window in each round trip. If that is less than the stream's own rate, a gap is never closed.
 /// The path may become longer during a replay, so this is done again with each batch.
 void Replay::widen_window() {
-  const Settings& settings = board_.context.settings;
-  const std::uint64_t wanted = flow::kReplayWindow * (1 + board_.peers.round_trip(link()) / kRoundTripForEachWindow);
+  const Settings& settings = flows_.context.settings;
+  const std::uint64_t wanted = flow::kReplayWindow * (1 + flows_.peers.round_trip(link()) / kRoundTripForEachWindow);
   const std::uint64_t allowed = std::max(kBatchesAlwaysAllowed, settings.link_backlog_bytes / settings.chunk_bytes);
   for (; window_ < std::min(wanted, allowed); ++window_) send(flow::More{id()});
 }
 
 void Replay::on(const flow::Batch& batch) {
   if (batch.stream != stream_ || batch.from != received_ || batch.to <= batch.from)
-    return board_.peers.cut(link(), "it replayed the wrong range");
+    return flows_.peers.cut(link(), "it replayed the wrong range");
   received_ = batch.to;
   arrived_.emplace_back(batch);
   if (received_ >= until_) return detach();
-  if (patience_ > 0 && --patience_ == 0) describe(Description(summary_()));
+  if (patience_ > 0 && --patience_ == 0) describe(EncodedSummary(summary_()));
 }
 
-void Replay::describe(const Description& description) {
-  board_.context.telemetry.notice("replay_filtered");
-  board_.context.telemetry.counters.replay_entries_sent += description.entries;
+void Replay::describe(const EncodedSummary& description) {
+  flows_.context.telemetry.notice("replay_filtered");
+  flows_.context.telemetry.counters.replay_entries_sent += description.entries;
   for (const std::string& piece : description.pieces) send(flow::Entries{id(), piece});
   send(flow::SummarySynced{id(), 0});
 }
@@ -93,13 +93,13 @@ std::optional<flow::KeptBatch> Replay::take() {
     start();
     widen_window();
   }
-  if (board_.context.clock.housekeeping) board_.peers.keep(link());
+  if (flows_.context.clock.housekeeping) flows_.peers.keep(link());
   if (arrived_.empty()) return std::nullopt;
-  board_.context.clock.wake_at(board_.context.clock.now);
+  flows_.context.clock.wake_at(flows_.context.clock.now);
   std::optional<flow::KeptBatch> batch = std::move(arrived_.front());
   arrived_.pop_front();
   WEIR_CHECK(batch->head.to == (arrived_.empty() ? received_ : arrived_.front().head.from));
-  taken_at_ = board_.context.clock.now;
+  taken_at_ = flows_.context.clock.now;
   if (is_attached()) {
     send(flow::More{id()});
     widen_window();
@@ -108,10 +108,10 @@ std::optional<flow::KeptBatch> Replay::take() {
 }
 
 std::optional<flow::KeptBatch> Replay::next() {
-  if (!arrived_.empty() && board_.replay_allowance.is_spent())
-    return board_.context.clock.wake_at(board_.context.clock.now), std::nullopt;
+  if (!arrived_.empty() && flows_.replay_allowance.is_spent())
+    return flows_.context.clock.wake_at(flows_.context.clock.now), std::nullopt;
   std::optional<flow::KeptBatch> batch = take();
-  if (batch) board_.replay_allowance.spend(batch->events.size() + 1);
+  if (batch) flows_.replay_allowance.spend(batch->events.size() + 1);
   return batch;
 }
 

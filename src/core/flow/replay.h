@@ -19,8 +19,8 @@ class Parents {
 };
 
 /// A summary as it is sent with a replay. One serves for any number of streams.
-struct Description {
-  explicit Description(const Summary& summary);
+struct EncodedSummary {
+  explicit EncodedSummary(const Summary& summary);
 
   std::size_t entries;
   std::vector<std::string> pieces;  ///< Each for one flow::Entries.
@@ -33,13 +33,13 @@ struct Description {
 class Replay : public ChildEnd {
  public:
   /// Of every event.
-  Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until);
+  Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until);
   /// Of at least the events that are covered both by `summary`, which is asked for only if it is needed, and by all
   /// that `parents` have been fenced for.
-  Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until, const Parents& parents,
+  Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const Parents& parents,
          std::function<const Summary&()> summary);
   /// Of at least the events described, straight from the primary. The description must outlive it.
-  Replay(FlowTable& board, flow::Stream stream, Offset from, Offset until, const Description& description);
+  Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const EncodedSummary& description);
 
   /// The next batch, if there is one and this turn has time for it.
   std::optional<flow::KeptBatch> next();
@@ -57,16 +57,16 @@ class Replay : public ChildEnd {
   void start();
   void widen_window();
   bool is_worth_describing() const;
-  void describe(const Description& description);
+  void describe(const EncodedSummary& description);
 
   const flow::Stream stream_;
   const Offset until_;
   Offset received_;
   const Parents* const parents_ = nullptr;
-  const Description* const description_ = nullptr;
+  const EncodedSummary* const description_ = nullptr;
   const std::function<const Summary&()> summary_;
   std::deque<flow::KeptBatch> arrived_;
-  Instant taken_at_ = board_.context.clock.now;  ///< Of the last batch, or when the replay was made.
+  Instant taken_at_ = flows_.context.clock.now;  ///< Of the last batch, or when the replay was made.
   /// How many more batches may come unfiltered before the summary is sent after all. Zero if it will not be.
   std::uint32_t patience_ = 0;
   std::uint64_t window_ = flow::kReplayWindow;  ///< How many batches the sender may be ahead of take().

@@ -14,7 +14,7 @@ bool StreamReceiver::can_pass(flow::Batch& batch, flow::FenceNumber covered) con
 void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
   if (cursor_ == 0) cursor_ = batch.from;
   if (can_pass(batch, covered)) return pass_on(batch);
-  if (waiting_bytes_ > board_.context.settings.link_backlog_bytes) {
+  if (waiting_bytes_ > flows_.context.settings.link_backlog_bytes) {
     // No room. The oldest are kept, so that every repair lets some markers through, however long it takes. Of the
     // newest we keep only where they end, which makes another gap. The very oldest is never moved on like that,
     // or no repair would ever reach it.
@@ -32,7 +32,7 @@ void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
 void StreamReceiver::pass_on(flow::Batch batch) {
   WEIR_CHECK(batch.from <= cursor_);  // No gap is ever passed on.
   if (batch.to <= cursor_) batch.events = {}, batch.lost = false;
-  if (batch.to > cursor_) moved_at_ = board_.context.clock.now;
+  if (batch.to > cursor_) moved_at_ = flows_.context.clock.now;
   batch.from = cursor_;
   batch.to = cursor_ = std::max(cursor_, batch.to);
   batch.marker = passed_ = std::max(passed_, batch.marker);
@@ -65,7 +65,7 @@ void StreamReceiver::work() {
   pass_waiting();
   if (repair_ && cursor_ >= repair_->until()) repair_.reset();  // Perhaps thanks to another parent.
   if (repair_ || waiting_.empty()) return;
-  Context& context = board_.context;
+  Context& context = flows_.context;
   if (waiting_.front().covered < passed_) {
     // The parent that is ahead in fences will fill the gap in a moment, unless it has gone.
     if (!context.clock.due(moved_at_ + context.settings.heartbeat / 8)) return;
@@ -73,7 +73,7 @@ void StreamReceiver::work() {
   }
   context.telemetry.notice("gap_repaired", context.cluster.membership.name_of(LogId{stream_}));
   // The summary as it is now will do: a filter added later has its fence, and so its marker, beyond this range.
-  repair_ = std::make_unique<Replay>(board_, stream_, cursor_, end_of_gaps(), parents_,
+  repair_ = std::make_unique<Replay>(flows_, stream_, cursor_, end_of_gaps(), parents_,
                                      [this]() -> const Summary& { return summary_; });
   context.clock.wake_at(context.clock.now);
 }

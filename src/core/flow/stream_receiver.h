@@ -5,9 +5,9 @@
 namespace weir {
 
 /// Takes what comes out of an Upstream: each stream's batches in order, with no gap and no overlap.
-class Consumer {
+class BatchSink {
  public:
-  virtual ~Consumer() = default;
+  virtual ~BatchSink() = default;
   /// The batch's marker is the latest fence that has passed on its stream. Events at or before `from` are repeats.
   virtual void consume(const flow::Batch& batch) = 0;
   virtual void on_shortage(flow::Stream, const Shortage&) {}
@@ -17,9 +17,9 @@ class Consumer {
 /// while what follows it waits.
 class StreamReceiver {
  public:
-  StreamReceiver(FlowTable& board, flow::Stream stream, const Summary& summary, const Parents& parents,
-                 Consumer& consumer)
-      : board_(board), stream_(stream), summary_(summary), parents_(parents), consumer_(consumer) {}
+  StreamReceiver(FlowTable& flows, flow::Stream stream, const Summary& summary, const Parents& parents,
+                 BatchSink& consumer)
+      : flows_(flows), stream_(stream), summary_(summary), parents_(parents), consumer_(consumer) {}
 
   /// Zero until the first batch.
   Offset cursor() const { return cursor_; }
@@ -40,11 +40,11 @@ class StreamReceiver {
   void pass_waiting();
   Offset end_of_gaps() const;
 
-  FlowTable& board_;
+  FlowTable& flows_;
   const flow::Stream stream_;
   const Summary& summary_;
   const Parents& parents_;
-  Consumer& consumer_;
+  BatchSink& consumer_;
   Offset cursor_ = 0;
   Instant moved_at_;
   flow::FenceNumber passed_ = 0;

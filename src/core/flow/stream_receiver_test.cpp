@@ -11,10 +11,10 @@ namespace {
 using testing::ElementsAre;
 using Range = std::pair<Offset, Offset>;
 
-class StreamReceiverTest : public testing::Test, protected TestBroker, Consumer, Parents {
+class StreamReceiverTest : public testing::Test, protected TestBroker, BatchSink, Parents {
  protected:
   struct Standing : ChildEnd {
-    Standing(FlowTable& board, Link link) : ChildEnd(board) { attach(link, 1, 0, 0, 0); }
+    Standing(FlowTable& flows, Link link) : ChildEnd(flows) { attach(link, 1, 0, 0, 0); }
     void on(const flow::Batch&) override {}
   };
   std::uint32_t tier() const override { return 1; }
@@ -35,8 +35,8 @@ class StreamReceiverTest : public testing::Test, protected TestBroker, Consumer,
   void consume(const flow::Batch& batch) override { consumed.emplace_back(batch.from, batch.to); }
 
   const std::unique_ptr<Summary> summary = make_summary("flood");
-  Standing standing{board, self};
-  StreamReceiver stream_receiver{board, 0, *summary, *this, *this};
+  Standing standing{flows, self};
+  StreamReceiver stream_receiver{flows, 0, *summary, *this, *this};
   std::vector<Range> consumed;
 };
 

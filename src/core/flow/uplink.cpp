@@ -8,8 +8,8 @@
 namespace weir {
 
 void Uplink::on(const flow::Batch& batch) {
-  if (batch.stream >= stream_receivers_.size()) return board_.peers.cut(link(), "it sent a foreign batch");
-  board_.replay_allowance.on_live(batch.events.size());
+  if (batch.stream >= stream_receivers_.size()) return flows_.peers.cut(link(), "it sent a foreign batch");
+  flows_.replay_allowance.on_live(batch.events.size());
   if (carries(batch.stream) && stream_receivers_[batch.stream])
     stream_receivers_[batch.stream]->on(batch, covered_by(batch));
 }
@@ -62,16 +62,16 @@ void Uplink::send_low_watermarks(const std::vector<flow::LowWatermark>& low_wate
 }
 
 bool StreamUplink::tend() {
-  if (is_attached() && !board_.context.clock.housekeeping) return false;
-  board_.peers.keep(link());
+  if (is_attached() && !flows_.context.clock.housekeeping) return false;
+  flows_.peers.keep(link());
   const Link primary = find_primary(stream_);
   if (!primary || primary == link()) return false;
   if (link() && link().peer != primary.peer)
-    board_.context.telemetry.notice("primary_changed", board_.context.cluster.name_of(primary.peer));
+    flows_.context.telemetry.notice("primary_changed", flows_.context.cluster.name_of(primary.peer));
   attach(primary, 0, stream_, stream_receivers_[stream_]->cursor(), 0);
   forget_summary();
   describing_.reset();
-  attached_at_ = board_.context.clock.now;
+  attached_at_ = flows_.context.clock.now;
   is_paused_ = false;
   return true;
 }
@@ -83,7 +83,7 @@ void StreamUplink::pause(bool is_paused) {
 void StreamUplink::on(const flow::Advertisement& advertisement) {
   std::vector<Term> regions;
   for (Reader in(advertisement.terms); !in.empty();)
-    if (!decode_term(in, regions.emplace_back())) return board_.peers.cut(link(), "its advertisement is malformed");
+    if (!decode_term(in, regions.emplace_back())) return flows_.peers.cut(link(), "its advertisement is malformed");
   describe_within(std::move(regions));
   describing_ = Describing{advertisement.version};
 }
@@ -92,16 +92,16 @@ void StreamUplink::describe_slice() {
   if (!describing_) return;
   const Summary::EntryId first = describing_->next;
   // A new flow means that something has failed, and both ends have replays to give. A large summary can wait for those.
-  if (first > 0 && board_.context.clock.now - attached_at_ < board_.context.settings.silence) return;
-  describing_->next += board_.context.settings.chunk_bytes / 128 + 1;
+  if (first > 0 && flows_.context.clock.now - attached_at_ < flows_.context.settings.silence) return;
+  describing_->next += flows_.context.settings.chunk_bytes / 128 + 1;
   const bool has_more = summary_.inspect(first, describing_->next, std::bind_front(&StreamUplink::send_entry, this));
   flush();
   if (!has_more) send(flow::SummarySynced{id(), std::exchange(describing_, std::nullopt)->advertisement});
 }
 
-RelayUplink::RelayUplink(FlowTable& board, const Summary& summary, const StreamReceivers& stream_receivers, Link relay,
+RelayUplink::RelayUplink(FlowTable& flows, const Summary& summary, const StreamReceivers& stream_receivers, Link relay,
                          std::uint32_t tier, bool gently)
-    : Uplink(board, summary, stream_receivers), is_gentle_(gently) {
+    : Uplink(flows, summary, stream_receivers), is_gentle_(gently) {
   attach(relay, tier, 0, 0, 0);
   describe_within({Term{}});
   summary_.for_each_entry(std::bind_front(&RelayUplink::send_entry, this));
@@ -111,7 +111,7 @@ RelayUplink::RelayUplink(FlowTable& board, const Summary& summary, const StreamR
 }
 
 bool RelayUplink::carries(flow::Stream stream) const {
-  return (sublanes_ | leaving_ | left_) & flow::sublane_of(stream, board_.context.cluster.membership.shape.sublanes());
+  return (sublanes_ | leaving_ | left_) & flow::sublane_of(stream, flows_.context.cluster.membership.shape.sublanes());
 }
 
 void RelayUplink::fence(flow::FenceNumber number, std::uint32_t membership_size) {
@@ -143,10 +143,10 @@ void RelayUplink::send_entries(Bytes changes) {
 }
 
 void RelayUplink::do_housekeeping() {
-  board_.peers.reach(link().peer);
+  flows_.peers.reach(link().peer);
   if (std::exchange(left_, std::exchange(leaving_, 0))) send_sublanes();
   // A fixed amount more than has been added, so that it ends however fast the summary changes.
-  std::ptrdiff_t quota = std::exchange(newly_unsent_bytes_, 0) + board_.context.settings.chunk_bytes / 4;
+  std::ptrdiff_t quota = std::exchange(newly_unsent_bytes_, 0) + flows_.context.settings.chunk_bytes / 4;
   for (; quota > 0 && !unsent_.empty(); unsent_.pop_front()) {
     Uplink::send_entries(unsent_.front());
     quota -= unsent_.front().size();

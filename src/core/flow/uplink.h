@@ -11,8 +11,8 @@ using StreamReceivers = std::vector<std::unique_ptr<StreamReceiver>>;
 /// receivers.
 class Uplink : public ChildEnd {
  public:
-  Uplink(FlowTable& board, const Summary& summary, const StreamReceivers& stream_receivers)
-      : ChildEnd(board), summary_(summary), stream_receivers_(stream_receivers) {}
+  Uplink(FlowTable& flows, const Summary& summary, const StreamReceivers& stream_receivers)
+      : ChildEnd(flows), summary_(summary), stream_receivers_(stream_receivers) {}
 
   virtual bool carries(flow::Stream stream) const = 0;
 
@@ -46,8 +46,8 @@ class Uplink : public ChildEnd {
 /// From one stream's primary, whoever that is. Only entries that overlap the stream's advertisement go up.
 class StreamUplink final : public Uplink {
  public:
-  StreamUplink(FlowTable& board, const Summary& summary, const StreamReceivers& stream_receivers, flow::Stream stream)
-      : Uplink(board, summary, stream_receivers), stream_(stream) {}
+  StreamUplink(FlowTable& flows, const Summary& summary, const StreamReceivers& stream_receivers, flow::Stream stream)
+      : Uplink(flows, summary, stream_receivers), stream_(stream) {}
 
   bool carries(flow::Stream stream) const override { return stream == stream_; }
   flow::Stream stream() const { return stream_; }
@@ -78,7 +78,7 @@ class StreamUplink final : public Uplink {
 class RelayUplink final : public Uplink {
  public:
   /// A summary sent `gently` takes seconds, and costs a relay little even if all its children send theirs at once.
-  RelayUplink(FlowTable& board, const Summary& summary, const StreamReceivers& stream_receivers, Link relay,
+  RelayUplink(FlowTable& flows, const Summary& summary, const StreamReceivers& stream_receivers, Link relay,
               std::uint32_t tier, bool gently);
 
   bool carries(flow::Stream stream) const override;

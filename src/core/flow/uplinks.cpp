@@ -7,7 +7,7 @@
 namespace weir {
 
 void Uplinks::want(flow::SublaneSet sublanes, std::uint32_t tier) {
-  const Shape& shape = board_.context.cluster.membership.shape;
+  const Shape& shape = flows_.context.cluster.membership.shape;
   const flow::SublaneSet added = sublanes & ~sublanes_;
   sublanes_ = sublanes;
   if (std::exchange(tier_, tier) != tier) relays_.clear();
@@ -16,7 +16,7 @@ void Uplinks::want(flow::SublaneSet sublanes, std::uint32_t tier) {
                 [&](const auto& uplink) { return !(flow::sublane_of(uplink->stream(), shape.sublanes()) & sublanes); });
   for (flow::Stream stream = 0; tier == 0 && stream < shape.streams; ++stream)
     if (flow::sublane_of(stream, shape.sublanes()) & added)
-      streams_.push_back(std::make_unique<StreamUplink>(board_, summary_, stream_receivers_, stream));
+      streams_.push_back(std::make_unique<StreamUplink>(flows_, summary_, stream_receivers_, stream));
 }
 
 bool Uplinks::tend() {
@@ -52,7 +52,7 @@ void Uplinks::describe_slices() {
 }
 
 const ChildEnd* Uplinks::relay_of(flow::Stream stream) const {
-  const RelayUplink* relay = serving(stream % board_.context.cluster.membership.shape.sublanes());
+  const RelayUplink* relay = serving(stream % flows_.context.cluster.membership.shape.sublanes());
   return relay && relay->is_attached() ? relay : nullptr;
 }
 
@@ -64,7 +64,7 @@ Link Uplinks::source_of(flow::Stream stream) const {
 }
 
 bool Uplinks::tend_relays() {
-  Context& context = board_.context;
+  Context& context = flows_.context;
   if (!context.clock.housekeeping && are_attached()) return false;
   std::erase_if(relays_, [](const auto& relay) { return !relay->is_attached(); });
   if (context.clock.housekeeping)
@@ -81,14 +81,14 @@ bool Uplinks::tend_relays() {
 bool Uplinks::tend_sublane(std::uint32_t sublane, std::vector<const RelayUplink*>& awaited) {
   RelayUplink* const current = serving(sublane);
   // A small summary is simply sent.
-  const bool is_large = summary_.entries() * 128 > board_.context.settings.chunk_bytes;
+  const bool is_large = summary_.entries() * 128 > flows_.context.settings.chunk_bytes;
   RelayUplink* next = current || !is_large ? current : lender(sublane);
 
   if (const Link best = best_relay(sublane, current)) {
     auto found = std::ranges::find(relays_, best, [](const auto& relay) { return relay->link(); });
     if (found == relays_.end())
       found = relays_.insert(
-          found, std::make_unique<RelayUplink>(board_, summary_, stream_receivers_, best, tier_, is_large && next));
+          found, std::make_unique<RelayUplink>(flows_, summary_, stream_receivers_, best, tier_, is_large && next));
     if ((*found)->is_ready())
       next = found->get();
     else
@@ -98,8 +98,8 @@ bool Uplinks::tend_sublane(std::uint32_t sublane, std::vector<const RelayUplink*
   WEIR_CHECK(next != nullptr);  // A sublane is never taken from a relay without being given to another.
   if (current) current->hand_on(flow::SublaneSet{1} << sublane);
   if (summary_.members() > 0)
-    board_.context.telemetry.notice(next->sublanes() && !current ? "lane_borrowed" : "relay_changed",
-                                    board_.context.cluster.name_of(next->link().peer));
+    flows_.context.telemetry.notice(next->sublanes() && !current ? "lane_borrowed" : "relay_changed",
+                                    flows_.context.cluster.name_of(next->link().peer));
   next->take(flow::SublaneSet{1} << sublane);
   return true;
 }
@@ -107,13 +107,13 @@ bool Uplinks::tend_sublane(std::uint32_t sublane, std::vector<const RelayUplink*
 /// The first on the list that is not known to be down. A relay that works is left only for one that has been up a
 /// while.
 Link Uplinks::best_relay(std::uint32_t sublane, const RelayUplink* current) {
-  Context& context = board_.context;
+  Context& context = flows_.context;
   for (const BrokerId relay :
        context.cluster.layout.relays(context.cluster.self, sublane % context.cluster.membership.shape.lanes, tier_)) {
-    const Link link = board_.peers.reach(relay);
-    if (link && (!current || summary_.members() == 0 || board_.peers.is_steady(relay))) return link;
+    const Link link = flows_.peers.reach(relay);
+    if (link && (!current || summary_.members() == 0 || flows_.peers.is_steady(relay))) return link;
     if (link && std::ranges::count(relays_, link, [](const auto& uplink) { return uplink->link(); })) return link;
-    if (!board_.peers.is_down(relay)) break;
+    if (!flows_.peers.is_down(relay)) break;
   }
   return {};
 }
@@ -125,7 +125,7 @@ RelayUplink* Uplinks::serving(std::uint32_t sublane) const {
 
 /// All of a relay's children choose alike, so that the sublane still crosses to the site only once.
 RelayUplink* Uplinks::lender(std::uint32_t sublane) const {
-  const std::uint32_t lanes = board_.context.cluster.membership.shape.lanes;
+  const std::uint32_t lanes = flows_.context.cluster.membership.shape.lanes;
   for (std::uint32_t step = 0; step + 1 < lanes; ++step) {
     const std::uint32_t lane = (sublane + 1 + (sublane / lanes + step) % (lanes - 1)) % lanes;
     if (RelayUplink* relay = serving(lane); relay && relay->has_delivered()) return relay;

@@ -11,8 +11,8 @@ namespace weir {
 /// rightful successor is sent the summary gently, and takes the lane when it has it.
 class Uplinks : public Parents {
  public:
-  Uplinks(FlowTable& board, const Summary& summary, const StreamReceivers& stream_receivers)
-      : board_(board), summary_(summary), stream_receivers_(stream_receivers) {}
+  Uplinks(FlowTable& flows, const Summary& summary, const StreamReceivers& stream_receivers)
+      : flows_(flows), summary_(summary), stream_receivers_(stream_receivers) {}
 
   /// `tier` is that of the parents: zero for the streams' primaries.
   void want(flow::SublaneSet sublanes, std::uint32_t tier);
@@ -45,7 +45,7 @@ class Uplinks : public Parents {
   RelayUplink* lender(std::uint32_t sublane) const;
   flow::SublaneSet served() const;
 
-  FlowTable& board_;
+  FlowTable& flows_;
   const Summary& summary_;
   const StreamReceivers& stream_receivers_;
   flow::SublaneSet sublanes_ = 0;

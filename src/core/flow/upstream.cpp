@@ -11,30 +11,30 @@ namespace {
 constexpr std::size_t kMostTimedFences = 1024;
 }
 
-Upstream::Upstream(FlowTable& board, Consumer& consumer) : Upstream(board, consumer, 0) {
-  want(~flow::SublaneSet{0} >> (flow::kMostSublanes - board.context.cluster.membership.shape.sublanes()));
+Upstream::Upstream(FlowTable& flows, BatchSink& consumer) : Upstream(flows, consumer, 0) {
+  want(~flow::SublaneSet{0} >> (flow::kMostSublanes - flows.context.cluster.membership.shape.sublanes()));
 }
 
-Upstream::Upstream(FlowTable& board, Consumer& consumer, std::uint32_t tier)
-    : board_(board),
+Upstream::Upstream(FlowTable& flows, BatchSink& consumer, std::uint32_t tier)
+    : flows_(flows),
       consumer_(consumer),
       relay_tier_(tier),
-      summary_(make_summary(board.context.settings.summary_policy, is_edge())),
-      stream_receivers_(board.context.cluster.membership.shape.streams) {}
+      summary_(make_summary(flows.context.settings.summary_policy, is_edge())),
+      stream_receivers_(flows.context.cluster.membership.shape.streams) {}
 
 std::uint32_t Upstream::parent_tier() const {
-  return is_edge() ? board_.context.cluster.layout.relay_tiers(board_.context.cluster.self) : relay_tier_ - 1;
+  return is_edge() ? flows_.context.cluster.layout.relay_tiers(flows_.context.cluster.self) : relay_tier_ - 1;
 }
 
 void Upstream::want(flow::SublaneSet sublanes) {
-  WEIR_CHECK(std::bit_width(sublanes) <= board_.context.cluster.membership.shape.sublanes());
+  WEIR_CHECK(std::bit_width(sublanes) <= flows_.context.cluster.membership.shape.sublanes());
   sublanes_ = sublanes;
   uplinks_.want(sublanes, parent_tier());
   for (flow::Stream stream = 0; stream < stream_receivers_.size(); ++stream) {
-    if (!(flow::sublane_of(stream, board_.context.cluster.membership.shape.sublanes()) & sublanes))
+    if (!(flow::sublane_of(stream, flows_.context.cluster.membership.shape.sublanes()) & sublanes))
       stream_receivers_[stream].reset();
     else if (!stream_receivers_[stream])
-      stream_receivers_[stream] = std::make_unique<StreamReceiver>(board_, stream, *summary_, uplinks_, consumer_);
+      stream_receivers_[stream] = std::make_unique<StreamReceiver>(flows_, stream, *summary_, uplinks_, consumer_);
   }
 }
 
@@ -49,13 +49,13 @@ flow::FenceNumber Upstream::passed() const {
   return least;
 }
 
-void Upstream::pull() {
+void Upstream::repair_gaps() {
   for (const auto& stream_receiver : stream_receivers_)
     if (stream_receiver) stream_receiver->work();
 }
 
 void Upstream::narrow() {
-  Context& context = board_.context;
+  Context& context = flows_.context;
   if (context.puts_off()) return;
   if (summary_->has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_->members());
   const bool was_resting = summary_->is_resting();
@@ -66,8 +66,8 @@ void Upstream::narrow() {
   if (was_resting && !summary_->is_resting()) narrowing_.on_begun(context.clock.now, summary_->members());
 }
 
-void Upstream::push(std::uint64_t pulled, std::uint64_t wanted) {
-  Context& context = board_.context;
+void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
+  Context& context = flows_.context;
   if (context.clock.housekeeping && is_edge()) want(sublanes_);  // The site may have grown a tier.
   narrowing_.observe(pulled, wanted);
   narrow();
@@ -94,7 +94,7 @@ void Upstream::push(std::uint64_t pulled, std::uint64_t wanted) {
 }
 
 void Upstream::describe() {
-  Context& context = board_.context;
+  Context& context = flows_.context;
   if (!uplinks_.are_describing() || !context.clock.due(next_slice_)) return;
   send_changes();
   uplinks_.describe_slices();
@@ -103,14 +103,14 @@ void Upstream::describe() {
 }
 
 void Upstream::time_fences() {
-  Context& context = board_.context;
+  Context& context = flows_.context;
   const flow::FenceNumber done = timed_.empty() ? 0 : passed();
   for (; !timed_.empty() && timed_.front().first <= done; timed_.pop_front())
     context.telemetry.timings.fence.record(context.clock.now - timed_.front().second);
 }
 
 void Upstream::send_changes() {
-  Counters& counters = board_.context.telemetry.counters;
+  Counters& counters = flows_.context.telemetry.counters;
   const auto change = [&](Summary::EntryId entry, const Term* term) {
     encoded_.clear();
     term ? flow::write_put(encoded_, entry, *term) : flow::write_drop(encoded_, entry);

@@ -11,9 +11,9 @@ namespace weir {
 class Upstream {
  public:
   /// An edge's: every sublane, from the nearest tier of relays.
-  Upstream(FlowTable& board, Consumer& consumer);
+  Upstream(FlowTable& flows, BatchSink& consumer);
   /// A relay's: no sublanes yet, from the tier above its own.
-  Upstream(FlowTable& board, Consumer& consumer, std::uint32_t tier);
+  Upstream(FlowTable& flows, BatchSink& consumer, std::uint32_t tier);
 
   void want(flow::SublaneSet sublanes);
   void pause(bool is_paused) { uplinks_.pause(is_paused); }
@@ -28,7 +28,7 @@ class Upstream {
   /// had a marker cut before an event that the caller is owed.
   flow::FenceNumber request_fence();
   /// Whether a fence requested now would go in this turn. If not, there will be a turn when one would.
-  bool may_fence() { return board_.context.clock.due(next_fence_); }
+  bool may_fence() { return flows_.context.clock.due(next_fence_); }
   /// The latest fence that has passed on every stream. Every event acknowledged before it was requested has been
   /// consumed, and every event from here on that the summary covered by then will be.
   flow::FenceNumber passed() const;
@@ -42,9 +42,9 @@ class Upstream {
   void add_low_watermark(const flow::LowWatermark& low_watermark) { low_watermarks_.push_back(low_watermark); }
 
   /// Repairs gaps, and so may call the consumer.
-  void pull();
+  void repair_gaps();
   /// Sends what is due upstream. The totals say how many events it has consumed, and how many of those were wanted.
-  void push(std::uint64_t pulled, std::uint64_t wanted);
+  void work(std::uint64_t pulled, std::uint64_t wanted);
 
  private:
   bool is_edge() const { return !relay_tier_; }
@@ -54,13 +54,13 @@ class Upstream {
   void send_changes();
   void time_fences();
 
-  FlowTable& board_;
-  Consumer& consumer_;
+  FlowTable& flows_;
+  BatchSink& consumer_;
   const std::uint32_t relay_tier_;  ///< Zero at an edge.
   const std::unique_ptr<Summary> summary_;
   flow::SublaneSet sublanes_ = 0;
   StreamReceivers stream_receivers_;
-  Uplinks uplinks_{board_, *summary_, stream_receivers_};
+  Uplinks uplinks_{flows_, *summary_, stream_receivers_};
   std::uint32_t membership_size_ = 0;
   flow::FenceNumber requested_ = 0, sent_ = 0;
   Instant next_fence_, next_slice_;

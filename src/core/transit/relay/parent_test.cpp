@@ -36,7 +36,7 @@ class DeferredEntries : public testing::Test, protected TestBroker, protected Pa
       const wire::Publication publication{"feed", 1, event.bytes()};
       flow::EventWriter events;
       events.add({fetch.until, publication, wire::Dictionary().of(publication)});
-      board.receive(self, flow::Batch{fetch.flow, 0, fetch.from, fetch.until, 0, false, events.view()});
+      flows.receive(self, flow::Batch{fetch.flow, 0, fetch.from, fetch.until, 0, false, events.view()});
     });
   }
 
@@ -64,7 +64,7 @@ TEST_F(DeferredEntries, AreOvertakenByTheFenceOfAChildThatIsFloodedUntilTheyAreI
 
 TEST_F(DeferredEntries, HoldBackARelayReplayThatMayNeedThem) {
   placements.learn(LogId{0}, {.revision = 1, .primary = context.cluster.self});
-  RelayReplays relay_replays(board, children);
+  RelayReplays relay_replays(flows, children);
   relay_replays.on(self, {kRelayReplay, kStanding, 1, 0, 10, 20});
   const auto run = [&] { relay_replays.work(), answer_fetches(), relay_replays.work(); };
   run();

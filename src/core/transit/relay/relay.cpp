@@ -8,11 +8,11 @@ namespace {
 constexpr std::size_t kManyChildren = 24;
 }  // namespace
 
-Relay::Relay(FlowTable& board, std::uint32_t tier)
-    : Parent(board.context, board.peers),
-      upstream_(board, *this, tier),
+Relay::Relay(FlowTable& flows, std::uint32_t tier)
+    : Parent(flows.context, flows.peers),
+      upstream_(flows, *this, tier),
       downstream_(context_, peers_, &upstream_.summary()),
-      relay_replays_(board, downstream_) {}
+      relay_replays_(flows, downstream_) {}
 
 template <class Visit>
 void Relay::for_each_child(Visit&& visit) {
@@ -182,11 +182,11 @@ void Relay::work() {
   downstream_.work();
   handle_deferred();
   if (context_.clock.housekeeping) want_sublanes();
-  upstream_.pull();
+  upstream_.repair_gaps();
   if (context_.clock.housekeeping || context_.clock.due(next_beat_)) beat();
   relay_replays_.work();
   push_back();
-  upstream_.push(downstream_.offered(), downstream_.wanted());
+  upstream_.work(downstream_.offered(), downstream_.wanted());
 }
 
 }  // namespace weir

@@ -9,9 +9,9 @@ namespace weir {
 /// Pulls a lane (or a few) into a site once, under a summary of all its children's, and hands each child its share.
 /// It keeps nothing that matters: any broker becomes a relay by being attached to, and stops when its last child
 /// leaves.
-class Relay : public Parent, private Consumer {
+class Relay : public Parent, private BatchSink {
  public:
-  Relay(FlowTable& board, std::uint32_t tier);
+  Relay(FlowTable& flows, std::uint32_t tier);
 
   Downstream& downstream() override { return downstream_; }
   const Upstream& upstream() const { return upstream_; }

@@ -12,8 +12,8 @@ constexpr std::ptrdiff_t kCopiesForEachMatch = 8;
 
 void RelayReplays::on(Link from, const flow::RelayReplay& request) {
   const Child* child = downstream_.find(from, request.under);
-  if (!child || request.stream >= board_.context.cluster.membership.shape.streams || request.until <= request.from)
-    return board_.peers.send(from, flow::Dismiss{request.flow});
+  if (!child || request.stream >= flows_.context.cluster.membership.shape.streams || request.until <= request.from)
+    return flows_.peers.send(from, flow::Dismiss{request.flow});
   viewers_.push_back({from, request, child->slot, child->mark()});
 }
 
@@ -35,7 +35,7 @@ bool RelayReplays::receive(Link from, const flow::Detach& detach) {
 bool RelayReplays::follow_child(Viewer& viewer) {
   const Child* child = downstream_.children()[viewer.slot].get();
   if (!child || child->flow != viewer.request.under || child->link != viewer.link) {
-    board_.peers.send(viewer.link, flow::Dismiss{viewer.request.flow});
+    flows_.peers.send(viewer.link, flow::Dismiss{viewer.request.flow});
     return false;
   }
   if (!viewer.first_round && child->has_reached(viewer.mark)) viewer.first_round = round_;
@@ -52,13 +52,13 @@ void RelayReplays::put_in_order() {
 }
 
 void RelayReplays::work() {
-  Context& context = board_.context;
+  Context& context = flows_.context;
   if (context.clock.housekeeping || bytes_since_trim_ > context.settings.replay_cache_bytes / 8) trim();
   if (viewers_.empty()) return;
   ++round_;
   viewers_.remove_if([&](Viewer& viewer) { return !follow_child(viewer); });
   put_in_order();
-  budget_ = board_.replay_allowance.bytes();
+  budget_ = flows_.replay_allowance.bytes();
   for (Viewer& viewer : viewers_)
     if (viewer.first_round) advance(viewer);
   viewers_.remove_if([](const Viewer& viewer) { return viewer.sent >= viewer.request.until; });
@@ -67,7 +67,7 @@ void RelayReplays::work() {
 
 void RelayReplays::advance(Viewer& viewer) {
   const flow::RelayReplay& request = viewer.request;
-  ReplayCache& replay_cache = replay_caches_.try_emplace(request.stream, board_, request.stream).first->second;
+  ReplayCache& replay_cache = replay_caches_.try_emplace(request.stream, flows_, request.stream).first->second;
   while (budget_ > 0 && viewer.wants_more()) {
     ReplayCache::Stretch* const stretch = replay_cache.after(viewer.cursor, request.until);
     if (!stretch) break;
@@ -87,7 +87,7 @@ bool RelayReplays::Viewer::can_take(const ReplayCache::Stretch& stretch) const {
 }
 
 void RelayReplays::serve(const ReplayCache::Stretch& stretch, Viewer& viewer) {
-  const std::size_t chunk = board_.context.settings.chunk_bytes;
+  const std::size_t chunk = flows_.context.settings.chunk_bytes;
   const bool lost = stretch.head.lost;
   if (lost && viewer.sent != viewer.cursor) send(viewer);
   copy(stretch, viewer);
@@ -106,7 +106,7 @@ void RelayReplays::pick(ReplayCache::Stretch& stretch) {
       if (auto& picks = stretch.picks[slot]; picks.empty() || picks.back() != count) picks.push_back(count);
     ++count;
   });
-  board_.context.telemetry.counters.replay_events_scanned += count;
+  flows_.context.telemetry.counters.replay_events_scanned += count;
   budget_ -= stretch.events.size();
   bytes_since_trim_ += stretch.bytes();
 }
@@ -120,7 +120,7 @@ void RelayReplays::copy(const ReplayCache::Stretch& stretch, Viewer& viewer) {
     const flow::Event event = events_[pick];
     if (event.offset <= viewer.cursor || event.offset > to) continue;
     viewer.events.add(event);
-    ++board_.context.telemetry.counters.replay_events_sent;
+    ++flows_.context.telemetry.counters.replay_events_sent;
   }
   viewer.cursor = to;
   viewer.scanned_bytes += stretch.events.size();
@@ -129,7 +129,7 @@ void RelayReplays::copy(const ReplayCache::Stretch& stretch, Viewer& viewer) {
 
 void RelayReplays::send(Viewer& viewer, bool lost) {
   WEIR_CHECK(viewer.sent < viewer.cursor && viewer.cursor <= viewer.request.until);
-  board_.peers.send(viewer.link, flow::Batch{viewer.request.flow, viewer.request.stream, viewer.sent, viewer.cursor, 0,
+  flows_.peers.send(viewer.link, flow::Batch{viewer.request.flow, viewer.request.stream, viewer.sent, viewer.cursor, 0,
                                              lost, viewer.events.view()});
   viewer.events.clear();
   viewer.sent = viewer.cursor;
@@ -140,7 +140,7 @@ void RelayReplays::send(Viewer& viewer, bool lost) {
 void RelayReplays::trim() {
   bytes_since_trim_ = 0;
   for (auto& [stream, replay_cache] : replay_caches_)
-    replay_cache.trim(board_.context.settings.replay_cache_bytes / replay_caches_.size());
+    replay_cache.trim(flows_.context.settings.replay_cache_bytes / replay_caches_.size());
   std::erase_if(replay_caches_, [](const auto& replay_cache) { return replay_cache.second.is_empty(); });
 }
 

@@ -9,7 +9,7 @@ namespace weir {
 /// Each goes at its own pace, yet a stretch of log is fetched and matched just once for all who have asked by then.
 class RelayReplays {
  public:
-  RelayReplays(FlowTable& board, Downstream& downstream) : board_(board), downstream_(downstream) {}
+  RelayReplays(FlowTable& flows, Downstream& downstream) : flows_(flows), downstream_(downstream) {}
 
   void on(Link from, const flow::RelayReplay& request);
   /// Each returns false if the message is not about a replay from here.
@@ -50,7 +50,7 @@ class RelayReplays {
   void send(Viewer& viewer, bool lost = false);
   void trim();
 
-  FlowTable& board_;
+  FlowTable& flows_;
   Downstream& downstream_;
   std::list<Viewer> viewers_;
   std::map<flow::Stream, ReplayCache> replay_caches_;

@@ -23,7 +23,7 @@ class RelayTest : public testing::Test, protected TestBroker {
 
   /// As the primary would, for the relay's latest flow, and for every fence.
   void place_marker_at(Offset offset) {
-    board.receive(self, flow::Batch{.flow = board.last_flow, .from = offset, .to = offset, .marker = 1000});
+    flows.receive(self, flow::Batch{.flow = flows.last_flow, .from = offset, .to = offset, .marker = 1000});
   }
 
   std::vector<Range> vouched_for() {
@@ -32,7 +32,7 @@ class RelayTest : public testing::Test, protected TestBroker {
     return ranges;
   }
 
-  Relay relay{board, 1};
+  Relay relay{flows, 1};
 };
 
 /// Found by the simulator. Whatever was published between the two markers never came to this relay.

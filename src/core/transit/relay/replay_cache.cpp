@@ -21,7 +21,7 @@ ReplayCache::Stretch* ReplayCache::after(Offset cursor, Offset until) {
   if (next != stretches_.end()) until = std::min(until, next->first);
   Stretch* const stretch = is_here ? &std::prev(next)->second : fetch(cursor, until);
   WEIR_CHECK(!stretch || (stretch->head.from <= cursor && cursor < stretch->head.to));
-  if (stretch) stretch->used_at = board_.context.clock.now;
+  if (stretch) stretch->used_at = flows_.context.clock.now;
   return stretch;
 }
 
@@ -34,22 +34,22 @@ std::list<ReplayCache::Fetch>::iterator ReplayCache::fetch_for(Offset cursor, Of
   if (const auto found = std::ranges::find_if(fetches_, will_soon_pass); found != fetches_.end()) return found;
   for (const Fetch& other : fetches_)
     if (other.cursor > cursor) until = std::min(until, other.cursor);
-  return fetches_.insert(fetches_.end(), {std::make_unique<Replay>(board_, stream_, cursor, until), cursor, {}});
+  return fetches_.insert(fetches_.end(), {std::make_unique<Replay>(flows_, stream_, cursor, until), cursor, {}});
 }
 
 /// A fetch runs only a window ahead of whoever is reading it.
 ReplayCache::Stretch* ReplayCache::fetch(Offset cursor, Offset until) {
   const auto fetch = fetch_for(cursor, until);
-  fetch->used_at = board_.context.clock.now;
+  fetch->used_at = flows_.context.clock.now;
   while (const auto batch = fetch->replay->take()) {
     WEIR_CHECK(batch->head.from == fetch->cursor);
-    board_.context.telemetry.counters.replay_bytes_fetched += batch->events.size();
+    flows_.context.telemetry.counters.replay_bytes_fetched += batch->events.size();
     // So that each cursor lies in the last stretch to start at or before it.
     for (auto inner = stretches_.upper_bound(fetch->cursor);
          inner != stretches_.end() && inner->second.head.to <= batch->head.to;)
       inner = stretches_.erase(inner);
     Stretch& stretch = stretches_.insert_or_assign(fetch->cursor, Stretch(batch->get())).first->second;
-    stretch.used_at = board_.context.clock.now;
+    stretch.used_at = flows_.context.clock.now;
     if ((fetch->cursor = batch->head.to) <= cursor) continue;
     if (fetch->replay->is_done()) fetches_.erase(fetch);
     return &stretch;
@@ -58,7 +58,7 @@ ReplayCache::Stretch* ReplayCache::fetch(Offset cursor, Offset until) {
 }
 
 void ReplayCache::trim(std::size_t most_bytes) {
-  const Context& context = board_.context;
+  const Context& context = flows_.context;
   fetches_.remove_if([&](const Fetch& fetch) { return context.clock.now - fetch.used_at > context.settings.settle; });
   // After an outage, children come asking for the same range over many seconds.
   const Instant stale = context.clock.now - 10 * context.settings.settle;

@@ -21,7 +21,7 @@ class ReplayCache {
     Instant used_at;
   };
 
-  ReplayCache(FlowTable& board, flow::Stream stream) : board_(board), stream_(stream) {}
+  ReplayCache(FlowTable& flows, flow::Stream stream) : flows_(flows), stream_(stream) {}
 
   /// The stretch with what comes next after `cursor`. If that is not here yet it is sent for, as far as `until`.
   Stretch* after(Offset cursor, Offset until);
@@ -39,7 +39,7 @@ class ReplayCache {
   std::list<Fetch>::iterator fetch_for(Offset cursor, Offset until);
   Stretch* fetch(Offset cursor, Offset until);
 
-  FlowTable& board_;
+  FlowTable& flows_;
   const flow::Stream stream_;
   std::map<Offset, Stretch> stretches_;  ///< By where they start. They may overlap.
   std::list<Fetch> fetches_;

@@ -21,7 +21,7 @@ const PublisherTable::Publisher* PublisherTable::find(std::string_view name) con
   return found == publishers_.end() ? nullptr : &found->second;
 }
 
-PublisherTable::Share PublisherTable::share_of(std::string_view tenant) const {
+PublisherTable::Share PublisherTable::usage_of(std::string_view tenant) const {
   const auto found = shares_.find(tenant);
   return found == shares_.end() ? Share{} : found->second;
 }

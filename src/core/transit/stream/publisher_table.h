@@ -62,7 +62,7 @@ class PublisherTable : public StateMachine {
 
   const std::map<std::string, Publisher, std::less<>>& publishers() const { return publishers_; }
   std::size_t size() const { return publishers_.size(); }
-  Share share_of(std::string_view tenant) const;
+  Share usage_of(std::string_view tenant) const;
   const Publisher* find(std::string_view name) const;
   /// Whether the advertisement needs no widening for a publisher of this term.
   bool advertises(const Term& term) const;

@@ -63,7 +63,7 @@ TEST(PublisherTableSnapshot, WrittenInPartsAmongEntriesGivesTheStateAtItsEnd) {
     ASSERT_EQ(encoded(*copy.find(name_of(number))), encoded(*expected)) << number;
   }
   for (const char* tenant : {"odd", "even"})
-    EXPECT_EQ(encoded(copy.share_of(tenant)), encoded(source.share_of(tenant)));
+    EXPECT_EQ(encoded(copy.usage_of(tenant)), encoded(source.usage_of(tenant)));
 }
 
 }  // namespace

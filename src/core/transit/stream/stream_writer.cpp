@@ -138,7 +138,7 @@ Error StreamWriter::admit(const Channel& channel, Bytes event, bool is_full) con
 /// every snapshot of the stream, and outlive their publisher, so a tenant may have far fewer bytes of them than of
 /// requests.
 bool StreamWriter::keeps_too_many_refusals(const Channel& channel) const {
-  const PublisherTable::Share share = publisher_table_.share_of(publisher_table_.find(channel.name)->tenant);
+  const PublisherTable::Share share = publisher_table_.usage_of(publisher_table_.find(channel.name)->tenant);
   return share.refusal_bytes > context_.most_pending_bytes() / 8;
 }
 

@@ -26,7 +26,7 @@ class StreamWriter {
   /// Whether the log has had too much unsaved for longer than any flood of events could cause on healthy disks.
   bool is_stalled() const { return context_.clock.now - uncongested_at_ > context_.settings.silence; }
   /// The channels whose connections are not being read, because too many of their events are waiting.
-  const std::set<ChannelKey>& held_back() const { return paused_; }
+  const std::set<ChannelKey>& paused_channels() const { return paused_; }
 
   /// Only while is_accepting(). The account is null in a cluster without security.
   void open(ChannelKey channel_key, const wire::Open& open, Account* account);
