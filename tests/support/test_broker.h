@@ -4,6 +4,7 @@
 
 namespace weir {
 
+/// A network and a directory that discard whatever they are given, and never answer.
 struct NullPorts : Network, Directory {
   ConnectionId dial(std::string_view) override { return {}; }
   Buffer& output(ConnectionId) override { return discarded; }
@@ -17,11 +18,13 @@ struct NullPorts : Network, Directory {
   Buffer discarded;
 };
 
-/// For tests: a cluster of one, in which whatever is sent can be read back.
+/// The shared parts of a broker in a cluster of one, for unit tests. Whatever is sent on the link `self` can be read
+/// back.
 struct TestBroker {
   TestBroker() {
     context.cluster.membership.members.resize(1);
-    self = peers.reach(context.cluster.self = BrokerId{0});
+    context.cluster.self = BrokerId{0};
+    self = peers.reach(context.cluster.self);
   }
 
   /// Visits the messages of that type that have been sent since the last call, and forgets the rest.

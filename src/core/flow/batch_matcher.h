@@ -7,30 +7,32 @@
 
 namespace weir {
 
-/// Feeds events to an index several at a time. An index is mostly out of the cache, and this lets the misses overlap.
+/// Matches events against an index in small groups. A large index is mostly out of the CPU cache, and matching several
+/// events together lets their cache misses overlap. It holds only scratch space, which its owner reuses.
 class BatchMatcher {
  public:
   using Tags = Matches::Tags;
 
-  /// Takes events from `next` until it yields none, and calls visit(event, tags) for each in order.
-  /// foresee(tags) is called first with those of a whole group, for the caller to start loads of its own.
-  template <class Next, class Foresee, class Visit>
-  void run(Index& index, Next&& next, Foresee&& foresee, Visit&& visit) {
-    for (std::size_t count = kGroup; count == kGroup;) {
-      for (count = 0; count < kGroup && next(events_[count]);) ++count;
+  /// Calls next(event) until it returns false, and calls visit(event, tags) for each event in order. Before each group
+  /// is visited, prefetch(tags) is called with the tags of the whole group, so that the caller can prefetch its own
+  /// data.
+  template <class Next, class Prefetch, class Visit>
+  void run(Index& index, Next&& next, Prefetch&& prefetch, Visit&& visit) {
+    for (std::size_t count = kGroupSize; count == kGroupSize;) {
+      for (count = 0; count < kGroupSize && next(events_[count]);) ++count;
       if (count == 0) return;
       for (std::size_t at = 0; at < count; ++at) bodies_[at] = events_[at].publication.event;
       index.match(std::span(bodies_).first(count), matches_);
-      foresee(matches_.all());
+      prefetch(matches_.all());
       for (std::size_t at = 0; at < count; ++at) visit(events_[at], matches_[at]);
     }
   }
 
  private:
-  static constexpr std::size_t kGroup = Matches::kMostEvents;
+  static constexpr std::size_t kGroupSize = Matches::kMostEvents;
 
-  std::array<flow::Event, kGroup> events_;
-  std::array<Bytes, kGroup> bodies_;
+  std::array<flow::Event, kGroupSize> events_;
+  std::array<Bytes, kGroupSize> bodies_;
   Matches matches_;
 };
 

@@ -4,12 +4,13 @@
 
 namespace weir {
 
-void Child::wait(flow::FenceNumber fence, std::uint64_t condition) {
-  // Fences keep coming all through a partition. A later one stands for an earlier, so the queue need not grow.
-  constexpr std::size_t kMostWaiting = 256;
-  WEIR_CHECK(waiting.empty() || waiting.back().condition <= condition);  // So they are answered in order.
-  if (waiting.size() == kMostWaiting) waiting.pop_back();
-  waiting.push_back({fence, condition});
+void Child::queue_fence(flow::FenceNumber fence, std::uint64_t condition) {
+  // A child keeps sending fences during a partition. Answering a fence also answers all earlier ones, so a full queue
+  // can drop its last fence for the new one.
+  constexpr std::size_t kMostPendingFences = 256;
+  WEIR_CHECK(pending_fences.empty() || pending_fences.back().condition <= condition);  // Fences are answered in order.
+  if (pending_fences.size() == kMostPendingFences) pending_fences.pop_back();
+  pending_fences.push_back({fence, condition});
 }
 
 Child* Downstream::find(Link link, flow::Id flow) const {
@@ -22,26 +23,28 @@ Child& Downstream::add(std::unique_ptr<Child> child, Link link, flow::Id flow) {
   if (free_slots_.empty()) {
     free_slots_.push_back(children_.size());
     children_.emplace_back();
-    seats_.emplace_back();
+    slot_states_.emplace_back();
   }
   child->link = link;
   child->flow = flow;
   child->slot = free_slots_.back();
   free_slots_.pop_back();
-  WEIR_CHECK(!children_[child->slot] && !seats_[child->slot].filtered);
-  return *(children_[child->slot] = std::move(child));
+  WEIR_CHECK(!children_[child->slot] && !slot_states_[child->slot].filtered);
+  Child& added = *child;
+  children_[added.slot] = std::move(child);
+  return added;
 }
 
 void Downstream::remove(Child& child) {
   WEIR_CHECK(children_[child.slot].get() == &child);
-  WEIR_CHECK(chosen_.empty());  // Those are plain pointers.
+  WEIR_CHECK(recipients_.empty());  // The lists of recipients would be left with a dangling pointer.
   child.events.release();
   child.deferred.release();
-  leaving_.push_back(std::move(children_[child.slot]));
+  removed_.push_back(std::move(children_[child.slot]));
 }
 
 void Downstream::apply(Child& child, const flow::Entries& entries) {
-  const auto foresee = [&](std::span<const Summary::EntryId> ids) { prefetch_entries(child, ids); };
+  const auto prefetch = [&](std::span<const Summary::EntryId> ids) { prefetch_entries(child, ids); };
   const auto change = [&](Summary::EntryId id, const Term* term) {
     if (id >= child.entries_.size()) child.entries_.resize(id + 1);
     Child::Entry& entry = child.entries_[id];
@@ -57,7 +60,7 @@ void Downstream::apply(Child& child, const flow::Entries& entries) {
       ++child.entry_count;
     }
   };
-  if (!flow::read_entries(entries.changes, scratch_, foresee, change))
+  if (!flow::read_entries(entries.changes, scratch_, prefetch, change))
     peers_.cut(child.link, "its summary is malformed");
 }
 
@@ -70,33 +73,35 @@ void Downstream::prefetch_entries(const Child& child, std::span<const Summary::E
 
 void Downstream::drop(Child::Entry& entry) {
   if (entry.handle == Child::kNone) return;
-  index_.remove(std::exchange(entry.handle, Child::kNone));
+  index_.remove(entry.handle);
+  entry.handle = Child::kNone;
   if (summary_) summary_->remove(entry.member);
 }
 
-void Downstream::choose(Child& child, bool unfiltered) {
-  events_at_choice_ = events_;
-  child.forwarded_at_choice_ = child.forwarded;
-  chosen_.push_back(&child);
-  is_worth_matching_ |= !unfiltered && !child.match_bypass_.takes_nearly_all(context_.clock.now);
+void Downstream::add_recipient(Child& child, bool unfiltered) {
+  events_before_offer_ = events_;
+  child.forwarded_before_offer_ = child.forwarded;
+  recipients_.push_back(&child);
+  is_worth_matching_ |= !unfiltered && !child.match_bypass_.is_active(context_.clock.now);
   if (unfiltered)
     unfiltered_.push_back(&child);
   else
-    seats_[child.slot].filtered = &child;
+    slot_states_[child.slot].filtered = &child;
 }
 
-void Downstream::clear_choice() {
-  for (Child* child : chosen_) {
-    const bool was_matched = std::exchange(seats_[child->slot].filtered, nullptr) && is_worth_matching_;
-    const std::uint64_t offered = events_ - events_at_choice_;
-    const std::uint64_t forwarded = child->forwarded - child->forwarded_at_choice_;
+void Downstream::clear_recipients() {
+  for (Child* child : recipients_) {
+    const bool was_matched = slot_states_[child->slot].filtered && is_worth_matching_;
+    slot_states_[child->slot].filtered = nullptr;
+    const std::uint64_t offered = events_ - events_before_offer_;
+    const std::uint64_t forwarded = child->forwarded - child->forwarded_before_offer_;
     WEIR_CHECK(forwarded <= offered);  // No child gets an event twice.
     child->offered += offered;
     if (was_matched) child->match_bypass_.observe(offered, forwarded, context_.clock.now);
     context_.telemetry.counters.events_forwarded += forwarded;
     context_.telemetry.counters.events_withheld += offered - forwarded;
   }
-  chosen_.clear();
+  recipients_.clear();
   unfiltered_.clear();
   is_worth_matching_ = false;
 }
@@ -106,8 +111,10 @@ void Downstream::forward(const flow::Event& event, const BatchMatcher::Tags& slo
   events_wanted_ += !slots.empty();
   for (Child* child : unfiltered_) copy(event, *child);
   for (const std::uint32_t slot : slots) {
-    Seat& seat = seats_[slot];
-    if (seat.filtered && std::exchange(seat.last_event, events_) != events_) copy(event, *seat.filtered);
+    SlotState& state = slot_states_[slot];
+    if (!state.filtered || state.last_event == events_) continue;
+    state.last_event = events_;
+    copy(event, *state.filtered);
   }
 }
 
@@ -122,12 +129,12 @@ void Downstream::work() {
     spare_ = MemoryReservation(context_.tenants.downstream_spare_bytes, index_.spare_bytes());
   for (const auto& child : children_)
     if (child && !peers_.is_alive(child->link)) remove(*child);
-  for (int budget = 512; !leaving_.empty(); leaving_.pop_front()) {
-    for (auto& entries = leaving_.front()->entries_; !entries.empty(); entries.pop_back()) {
+  for (int budget = 512; !removed_.empty(); removed_.pop_front()) {
+    for (auto& entries = removed_.front()->entries_; !entries.empty(); entries.pop_back()) {
       if (--budget < 0) return context_.clock.wake_at(context_.clock.now);
       drop(entries.back());
     }
-    free_slots_.push_back(leaving_.front()->slot);
+    free_slots_.push_back(removed_.front()->slot);
   }
 }
 

@@ -11,30 +11,35 @@
 
 namespace weir {
 
-/// What a parent knows of one child.
+/// A parent's state for one child's flow. The parent's Downstream owns it, and each kind of parent derives from it to
+/// add its own fields.
 struct Child {
   Link link;
   flow::Id flow = 0;
-  std::uint32_t slot = 0;
+  std::uint32_t slot = 0;  ///< Its place in Downstream::children(), and the tag of its entries in the index.
 
-  flow::EventWriter events;  ///< Chosen for the batch being made.
-  Buffer deferred;           ///< Its frames that are waiting to be handled.
+  flow::EventWriter events;  ///< The events of the batch that is being built for it.
+  Buffer deferred;           ///< Frames from it that the parent has not handled yet. See Parent::handle_deferred().
   std::uint64_t forwarded = 0, offered = 0;
   std::size_t entry_count = 0;
 
-  /// Fences not yet answered, each with what it is waiting for.
-  struct Waiting {
-    flow::FenceNumber fence;
+  /// A fence from the child that the parent has not answered yet.
+  struct PendingFence {
+    flow::FenceNumber number;
+    /// What must happen first: at a primary a round of Replica::confirm(), and at a relay one of its own fences.
     std::uint64_t condition;
   };
-  std::deque<Waiting> waiting;
-  void wait(flow::FenceNumber fence, std::uint64_t condition);
+  std::deque<PendingFence> pending_fences;
+  void queue_fence(flow::FenceNumber fence, std::uint64_t condition);
 
-  /// A place in its deferred frames: the end, as it is now.
-  std::uint64_t mark() const { return deferred_bytes_handled + deferred.size(); }
-  bool has_reached(std::uint64_t mark) const { return deferred_bytes_handled >= mark; }
+  /// The position of the current end of `deferred`. Pass it to has_handled() later, to learn whether all the frames
+  /// that are deferred now have been handled.
+  std::uint64_t deferred_end() const { return deferred_bytes_handled + deferred.size(); }
+  bool has_handled(std::uint64_t position) const { return deferred_bytes_handled >= position; }
   std::uint64_t deferred_bytes_handled = 0;
-  std::uint64_t overtaken = 0;  ///< Until this mark is reached, its entries are not complete for its fences.
+  /// The deferred_end() at the moment when a fence last overtook deferred frames. Until has_handled() that position,
+  /// the index lacks entries that the fence stands for.
+  std::uint64_t overtaken_until = 0;
 
   virtual ~Child() = default;
 
@@ -45,62 +50,77 @@ struct Child {
     Summary::Member member = 0;
   };
   static constexpr Index::Handle kNone = ~0u;
-  std::vector<Entry> entries_;
-  std::uint64_t forwarded_at_choice_ = 0;
+  std::vector<Entry> entries_;  ///< By the child's entry id.
+  std::uint64_t forwarded_before_offer_ = 0;
   MatchBypass match_bypass_;
 };
 
-/// The children of a stream's primary or of a relay, with all their summaries in one index.
+/// The children of one Parent, which owns this. It keeps the entries of all their summaries in one index, so that each
+/// event is matched once however many children there are.
+///
+/// To forward events, call add_recipient() for each child that is to get them, then offer(), then clear_recipients().
+/// No child may be removed in between.
 class Downstream {
  public:
-  /// A relay passes its own summary, to be kept covering its children's entries.
+  /// A relay passes its own summary, which is then kept covering its children's entries. A primary passes null.
   Downstream(Context& context, Peers& peers, Summary* summary) : context_(context), peers_(peers), summary_(summary) {}
 
-  /// Null where a child has gone.
+  /// Indexed by slot. A slot is null if it has no child.
   const std::vector<std::unique_ptr<Child>>& children() const { return children_; }
   bool is_idle() const { return free_slots_.size() == children_.size(); }
   Child* find(Link link, flow::Id flow) const;
   Child& add(std::unique_ptr<Child> child, Link link, flow::Id flow);
   void remove(Child& child);
+  /// Applies changes to the child's summary. Malformed changes close the child's link.
   void apply(Child& child, const flow::Entries& entries);
 
-  /// Includes the child in the next calls of offer(), until clear_choice().
-  void choose(Child& child, bool unfiltered);
-  void clear_choice();
-  /// Copies each event that `next` yields for each chosen child that wants it, or for all if they want nearly all.
+  /// Includes the child in calls of offer() until clear_recipients(). An `unfiltered` child gets every event.
+  void add_recipient(Child& child, bool unfiltered);
+  void clear_recipients();
+  /// Adds each event that `next` yields to the batch of every recipient whose summary matches it. If all the recipients
+  /// want nearly everything, matching is skipped and they all get every event.
   template <class Next>
   void offer(Next next) {
     const auto forward = [this](const flow::Event& event, const BatchMatcher::Tags& slots) {
       this->forward(event, slots);
     };
     if (is_worth_matching_) return match(next, forward);
-    for (flow::Event event; next(event); ++events_, ++events_wanted_)
-      for (Child* child : chosen_) copy(event, *child);
+    for (flow::Event event; next(event);) {
+      for (Child* child : recipients_) copy(event, *child);
+      ++events_;
+      ++events_wanted_;
+    }
   }
 
-  /// Only calls visit(event, slots) for each. A slot may be listed more than once.
+  /// Calls visit(event, slots) with the slots of the children that match each event, and forwards nothing. A slot may
+  /// be listed more than once.
   template <class Next, class Visit>
   void match(Next next, Visit visit) {
     matcher_.run(
         index_, next, [](const auto&) {}, visit);
   }
 
+  /// How many events have been offered so far, and how many of those matched some child or were not matched at all.
   std::uint64_t offered() const { return events_; }
   std::uint64_t wanted() const { return events_wanted_; }
 
-  /// Whether the child's summary, as it stands here, admits the event. For explanations.
+  /// Whether our copy of the child's summary matches the event. It is slow, and is meant for `weir explain`.
   bool wants(const Child& child, EventView event);
 
-  /// Lets go of children whose links have died, and of their entries a slice at a time.
+  /// Removes the children whose links have died. The entries of removed children leave the index a few hundred in each
+  /// turn.
   void work();
 
  private:
-  struct Seat {
-    Child* filtered = nullptr;
-    std::uint64_t last_event = 0;
+  struct SlotState {
+    Child* filtered = nullptr;     ///< Set while the slot's child is a filtered recipient.
+    std::uint64_t last_event = 0;  ///< The number of the last event that it was given, which it must not get twice.
   };
   void prefetch_entries(const Child& child, std::span<const Summary::EntryId> ids);
-  static void copy(const flow::Event& event, Child& child) { child.events.add(event), ++child.forwarded; }
+  static void copy(const flow::Event& event, Child& child) {
+    child.events.add(event);
+    ++child.forwarded;
+  }
   void drop(Child::Entry& entry);
   void forward(const flow::Event& event, const BatchMatcher::Tags& slots);
 
@@ -108,14 +128,14 @@ class Downstream {
   Peers& peers_;
   Summary* const summary_;
   Index index_;
-  MemoryReservation spare_;  ///< The spare bytes of the index, in the total that the Context keeps.
+  MemoryReservation spare_;  ///< Counts the index's spare bytes in the broker's total.
   std::vector<std::unique_ptr<Child>> children_;
-  std::deque<std::unique_ptr<Child>> leaving_;  ///< Each keeps its slot until its entries are out of the index.
+  std::deque<std::unique_ptr<Child>> removed_;  ///< Each keeps its slot until its entries are out of the index.
   std::vector<std::uint32_t> free_slots_;
-  std::vector<Seat> seats_;  ///< By slot.
-  std::vector<Child*> chosen_, unfiltered_;
-  bool is_worth_matching_ = false;  ///< For the sake of any that is chosen.
-  std::uint64_t events_ = 0, events_wanted_ = 0, events_at_choice_ = 0;
+  std::vector<SlotState> slot_states_;  ///< By slot.
+  std::vector<Child*> recipients_, unfiltered_;
+  bool is_worth_matching_ = false;  ///< Whether some recipient needs events to be matched.
+  std::uint64_t events_ = 0, events_wanted_ = 0, events_before_offer_ = 0;
   BatchMatcher matcher_;
   Term scratch_;
 };

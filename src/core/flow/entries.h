@@ -9,7 +9,7 @@
 
 namespace weir::flow {
 
-// The bytes of an Entries message.
+// Writes and reads the changes in an Entries message. A put adds or replaces an entry, and a drop removes one.
 
 inline void write_put(Buffer& out, Summary::EntryId id, const Term& term) {
   out.append_varint(std::uint64_t{id} * 2);
@@ -18,8 +18,8 @@ inline void write_put(Buffer& out, Summary::EntryId id, const Term& term) {
 
 inline void write_drop(Buffer& out, Summary::EntryId id) { out.append_varint(std::uint64_t{id} * 2 + 1); }
 
-/// Takes a few changes off the reader without decoding or checking them, and gives their ids.
-inline auto skim_entries(Reader& in) {
+/// Skips over the next few changes without decoding or checking them, and returns their entry ids.
+inline auto skip_entries(Reader& in) {
   boost::container::static_vector<Summary::EntryId, 16> ids;
   while (!in.empty() && ids.size() < ids.capacity()) {
     const std::uint64_t word = in.varint();
@@ -29,16 +29,18 @@ inline auto skim_entries(Reader& in) {
   return ids;
 }
 
-/// Calls change(id, term), with no term for a drop. Returns false if the bytes are malformed.
-/// foresee(ids) is called ahead of each few, for the caller to start its loads. Those ids may be anything.
-template <class Foresee, class Change>
-bool read_entries(Bytes bytes, Term& scratch, Foresee&& foresee, Change&& change) {
+/// Calls change(id, term) for each change, with a null term for a drop. Returns false if the bytes are malformed.
+/// prefetch(ids) is called ahead of every few changes, so that the caller can prefetch what they will touch. Those ids
+/// have not been validated.
+template <class Prefetch, class Change>
+bool read_entries(Bytes bytes, Term& scratch, Prefetch&& prefetch, Change&& change) {
   constexpr std::uint64_t kMostEntries = 1 << 24;
-  std::size_t foreseen = 0;
-  for (Reader in(bytes); !in.empty(); --foreseen) {
-    if (Reader ahead = in; foreseen == 0) {
-      const auto ids = skim_entries(ahead);
-      foresee(std::span(ids.data(), foreseen = ids.size()));
+  std::size_t prefetched = 0;
+  for (Reader in(bytes); !in.empty(); --prefetched) {
+    if (Reader ahead = in; prefetched == 0) {
+      const auto ids = skip_entries(ahead);
+      prefetched = ids.size();
+      prefetch(std::span(ids.data(), ids.size()));
     }
     const std::uint64_t word = in.varint();
     const bool is_drop = word % 2;
@@ -48,7 +50,7 @@ bool read_entries(Bytes bytes, Term& scratch, Foresee&& foresee, Change&& change
   return true;
 }
 
-/// A frame of entries is cut at about this size, so that a large summary is installed over many short turns.
+/// An Entries message ends at about this size, so that a parent can index a large summary over many short turns.
 inline constexpr std::size_t kEntriesFrameBytes = 8 << 10;
 
 }  // namespace weir::flow

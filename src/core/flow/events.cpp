@@ -5,7 +5,8 @@
 namespace weir::flow {
 namespace {
 
-/// Every name has a cell among the values. A run that has shapes without them could fill any memory from a few bytes.
+/// In a real event, every attribute name in the shape has a cell among the values. Without this check, a few bytes
+/// could repeat a huge shape until the decoded events filled the memory.
 bool is_out_of_proportion(const wire::DeltaDecoder& event) {
   constexpr std::size_t kMostShapeForAByte = kMaxAttributeNameBytes / event_format::kCellBytes + 2;
   return event.shape.size() > kMostShapeForAByte * (event.values.size() + 1);
@@ -14,43 +15,43 @@ bool is_out_of_proportion(const wire::DeltaDecoder& event) {
 }  // namespace
 
 bool is_well_formed(const Batch& batch) {
-  wire::DeltaDecoder read;
+  wire::DeltaDecoder decoder;
   Offset room = batch.to;
   for (Reader in(batch.events); !in.empty();) {
     const Offset step = in.varint();
-    if (step > room || !read.read_next(in) || is_out_of_proportion(read)) return false;
+    if (step > room || !decoder.read_next(in) || is_out_of_proportion(decoder)) return false;
     room -= step;
   }
   return batch.from <= batch.to;
 }
 
 void EventList::add(const Batch& batch) {
-  wire::DeltaDecoder read;
+  wire::DeltaDecoder decoder;
   Offset offset = 0;
   std::uint32_t name = 0;
   for (Reader in(batch.events); !in.empty();) {
     offset += in.varint();
-    const bool is_readable = read.read_next(in);
+    const bool is_readable = decoder.read_next(in);
     WEIR_CHECK(is_readable);
-    if (read.has_new_shape) dictionary_.note_shape(read.shape);
-    if (read.has_new_publisher) {
-      dictionary_.note_publisher(read.publisher);
+    if (decoder.has_new_shape) dictionary_.note_shape(decoder.shape);
+    if (decoder.has_new_publisher) {
+      dictionary_.note_publisher(decoder.publisher);
       name = bytes_.size();
-      bytes_.append(read.publisher);
+      bytes_.append(decoder.publisher);
     }
     if (offset <= batch.from) continue;
-    // Field by field, where it will stay: a copy of what has only just been stored stalls the processor.
-    Place& place = places_.emplace_back();
-    place.offset = offset;
-    place.number = read.number;
-    place.name = name;
-    place.name_size = read.publisher.size();
-    place.event = bytes_.size();
-    place.event_size = read.shape.size() + read.values.size();
-    place.dictionary_ids.publisher = dictionary_.last().publisher;
-    place.dictionary_ids.shape = dictionary_.last().shape;
-    place.dictionary_ids.shape_bytes = read.shape.size();
-    bytes_.commit_to(store_bytes(store_bytes(bytes_.room(place.event_size), read.shape), read.values));
+    // The fields are stored in place. Building the item first and then copying it would stall store forwarding.
+    Item& item = items_.emplace_back();
+    item.offset = offset;
+    item.number = decoder.number;
+    item.name = name;
+    item.name_size = decoder.publisher.size();
+    item.event = bytes_.size();
+    item.event_size = decoder.shape.size() + decoder.values.size();
+    item.dictionary_ids.publisher = dictionary_.last().publisher;
+    item.dictionary_ids.shape = dictionary_.last().shape;
+    item.dictionary_ids.shape_bytes = decoder.shape.size();
+    bytes_.commit_to(store_bytes(store_bytes(bytes_.room(item.event_size), decoder.shape), decoder.values));
   }
 }
 

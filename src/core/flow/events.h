@@ -1,7 +1,7 @@
 #pragma once
 
-// The events of a Batch: one abridged run (protocol/delta_encoding.h), with a varint before each event for how far its
-// offset is beyond the previous one's.
+// The events of a Batch are one delta-encoded run (protocol/delta_encoding.h). Before each event is a varint that says
+// how far its offset is beyond the previous event's.
 
 #include <vector>
 
@@ -10,18 +10,20 @@
 
 namespace weir::flow {
 
+/// A view of one event of a stream. All the events of one log entry have the same offset.
 struct Event {
   Offset offset;
   wire::Publication publication;
   wire::DictionaryIds dictionary_ids;
 };
 
-/// Makes the events of one batch after another.
+/// Encodes the events of a batch. Add them in the order of their offsets, and call clear() before the next batch.
 class EventWriter {
  public:
   void add(const Event& event) {
     char* to = bytes_.room(kMaxVarintBytes + wire::DeltaEncoder::most_bytes(event.publication));
-    to = store_varint(to, event.offset - std::exchange(offset_, event.offset));
+    to = store_varint(to, event.offset - offset_);
+    offset_ = event.offset;
     bytes_.commit_to(delta_encoder_.write(to, event.publication, event.dictionary_ids));
   }
 
@@ -29,8 +31,16 @@ class EventWriter {
   std::size_t size() const { return bytes_.size(); }
   std::size_t capacity() const { return bytes_.capacity(); }
   Bytes view() const { return bytes_.view(); }
-  void clear() { bytes_.clear(), delta_encoder_ = {}, offset_ = 0; }
-  void release() { clear(), bytes_.release(); }
+  void clear() {
+    bytes_.clear();
+    delta_encoder_ = {};
+    offset_ = 0;
+  }
+  /// Like clear(), but also frees the memory.
+  void release() {
+    clear();
+    bytes_.release();
+  }
 
  private:
   Buffer bytes_;
@@ -38,11 +48,11 @@ class EventWriter {
   Offset offset_ = 0;
 };
 
-/// Whether all of its events can be read, and none lies beyond its range. Ask as it arrives: once a cursor has moved
-/// over a batch, whatever was missing from it is lost.
+/// Whether all the batch's events can be decoded, and none lies beyond its range. This must be checked when the batch
+/// arrives, because events that are missing from it are lost once a cursor has moved past it.
 bool is_well_formed(const Batch& batch);
 
-/// The events of any number of batches, made whole again.
+/// The decoded events of any number of batches. The list owns their bytes.
 class EventList {
  public:
   EventList() = default;
@@ -53,37 +63,42 @@ class EventList {
     return list;
   }
 
-  /// Leaves out repeats. The batch must be well formed.
+  /// Adds the batch's events, except duplicates, which are those at or before `from`. The batch must be well formed.
   void add(const Batch& batch);
   void clear() {
     clear_within_run();
     dictionary_.forget_if_many();
   }
-  /// Like clear(), but the events that are added next may go on with the same runs for clients (see Dictionary).
+  /// Like clear(), but keeps the dictionary's ids, so that the next events can continue the runs that are being written
+  /// to clients (see Dictionary).
   void clear_within_run() {
     bytes_.clear();
-    places_.clear();
+    items_.clear();
   }
-  std::size_t size() const { return places_.size(); }
+  std::size_t size() const { return items_.size(); }
   std::size_t bytes() const { return bytes_.size(); }
 
-  /// Valid until the list changes.
+  /// The event's bytes are valid until the list changes.
   Event operator[](std::size_t index) const {
-    const Place& at = places_[index];
+    const Item& item = items_[index];
     const char* const bytes = bytes_.view().data();
-    return {
-        at.offset, {{bytes + at.name, at.name_size}, at.number, {bytes + at.event, at.event_size}}, at.dictionary_ids};
+    return {item.offset,
+            {{bytes + item.name, item.name_size}, item.number, {bytes + item.event, item.event_size}},
+            item.dictionary_ids};
   }
 
   /// Returns a function that yields the events one by one.
   auto each() const {
     return [this, next = std::size_t{0}](Event& event) mutable {
-      return next < places_.size() && (event = (*this)[next++], true);
+      if (next >= items_.size()) return false;
+      event = (*this)[next++];
+      return true;
     };
   }
 
  private:
-  struct Place {
+  /// `name` and `event` are byte offsets in `bytes_`.
+  struct Item {
     Offset offset;
     std::uint64_t number;
     std::uint32_t name, name_size, event, event_size;
@@ -91,7 +106,7 @@ class EventList {
   };
 
   Buffer bytes_;
-  std::vector<Place> places_;
+  std::vector<Item> items_;
   wire::Dictionary dictionary_;
 };
 

@@ -60,20 +60,23 @@ TEST(Events, AnyChoiceFromSeveralBatchesArrivesWhole) {
     EventWriter child;
     auto next = at_relay.each();
     for (const Sent& sent : all)
-      if (Event event; next(event) && random() % 2) child.add(event), chosen.push_back(sent);
+      if (Event event; next(event) && random() % 2) {
+        child.add(event);
+        chosen.push_back(sent);
+      }
     at_edge.add({.events = child.view()});
     ASSERT_EQ(listed(at_edge), chosen);
   }
 }
 
-TEST(Events, RepeatsAreLeftOutButStillLendTheirNameAndShape) {
+TEST(Events, DuplicatesAreLeftOutButLaterEventsStillGetTheirNameAndShape) {
   const std::string event(weir::Event().set("room", "lab").bytes());
   EventList list;
   list.add({.from = 7, .events = written({{7, "north", 1, event}, {8, "north", 2, event}})});
   EXPECT_EQ(listed(list), (std::vector<Sent>{{8, "north", 2, event}}));
 }
 
-TEST(Events, ALikeEventCostsThreeBytesMoreThanItsValues) {
+TEST(Events, ASimilarEventCostsThreeBytesMoreThanItsValues) {
   const Sent first{offset_at(3, 9), "north", 1, std::string(weir::Event().set("celsius", 21.5).bytes())};
   Sent second = first;
   ++second.number;
@@ -105,7 +108,7 @@ TEST(Events, AnEventMayNotLieBeyondItsBatch) {
   EXPECT_FALSE(is_well_formed({.from = 6, .to = 7, .events = run}));
 }
 
-TEST(Events, ARunThatIsCutWithinAnEventIsMalformed) {
+TEST(Events, ARunThatIsTruncatedWithinAnEventIsMalformed) {
   std::mt19937 random(2);
   for (int round = 0; round < 50; ++round) {
     std::vector<Sent> sent = mixed_feed(random, 100);

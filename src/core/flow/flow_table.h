@@ -11,23 +11,25 @@ namespace weir {
 
 class ChildEnd;
 
-/// What the child ends of a broker's flows share, and where a parent's message finds the one that it is for.
+/// The flows in which this broker is the child. It passes each message from a parent to the ChildEnd that it is for,
+/// and holds what all child ends share. The broker's Roles own it, and it must outlive every ChildEnd.
 struct FlowTable {
   Context& context;
   Peers& peers;
   Placements& placements;
 
-  boost::unordered_flat_map<flow::Id, ChildEnd*> ends;
+  boost::unordered_flat_map<flow::Id, ChildEnd*> ends;  ///< Each adds and removes itself.
   flow::Id last_flow = 0;
   ReplayAllowance replay_allowance{context.settings.chunk_bytes};
 
-  /// A malformed batch costs its link. Each flow on that then starts again from its cursor, so nothing is lost.
+  /// A malformed batch closes its link. Every flow on that link then resumes from its cursor, so nothing is lost.
   void receive(Link from, const flow::Batch& batch);
   template <class Message>
   void receive(Link from, const Message& message);
 };
 
-/// The child's end of a flow. It outlives any one attachment.
+/// The base class for the child's end of a flow. It attaches to one parent at a time, and can attach to another when
+/// that one fails. Each attachment has a new flow id, so late messages for an earlier one are ignored.
 class ChildEnd {
  public:
   explicit ChildEnd(FlowTable& flows) : flows_(flows) {}
@@ -44,20 +46,21 @@ class ChildEnd {
   void on(const flow::Dismiss&);
 
  protected:
-  /// The link to the stream's primary, once there is one that is worth trying.
+  /// Returns the link to the stream's primary, or a null link if there is none yet or it is too soon to try again.
   Link find_primary(flow::Stream stream);
   void attach(Link link, std::uint32_t tier, flow::Stream stream, Offset from, Offset until);
-  /// Fills in the request's flow.
+  /// Detaches from the current parent, and sends the request on the link with a new flow id.
   template <class Request>
   void attach(Link link, Request request) {
     detach();
     link_ = link;
-    request.flow = id_ = ++flows_.last_flow;
+    id_ = ++flows_.last_flow;
+    request.flow = id_;
     flows_.ends[id_] = this;
     send(request);
   }
   void detach();
-  /// False for a moment after a dismissal.
+  /// Returns false for a short while after a parent has dismissed the flow.
   bool may_retry() { return flows_.context.clock.due(retry_at_); }
 
   template <class Message>

@@ -10,27 +10,28 @@ namespace {
 
 const Instant kStart = Instant{} + 1s;
 
-TEST(MatchBypass, IsTrustedOnlyAfterAWholeSampleAndOnlyForAMoment) {
+TEST(MatchBypass, StartsOnlyAfterAWholeSampleAndSoonExpires) {
   MatchBypass match_bypass;
   match_bypass.observe(500, 500, kStart);
-  EXPECT_FALSE(match_bypass.takes_nearly_all(kStart));
+  EXPECT_FALSE(match_bypass.is_active(kStart));
   match_bypass.observe(500, 400, kStart);
-  EXPECT_TRUE(match_bypass.takes_nearly_all(kStart + 100ms));
-  EXPECT_FALSE(match_bypass.takes_nearly_all(kStart + 1s));
+  EXPECT_TRUE(match_bypass.is_active(kStart + 100ms));
+  EXPECT_FALSE(match_bypass.is_active(kStart + 1s));
 }
 
-TEST(MatchBypass, DoesNotWaverAtTheBar) {
+TEST(MatchBypass, HasHysteresis) {
   MatchBypass match_bypass;
-  const auto takes_nearly_all_after = [&](int taken) {
-    return match_bypass.observe(1000, taken, kStart), match_bypass.takes_nearly_all(kStart);
+  const auto is_active_after = [&](int taken) {
+    match_bypass.observe(1000, taken, kStart);
+    return match_bypass.is_active(kStart);
   };
-  EXPECT_FALSE(takes_nearly_all_after(790));
-  EXPECT_TRUE(takes_nearly_all_after(810));
-  EXPECT_TRUE(takes_nearly_all_after(790));
-  EXPECT_FALSE(takes_nearly_all_after(600));
+  EXPECT_FALSE(is_active_after(790));
+  EXPECT_TRUE(is_active_after(810));
+  EXPECT_TRUE(is_active_after(790));
+  EXPECT_FALSE(is_active_after(600));
 }
 
-struct MatchBypasses : testing::Test, TestBroker {
+struct DownstreamTest : testing::Test, TestBroker {
   Child& child_that_wants(std::string_view selector) {
     Child& child = downstream.add(std::make_unique<Child>(), self, downstream.children().size());
     Buffer changes;
@@ -44,26 +45,28 @@ struct MatchBypasses : testing::Test, TestBroker {
     std::vector<Event> events(1000);
     for (std::size_t i = 0; i < events.size(); ++i) events[i].set("n", static_cast<std::int64_t>(i));
     const std::uint64_t before = children[0]->forwarded;
-    for (Child* child : children) downstream.choose(*child, false);
+    for (Child* child : children) downstream.add_recipient(*child, false);
     downstream.offer([&, at = std::size_t{0}](flow::Event& event) mutable {
       if (at == events.size()) return false;
       const wire::Publication publication{"feed", at, events[at].bytes()};
-      return event = {++at, publication, wire::Dictionary().of(publication)}, true;
+      ++at;
+      event = {at, publication, wire::Dictionary().of(publication)};
+      return true;
     });
-    downstream.clear_choice();
+    downstream.clear_recipients();
     return children[0]->forwarded - before;
   }
 
   Downstream downstream{context, peers, nullptr};
 };
 
-TEST_F(MatchBypasses, SpareTheMatchingOnlyIfEveryChildTakesNearlyAll) {
-  Child &greedy = child_that_wants("n < 900"), &choosy = child_that_wants("n < 10");
-  EXPECT_EQ(offer({&greedy, &choosy}), 900u);
-  EXPECT_EQ(offer({&choosy, &greedy}), 10u);
-  EXPECT_EQ(offer({&greedy}), 1000u);
+TEST_F(DownstreamTest, SkipsMatchingOnlyIfEveryRecipientWantsNearlyEverything) {
+  Child &broad = child_that_wants("n < 900"), &narrow = child_that_wants("n < 10");
+  EXPECT_EQ(offer({&broad, &narrow}), 900u);
+  EXPECT_EQ(offer({&narrow, &broad}), 10u);
+  EXPECT_EQ(offer({&broad}), 1000u);
   context.clock.now += 1s;
-  EXPECT_EQ(offer({&greedy}), 900u);
+  EXPECT_EQ(offer({&broad}), 900u);
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ TEST_F(NarrowingTest, StartsAtOnceWhenWasteGrows) {
   EXPECT_TRUE(narrowing.is_worthwhile(start, kMembers));
 }
 
-TEST_F(NarrowingTest, HurriesOnlyIfWasteGrewSuddenly) {
+TEST_F(NarrowingTest, RunsAtFullSpeedOnlyIfWasteGrewSuddenly) {
   for (int step = 1; step <= 20; ++step) pull_with_waste(0.4 + 0.005 * step);
   ASSERT_TRUE(narrowing.is_worthwhile(start, kMembers));
   narrowing.on_begun(start, kMembers);
@@ -41,7 +41,7 @@ TEST_F(NarrowingTest, HurriesOnlyIfWasteGrewSuddenly) {
   EXPECT_EQ(narrowing.pause(kMembers), 0s);
 }
 
-TEST_F(NarrowingTest, ActsOnASuspicionUnlessItHasOnlyJustLooked) {
+TEST_F(NarrowingTest, StartsWhenAWideMemberHasGoneUnlessItHasOnlyJustRun) {
   narrowing.suspect_uncovering(start + 1s, kMembers);
   EXPECT_FALSE(narrowing.is_worthwhile(start + 1s, kMembers));
   narrowing.suspect_uncovering(start + 10s, kMembers);

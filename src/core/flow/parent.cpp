@@ -2,11 +2,11 @@
 
 namespace weir {
 
-/// A new primary is sent every site's whole summary, and all changes and failovers would wait while it indexed them.
-/// But it sends everything meanwhile, which is all that a fence asks.
-bool Parent::must_wait(Child& child, const flow::Fence&) {
-  if (!is_flooded(child)) return !child.deferred.empty();
-  child.overtaken = child.mark();
+/// A fence may overtake deferred entries if the child gets every event anyway, since that is all that the fence has to
+/// ensure. Otherwise every change and failover would wait while a new primary indexed the whole summary of every site.
+bool Parent::must_defer(Child& child, const flow::Fence&) {
+  if (!gets_every_event(child)) return !child.deferred.empty();
+  child.overtaken_until = child.deferred_end();
   return false;
 }
 
@@ -20,13 +20,17 @@ void Parent::handle_deferred() {
     Child* child = children[(next_deferred_ + step) % children.size()].get();
     if (!child || child->deferred.empty()) continue;
     Bytes frames = child->deferred.view();
-    // None may use up our memory by sending faster than we index.
+    // A child that has too much deferred is handled beyond the budget, so that it cannot use up our memory by sending
+    // faster than we index.
     for (Bytes frame; (entry_budget_ > 0 || frames.size() > settings.link_backlog_bytes) &&
                       wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
       wire::dispatch<Entries, Fence, SummarySynced, More, LowWatermarks, Sublanes>(
           frame, [&](const auto& read) { handle(*child, read); });
     child->deferred_bytes_handled += child->deferred.size() - frames.size();
-    frames.empty() ? child->deferred.release() : child->deferred.consume(child->deferred.size() - frames.size());
+    if (frames.empty())
+      child->deferred.release();
+    else
+      child->deferred.consume(child->deferred.size() - frames.size());
     context_.clock.wake_at(context_.clock.now);
   }
   ++next_deferred_;

@@ -4,7 +4,11 @@
 
 namespace weir {
 
-/// The parent end of flows: a stream's primary, or a relay.
+/// The base class for the parent's end of flows: StreamSender at a stream's primary, and Relay. It passes each message
+/// from a child to the subclass, and limits how many summary entries are indexed in one turn.
+///
+/// Once one of a child's messages has been deferred, its later ones are deferred too, so that they are handled in
+/// order. The exceptions are Detach, Pause, and a fence from a child that gets every event.
 class Parent {
  public:
   Parent(Context& context, Peers& peers) : context_(context), peers_(peers) {}
@@ -24,7 +28,7 @@ class Parent {
   bool receive(Link from, const Message& message) {
     Child* child = downstream().find(from, message.flow);
     if (!child) return false;
-    if (must_wait(*child, message))
+    if (must_defer(*child, message))
       wire::write(child->deferred, message);
     else
       handle(*child, message);
@@ -32,25 +36,27 @@ class Parent {
   }
 
  protected:
-  /// Call once a turn. Indexing entries takes far longer than receiving them, so a child that sends thousands is made
-  /// to wait, with its fences behind them, while events and the other children's fences go on.
+  /// Call once in each turn. Indexing entries takes far longer than receiving them, so the entries of a child that
+  /// sends thousands are handled over many turns, with its fences behind them. Events and the other children's fences
+  /// are not held up meanwhile.
   void handle_deferred();
 
-  /// Whether the child is being sent everything. It must stay so until it has_reached() its `overtaken` mark.
-  virtual bool is_flooded(const Child&) const { return false; }
+  /// Whether events are sent to the child without matching. If this returns true, it must go on doing so until
+  /// `child.has_handled(child.overtaken_until)`.
+  virtual bool gets_every_event(const Child&) const { return false; }
 
   Context& context_;
   Peers& peers_;
 
  private:
   template <class Message>
-  bool must_wait(Child& child, const Message&) {
+  bool must_defer(Child& child, const Message&) {
     return !child.deferred.empty();
   }
-  bool must_wait(Child& child, const flow::Entries&) { return !child.deferred.empty() || entry_budget_ <= 0; }
-  bool must_wait(Child& child, const flow::Fence&);
-  bool must_wait(Child&, const flow::Detach&) { return false; }
-  bool must_wait(Child&, const flow::Pause&) { return false; }
+  bool must_defer(Child& child, const flow::Entries&) { return !child.deferred.empty() || entry_budget_ <= 0; }
+  bool must_defer(Child& child, const flow::Fence&);
+  bool must_defer(Child&, const flow::Detach&) { return false; }
+  bool must_defer(Child&, const flow::Pause&) { return false; }
 
   template <class Message>
   void handle(Child& child, const Message& message) {
@@ -62,8 +68,8 @@ class Parent {
     downstream().apply(child, entries);
   }
 
-  std::ptrdiff_t entry_budget_ = 0;  ///< In bytes.
-  std::size_t next_deferred_ = 0;
+  std::ptrdiff_t entry_budget_ = 0;  ///< How many more bytes of entries may be indexed in this turn.
+  std::size_t next_deferred_ = 0;    ///< Rotates, so that each child in turn is first to use the budget.
 };
 
 }  // namespace weir

@@ -5,13 +5,14 @@
 
 namespace weir {
 namespace {
+/// After this many batches, a replay that began unfiltered sends its summary.
 constexpr std::uint32_t kUnfilteredBatches = 2 * flow::kReplayWindow;
 constexpr std::uint64_t kLogEntriesInShortRange = 64;
-constexpr std::size_t kBytesInAnEntry = 50;
-/// The usual window is enough for a path of up to this length.
+constexpr std::size_t kTypicalEntryBytes = 50;
+/// The default window is enough for a round trip of up to this length.
 constexpr Duration kRoundTripForEachWindow = 50ms;
-/// A long path may always have this many batches under way. What is on the wire is in no link's backlog, so a small
-/// limit on that is no reason for fewer.
+/// A replay may always have this many batches in flight. Batches on the wire are not in any link's backlog, so a small
+/// `link_backlog_bytes` is no reason to allow fewer.
 constexpr std::uint64_t kBatchesAlwaysAllowed = 64;
 }  // namespace
 
@@ -20,10 +21,10 @@ EncodedSummary::EncodedSummary(const Summary& summary) : entries(summary.entries
   summary.for_each_entry([&](Summary::EntryId entry, const Term& term) {
     flow::write_put(changes, entry, term);
     if (changes.size() < flow::kEntriesFrameBytes) return;
-    pieces.emplace_back(changes.view());
+    frames.emplace_back(changes.view());
     changes.clear();
   });
-  pieces.emplace_back(changes.view());
+  frames.emplace_back(changes.view());
 }
 
 Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until)
@@ -38,33 +39,37 @@ Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until,
       parents_(&parents),
       summary_(std::move(summary)) {}
 
-Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const EncodedSummary& description)
-    : ChildEnd(flows), stream_(stream), until_(until), received_(from), description_(&description) {}
+Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const EncodedSummary& encoded_summary)
+    : ChildEnd(flows), stream_(stream), until_(until), received_(from), encoded_summary_(&encoded_summary) {}
 
-bool Replay::is_worth_describing() const {
+bool Replay::is_summary_worth_sending() const {
   return summary_ && count_of(until_) > count_of(received_) + kLogEntriesInShortRange &&
-         summary_().entries() * kBytesInAnEntry <= flows_.context.settings.chunk_bytes;
+         summary_().entries() * kTypicalEntryBytes <= flows_.context.settings.chunk_bytes;
 }
 
 void Replay::start() {
   WEIR_CHECK(received_ < until_ && arrived_.empty());
-  const bool is_described = is_worth_describing();
-  patience_ = 0;
+  const bool sends_summary = is_summary_worth_sending();
+  unfiltered_batches_left_ = 0;
   window_ = flow::kReplayWindow;
-  if (!is_described && parents_ && parents_->tier() > 0) {
-    const ChildEnd* standing = parents_->relay_of(stream_);
-    if (standing && may_retry())
-      attach(standing->link(), flow::RelayReplay{0, standing->id(), parents_->tier(), stream_, received_, until_});
+  if (!sends_summary && parents_ && parents_->tier() > 0) {
+    const ChildEnd* live = parents_->relay_of(stream_);
+    if (live && may_retry())
+      attach(live->link(), flow::RelayReplay{0, live->id(), parents_->tier(), stream_, received_, until_});
   } else if (const Link primary = find_primary(stream_)) {
     attach(primary, 0, stream_, received_, until_);
-    if (description_) return describe(*description_);
-    // A short range is cheaper to take whole than to describe, so a large summary is sent only if the replay goes on.
-    is_described ? describe(EncodedSummary(summary_())) : void(patience_ = summary_ ? kUnfilteredBatches : 0);
+    if (encoded_summary_) return send_summary(*encoded_summary_);
+    // For a short range, receiving every event costs less than sending a large summary. Such a summary is therefore
+    // sent only if the replay turns out to be long.
+    if (sends_summary)
+      send_summary(EncodedSummary(summary_()));
+    else if (summary_)
+      unfiltered_batches_left_ = kUnfilteredBatches;
   }
 }
 
-/// A replay moves one window in each round trip. If that is less than the stream's own rate, a gap is never closed.
-/// The path may become longer during a replay, so this is done again with each batch.
+/// A replay moves one window in each round trip. If that is slower than the stream grows, the gap never closes, so the
+/// window is widened for a long round trip. This is repeated for each batch, because the round trip may grow.
 void Replay::widen_window() {
   const Settings& settings = flows_.context.settings;
   const std::uint64_t wanted = flow::kReplayWindow * (1 + flows_.peers.round_trip(link()) / kRoundTripForEachWindow);
@@ -78,13 +83,15 @@ void Replay::on(const flow::Batch& batch) {
   received_ = batch.to;
   arrived_.emplace_back(batch);
   if (received_ >= until_) return detach();
-  if (patience_ > 0 && --patience_ == 0) describe(EncodedSummary(summary_()));
+  if (unfiltered_batches_left_ == 0) return;
+  --unfiltered_batches_left_;
+  if (unfiltered_batches_left_ == 0) send_summary(EncodedSummary(summary_()));
 }
 
-void Replay::describe(const EncodedSummary& description) {
+void Replay::send_summary(const EncodedSummary& encoded_summary) {
   flows_.context.telemetry.notice("replay_filtered");
-  flows_.context.telemetry.counters.replay_entries_sent += description.entries;
-  for (const std::string& piece : description.pieces) send(flow::Entries{id(), piece});
+  flows_.context.telemetry.counters.replay_entries_sent += encoded_summary.entries;
+  for (const std::string& frame : encoded_summary.frames) send(flow::Entries{id(), frame});
   send(flow::SummarySynced{id(), 0});
 }
 
@@ -108,8 +115,10 @@ std::optional<flow::KeptBatch> Replay::take() {
 }
 
 std::optional<flow::KeptBatch> Replay::next() {
-  if (!arrived_.empty() && flows_.replay_allowance.is_spent())
-    return flows_.context.clock.wake_at(flows_.context.clock.now), std::nullopt;
+  if (!arrived_.empty() && flows_.replay_allowance.is_spent()) {
+    flows_.context.clock.wake_at(flows_.context.clock.now);
+    return std::nullopt;
+  }
   std::optional<flow::KeptBatch> batch = take();
   if (batch) flows_.replay_allowance.spend(batch->events.size() + 1);
   return batch;

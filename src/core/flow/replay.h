@@ -8,47 +8,49 @@
 
 namespace weir {
 
-/// The standing flows of an edge or a relay, as a replay sees them.
+/// What a replay needs to know about the live flows of an edge or a relay. Uplinks implements it.
 class Parents {
  public:
   virtual ~Parents() = default;
-  /// Zero if they come straight from the streams' primaries.
+  /// The tier of the relays that are the parents, or zero if the parents are the streams' primaries.
   virtual std::uint32_t tier() const = 0;
-  /// The flow that brings the stream just now, if there is one. Its relay has been sent the whole summary.
+  /// The live flow from the relay that now carries the stream, or null. That relay has been sent the whole summary.
   virtual const ChildEnd* relay_of(flow::Stream stream) const = 0;
 };
 
-/// A summary as it is sent with a replay. One serves for any number of streams.
+/// A summary, encoded to be sent with a replay. The replays of any number of streams can share one.
 struct EncodedSummary {
   explicit EncodedSummary(const Summary& summary);
 
   std::size_t entries;
-  std::vector<std::string> pieces;  ///< Each for one flow::Entries.
+  std::vector<std::string> frames;  ///< Each is the body of one flow::Entries message.
 };
 
-/// Reads one stream's offsets (from, until] again, from whoever can give them most cheaply, through any failure.
+/// Reads one stream's offsets (from, until] again, and yields the batches in order and without gaps. If its parent
+/// fails, it resumes with another. Whoever needs the range owns it, and must poll next() or take() in every turn, since
+/// those also start it.
 ///
-/// That is usually the stream's relay, which has the summary already, and shares the work among its children. The
-/// primary is asked if there are no relays, or if the range is long and what is wanted of it is soon described.
+/// It usually asks the stream's relay, which has the summary already and shares the work among its children. It asks
+/// the primary if there are no relays, or if the range is long and the summary is small enough to send.
 class Replay : public ChildEnd {
  public:
-  /// Of every event.
+  /// Replays every event, from the primary.
   Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until);
-  /// Of at least the events that are covered both by `summary`, which is asked for only if it is needed, and by all
-  /// that `parents` have been fenced for.
+  /// Replays at least the events that are covered both by `summary` and by the summary that `parents` had at their last
+  /// fence. The function `summary` is called only if it is needed.
   Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const Parents& parents,
          std::function<const Summary&()> summary);
-  /// Of at least the events described, straight from the primary. The description must outlive it.
-  Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const EncodedSummary& description);
+  /// Replays at least the events that the summary covers, from the primary. The summary must outlive the replay.
+  Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const EncodedSummary& encoded_summary);
 
-  /// The next batch, if there is one and this turn has time for it.
+  /// Returns the next batch, if one has arrived and this turn's ReplayAllowance is not spent.
   std::optional<flow::KeptBatch> next();
-  /// The same, for a caller that keeps its turns short by itself.
+  /// Like next(), but ignores the allowance. It is for a caller that limits its own work in a turn.
   std::optional<flow::KeptBatch> take();
   bool is_done() const { return received_ >= until_ && arrived_.empty(); }
   Offset until() const { return until_; }
   flow::Stream stream() const { return stream_; }
-  /// Whether it has been waiting for its next batch ever since then.
+  /// Whether no batch has arrived or been taken since then, although more are due.
   bool has_waited_since(Instant then) const { return received_ < until_ && arrived_.empty() && taken_at_ <= then; }
 
   void on(const flow::Batch& batch) override;
@@ -56,19 +58,19 @@ class Replay : public ChildEnd {
  private:
   void start();
   void widen_window();
-  bool is_worth_describing() const;
-  void describe(const EncodedSummary& description);
+  bool is_summary_worth_sending() const;
+  void send_summary(const EncodedSummary& encoded_summary);
 
   const flow::Stream stream_;
   const Offset until_;
   Offset received_;
   const Parents* const parents_ = nullptr;
-  const EncodedSummary* const description_ = nullptr;
+  const EncodedSummary* const encoded_summary_ = nullptr;
   const std::function<const Summary&()> summary_;
   std::deque<flow::KeptBatch> arrived_;
-  Instant taken_at_ = flows_.context.clock.now;  ///< Of the last batch, or when the replay was made.
-  /// How many more batches may come unfiltered before the summary is sent after all. Zero if it will not be.
-  std::uint32_t patience_ = 0;
+  Instant taken_at_ = flows_.context.clock.now;  ///< When the last batch was taken, or else when the replay was made.
+  /// How many more unfiltered batches may arrive before the summary is sent. Zero if it is not going to be sent.
+  std::uint32_t unfiltered_batches_left_ = 0;
   std::uint64_t window_ = flow::kReplayWindow;  ///< How many batches the sender may be ahead of take().
 };
 

@@ -5,9 +5,11 @@
 
 namespace weir {
 
-/// How many bytes of replay a broker may handle in one turn. It is bounded, so that catching up never holds up live
-/// events for long. But it grows with the turn's live events: the busier a broker is, the fewer turns it has, and a
-/// fixed amount would starve replays just when a failure has made it busy.
+/// Limits how many bytes of replay a broker handles in one turn, so that catching up never delays live events for long.
+/// The FlowTable owns it.
+///
+/// The limit grows with the turn's live events. A busy broker has fewer and longer turns, so a fixed limit would starve
+/// replays just when a failure has made the broker busy.
 class ReplayAllowance {
  public:
   explicit ReplayAllowance(std::uint64_t chunk_bytes) : chunk_(chunk_bytes) {}

@@ -4,8 +4,9 @@
 
 namespace weir {
 
-/// While a lane has two parents, a fence may pass through one before the other has heard of it. What the other leaves
-/// out then proves nothing, so its batch is only a marker beyond a gap.
+/// Returns whether the batch follows on from the cursor. While a lane has two parents, a fence may pass through one
+/// before the other has heard of it. The other may then leave out events that we need, so its batch is reduced to an
+/// empty range at its end, and the rest becomes a gap.
 bool StreamReceiver::can_pass(flow::Batch& batch, flow::FenceNumber covered) const {
   if (covered < passed_) batch.from = batch.to;
   return batch.from <= cursor_;
@@ -15,9 +16,9 @@ void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
   if (cursor_ == 0) cursor_ = batch.from;
   if (can_pass(batch, covered)) return pass_on(batch);
   if (waiting_bytes_ > flows_.context.settings.link_backlog_bytes) {
-    // No room. The oldest are kept, so that every repair lets some markers through, however long it takes. Of the
-    // newest we keep only where they end, which makes another gap. The very oldest is never moved on like that,
-    // or no repair would ever reach it.
+    // The queue is full. We keep the oldest batches, so that every repair lets some markers through, however long it
+    // takes. Of newer batches we keep only the end and the marker, which makes another gap. The first batch in the
+    // queue is never moved forward in this way, or no repair would ever reach it.
     if (flow::Batch& last = waiting_.back().head; last.from == last.to && waiting_.size() > 1) {
       last.from = last.to = std::max(last.to, batch.to);
       last.marker = std::max(last.marker, batch.marker);
@@ -31,12 +32,17 @@ void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
 
 void StreamReceiver::pass_on(flow::Batch batch) {
   WEIR_CHECK(batch.from <= cursor_);  // No gap is ever passed on.
-  if (batch.to <= cursor_) batch.events = {}, batch.lost = false;
+  if (batch.to <= cursor_) {
+    batch.events = {};
+    batch.lost = false;
+  }
   if (batch.to > cursor_) moved_at_ = flows_.context.clock.now;
   batch.from = cursor_;
-  batch.to = cursor_ = std::max(cursor_, batch.to);
-  batch.marker = passed_ = std::max(passed_, batch.marker);
-  consumer_.consume(batch);
+  cursor_ = std::max(cursor_, batch.to);
+  passed_ = std::max(passed_, batch.marker);
+  batch.to = cursor_;
+  batch.marker = passed_;
+  sink_.consume(batch);
 }
 
 void StreamReceiver::pass_waiting() {
@@ -47,7 +53,8 @@ void StreamReceiver::pass_waiting() {
   WEIR_CHECK(waiting_.empty() == (waiting_bytes_ == 0));
 }
 
-/// A parent that is behind in fences makes a gap with every batch, far faster than they could be repaired one by one.
+/// Returns where the last known gap ends, so that one replay can fill them all. A parent that is behind in fences makes
+/// a gap with every batch, far faster than they could be repaired one by one.
 Offset StreamReceiver::end_of_gaps() const {
   Offset end = cursor_, cursor = cursor_;
   flow::FenceNumber passed = passed_;
@@ -63,7 +70,7 @@ Offset StreamReceiver::end_of_gaps() const {
 void StreamReceiver::work() {
   while (const auto batch = repair_ ? repair_->next() : std::nullopt) pass_on(batch->get());
   pass_waiting();
-  if (repair_ && cursor_ >= repair_->until()) repair_.reset();  // Perhaps thanks to another parent.
+  if (repair_ && cursor_ >= repair_->until()) repair_.reset();  // Another parent may have filled the gap.
   if (repair_ || waiting_.empty()) return;
   Context& context = flows_.context;
   if (waiting_.front().covered < passed_) {
@@ -72,7 +79,8 @@ void StreamReceiver::work() {
     context.telemetry.notice("parent_behind_in_fences");
   }
   context.telemetry.notice("gap_repaired", context.cluster.membership.name_of(LogId{stream_}));
-  // The summary as it is now will do: a filter added later has its fence, and so its marker, beyond this range.
+  // The current summary is enough. A filter that is added later takes effect at its fence's marker, which lies beyond
+  // this range.
   repair_ = std::make_unique<Replay>(flows_, stream_, cursor_, end_of_gaps(), parents_,
                                      [this]() -> const Summary& { return summary_; });
   context.clock.wake_at(context.clock.now);

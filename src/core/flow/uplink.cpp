@@ -8,15 +8,14 @@
 namespace weir {
 
 void Uplink::on(const flow::Batch& batch) {
-  if (batch.stream >= stream_receivers_.size()) return flows_.peers.cut(link(), "it sent a foreign batch");
+  if (batch.stream >= receivers_.size()) return flows_.peers.cut(link(), "it sent a batch of an unknown stream");
   flows_.replay_allowance.on_live(batch.events.size());
-  if (carries(batch.stream) && stream_receivers_[batch.stream])
-    stream_receivers_[batch.stream]->on(batch, covered_by(batch));
+  if (carries(batch.stream) && receivers_[batch.stream]) receivers_[batch.stream]->on(batch, covered_by(batch));
 }
 
 void Uplink::on(const flow::ShortOfRoom& message) {
-  if (message.stream < stream_receivers_.size() && stream_receivers_[message.stream])
-    stream_receivers_[message.stream]->on(message.shortage);
+  if (message.stream < receivers_.size() && receivers_[message.stream])
+    receivers_[message.stream]->on(message.shortage);
 }
 
 void Uplink::send_entry(Summary::EntryId entry, const Term& term) {
@@ -61,57 +60,63 @@ void Uplink::send_low_watermarks(const std::vector<flow::LowWatermark>& low_wate
   if (!message.low_watermarks.empty()) send(message);
 }
 
-bool StreamUplink::tend() {
+bool StreamUplink::keep_attached() {
   if (is_attached() && !flows_.context.clock.housekeeping) return false;
   flows_.peers.keep(link());
   const Link primary = find_primary(stream_);
   if (!primary || primary == link()) return false;
   if (link() && link().peer != primary.peer)
     flows_.context.telemetry.notice("primary_changed", flows_.context.cluster.name_of(primary.peer));
-  attach(primary, 0, stream_, stream_receivers_[stream_]->cursor(), 0);
+  attach(primary, 0, stream_, receivers_[stream_]->cursor(), 0);
   forget_summary();
-  describing_.reset();
+  sync_.reset();
   attached_at_ = flows_.context.clock.now;
   is_paused_ = false;
   return true;
 }
 
 void StreamUplink::pause(bool is_paused) {
-  if (std::exchange(is_paused_, is_paused) != is_paused) send(flow::Pause{id(), is_paused});
+  if (is_paused == is_paused_) return;
+  is_paused_ = is_paused;
+  send(flow::Pause{id(), is_paused});
 }
 
 void StreamUplink::on(const flow::Advertisement& advertisement) {
   std::vector<Term> regions;
   for (Reader in(advertisement.terms); !in.empty();)
     if (!decode_term(in, regions.emplace_back())) return flows_.peers.cut(link(), "its advertisement is malformed");
-  describe_within(std::move(regions));
-  describing_ = Describing{advertisement.version};
+  set_regions(std::move(regions));
+  sync_ = SummarySync{advertisement.version};
 }
 
-void StreamUplink::describe_slice() {
-  if (!describing_) return;
-  const Summary::EntryId first = describing_->next;
-  // A new flow means that something has failed, and both ends have replays to give. A large summary can wait for those.
+void StreamUplink::send_summary_slice() {
+  if (!sync_) return;
+  const Summary::EntryId first = sync_->next;
+  // A new flow usually follows a failure, when both ends are busy with replays. The rest of a large summary waits for a
+  // while, so that those go first.
   if (first > 0 && flows_.context.clock.now - attached_at_ < flows_.context.settings.silence) return;
-  describing_->next += flows_.context.settings.chunk_bytes / 128 + 1;
-  const bool has_more = summary_.inspect(first, describing_->next, std::bind_front(&StreamUplink::send_entry, this));
+  sync_->next += flows_.context.settings.chunk_bytes / 128 + 1;
+  const bool has_more = summary_.inspect(first, sync_->next, std::bind_front(&StreamUplink::send_entry, this));
   flush();
-  if (!has_more) send(flow::SummarySynced{id(), std::exchange(describing_, std::nullopt)->advertisement});
+  if (has_more) return;
+  send(flow::SummarySynced{id(), sync_->advertisement});
+  sync_.reset();
 }
 
-RelayUplink::RelayUplink(FlowTable& flows, const Summary& summary, const StreamReceivers& stream_receivers, Link relay,
-                         std::uint32_t tier, bool gently)
-    : Uplink(flows, summary, stream_receivers), is_gentle_(gently) {
+RelayUplink::RelayUplink(FlowTable& flows, const Summary& summary, const StreamReceivers& receivers, Link relay,
+                         std::uint32_t tier, bool throttled)
+    : Uplink(flows, summary, receivers), is_throttled_(throttled) {
   attach(relay, tier, 0, 0, 0);
-  describe_within({Term{}});
+  set_regions({Term{}});
   summary_.for_each_entry(std::bind_front(&RelayUplink::send_entry, this));
   flush();
-  is_gentle_ = false;
+  is_throttled_ = false;
   newly_unsent_bytes_ = 0;
 }
 
 bool RelayUplink::carries(flow::Stream stream) const {
-  return (sublanes_ | leaving_ | left_) & flow::sublane_of(stream, flows_.context.cluster.membership.shape.sublanes());
+  return (sublanes_ | released_ | released_earlier_) &
+         flow::sublane_of(stream, flows_.context.cluster.membership.shape.sublanes());
 }
 
 void RelayUplink::fence(flow::FenceNumber number, std::uint32_t membership_size) {
@@ -123,20 +128,20 @@ void RelayUplink::on(const flow::Batch& batch) {
   Uplink::on(batch);
 }
 
-void RelayUplink::take(flow::SublaneSet sublanes) {
-  WEIR_CHECK(is_ready());  // Or the relay would choose events by part of the summary.
+void RelayUplink::add_sublanes(flow::SublaneSet sublanes) {
+  WEIR_CHECK(is_ready());  // Otherwise the relay would filter events with only part of the summary.
   WEIR_CHECK(!(sublanes_ & sublanes));
   sublanes_ |= sublanes;
   send_sublanes();
 }
 
-void RelayUplink::hand_on(flow::SublaneSet sublanes) {
-  leaving_ |= sublanes_ & sublanes;
+void RelayUplink::release_sublanes(flow::SublaneSet sublanes) {
+  released_ |= sublanes_ & sublanes;
   sublanes_ &= ~sublanes;
 }
 
 void RelayUplink::send_entries(Bytes changes) {
-  if (!is_gentle_ && is_ready()) return Uplink::send_entries(changes);
+  if (!is_throttled_ && is_ready()) return Uplink::send_entries(changes);
   WEIR_CHECK(is_unused());  // A fence would overtake these changes.
   unsent_.emplace_back(changes);
   newly_unsent_bytes_ += changes.size();
@@ -144,9 +149,13 @@ void RelayUplink::send_entries(Bytes changes) {
 
 void RelayUplink::do_housekeeping() {
   flows_.peers.reach(link().peer);
-  if (std::exchange(left_, std::exchange(leaving_, 0))) send_sublanes();
-  // A fixed amount more than has been added, so that it ends however fast the summary changes.
-  std::ptrdiff_t quota = std::exchange(newly_unsent_bytes_, 0) + flows_.context.settings.chunk_bytes / 4;
+  const bool has_expired = released_earlier_ != 0;
+  released_earlier_ = released_;
+  released_ = 0;
+  if (has_expired) send_sublanes();
+  // Send a fixed amount more than has been added, so that the queue empties however fast the summary changes.
+  std::ptrdiff_t quota = newly_unsent_bytes_ + flows_.context.settings.chunk_bytes / 4;
+  newly_unsent_bytes_ = 0;
   for (; quota > 0 && !unsent_.empty(); unsent_.pop_front()) {
     Uplink::send_entries(unsent_.front());
     quota -= unsent_.front().size();

@@ -4,20 +4,22 @@
 
 namespace weir {
 
-/// By stream; null for those that are not wanted.
+/// Indexed by stream. The receiver of a stream that is not wanted is null.
 using StreamReceivers = std::vector<std::unique_ptr<StreamReceiver>>;
 
-/// The child's end of a standing flow: keeps one parent told of the summary, and passes its batches to the stream
-/// receivers.
+/// The child's end of a live flow, as opposed to a replay. It keeps one parent's copy of the summary up to date, and
+/// passes that parent's batches to the stream receivers. Uplinks owns it.
 class Uplink : public ChildEnd {
  public:
-  Uplink(FlowTable& flows, const Summary& summary, const StreamReceivers& stream_receivers)
-      : ChildEnd(flows), summary_(summary), stream_receivers_(stream_receivers) {}
+  Uplink(FlowTable& flows, const Summary& summary, const StreamReceivers& receivers)
+      : ChildEnd(flows), summary_(summary), receivers_(receivers) {}
 
   virtual bool carries(flow::Stream stream) const = 0;
 
-  /// `encoded` is the change as flow::write_put() or write_drop() lays it out.
+  /// Queues a change to the summary, with a null term for a drop. `encoded` is the same change as flow::write_put() or
+  /// write_drop() writes it, so that it is encoded once for all uplinks.
   void change(Summary::EntryId entry, const Term* term, Bytes encoded);
+  /// Sends the queued changes. It must be called before fence().
   void flush();
   virtual void fence(flow::FenceNumber number, std::uint32_t membership_size);
   void send_low_watermarks(const std::vector<flow::LowWatermark>& low_watermarks);
@@ -26,60 +28,66 @@ class Uplink : public ChildEnd {
   void on(const flow::ShortOfRoom& message) override;
 
  protected:
-  /// The latest fence that the choice of this batch's events is sure to have allowed for. A primary has no rival.
+  /// The latest fence whose summary the parent is sure to have used for this batch. A primary is the stream's only
+  /// parent, so it cannot be behind any fence that has passed.
   virtual flow::FenceNumber covered_by(const flow::Batch&) { return std::numeric_limits<flow::FenceNumber>::max(); }
-  /// From now on, the entries that overlap any of `regions` are sent as they change.
-  void describe_within(std::vector<Term> regions) { regions_ = std::move(regions); }
+  /// From now on, only entries that overlap one of the regions are sent.
+  void set_regions(std::vector<Term> regions) { regions_ = std::move(regions); }
   void send_entry(Summary::EntryId entry, const Term& term);
+  /// Call after attaching to a new parent, which has none of the entries.
   void forget_summary();
   virtual void send_entries(Bytes changes) { send(flow::Entries{id(), changes}); }
 
   const Summary& summary_;
-  const StreamReceivers& stream_receivers_;
+  const StreamReceivers& receivers_;
 
  private:
   std::vector<Term> regions_;
-  std::vector<bool> sent_;
+  std::vector<bool> sent_;  ///< By entry id: whether the parent has the entry.
   Buffer changes_, encoded_;
 };
 
-/// From one stream's primary, whoever that is. Only entries that overlap the stream's advertisement go up.
+/// A live flow from one stream's primary. It follows the primary when that changes. Only the entries that overlap the
+/// stream's advertisement are sent.
 class StreamUplink final : public Uplink {
  public:
-  StreamUplink(FlowTable& flows, const Summary& summary, const StreamReceivers& stream_receivers, flow::Stream stream)
-      : Uplink(flows, summary, stream_receivers), stream_(stream) {}
+  StreamUplink(FlowTable& flows, const Summary& summary, const StreamReceivers& receivers, flow::Stream stream)
+      : Uplink(flows, summary, receivers), stream_(stream) {}
 
   bool carries(flow::Stream stream) const override { return stream == stream_; }
   flow::Stream stream() const { return stream_; }
-  /// Returns true if it has just attached, and so needs a fence.
-  bool tend();
+  /// Attaches to the stream's current primary if necessary. Returns true if it has just attached, and so needs a fence.
+  bool keep_attached();
   void pause(bool is_paused);
-  /// The primary sends everything until it has the whole summary, so that can go a slice at a time.
-  bool is_describing() const { return describing_.has_value(); }
-  /// Only when the summary has no changes waiting to be taken.
-  void describe_slice();
+  /// Whether part of the summary has yet to be sent. The primary sends every event until it has the whole summary, so
+  /// the summary can go a slice at a time.
+  bool is_syncing_summary() const { return sync_.has_value(); }
+  /// Call only when the summary has no changes that have yet to be taken.
+  void send_summary_slice();
 
   using Uplink::on;
   void on(const flow::Advertisement& advertisement) override;
 
  private:
-  struct Describing {
+  struct SummarySync {
     std::uint64_t advertisement;
     Summary::EntryId next = 0;
   };
 
   const flow::Stream stream_;
-  std::optional<Describing> describing_;
+  std::optional<SummarySync> sync_;
   Instant attached_at_;
   bool is_paused_ = false;
 };
 
-/// From one relay, for any number of sublanes. They share one copy of the summary there.
+/// A live flow from one relay, for any number of sublanes, which share one copy of the summary there. It never attaches
+/// again: Uplinks replaces it when its link fails.
 class RelayUplink final : public Uplink {
  public:
-  /// A summary sent `gently` takes seconds, and costs a relay little even if all its children send theirs at once.
-  RelayUplink(FlowTable& flows, const Summary& summary, const StreamReceivers& stream_receivers, Link relay,
-              std::uint32_t tier, bool gently);
+  /// A `throttled` summary takes seconds to send, but costs the relay little even if all its children send theirs at
+  /// once.
+  RelayUplink(FlowTable& flows, const Summary& summary, const StreamReceivers& receivers, Link relay,
+              std::uint32_t tier, bool throttled);
 
   bool carries(flow::Stream stream) const override;
   void fence(flow::FenceNumber number, std::uint32_t membership_size) override;
@@ -89,11 +97,12 @@ class RelayUplink final : public Uplink {
   bool is_ready() const { return unsent_.empty(); }
   bool has_delivered() const { return has_delivered_; }
   flow::SublaneSet sublanes() const { return sublanes_; }
-  bool is_unused() const { return !(sublanes_ | leaving_ | left_); }
+  bool is_unused() const { return !(sublanes_ | released_ | released_earlier_); }
 
-  void take(flow::SublaneSet sublanes);
-  /// They keep coming for a moment, while another relay gets going.
-  void hand_on(flow::SublaneSet sublanes);
+  void add_sublanes(flow::SublaneSet sublanes);
+  /// Gives up the sublanes. The relay goes on sending them until the second housekeeping turn from now, so that their
+  /// next relay has time to start.
+  void release_sublanes(flow::SublaneSet sublanes);
   void do_housekeeping();
 
  private:
@@ -101,13 +110,15 @@ class RelayUplink final : public Uplink {
     return std::exchange(markers_[batch.stream], batch.marker);
   }
   void send_entries(Bytes changes) override;
-  void send_sublanes() { send(flow::Sublanes{id(), sublanes_ | leaving_ | left_}); }
+  void send_sublanes() { send(flow::Sublanes{id(), sublanes_ | released_ | released_earlier_}); }
 
-  flow::SublaneSet sublanes_ = 0, leaving_ = 0, left_ = 0;
-  bool has_delivered_ = false, is_gentle_;
-  std::vector<flow::FenceNumber> markers_ =
-      std::vector<flow::FenceNumber>(stream_receivers_.size());  ///< The last, by stream.
-  std::deque<std::string> unsent_;
+  flow::SublaneSet sublanes_ = 0;
+  /// The sublanes that were released in this housekeeping interval, and in the one before it.
+  flow::SublaneSet released_ = 0, released_earlier_ = 0;
+  bool has_delivered_ = false, is_throttled_;
+  /// By stream, the marker of the last batch.
+  std::vector<flow::FenceNumber> markers_ = std::vector<flow::FenceNumber>(receivers_.size());
+  std::deque<std::string> unsent_;  ///< The frames of a throttled summary that have yet to be sent.
   std::size_t newly_unsent_bytes_ = 0;
 };
 

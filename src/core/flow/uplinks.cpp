@@ -6,27 +6,28 @@
 
 namespace weir {
 
-void Uplinks::want(flow::SublaneSet sublanes, std::uint32_t tier) {
+void Uplinks::set_sublanes(flow::SublaneSet sublanes, std::uint32_t tier) {
   const Shape& shape = flows_.context.cluster.membership.shape;
   const flow::SublaneSet added = sublanes & ~sublanes_;
   sublanes_ = sublanes;
-  if (std::exchange(tier_, tier) != tier) relays_.clear();
-  for (const auto& relay : relays_) relay->hand_on(~sublanes);
+  if (tier != tier_) relays_.clear();
+  tier_ = tier;
+  for (const auto& relay : relays_) relay->release_sublanes(~sublanes);
   std::erase_if(streams_,
                 [&](const auto& uplink) { return !(flow::sublane_of(uplink->stream(), shape.sublanes()) & sublanes); });
   for (flow::Stream stream = 0; tier == 0 && stream < shape.streams; ++stream)
     if (flow::sublane_of(stream, shape.sublanes()) & added)
-      streams_.push_back(std::make_unique<StreamUplink>(flows_, summary_, stream_receivers_, stream));
+      streams_.push_back(std::make_unique<StreamUplink>(flows_, summary_, receivers_, stream));
 }
 
-bool Uplinks::tend() {
+bool Uplinks::keep_attached() {
   WEIR_CHECK(tier_ == 0 ? relays_.empty() : streams_.empty());
   bool needs_fence = false;
-  for (const auto& uplink : streams_) needs_fence |= uplink->tend();
-  return tier_ == 0 ? needs_fence : tend_relays();
+  for (const auto& uplink : streams_) needs_fence |= uplink->keep_attached();
+  return tier_ == 0 ? needs_fence : assign_relays();
 }
 
-flow::SublaneSet Uplinks::served() const {
+flow::SublaneSet Uplinks::served_sublanes() const {
   flow::SublaneSet sublanes = 0;
   for (const auto& relay : relays_) {
     WEIR_CHECK(!(sublanes & relay->sublanes()));  // A sublane has one relay at a time.
@@ -38,21 +39,21 @@ flow::SublaneSet Uplinks::served() const {
 
 bool Uplinks::are_attached() const {
   return tier_ == 0 ? std::ranges::all_of(streams_, [](const auto& uplink) { return uplink->is_attached(); })
-                    : served() == sublanes_;
+                    : served_sublanes() == sublanes_;
 }
 
 void Uplinks::pause(bool is_paused) {
   for (const auto& uplink : streams_) uplink->pause(is_paused);
 }
 
-bool Uplinks::are_describing() const { return std::ranges::any_of(streams_, &StreamUplink::is_describing); }
+bool Uplinks::are_syncing_summary() const { return std::ranges::any_of(streams_, &StreamUplink::is_syncing_summary); }
 
-void Uplinks::describe_slices() {
-  for (const auto& uplink : streams_) uplink->describe_slice();
+void Uplinks::send_summary_slices() {
+  for (const auto& uplink : streams_) uplink->send_summary_slice();
 }
 
 const ChildEnd* Uplinks::relay_of(flow::Stream stream) const {
-  const RelayUplink* relay = serving(stream % flows_.context.cluster.membership.shape.sublanes());
+  const RelayUplink* relay = relay_serving(stream % flows_.context.cluster.membership.shape.sublanes());
   return relay && relay->is_attached() ? relay : nullptr;
 }
 
@@ -63,7 +64,7 @@ Link Uplinks::source_of(flow::Stream stream) const {
   return relay ? relay->link() : Link{};
 }
 
-bool Uplinks::tend_relays() {
+bool Uplinks::assign_relays() {
   Context& context = flows_.context;
   if (!context.clock.housekeeping && are_attached()) return false;
   std::erase_if(relays_, [](const auto& relay) { return !relay->is_attached(); });
@@ -72,23 +73,23 @@ bool Uplinks::tend_relays() {
   bool has_moved = false;
   std::vector<const RelayUplink*> awaited;
   for (std::uint32_t sublane = 0; sublane < context.cluster.membership.shape.sublanes(); ++sublane)
-    if (sublanes_ >> sublane & 1) has_moved |= tend_sublane(sublane, awaited);
+    if (sublanes_ >> sublane & 1) has_moved |= assign_sublane(sublane, awaited);
   std::erase_if(relays_,
                 [&](const auto& relay) { return relay->is_unused() && !std::ranges::count(awaited, relay.get()); });
   return has_moved;
 }
 
-bool Uplinks::tend_sublane(std::uint32_t sublane, std::vector<const RelayUplink*>& awaited) {
-  RelayUplink* const current = serving(sublane);
-  // A small summary is simply sent.
+bool Uplinks::assign_sublane(std::uint32_t sublane, std::vector<const RelayUplink*>& awaited) {
+  RelayUplink* const current = relay_serving(sublane);
+  // A small summary can be sent to a new relay at once, so it needs no temporary relay.
   const bool is_large = summary_.entries() * 128 > flows_.context.settings.chunk_bytes;
-  RelayUplink* next = current || !is_large ? current : lender(sublane);
+  RelayUplink* next = current || !is_large ? current : temporary_relay(sublane);
 
   if (const Link best = best_relay(sublane, current)) {
     auto found = std::ranges::find(relays_, best, [](const auto& relay) { return relay->link(); });
     if (found == relays_.end())
       found = relays_.insert(
-          found, std::make_unique<RelayUplink>(flows_, summary_, stream_receivers_, best, tier_, is_large && next));
+          found, std::make_unique<RelayUplink>(flows_, summary_, receivers_, best, tier_, is_large && next));
     if ((*found)->is_ready())
       next = found->get();
     else
@@ -96,16 +97,16 @@ bool Uplinks::tend_sublane(std::uint32_t sublane, std::vector<const RelayUplink*
   }
   if (next == current) return false;
   WEIR_CHECK(next != nullptr);  // A sublane is never taken from a relay without being given to another.
-  if (current) current->hand_on(flow::SublaneSet{1} << sublane);
+  if (current) current->release_sublanes(flow::SublaneSet{1} << sublane);
   if (summary_.members() > 0)
     flows_.context.telemetry.notice(next->sublanes() && !current ? "lane_borrowed" : "relay_changed",
                                     flows_.context.cluster.name_of(next->link().peer));
-  next->take(flow::SublaneSet{1} << sublane);
+  next->add_sublanes(flow::SublaneSet{1} << sublane);
   return true;
 }
 
-/// The first on the list that is not known to be down. A relay that works is left only for one that has been up a
-/// while.
+/// Returns the link to the first relay in the layout's list that is not known to be down, or a null link if it is
+/// better to wait. A working relay is given up only for one that has been up for a while.
 Link Uplinks::best_relay(std::uint32_t sublane, const RelayUplink* current) {
   Context& context = flows_.context;
   for (const BrokerId relay :
@@ -118,17 +119,18 @@ Link Uplinks::best_relay(std::uint32_t sublane, const RelayUplink* current) {
   return {};
 }
 
-RelayUplink* Uplinks::serving(std::uint32_t sublane) const {
+RelayUplink* Uplinks::relay_serving(std::uint32_t sublane) const {
   const auto found = std::ranges::find_if(relays_, [&](const auto& relay) { return relay->sublanes() >> sublane & 1; });
   return found == relays_.end() ? nullptr : found->get();
 }
 
-/// All of a relay's children choose alike, so that the sublane still crosses to the site only once.
-RelayUplink* Uplinks::lender(std::uint32_t sublane) const {
+/// Chooses another lane's relay to carry the sublane for now. All the children of the failed relay make the same
+/// choice, so the sublane still crosses to the site only once.
+RelayUplink* Uplinks::temporary_relay(std::uint32_t sublane) const {
   const std::uint32_t lanes = flows_.context.cluster.membership.shape.lanes;
   for (std::uint32_t step = 0; step + 1 < lanes; ++step) {
     const std::uint32_t lane = (sublane + 1 + (sublane / lanes + step) % (lanes - 1)) % lanes;
-    if (RelayUplink* relay = serving(lane); relay && relay->has_delivered()) return relay;
+    if (RelayUplink* relay = relay_serving(lane); relay && relay->has_delivered()) return relay;
   }
   return nullptr;
 }

@@ -4,30 +4,32 @@
 
 namespace weir {
 
-/// Finds a parent for every sublane that an upstream wants, and another when one fails or a better one returns.
+/// Finds a parent for every sublane that an Upstream wants, and moves the sublane when its parent fails or a better one
+/// returns. The Upstream owns it. The parents are either all primaries or all relays.
 ///
-/// A relay would take seconds to index its children's summaries from nothing. So when one fails, its lane is first
-/// borrowed from the relays of the next two lanes, which have them all already: a sublane from each. Meanwhile the
-/// rightful successor is sent the summary gently, and takes the lane when it has it.
+/// A new relay would take seconds to index its children's summaries. So when a relay fails, the two sublanes of its
+/// lane first move to the relays of the next two lanes, which have all the summaries already. Meanwhile the relay that
+/// the layout names as the successor is sent the summary slowly, and it takes over the lane once it has all of it.
 class Uplinks : public Parents {
  public:
-  Uplinks(FlowTable& flows, const Summary& summary, const StreamReceivers& stream_receivers)
-      : flows_(flows), summary_(summary), stream_receivers_(stream_receivers) {}
+  Uplinks(FlowTable& flows, const Summary& summary, const StreamReceivers& receivers)
+      : flows_(flows), summary_(summary), receivers_(receivers) {}
 
   /// `tier` is that of the parents: zero for the streams' primaries.
-  void want(flow::SublaneSet sublanes, std::uint32_t tier);
-  /// Returns true if a parent has just been given something to carry, and so needs a fence.
-  bool tend();
+  void set_sublanes(flow::SublaneSet sublanes, std::uint32_t tier);
+  /// Attaches to whichever parents are needed. Returns true if one has just been given something to carry, and so needs
+  /// a fence.
+  bool keep_attached();
   bool are_attached() const;
-  /// Only primaries heed this, since only they have a log for events to wait in.
+  /// Applies back-pressure. Only primaries are told, since only they have a log in which events can wait.
   void pause(bool is_paused);
-  /// As for each StreamUplink.
-  bool are_describing() const;
-  void describe_slices();
+  /// These apply the methods of the same purpose in StreamUplink to all the flows from primaries.
+  bool are_syncing_summary() const;
+  void send_summary_slices();
 
   std::uint32_t tier() const override { return tier_; }
   const ChildEnd* relay_of(flow::Stream stream) const override;
-  /// The link to the primary or relay that is to send that stream, if one is attached.
+  /// The link to the parent that carries the stream, or a null link if none is attached.
   Link source_of(flow::Stream stream) const;
 
   template <class Visit>
@@ -37,17 +39,17 @@ class Uplinks : public Parents {
   }
 
  private:
-  bool tend_relays();
-  /// Returns true if the sublane has moved. Adds to `awaited` a relay that is being prepared for it.
-  bool tend_sublane(std::uint32_t sublane, std::vector<const RelayUplink*>& awaited);
+  bool assign_relays();
+  /// Returns true if the sublane has moved. If a relay is still being sent the summary for it, adds that to `awaited`.
+  bool assign_sublane(std::uint32_t sublane, std::vector<const RelayUplink*>& awaited);
   Link best_relay(std::uint32_t sublane, const RelayUplink* current);
-  RelayUplink* serving(std::uint32_t sublane) const;
-  RelayUplink* lender(std::uint32_t sublane) const;
-  flow::SublaneSet served() const;
+  RelayUplink* relay_serving(std::uint32_t sublane) const;
+  RelayUplink* temporary_relay(std::uint32_t sublane) const;
+  flow::SublaneSet served_sublanes() const;
 
   FlowTable& flows_;
   const Summary& summary_;
-  const StreamReceivers& stream_receivers_;
+  const StreamReceivers& receivers_;
   flow::SublaneSet sublanes_ = 0;
   std::uint32_t tier_ = 0;
   std::vector<std::unique_ptr<StreamUplink>> streams_;

@@ -11,30 +11,30 @@ namespace {
 constexpr std::size_t kMostTimedFences = 1024;
 }
 
-Upstream::Upstream(FlowTable& flows, BatchSink& consumer) : Upstream(flows, consumer, 0) {
-  want(~flow::SublaneSet{0} >> (flow::kMostSublanes - flows.context.cluster.membership.shape.sublanes()));
+Upstream::Upstream(FlowTable& flows, BatchSink& sink) : Upstream(flows, sink, 0) {
+  set_sublanes(~flow::SublaneSet{0} >> (flow::kMostSublanes - flows.context.cluster.membership.shape.sublanes()));
 }
 
-Upstream::Upstream(FlowTable& flows, BatchSink& consumer, std::uint32_t tier)
+Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
     : flows_(flows),
-      consumer_(consumer),
+      sink_(sink),
       relay_tier_(tier),
       summary_(make_summary(flows.context.settings.summary_policy, is_edge())),
-      stream_receivers_(flows.context.cluster.membership.shape.streams) {}
+      receivers_(flows.context.cluster.membership.shape.streams) {}
 
 std::uint32_t Upstream::parent_tier() const {
   return is_edge() ? flows_.context.cluster.layout.relay_tiers(flows_.context.cluster.self) : relay_tier_ - 1;
 }
 
-void Upstream::want(flow::SublaneSet sublanes) {
+void Upstream::set_sublanes(flow::SublaneSet sublanes) {
   WEIR_CHECK(std::bit_width(sublanes) <= flows_.context.cluster.membership.shape.sublanes());
   sublanes_ = sublanes;
-  uplinks_.want(sublanes, parent_tier());
-  for (flow::Stream stream = 0; stream < stream_receivers_.size(); ++stream) {
+  uplinks_.set_sublanes(sublanes, parent_tier());
+  for (flow::Stream stream = 0; stream < receivers_.size(); ++stream) {
     if (!(flow::sublane_of(stream, flows_.context.cluster.membership.shape.sublanes()) & sublanes))
-      stream_receivers_[stream].reset();
-    else if (!stream_receivers_[stream])
-      stream_receivers_[stream] = std::make_unique<StreamReceiver>(flows_, stream, *summary_, uplinks_, consumer_);
+      receivers_[stream].reset();
+    else if (!receivers_[stream])
+      receivers_[stream] = std::make_unique<StreamReceiver>(flows_, stream, *summary_, uplinks_, sink_);
   }
 }
 
@@ -44,14 +44,14 @@ flow::FenceNumber Upstream::request_fence() { return requested_ = sent_ + 1; }
 
 flow::FenceNumber Upstream::passed() const {
   flow::FenceNumber least = sent_;
-  for (const auto& stream_receiver : stream_receivers_)
-    if (stream_receiver) least = std::min(least, stream_receiver->passed());
+  for (const auto& receiver : receivers_)
+    if (receiver) least = std::min(least, receiver->passed());
   return least;
 }
 
 void Upstream::repair_gaps() {
-  for (const auto& stream_receiver : stream_receivers_)
-    if (stream_receiver) stream_receiver->work();
+  for (const auto& receiver : receivers_)
+    if (receiver) receiver->work();
 }
 
 void Upstream::narrow() {
@@ -60,20 +60,20 @@ void Upstream::narrow() {
   if (summary_->has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_->members());
   const bool was_resting = summary_->is_resting();
   if (was_resting && !narrowing_.is_worthwhile(context.clock.now, summary_->members())) return;
-  if (!was_resting && !context.clock.due(last_slice_ + narrowing_.pause(summary_->members()))) return;
-  last_slice_ = context.clock.now;
+  if (!was_resting && !context.clock.due(last_narrowing_slice_ + narrowing_.pause(summary_->members()))) return;
+  last_narrowing_slice_ = context.clock.now;
   context.clock.wake_at(summary_->work(context.clock.now));
   if (was_resting && !summary_->is_resting()) narrowing_.on_begun(context.clock.now, summary_->members());
 }
 
 void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
   Context& context = flows_.context;
-  if (context.clock.housekeeping && is_edge()) want(sublanes_);  // The site may have grown a tier.
+  if (context.clock.housekeeping && is_edge()) set_sublanes(sublanes_);  // The site may have grown a tier.
   narrowing_.observe(pulled, wanted);
   narrow();
   time_fences();
-  if (uplinks_.tend()) request_fence();
-  describe();
+  if (uplinks_.keep_attached()) request_fence();
+  sync_summary();
 
   if (requested_ > sent_ && context.clock.due(next_fence_)) {
     WEIR_CHECK(requested_ == sent_ + 1);  // Fences are numbered without gaps.
@@ -81,41 +81,47 @@ void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
     note_membership_size(context.cluster.membership.members.size());
     uplinks_.for_each([&](Uplink& uplink) { uplink.fence(requested_, membership_size_); });
     sent_ = requested_;
-    // Every step of a change follows the fence's rhythm, so fencing on every other beat halves all their packets.
+    // Each fence sets off one round of packets for every step of a change, so fencing on every other beat halves those
+    // packets.
     next_fence_ = context.clock.now + context.clock.priority.stretched(is_edge() ? context.settings.edge_tick * 3 / 2
                                                                                  : context.settings.relay_tick);
     context.telemetry.counters.fences += is_edge();
-    if (is_edge() && timed_.size() < kMostTimedFences) timed_.emplace_back(sent_, context.clock.now);
+    if (is_edge() && fences_in_flight_.size() < kMostTimedFences)
+      fences_in_flight_.emplace_back(sent_, context.clock.now);
   }
   if (!context.clock.housekeeping) return;
-  send_changes();  // Narrowing has no fence of its own.
+  send_changes();  // The changes that narrowing makes are not followed by a fence, so they are sent here.
   uplinks_.for_each([&](Uplink& uplink) { uplink.send_low_watermarks(low_watermarks_); });
   low_watermarks_.clear();
 }
 
-void Upstream::describe() {
+void Upstream::sync_summary() {
   Context& context = flows_.context;
-  if (!uplinks_.are_describing() || !context.clock.due(next_slice_)) return;
+  if (!uplinks_.are_syncing_summary() || !context.clock.due(next_sync_slice_)) return;
   send_changes();
-  uplinks_.describe_slices();
-  next_slice_ = context.clock.now + context.settings.heartbeat / 32;
-  if (uplinks_.are_describing()) context.clock.wake_at(next_slice_);
+  uplinks_.send_summary_slices();
+  next_sync_slice_ = context.clock.now + context.settings.heartbeat / 32;
+  if (uplinks_.are_syncing_summary()) context.clock.wake_at(next_sync_slice_);
 }
 
 void Upstream::time_fences() {
   Context& context = flows_.context;
-  const flow::FenceNumber done = timed_.empty() ? 0 : passed();
-  for (; !timed_.empty() && timed_.front().first <= done; timed_.pop_front())
-    context.telemetry.timings.fence.record(context.clock.now - timed_.front().second);
+  const flow::FenceNumber done = fences_in_flight_.empty() ? 0 : passed();
+  for (; !fences_in_flight_.empty() && fences_in_flight_.front().first <= done; fences_in_flight_.pop_front())
+    context.telemetry.timings.fence.record(context.clock.now - fences_in_flight_.front().second);
 }
 
 void Upstream::send_changes() {
   Counters& counters = flows_.context.telemetry.counters;
+  auto& updates = is_edge() ? counters.edge_summary_updates : counters.relay_summary_updates;
   const auto change = [&](Summary::EntryId entry, const Term* term) {
     encoded_.clear();
-    term ? flow::write_put(encoded_, entry, *term) : flow::write_drop(encoded_, entry);
+    if (term)
+      flow::write_put(encoded_, entry, *term);
+    else
+      flow::write_drop(encoded_, entry);
     uplinks_.for_each([&](Uplink& uplink) { uplink.change(entry, term, encoded_.view()); });
-    ++(is_edge() ? counters.edge_summary_updates : counters.relay_summary_updates);
+    ++updates;
   };
   summary_->take_changes([&](Summary::EntryId entry, const Term& term) { change(entry, &term); },
                          [&](Summary::EntryId entry) { change(entry, nullptr); });

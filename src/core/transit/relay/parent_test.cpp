@@ -1,4 +1,4 @@
-// A simulated broker indexes entries in no time, so only here can anything happen while they are deferred.
+// A simulated broker indexes entries in no time, so only these tests cover what happens while entries are deferred.
 
 #include "core/flow/parent.h"
 
@@ -15,19 +15,19 @@ using testing::IsEmpty;
 
 class DeferredEntries : public testing::Test, protected TestBroker, protected Parent {
  protected:
-  static constexpr flow::Id kStanding = 100, kRelayReplay = 101;
+  static constexpr flow::Id kLiveFlow = 100, kRelayReplay = 101;
 
   DeferredEntries() : Parent(context, peers) {
     Buffer changes;
     flow::write_put(changes, 0, Term{});
-    receive(self, flow::Entries{kStanding, changes.view()});
+    receive(self, flow::Entries{kLiveFlow, changes.view()});
   }
 
   Downstream& downstream() override { return children; }
   void on(Link, const flow::Attach&) override {}
   void on(Child&, const flow::Fence& fence) override { fences.push_back(fence.number); }
   void on(Child&, const flow::LowWatermarks&) override {}
-  bool is_flooded(const Child&) const override { return floods; }
+  bool gets_every_event(const Child&) const override { return is_unfiltered; }
 
   /// Answers as the stream's primary would, with one event at the end of the range.
   void answer_fetches() {
@@ -41,32 +41,36 @@ class DeferredEntries : public testing::Test, protected TestBroker, protected Pa
   }
 
   Downstream children{context, peers, nullptr};
-  Child& child = children.add(std::make_unique<Child>(), self, kStanding);
+  Child& child = children.add(std::make_unique<Child>(), self, kLiveFlow);
   std::vector<flow::FenceNumber> fences;
-  bool floods = false;
+  bool is_unfiltered = false;
 };
 
 TEST_F(DeferredEntries, HoldBackTheFenceOfAChildThatIsFiltered) {
-  receive(self, flow::Fence{kStanding, 1});
+  receive(self, flow::Fence{kLiveFlow, 1});
   EXPECT_THAT(fences, IsEmpty());
   handle_deferred();
   EXPECT_THAT(fences, ElementsAre(1));
 }
 
-TEST_F(DeferredEntries, AreOvertakenByTheFenceOfAChildThatIsFloodedUntilTheyAreIn) {
-  floods = true;
-  receive(self, flow::Fence{kStanding, 1});
+TEST_F(DeferredEntries, AreOvertakenByTheFenceOfAChildThatGetsEveryEvent) {
+  is_unfiltered = true;
+  receive(self, flow::Fence{kLiveFlow, 1});
   EXPECT_THAT(fences, ElementsAre(1));
-  EXPECT_FALSE(child.has_reached(child.overtaken));
+  EXPECT_FALSE(child.has_handled(child.overtaken_until));
   handle_deferred();
-  EXPECT_TRUE(child.has_reached(child.overtaken));
+  EXPECT_TRUE(child.has_handled(child.overtaken_until));
 }
 
 TEST_F(DeferredEntries, HoldBackARelayReplayThatMayNeedThem) {
   placements.learn(LogId{0}, {.revision = 1, .primary = context.cluster.self});
   RelayReplays relay_replays(flows, children);
-  relay_replays.on(self, {kRelayReplay, kStanding, 1, 0, 10, 20});
-  const auto run = [&] { relay_replays.work(), answer_fetches(), relay_replays.work(); };
+  relay_replays.on(self, {kRelayReplay, kLiveFlow, 1, 0, 10, 20});
+  const auto run = [&] {
+    relay_replays.work();
+    answer_fetches();
+    relay_replays.work();
+  };
   run();
   handle_deferred();
   run();

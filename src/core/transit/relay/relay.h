@@ -6,66 +6,70 @@
 
 namespace weir {
 
-/// Pulls a lane (or a few) into a site once, under a summary of all its children's, and hands each child its share.
-/// It keeps nothing that matters: any broker becomes a relay by being attached to, and stops when its last child
-/// leaves.
+/// Receives some sublanes once for a whole site, under a summary that covers all its children's summaries, and forwards
+/// to each child the events that it may want. The broker's Roles own one for each tier that it serves.
+///
+/// A relay has no durable state. Any broker becomes one when a child attaches to it, and stops being one when its last
+/// child leaves. A batch tells a child that it has every event that it wanted in a range, so the relay must never send
+/// a range that it did not receive under that child's summary.
 class Relay : public Parent, private BatchSink {
  public:
   Relay(FlowTable& flows, std::uint32_t tier);
 
   Downstream& downstream() override { return downstream_; }
   const Upstream& upstream() const { return upstream_; }
-  RelayReplays& relay_replays() { return relay_replays_; }
+  RelayReplays& relay_replays() { return replays_; }
   bool is_idle() const { return downstream_.is_idle(); }
   void on(Link from, const flow::Attach& attach) override;
   void on(Child& child, const flow::Fence& fence) override;
   void on(Child& child, const flow::LowWatermarks& low_watermarks) override;
   void on(Child& child, const flow::Sublanes& sublanes) override;
-  flow::SublaneSet sublanes_of(const Child& child) const { return static_cast<const Subscriber&>(child).sublanes; }
+  flow::SublaneSet sublanes_of(const Child& child) const { return static_cast<const RelayChild&>(child).sublanes; }
   void work();
 
  private:
   /// How far one child has got on one stream.
   struct Progress {
-    /// Its next batch starts here. Zero until its first fence has passed: what we pulled before then was not pulled
-    /// under its summary, so we cannot vouch for it.
+    /// Where the child's next batch starts. It is zero until the child's first fence has passed, because what we
+    /// received before then was not chosen by the child's summary.
     Offset from = 0;
     flow::FenceNumber marker = 0;
-    bool has_news = false;
+    bool has_unsent_progress = false;  ///< Whether the stream has advanced since the child's last batch.
   };
-  struct Subscriber : Child {
+  struct RelayChild : Child {
     flow::SublaneSet sublanes = 0;
-    bool is_skipped = false, was_sent_events = false;
+    bool is_skipped = false;       ///< Whether it is sent nothing for now, because its link is congested.
+    bool was_sent_events = false;  ///< Since the last beat.
     std::vector<Progress> streams;
   };
 
-  /// What has come on one stream since the last beat, as if it were one batch.
-  struct Gathered {
-    std::optional<flow::Batch> span;
+  /// What has arrived on one stream and has not been forwarded yet, merged into one batch.
+  struct PendingBatch {
+    std::optional<flow::Batch> header;  ///< The range and the marker, without the events.
     flow::EventList events;
-    Offset handed_out = 0;
+    Offset forwarded_to = 0;  ///< Where the last range that was forwarded ended.
   };
 
   void consume(const flow::Batch& batch) override;
   void on_shortage(flow::Stream stream, const Shortage& shortage) override;
   void beat();
-  void hand_out(Gathered& gathered);
-  void send(Subscriber& child, flow::Stream stream, bool lost = false);
-  void send_news(Subscriber& child);
-  bool is_congested(Subscriber& child) const;
-  void push_back();
+  void forward(PendingBatch& pending);
+  void send(RelayChild& child, flow::Stream stream, bool lost = false);
+  void send_progress(RelayChild& child);
+  bool is_congested(RelayChild& child) const;
+  void apply_back_pressure();
   template <class Visit>
   void for_each_child(Visit&& visit);
 
   flow::SublaneSet sublane_of(flow::Stream stream) const {
     return flow::sublane_of(stream, context_.cluster.membership.shape.sublanes());
   }
-  void want_sublanes();
+  void update_sublanes();
   Upstream upstream_;
   Downstream downstream_;
-  std::vector<Gathered> gathered_ = std::vector<Gathered>(context_.cluster.membership.shape.streams);
+  std::vector<PendingBatch> pending_ = std::vector<PendingBatch>(context_.cluster.membership.shape.streams);
   Instant next_beat_, most_backed_up_at_;
-  RelayReplays relay_replays_;
+  RelayReplays replays_;
   bool is_paused_ = false;
 };
 

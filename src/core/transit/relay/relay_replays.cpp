@@ -6,7 +6,7 @@
 
 namespace weir {
 namespace {
-/// How many bytes can be unpacked or copied in the time that one takes to match.
+/// How many bytes can be decoded or copied in the time that it takes to match one.
 constexpr std::ptrdiff_t kCopiesForEachMatch = 8;
 }  // namespace
 
@@ -14,134 +14,139 @@ void RelayReplays::on(Link from, const flow::RelayReplay& request) {
   const Child* child = downstream_.find(from, request.under);
   if (!child || request.stream >= flows_.context.cluster.membership.shape.streams || request.until <= request.from)
     return flows_.peers.send(from, flow::Dismiss{request.flow});
-  viewers_.push_back({from, request, child->slot, child->mark()});
+  replays_.push_back({from, request, child->slot, child->deferred_end()});
 }
 
-std::list<RelayReplays::Viewer>::iterator RelayReplays::find(Link from, flow::Id flow) {
-  return std::ranges::find_if(viewers_,
-                              [&](const Viewer& viewer) { return viewer.request.flow == flow && viewer.link == from; });
+std::list<RelayReplays::ChildReplay>::iterator RelayReplays::find(Link from, flow::Id flow) {
+  return std::ranges::find_if(
+      replays_, [&](const ChildReplay& replay) { return replay.request.flow == flow && replay.link == from; });
 }
 
 bool RelayReplays::receive(Link from, const flow::More& more) {
-  const auto viewer = find(from, more.flow);
-  return viewer != viewers_.end() && (++viewer->credit, true);
-}
-
-bool RelayReplays::receive(Link from, const flow::Detach& detach) {
-  const auto viewer = find(from, detach.flow);
-  return viewer != viewers_.end() && (viewers_.erase(viewer), true);
-}
-
-bool RelayReplays::follow_child(Viewer& viewer) {
-  const Child* child = downstream_.children()[viewer.slot].get();
-  if (!child || child->flow != viewer.request.under || child->link != viewer.link) {
-    flows_.peers.send(viewer.link, flow::Dismiss{viewer.request.flow});
-    return false;
-  }
-  if (!viewer.first_round && child->has_reached(viewer.mark)) viewer.first_round = round_;
+  const auto replay = find(from, more.flow);
+  if (replay == replays_.end()) return false;
+  ++replay->credit;
   return true;
 }
 
-/// Rounds favour by turns the longest replays, whose matching serves the most others, and the shortest, which must not
-/// wait for those.
-void RelayReplays::put_in_order() {
-  const auto left = [](const Viewer& viewer) {
-    return static_cast<std::int64_t>(count_of(viewer.request.until) - count_of(viewer.cursor));
+bool RelayReplays::receive(Link from, const flow::Detach& detach) {
+  const auto replay = find(from, detach.flow);
+  if (replay == replays_.end()) return false;
+  replays_.erase(replay);
+  return true;
+}
+
+bool RelayReplays::check_child(ChildReplay& replay) {
+  const Child* child = downstream_.children()[replay.slot].get();
+  if (!child || child->flow != replay.request.under || child->link != replay.link) {
+    flows_.peers.send(replay.link, flow::Dismiss{replay.request.flow});
+    return false;
+  }
+  if (!replay.first_round && child->has_handled(replay.summary_complete_at)) replay.first_round = round_;
+  return true;
+}
+
+/// Odd rounds serve the longest replays first, because most others can reuse their matches. Even rounds serve the
+/// shortest first, so that those do not wait for the long ones.
+void RelayReplays::sort_replays() {
+  const auto left = [](const ChildReplay& replay) {
+    return static_cast<std::int64_t>(count_of(replay.request.until) - count_of(replay.cursor));
   };
-  viewers_.sort([&](const Viewer& a, const Viewer& b) { return round_ % 2 ? left(a) > left(b) : left(a) < left(b); });
+  replays_.sort(
+      [&](const ChildReplay& a, const ChildReplay& b) { return round_ % 2 ? left(a) > left(b) : left(a) < left(b); });
 }
 
 void RelayReplays::work() {
   Context& context = flows_.context;
   if (context.clock.housekeeping || bytes_since_trim_ > context.settings.replay_cache_bytes / 8) trim();
-  if (viewers_.empty()) return;
+  if (replays_.empty()) return;
   ++round_;
-  viewers_.remove_if([&](Viewer& viewer) { return !follow_child(viewer); });
-  put_in_order();
+  replays_.remove_if([&](ChildReplay& replay) { return !check_child(replay); });
+  sort_replays();
   budget_ = flows_.replay_allowance.bytes();
-  for (Viewer& viewer : viewers_)
-    if (viewer.first_round) advance(viewer);
-  viewers_.remove_if([](const Viewer& viewer) { return viewer.sent >= viewer.request.until; });
+  for (ChildReplay& replay : replays_)
+    if (replay.first_round) advance(replay);
+  replays_.remove_if([](const ChildReplay& replay) { return replay.sent >= replay.request.until; });
   if (budget_ <= 0) context.clock.wake_at(context.clock.now);
 }
 
-void RelayReplays::advance(Viewer& viewer) {
-  const flow::RelayReplay& request = viewer.request;
-  ReplayCache& replay_cache = replay_caches_.try_emplace(request.stream, flows_, request.stream).first->second;
-  while (budget_ > 0 && viewer.wants_more()) {
-    ReplayCache::Stretch* const stretch = replay_cache.after(viewer.cursor, request.until);
-    if (!stretch) break;
+void RelayReplays::advance(ChildReplay& replay) {
+  const flow::RelayReplay& request = replay.request;
+  ReplayCache& cache = caches_.try_emplace(request.stream, flows_, request.stream).first->second;
+  while (budget_ > 0 && replay.wants_more()) {
+    ReplayCache::Chunk* const chunk = cache.after(replay.cursor, request.until);
+    if (!chunk) break;
     events_.clear();
-    events_.add(stretch->get());
-    budget_ -= 1 + stretch->events.size() / kCopiesForEachMatch;
-    if (stretch->picked_in_round < viewer.first_round) pick(*stretch);
-    // Unpacking a stretch costs more than one child's share of it, so all who are at this place get theirs now.
-    for (Viewer& other : viewers_)
-      if (other.can_take(*stretch)) serve(*stretch, other);
+    events_.add(chunk->get());
+    budget_ -= 1 + chunk->events.size() / kCopiesForEachMatch;
+    if (chunk->matched_in_round < replay.first_round) match(*chunk);
+    // Decoding a chunk costs more than copying one child's events from it, so every replay at this place is served now.
+    for (ChildReplay& other : replays_)
+      if (other.can_take(*chunk)) serve(*chunk, other);
   }
 }
 
-bool RelayReplays::Viewer::can_take(const ReplayCache::Stretch& stretch) const {
-  return wants_more() && request.stream == stretch.head.stream && stretch.head.from <= cursor &&
-         cursor < stretch.head.to && first_round != 0 && first_round <= stretch.picked_in_round;
+bool RelayReplays::ChildReplay::can_take(const ReplayCache::Chunk& chunk) const {
+  return wants_more() && request.stream == chunk.head.stream && chunk.head.from <= cursor && cursor < chunk.head.to &&
+         first_round != 0 && first_round <= chunk.matched_in_round;
 }
 
-void RelayReplays::serve(const ReplayCache::Stretch& stretch, Viewer& viewer) {
-  const std::size_t chunk = flows_.context.settings.chunk_bytes;
-  const bool lost = stretch.head.lost;
-  if (lost && viewer.sent != viewer.cursor) send(viewer);
-  copy(stretch, viewer);
-  // Each batch spends a round trip's credit, so a sparse replay goes on until it has something to show.
-  if (lost || viewer.cursor == viewer.request.until || viewer.events.size() >= chunk / 2 ||
-      viewer.scanned_bytes >= 8 * chunk)
-    send(viewer, lost);
+void RelayReplays::serve(const ReplayCache::Chunk& chunk, ChildReplay& replay) {
+  const std::size_t chunk_bytes = flows_.context.settings.chunk_bytes;
+  const bool lost = chunk.head.lost;
+  if (lost && replay.sent != replay.cursor) send(replay);
+  copy(chunk, replay);
+  // Each batch uses one credit, which takes a round trip to return, so a sparse replay reads on until it has enough to
+  // send.
+  if (lost || replay.cursor == replay.request.until || replay.events.size() >= chunk_bytes / 2 ||
+      replay.scanned_bytes >= 8 * chunk_bytes)
+    send(replay, lost);
 }
 
-void RelayReplays::pick(ReplayCache::Stretch& stretch) {
-  stretch.picks.assign(downstream_.children().size(), {});
-  stretch.picked_in_round = round_;
+void RelayReplays::match(ReplayCache::Chunk& chunk) {
+  chunk.matches.assign(downstream_.children().size(), {});
+  chunk.matched_in_round = round_;
   std::uint32_t count = 0;
   downstream_.match(events_.each(), [&](const flow::Event&, const BatchMatcher::Tags& slots) {
     for (const std::uint32_t slot : slots)
-      if (auto& picks = stretch.picks[slot]; picks.empty() || picks.back() != count) picks.push_back(count);
+      if (auto& matches = chunk.matches[slot]; matches.empty() || matches.back() != count) matches.push_back(count);
     ++count;
   });
   flows_.context.telemetry.counters.replay_events_scanned += count;
-  budget_ -= stretch.events.size();
-  bytes_since_trim_ += stretch.bytes();
+  budget_ -= chunk.events.size();
+  bytes_since_trim_ += chunk.bytes();
 }
 
-void RelayReplays::copy(const ReplayCache::Stretch& stretch, Viewer& viewer) {
-  const Offset to = std::min(stretch.head.to, viewer.request.until);
-  WEIR_CHECK(stretch.head.from <= viewer.cursor && viewer.cursor < to);
-  WEIR_CHECK(viewer.slot < stretch.picks.size());  // The events were picked after this child had come.
-  const std::size_t had = viewer.events.size();
-  for (const std::uint32_t pick : stretch.picks[viewer.slot]) {
-    const flow::Event event = events_[pick];
-    if (event.offset <= viewer.cursor || event.offset > to) continue;
-    viewer.events.add(event);
+void RelayReplays::copy(const ReplayCache::Chunk& chunk, ChildReplay& replay) {
+  const Offset to = std::min(chunk.head.to, replay.request.until);
+  WEIR_CHECK(chunk.head.from <= replay.cursor && replay.cursor < to);
+  WEIR_CHECK(replay.slot < chunk.matches.size());  // The chunk was matched after this child attached.
+  const std::size_t had = replay.events.size();
+  for (const std::uint32_t index : chunk.matches[replay.slot]) {
+    const flow::Event event = events_[index];
+    if (event.offset <= replay.cursor || event.offset > to) continue;
+    replay.events.add(event);
     ++flows_.context.telemetry.counters.replay_events_sent;
   }
-  viewer.cursor = to;
-  viewer.scanned_bytes += stretch.events.size();
-  budget_ -= (viewer.events.size() - had) / kCopiesForEachMatch;
+  replay.cursor = to;
+  replay.scanned_bytes += chunk.events.size();
+  budget_ -= (replay.events.size() - had) / kCopiesForEachMatch;
 }
 
-void RelayReplays::send(Viewer& viewer, bool lost) {
-  WEIR_CHECK(viewer.sent < viewer.cursor && viewer.cursor <= viewer.request.until);
-  flows_.peers.send(viewer.link, flow::Batch{viewer.request.flow, viewer.request.stream, viewer.sent, viewer.cursor, 0,
-                                             lost, viewer.events.view()});
-  viewer.events.clear();
-  viewer.sent = viewer.cursor;
-  viewer.scanned_bytes = 0;
-  if (viewer.credit > 0) --viewer.credit;
+void RelayReplays::send(ChildReplay& replay, bool lost) {
+  WEIR_CHECK(replay.sent < replay.cursor && replay.cursor <= replay.request.until);
+  flows_.peers.send(replay.link, flow::Batch{replay.request.flow, replay.request.stream, replay.sent, replay.cursor, 0,
+                                             lost, replay.events.view()});
+  replay.events.clear();
+  replay.sent = replay.cursor;
+  replay.scanned_bytes = 0;
+  if (replay.credit > 0) --replay.credit;
 }
 
 void RelayReplays::trim() {
   bytes_since_trim_ = 0;
-  for (auto& [stream, replay_cache] : replay_caches_)
-    replay_cache.trim(flows_.context.settings.replay_cache_bytes / replay_caches_.size());
-  std::erase_if(replay_caches_, [](const auto& replay_cache) { return replay_cache.second.is_empty(); });
+  for (auto& [stream, cache] : caches_) cache.trim(flows_.context.settings.replay_cache_bytes / caches_.size());
+  std::erase_if(caches_, [](const auto& cache) { return cache.second.is_empty(); });
 }
 
 }  // namespace weir

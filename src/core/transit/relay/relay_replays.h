@@ -5,8 +5,11 @@
 
 namespace weir {
 
-/// The replays that a relay is giving its children. It has their summaries already, so none need be sent or indexed.
-/// Each goes at its own pace, yet a stretch of log is fetched and matched just once for all who have asked by then.
+/// Serves the replays that a relay's children ask for. The Relay owns it. It filters each replay with the summary of
+/// the child's live flow, so no summary has to be sent or indexed again.
+///
+/// Each replay advances at its own speed. A chunk of the log is fetched and matched only once for all the replays that
+/// have been requested by then. Each call of work() is one *round*.
 class RelayReplays {
  public:
   RelayReplays(FlowTable& flows, Downstream& downstream) : flows_(flows), downstream_(downstream) {}
@@ -22,41 +25,43 @@ class RelayReplays {
   void work();
 
  private:
-  struct Viewer {
+  struct ChildReplay {
     Link link;
     flow::RelayReplay request;
     std::uint32_t slot;
-    /// The child's summary is whole once it has got this far with its deferred frames.
-    std::uint64_t mark;
-    /// The first round in which it was whole, or zero. Events that were picked earlier may not be all that it is owed.
+    /// Our copy of the child's summary is complete once its deferred frames have been handled up to this position.
+    std::uint64_t summary_complete_at;
+    /// The first round in which that was so, or zero. Matches from earlier rounds may lack events that the child needs.
     std::uint64_t first_round = 0;
-    Offset sent = request.from, cursor = request.from;
-    std::uint32_t credit = flow::kReplayWindow;
+    Offset sent = request.from;                  ///< Where its last batch ended.
+    Offset cursor = request.from;                ///< How far events have been copied for it.
+    std::uint32_t credit = flow::kReplayWindow;  ///< How many more batches it may be sent.
     std::size_t scanned_bytes = 0;
     flow::EventWriter events;
 
     bool wants_more() const { return credit > 0 && cursor < request.until; }
-    bool can_take(const ReplayCache::Stretch& stretch) const;
+    bool can_take(const ReplayCache::Chunk& chunk) const;
   };
 
-  std::list<Viewer>::iterator find(Link from, flow::Id flow);
-  /// Returns false if the flow whose summary it borrows has gone.
-  bool follow_child(Viewer& viewer);
-  void put_in_order();
-  void advance(Viewer& viewer);
-  void serve(const ReplayCache::Stretch& stretch, Viewer& viewer);
-  void pick(ReplayCache::Stretch& stretch);
-  void copy(const ReplayCache::Stretch& stretch, Viewer& viewer);
-  void send(Viewer& viewer, bool lost = false);
+  std::list<ChildReplay>::iterator find(Link from, flow::Id flow);
+  /// Notes when the child's summary is complete. If the child's live flow has gone, dismisses the replay and returns
+  /// false.
+  bool check_child(ChildReplay& replay);
+  void sort_replays();
+  void advance(ChildReplay& replay);
+  void serve(const ReplayCache::Chunk& chunk, ChildReplay& replay);
+  void match(ReplayCache::Chunk& chunk);
+  void copy(const ReplayCache::Chunk& chunk, ChildReplay& replay);
+  void send(ChildReplay& replay, bool lost = false);
   void trim();
 
   FlowTable& flows_;
   Downstream& downstream_;
-  std::list<Viewer> viewers_;
-  std::map<flow::Stream, ReplayCache> replay_caches_;
-  flow::EventList events_;  ///< Of the stretch in hand.
+  std::list<ChildReplay> replays_;
+  std::map<flow::Stream, ReplayCache> caches_;
+  flow::EventList events_;  ///< The decoded events of the chunk that is being served.
   std::uint64_t round_ = 0;
-  std::ptrdiff_t budget_ = 0;  ///< What is left of this round, in bytes matched.
+  std::ptrdiff_t budget_ = 0;  ///< How much more work this round may do, counted in bytes matched.
   std::size_t bytes_since_trim_ = 0;
 };
 

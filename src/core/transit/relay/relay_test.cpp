@@ -19,14 +19,17 @@ class RelayTest : public testing::Test, protected TestBroker {
   }
 
   void carry(flow::SublaneSet sublanes) { relay.receive(self, flow::Sublanes{kChild, sublanes}); }
-  void take_turn() { context.clock.now += 10ms, relay.work(); }
+  void take_turn() {
+    context.clock.now += 10ms;
+    relay.work();
+  }
 
-  /// As the primary would, for the relay's latest flow, and for every fence.
+  /// Answers as the primary would, on the relay's latest flow, with a marker that passes every fence.
   void place_marker_at(Offset offset) {
     flows.receive(self, flow::Batch{.flow = flows.last_flow, .from = offset, .to = offset, .marker = 1000});
   }
 
-  std::vector<Range> vouched_for() {
+  std::vector<Range> ranges_sent() {
     std::vector<Range> ranges;
     read_sent<flow::Batch>([&](const flow::Batch& batch) { ranges.emplace_back(batch.from, batch.to); });
     return ranges;
@@ -36,7 +39,7 @@ class RelayTest : public testing::Test, protected TestBroker {
 };
 
 /// Found by the simulator. Whatever was published between the two markers never came to this relay.
-TEST_F(RelayTest, DoesNotVouchForTheTimeWhenItHadDroppedALane) {
+TEST_F(RelayTest, SendsNoRangeForTheTimeWhenItHadDroppedALane) {
   carry(1);
   relay.receive(self, flow::Fence{kChild, 1});
   take_turn();
@@ -47,7 +50,7 @@ TEST_F(RelayTest, DoesNotVouchForTheTimeWhenItHadDroppedALane) {
   place_marker_at(20);
   context.clock.housekeeping = true;
   take_turn();
-  EXPECT_THAT(vouched_for(), testing::ElementsAre(Range{20, 20}));
+  EXPECT_THAT(ranges_sent(), testing::ElementsAre(Range{20, 20}));
 }
 
 }  // namespace

@@ -7,27 +7,29 @@
 
 namespace weir {
 
-/// Stretches of one stream's log, fetched whole from its primary and kept for a while, so that a range that many want
-/// crosses to the site only once. Being unfiltered, a stretch is good for any child, whenever its summary came.
+/// A relay's cache of chunks of one stream's log. They are fetched from the primary and kept for a while, so that a
+/// range that many children replay crosses to the site only once. RelayReplays owns one for each stream that is being
+/// replayed. Chunks are not filtered, so they serve any child, whatever its summary is.
 class ReplayCache {
  public:
-  struct Stretch : flow::KeptBatch {
+  struct Chunk : flow::KeptBatch {
     using flow::KeptBatch::KeptBatch;
     std::size_t bytes() const;
 
-    /// For each child's slot, which of the events it wants, counted from the first.
-    std::vector<std::vector<std::uint32_t>> picks;
-    std::uint64_t picked_in_round = 0;
+    /// By child's slot, the indexes of the events that match that child's summary.
+    std::vector<std::vector<std::uint32_t>> matches;
+    std::uint64_t matched_in_round = 0;
     Instant used_at;
   };
 
   ReplayCache(FlowTable& flows, flow::Stream stream) : flows_(flows), stream_(stream) {}
 
-  /// The stretch with what comes next after `cursor`. If that is not here yet it is sent for, as far as `until`.
-  Stretch* after(Offset cursor, Offset until);
-  /// Lets go of what nobody has asked for lately, and then of the least recently used until the rest fits.
+  /// Returns the chunk that holds what follows `cursor`. If it is not here yet, returns null and fetches it, together
+  /// with what follows it as far as `until`.
+  Chunk* after(Offset cursor, Offset until);
+  /// Evicts the chunks that have not been used lately, and then the least recently used until the rest fit.
   void trim(std::size_t most_bytes);
-  bool is_empty() const { return stretches_.empty() && fetches_.empty(); }
+  bool is_empty() const { return chunks_.empty() && fetches_.empty(); }
 
  private:
   struct Fetch {
@@ -37,11 +39,11 @@ class ReplayCache {
   };
 
   std::list<Fetch>::iterator fetch_for(Offset cursor, Offset until);
-  Stretch* fetch(Offset cursor, Offset until);
+  Chunk* fetch(Offset cursor, Offset until);
 
   FlowTable& flows_;
   const flow::Stream stream_;
-  std::map<Offset, Stretch> stretches_;  ///< By where they start. They may overlap.
+  std::map<Offset, Chunk> chunks_;  ///< By the offset at which they start. They may overlap.
   std::list<Fetch> fetches_;
 };
 

@@ -7,8 +7,8 @@
 
 namespace weir {
 
-/// What every session group has said that it still needs of one stream. The stream's StreamSender owns it. A group that
-/// has not been heard from may need everything.
+/// The low watermark that each session group has reported for one stream. The stream's StreamSender owns it. A group
+/// that has not reported one may need the whole stream.
 class GroupLowWatermarks {
  public:
   /// Groups are the logs from `first_group` up to, but not including, `log_count`. The latter only grows.

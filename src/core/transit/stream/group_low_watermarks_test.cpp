@@ -7,7 +7,7 @@ namespace {
 
 const Instant kStart = Instant{} + 1h;
 
-TEST(GroupLowWatermarks, AGroupThatHasNotSpokenMayNeedEverything) {
+TEST(GroupLowWatermarks, AGroupThatHasNotReportedMayNeedEverything) {
   GroupLowWatermarks low_watermarks;
   low_watermarks.set_groups(2, 4);
   low_watermarks.note({LogId{2}, 0, 50, 90}, kStart);
@@ -17,7 +17,7 @@ TEST(GroupLowWatermarks, AGroupThatHasNotSpokenMayNeedEverything) {
   EXPECT_EQ(low_watermarks.lowest_after_ending(kStart), 0);
 }
 
-TEST(GroupLowWatermarks, ALowWatermarkOnlyRisesButAnOfferToEndSessionsLapses) {
+TEST(GroupLowWatermarks, ALowWatermarkOnlyRisesButAnOfferToEndSessionsExpires) {
   GroupLowWatermarks low_watermarks;
   low_watermarks.set_groups(2, 4);
   low_watermarks.note({LogId{2}, 0, 50, 90}, kStart);

@@ -12,8 +12,8 @@ Instant solvent_at(const Account* account) { return account ? account->publishin
 
 }  // namespace
 
-PublishQueue::Pressure PublishQueue::pressure(ChannelKey channel_key) const {
-  const auto found = channels_.find(channel_key);
+PublishQueue::Pressure PublishQueue::pressure(ChannelKey key) const {
+  const auto found = channels_.find(key);
   if (found == channels_.end()) return Pressure::low;
   const Channel& channel = found->second;
   const std::uint64_t tenants_bytes = accounts_.queued_event_bytes_of(channel.account);
@@ -22,71 +22,71 @@ PublishQueue::Pressure PublishQueue::pressure(ChannelKey channel_key) const {
   return is_over ? Pressure::high : Pressure::low;
 }
 
-void PublishQueue::push(ChannelKey channel_key, Account* account, const wire::Publish& publish) {
+void PublishQueue::push(ChannelKey key, Account* account, const wire::Publish& publish) {
   const auto [tenant, is_new_tenant] = tenants_.try_emplace(account);
   if (is_new_tenant) {
     tenant->second.reserved = solvent_at(account);
-    tenant->second.turn = turns_.insert(turns_.end(), account);
+    tenant->second.position = rotation_.insert(rotation_.end(), account);
   }
-  const auto [found, is_new_channel] = channels_.try_emplace(channel_key);
+  const auto [found, is_new_channel] = channels_.try_emplace(key);
   Channel& channel = found->second;
   if (is_new_channel) {
     channel.account = account;
-    channel.turn = tenant->second.turns.insert(tenant->second.turns.end(), channel_key);
+    channel.position = tenant->second.rotation.insert(tenant->second.rotation.end(), key);
   }
   WEIR_CHECK(channel.account == account);
   wire::write(channel.frames, publish);
   channel.reservation = MemoryReservation(accounts_.queued_event_bytes_of(account), channel.frames.size());
 }
 
-void PublishQueue::erase(ChannelKey channel_key) {
-  const auto channel = channels_.extract(channel_key);
+void PublishQueue::erase(ChannelKey key) {
+  const auto channel = channels_.extract(key);
   if (!channel) return;
   const auto tenant = tenants_.find(channel.mapped().account);
   WEIR_CHECK(tenant != tenants_.end());
-  tenant->second.turns.erase(channel.mapped().turn);
-  if (!tenant->second.turns.empty()) return;
-  turns_.erase(tenant->second.turn);
+  tenant->second.rotation.erase(channel.mapped().position);
+  if (!tenant->second.rotation.empty()) return;
+  rotation_.erase(tenant->second.position);
   tenants_.erase(tenant);
 }
 
-/// The debt may also have been forgiven, when the tenant's quota was changed.
+/// The tenant may be within its rate sooner than was reserved, because a change of its quota clears its debt.
 Instant PublishQueue::due_for(Account* account) const {
   return std::min(tenants_.at(account).reserved, solvent_at(account));
 }
 
 Instant PublishQueue::next_due() const {
   Instant due = kNever;
-  for (Account* account : turns_) due = std::min(due, due_for(account));
+  for (Account* account : rotation_) due = std::min(due, due_for(account));
   return due;
 }
 
 bool PublishQueue::pop(Instant now, const std::function<void(ChannelKey, const wire::Publish&)>& take) {
-  const auto next = std::ranges::find_if(turns_, [&](Account* account) { return due_for(account) <= now; });
-  if (next == turns_.end()) return false;
+  const auto next = std::ranges::find_if(rotation_, [&](Account* account) { return due_for(account) <= now; });
+  if (next == rotation_.end()) return false;
   Account* const account = *next;
-  turns_.splice(turns_.end(), turns_, next);
-  std::list<ChannelKey>& channel_keys = tenants_.at(account).turns;
-  const ChannelKey channel_key = channel_keys.front();
-  channel_keys.splice(channel_keys.end(), channel_keys, channel_keys.begin());
+  rotation_.splice(rotation_.end(), rotation_, next);
+  std::list<ChannelKey>& keys = tenants_.at(account).rotation;
+  const ChannelKey key = keys.front();
+  keys.splice(keys.end(), keys, keys.begin());
 
-  Channel& channel = channels_.at(channel_key);
+  Channel& channel = channels_.at(key);
   Bytes rest = channel.frames.view(), first;
   const wire::Split split = wire::split_frame(rest, first, rest.size());
   WEIR_CHECK(split == wire::Split::frame);
   const std::string frame(first);  // A copy, since the channel may be gone before `take` has finished with it.
   channel.frames.consume(channel.frames.size() - rest.size());
-  // A tenant is charged for what its channels hold, so none may keep the room that it once needed.
+  // Shrink the buffer. A tenant is charged only for the frames that its channels hold, so spare capacity must stay
+  // small.
   if (channel.frames.capacity() > 4 * channel.frames.size()) {
     Buffer smaller;
     smaller.append(channel.frames.view());
     channel.frames = std::move(smaller);
   }
   channel.reservation = MemoryReservation(accounts_.queued_event_bytes_of(account), channel.frames.size());
-  if (channel.frames.empty()) erase(channel_key);
+  if (channel.frames.empty()) erase(key);
 
-  const bool is_readable =
-      wire::dispatch<wire::Publish>(frame, [&](const auto& publish) { take(channel_key, publish); });
+  const bool is_readable = wire::dispatch<wire::Publish>(frame, [&](const auto& publish) { take(key, publish); });
   WEIR_CHECK(is_readable);
   if (const auto tenant = tenants_.find(account); tenant != tenants_.end())
     tenant->second.reserved = solvent_at(account);

@@ -13,8 +13,9 @@ namespace weir {
 /// rate. Keeping them lets the broker go on reading their connection, which may carry confirmations and changes too.
 /// A StreamWriter owns it, and bounds it by what it does when pressure() rises.
 ///
-/// A channel's frames leave in the order in which they came. Tenants take turns, and so do the channels of a tenant.
-/// Wherever it takes an account, null stands for all the clients of a cluster without security, who have no rate.
+/// A channel's frames leave in the order in which they came. Tenants are served round-robin, and so are each tenant's
+/// channels. Wherever it takes an account, null stands for all the clients of a cluster without security, who have no
+/// rate.
 class PublishQueue {
  public:
   enum class Pressure {
@@ -28,15 +29,15 @@ class PublishQueue {
       : accounts_(accounts), bytes_for_a_tenant_(bytes_for_a_tenant) {}
 
   bool empty() const { return channels_.empty(); }
-  bool has_frames(ChannelKey channel_key) const { return channels_.contains(channel_key); }
+  bool has_frames(ChannelKey key) const { return channels_.contains(key); }
   /// Low for a channel that has no frames here.
-  Pressure pressure(ChannelKey channel_key) const;
+  Pressure pressure(ChannelKey key) const;
 
-  void push(ChannelKey channel_key, Account* account, const wire::Publish& publish);
+  void push(ChannelKey key, Account* account, const wire::Publish& publish);
   /// Discards the channel's frames, if it has any.
-  void erase(ChannelKey channel_key);
+  void erase(ChannelKey key);
 
-  /// When pop() will next have a frame to give.
+  /// When pop() will next return a frame.
   Instant next_due() const;
   /// Gives `take` the next frame whose tenant is within its rate, and returns false if there is none. `take` must
   /// charge the tenant for the frame, and may erase channels.
@@ -47,14 +48,15 @@ class PublishQueue {
     Account* account = nullptr;
     Buffer frames;
     MemoryReservation reservation;
-    std::list<ChannelKey>::iterator turn;
+    std::list<ChannelKey>::iterator position;
   };
   struct Tenant {
-    std::list<ChannelKey> turns;  ///< Its channels that have frames. The first is served next.
-    /// When the tenant was going to be within its rate, as of its last frame here. It may send one more then, whatever
-    /// it has spent on other streams meanwhile, or the stream that is served first in each turn would get everything.
+    std::list<ChannelKey> rotation;  ///< Its channels that have frames, in round-robin order.
+    /// When the tenant was due to be within its rate again, as of its last frame here. It may send one more frame then,
+    /// whatever it has spent on other streams meanwhile. Otherwise the stream that is served first in each turn would
+    /// get the tenant's whole rate.
     Instant reserved;
-    std::list<Account*>::iterator turn;
+    std::list<Account*>::iterator position;
   };
 
   Instant due_for(Account* account) const;
@@ -63,7 +65,7 @@ class PublishQueue {
   const std::uint64_t bytes_for_a_tenant_;
   std::map<ChannelKey, Channel> channels_;
   std::map<const Account*, Tenant> tenants_;
-  std::list<Account*> turns_;  ///< The tenants that have frames. The first that is within its rate is served next.
+  std::list<Account*> rotation_;  ///< The tenants that have frames. The first that is within its rate is served next.
 };
 
 }  // namespace weir

@@ -8,7 +8,7 @@ namespace {
 using Pressure = PublishQueue::Pressure;
 using testing::ElementsAre;
 
-ChannelKey channel_key(wire::Channel channel) { return {ConnectionId{1}, channel}; }
+ChannelKey key(wire::Channel channel) { return {ConnectionId{1}, channel}; }
 
 class PublishQueueTest : public testing::Test {
  protected:
@@ -31,21 +31,21 @@ class PublishQueueTest : public testing::Test {
   PublishQueue queue{accounts, kShare};
 };
 
-TEST_F(PublishQueueTest, TenantsTakeTurnsAndSoDoTheirChannels) {
-  for (const Bytes events : {"a1", "a2", "a3"}) queue.push(channel_key(1), &acme, {.events = events});
-  queue.push(channel_key(2), &acme, {.events = "b1"});
-  for (const Bytes events : {"r1", "r2"}) queue.push(channel_key(3), &rival, {.events = events});
+TEST_F(PublishQueueTest, ServesTenantsAndTheirChannelsRoundRobin) {
+  for (const Bytes events : {"a1", "a2", "a3"}) queue.push(key(1), &acme, {.events = events});
+  queue.push(key(2), &acme, {.events = "b1"});
+  for (const Bytes events : {"r1", "r2"}) queue.push(key(3), &rival, {.events = events});
   EXPECT_THAT(drain(queue), ElementsAre("a1", "r1", "b1", "r2", "a2", "a3"));
   EXPECT_TRUE(queue.empty());
   EXPECT_EQ(acme.queued_event_bytes + rival.queued_event_bytes, 0u);
 }
 
-TEST_F(PublishQueueTest, ATenantOverItsRateWaitsAloneUntilItHasPaidOrIsForgiven) {
+TEST_F(PublishQueueTest, OnlyATenantOverItsRateWaitsAndOnlyWhileItIsInDebt) {
   acme.tenant.quotas.publishing.events = 1;
   acme.spend_on_publishing(11, 0, now);
-  queue.push(channel_key(1), &acme, {.events = "a1"});
+  queue.push(key(1), &acme, {.events = "a1"});
   EXPECT_EQ(queue.next_due(), now + 10s);
-  queue.push(channel_key(2), &rival, {.events = "r1"});
+  queue.push(key(2), &rival, {.events = "r1"});
   EXPECT_THAT(drain(queue), ElementsAre("r1"));
   acme.publishing = {};
   EXPECT_THAT(drain(queue), ElementsAre("a1"));
@@ -56,7 +56,7 @@ TEST_F(PublishQueueTest, TwoStreamsShareATenantsRateThoughOneIsAlwaysServedFirst
   acme.tenant.quotas.publishing.events = 10;
   acme.spend_on_publishing(11, 0, now);
   for (int n = 0; n < 1000; ++n)
-    for (PublishQueue* each : {&queue, &second}) each->push(channel_key(1), &acme, {});
+    for (PublishQueue* each : {&queue, &second}) each->push(key(1), &acme, {});
   std::size_t from_first = 0, from_second = 0;
   for (const Instant end = now + 10s; now < end; now += 1ms) {
     from_first += drain(queue).size();
@@ -68,27 +68,27 @@ TEST_F(PublishQueueTest, TwoStreamsShareATenantsRateThoughOneIsAlwaysServedFirst
 
 TEST_F(PublishQueueTest, PressureRisesForAChannelBeyondItsWindowAndForATenantBeyondItsShare) {
   const std::string window(wire::kPublishWindowBytes, 'x');
-  queue.push(channel_key(1), &acme, {.events = window});
-  EXPECT_EQ(queue.pressure(channel_key(1)), Pressure::low);
-  queue.push(channel_key(1), &acme, {.events = window});
-  EXPECT_EQ(queue.pressure(channel_key(1)), Pressure::high);
+  queue.push(key(1), &acme, {.events = window});
+  EXPECT_EQ(queue.pressure(key(1)), Pressure::low);
+  queue.push(key(1), &acme, {.events = window});
+  EXPECT_EQ(queue.pressure(key(1)), Pressure::high);
 
   std::vector<Pressure> pressures;
   for (wire::Channel channel = 2; channel <= 9; ++channel) {
-    queue.push(channel_key(channel), &acme, {.events = window});
-    pressures.push_back(queue.pressure(channel_key(channel)));
+    queue.push(key(channel), &acme, {.events = window});
+    pressures.push_back(queue.pressure(key(channel)));
   }
   using enum PublishQueue::Pressure;
   EXPECT_THAT(pressures, ElementsAre(low, low, high, high, high, high, high, excessive));
-  queue.push(channel_key(10), &rival, {.events = window});
-  EXPECT_EQ(queue.pressure(channel_key(10)), low);
+  queue.push(key(10), &rival, {.events = window});
+  EXPECT_EQ(queue.pressure(key(10)), low);
 
-  for (wire::Channel channel = 1; channel <= 9; ++channel) queue.erase(channel_key(channel));
+  for (wire::Channel channel = 1; channel <= 9; ++channel) queue.erase(key(channel));
   EXPECT_EQ(acme.queued_event_bytes, 0u);
 }
 
 TEST_F(PublishQueueTest, AChannelMayBeErasedWhileItsFrameIsBeingTaken) {
-  for (const Bytes events : {"a1", "a2"}) queue.push(channel_key(1), nullptr, {.events = events});
+  for (const Bytes events : {"a1", "a2"}) queue.push(key(1), nullptr, {.events = events});
   queue.pop(now, [&](ChannelKey from, const wire::Publish& publish) {
     queue.erase(from);
     EXPECT_EQ(publish.events, "a1");

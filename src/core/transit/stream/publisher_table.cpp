@@ -21,9 +21,9 @@ const PublisherTable::Publisher* PublisherTable::find(std::string_view name) con
   return found == publishers_.end() ? nullptr : &found->second;
 }
 
-PublisherTable::Share PublisherTable::usage_of(std::string_view tenant) const {
-  const auto found = shares_.find(tenant);
-  return found == shares_.end() ? Share{} : found->second;
+PublisherTable::TenantUsage PublisherTable::usage_of(std::string_view tenant) const {
+  const auto found = usage_.find(tenant);
+  return found == usage_.end() ? TenantUsage{} : found->second;
 }
 
 bool PublisherTable::advertises(const Term& term) const {
@@ -43,22 +43,25 @@ void PublisherTable::apply(Epoch epoch, const Claimed& claimed) {
   const Publisher newcomer{claimed.instance, claimed.least_id, 0, epoch, {}, std::string(claimed.tenant)};
   const auto [found, is_new] = publishers_.try_emplace(std::string(claimed.name), newcomer);
   Publisher& publisher = found->second;
-  shares_[publisher.tenant].names += is_new;
+  usage_[publisher.tenant].names += is_new;
   const std::uint64_t last_id = publisher.id_base + publisher.outcomes.taken;
-  // Events travel before they are on both disks, so a log can lose some that subscribers have seen. Those have IDs at
-  // most a window beyond the last that survived, and a new process must not use them for other events.
-  if (std::exchange(publisher.claimed_in, epoch) != epoch)
+  // Events are delivered before they are on both disks, so a log can lose some that subscribers have seen. Their IDs
+  // are at most a window beyond the last one that survived, and a new process must not use them for other events.
+  if (publisher.claimed_in != epoch)
     publisher.ids_possibly_seen = std::max(publisher.ids_possibly_seen, last_id + wire::kMaxUnansweredEvents);
-  if (std::exchange(publisher.instance, claimed.instance) == claimed.instance) return;
+  publisher.claimed_in = epoch;
+  if (publisher.instance == claimed.instance) return;
+  publisher.instance = claimed.instance;
   publisher.id_base = std::max(last_id, publisher.ids_possibly_seen);
-  release(publisher, bytes_of(std::exchange(publisher.outcomes, {}).refusals));
+  release(publisher, bytes_of(publisher.outcomes.refusals));
+  publisher.outcomes = {};
 }
 
 void PublisherTable::release(const Publisher& publisher, std::uint64_t refusal_bytes) {
   if (refusal_bytes == 0) return;
-  Share& share = shares_[publisher.tenant];
-  WEIR_CHECK(share.refusal_bytes >= refusal_bytes);
-  share.refusal_bytes -= refusal_bytes;
+  TenantUsage& usage = usage_[publisher.tenant];
+  WEIR_CHECK(usage.refusal_bytes >= refusal_bytes);
+  usage.refusal_bytes -= refusal_bytes;
 }
 
 void PublisherTable::apply(Epoch, const Took& took) {
@@ -74,7 +77,7 @@ void PublisherTable::apply(Epoch, const Refused& refused) {
   const auto found = publishers_.find(refused.name);
   if (found == publishers_.end()) return;
   found->second.outcomes.refusals.push_back(refused.refusal);
-  shares_[found->second.tenant].refusal_bytes += bytes_of({&refused.refusal, 1});
+  usage_[found->second.tenant].refusal_bytes += bytes_of({&refused.refusal, 1});
 }
 
 void PublisherTable::apply(Epoch, const Advertised& advertised) {
@@ -118,16 +121,16 @@ void PublisherTable::read_snapshot(Bytes parts) {
   }
 }
 
-/// The entries within a snapshot may already have made something of this name, from too little to go on.
+/// An entry that came earlier in the snapshot may have created an incomplete record for this name, which this replaces.
 void PublisherTable::replace_publisher(Bytes name, Publisher publisher) {
   const auto [found, is_new] = publishers_.try_emplace(std::string(name));
   if (!is_new) {
-    --shares_[found->second.tenant].names;
+    --usage_[found->second.tenant].names;
     release(found->second, bytes_of(found->second.outcomes.refusals));
   }
-  Share& share = shares_[publisher.tenant];
-  ++share.names;
-  share.refusal_bytes += bytes_of(publisher.outcomes.refusals);
+  TenantUsage& usage = usage_[publisher.tenant];
+  ++usage.names;
+  usage.refusal_bytes += bytes_of(publisher.outcomes.refusals);
   found->second = std::move(publisher);
 }
 

@@ -20,7 +20,9 @@ struct StreamEntry {
   }
 };
 
-/// What a stream remembers besides its events: who publishes on it, how far each has got, and what they advertise.
+/// The state machine of a stream's log: which publishers it has, how far each has got, and what they advertise. The
+/// stream's Replica owns it, and it changes only by applying the notes in log entries, so both copies agree. It lets a
+/// new primary discard the events that a publisher sends again after a failover.
 class PublisherTable : public StateMachine {
  public:
   enum class Note : std::uint8_t { claimed = 1, took, refused, advertised };
@@ -49,22 +51,24 @@ class PublisherTable : public StateMachine {
   };
 
   struct Publisher {
-    std::uint64_t instance = 0, id_base = 0;
+    std::uint64_t instance = 0;  ///< Identifies the process that holds the name.
+    std::uint64_t id_base = 0;   ///< An event's ID is this plus the number of its request.
+    /// Subscribers may have seen events with IDs up to this one, even if the log has since lost them.
     std::uint64_t ids_possibly_seen = 0;
     Epoch claimed_in = 0;
     Outcomes outcomes;
     std::string tenant;
   };
-  /// What is kept for one tenant.
-  struct Share {
+  /// How much of the table one tenant uses, which counts against its quotas.
+  struct TenantUsage {
     std::uint64_t names = 0, refusal_bytes = 0;
   };
 
   const std::map<std::string, Publisher, std::less<>>& publishers() const { return publishers_; }
   std::size_t size() const { return publishers_.size(); }
-  Share usage_of(std::string_view tenant) const;
+  TenantUsage usage_of(std::string_view tenant) const;
   const Publisher* find(std::string_view name) const;
-  /// Whether the advertisement needs no widening for a publisher of this term.
+  /// Whether the stream's advertisement already covers the term.
   bool advertises(const Term& term) const;
   /// Encoded terms, one after another. It only grows, since the log still holds what was published under the old.
   Bytes advertisement() const { return advertisement_; }
@@ -89,7 +93,7 @@ class PublisherTable : public StateMachine {
   void release(const Publisher& publisher, std::uint64_t refusal_bytes);
 
   std::map<std::string, Publisher, std::less<>> publishers_;
-  std::map<std::string, Share, std::less<>> shares_;
+  std::map<std::string, TenantUsage, std::less<>> usage_;
   std::string advertisement_;
   std::vector<Term> terms_;
   bool has_begun_snapshot_ = false;  ///< Whether the start of a snapshot has been read.

@@ -8,11 +8,15 @@
 
 namespace weir {
 
-/// Where committed events leave a stream that this broker leads. Each child reads the log from its own cursor, so a
-/// live flow, one that is recovering from a partition, and a replay are all the same thing.
+/// Sends a stream's committed events to its children, answers their fences, and trims the stream's log. The broker's
+/// Logs own one for each stream of which it is the primary, and destroy it when that ends.
+///
+/// Each child has its own cursor in the log, so a live flow, a flow that is recovering from a partition and a replay
+/// all work the same way. A child's batches cover consecutive ranges, and nothing is sent before it is committed.
 class StreamSender : public Parent {
  public:
   StreamSender(Context& context, Peers& peers, MembershipWatcher& membership_watcher, Replica& replica);
+  /// Dismisses every child, and tells it the stream's latest placement.
   ~StreamSender() override;
 
   Downstream& downstream() override { return downstream_; }
@@ -20,34 +24,38 @@ class StreamSender : public Parent {
   void on(Child& child, const flow::Fence& fence) override;
   void on(Child& child, const flow::LowWatermarks& low_watermarks) override;
   void on(Child& child, const flow::SummarySynced& summary_synced) override;
-  void on(Child& child, const flow::More&) override { ++static_cast<Reading&>(child).credit; }
-  void on(Child& child, const flow::Pause& pause) override { static_cast<Reading&>(child).is_paused = pause.is_paused; }
-  /// False while the child is sent everything, because its entries are not all in for the latest advertisement.
+  void on(Child& child, const flow::More&) override { ++static_cast<StreamChild&>(child).credit; }
+  void on(Child& child, const flow::Pause& pause) override {
+    static_cast<StreamChild&>(child).is_paused = pause.is_paused;
+  }
+  /// Returns false while the child is sent every event, because its summary is not complete for the latest
+  /// advertisement.
   bool is_filtered(const Child& child) const;
   void work();
 
  private:
-  struct Reading : Child {
+  struct StreamChild : Child {
     Offset sent = 0;    ///< Where its last batch ended.
     Offset cursor = 0;  ///< How far the log has been read for it. Zero until it has a place to start.
     Offset until = 0;   ///< Zero unless it is a replay.
-    std::uint32_t credit = flow::kReplayWindow;
+    std::uint32_t credit = flow::kReplayWindow;  ///< How many more batches of a replay it may be sent.
     bool is_paused = false;
-    std::size_t scanned_bytes = 0;
-    /// The version of the advertisement that it has been sent, and that its entries are complete for.
-    std::optional<std::uint64_t> told, summary_synced;
+    std::size_t scanned_bytes = 0;  ///< How much of the log has been read for it since its last batch.
+    /// The version of the advertisement that it has been sent, and the version for which its summary is complete.
+    std::optional<std::uint64_t> advertisement_sent, summary_synced;
+    /// Fences that have been confirmed, each with the offset at which it passes, which the cursor has yet to reach.
     std::deque<std::pair<flow::FenceNumber, Offset>> markers;
-    flow::FenceNumber marker = 0;
+    flow::FenceNumber marker = 0;  ///< The latest fence that the cursor has passed.
   };
 
-  bool is_flooded(const Child& child) const override { return !is_filtered(child); }
-  void place_markers(Reading& child);
-  bool can_take(const Reading& child) const;
-  Offset limit_of(const Reading& child) const;
-  void read_for(const std::vector<Reading*>& children, Offset limit);
-  void advance(std::vector<Reading*>& replays);
-  void flush(Reading& child);
-  void send(Reading& child, bool lost = false);
+  bool gets_every_event(const Child& child) const override { return !is_filtered(child); }
+  void place_markers(StreamChild& child);
+  bool can_send_to(const StreamChild& child) const;
+  Offset limit_of(const StreamChild& child) const;
+  void read_for(const std::vector<StreamChild*>& children, Offset limit);
+  void advance_replays(std::vector<StreamChild*>& replays);
+  void flush(StreamChild& child);
+  void send(StreamChild& child, bool lost = false);
   void trim();
   void announce_shortage();
 
@@ -56,14 +64,15 @@ class StreamSender : public Parent {
   const PublisherTable& publisher_table_;
   Downstream downstream_;
   wire::Dictionary dictionary_;
-  std::vector<Reading*> readers_, together_;
+  std::vector<StreamChild*> live_children_, at_same_cursor_;  ///< Scratch space for work().
   std::size_t next_replay_ = 0;
 
   GroupLowWatermarks low_watermarks_;
   Instant next_announcement_;
-  std::uint32_t membership_size_ = 0;
+  std::uint32_t membership_size_ = 0;  ///< The largest that any child's fence has reported.
   enum class Freshness { stale, reading, fresh };
-  std::shared_ptr<Freshness> membership_ = std::make_shared<Freshness>();
+  /// Whether the membership has been read since we became primary. It is shared with a callback that may outlive us.
+  std::shared_ptr<Freshness> membership_freshness_ = std::make_shared<Freshness>();
 };
 
 }  // namespace weir

@@ -9,30 +9,34 @@
 
 namespace weir {
 
-/// Where publishers' events enter a stream that this broker leads. A turn's events make one entry.
-/// A publisher is slowed by answering it later: its frames wait in a queue, and its window soon stops it sending more.
+/// Appends publishers' events to a stream, and answers each once it is saved. The broker's Logs own one for each stream
+/// of which it is the primary, and destroy it when that ends.
+///
+/// The events of one turn make one log entry, together with the notes that tell the PublisherTable whose requests they
+/// were. A name has at most one open channel. Back-pressure works by answering later: a publisher's frames wait in a
+/// queue, and its window soon stops it from sending more.
 class StreamWriter {
  public:
   StreamWriter(Context& context, Network& network, Replica& replica);
-  /// Sends every publisher elsewhere.
+  /// Redirects every publisher, so that it looks for the stream's new primary.
   ~StreamWriter();
 
   bool knows(std::string_view name) const { return publisher_table_.find(name); }
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stranded(); }
   const PublisherTable& publisher_table() const { return publisher_table_; }
   std::size_t publishers() const { return channels_.size(); }
-  /// Those whose resent events can be neither taken nor refused until there is room.
+  /// How many publishers have resent events that can be neither accepted nor refused until the disks have free space.
   std::size_t publishers_awaiting_room() const;
   /// Whether the log has had too much unsaved for longer than any flood of events could cause on healthy disks.
   bool is_stalled() const { return context_.clock.now - uncongested_at_ > context_.settings.silence; }
   /// The channels whose connections are not being read, because too many of their events are waiting.
   const std::set<ChannelKey>& paused_channels() const { return paused_; }
 
-  /// Only while is_accepting(). The account is null in a cluster without security.
-  void open(ChannelKey channel_key, const wire::Open& open, Account* account);
-  /// Returns false if the channel key is not this stream writer's.
-  bool publish(ChannelKey channel_key, const wire::Publish& publish);
-  void close(ChannelKey channel_key, const wire::Close& close);
+  /// Call only while is_accepting(). The account is null in a cluster without security.
+  void open(ChannelKey key, const wire::Open& open, Account* account);
+  /// Returns false if the channel is not open on this stream.
+  bool publish(ChannelKey key, const wire::Publish& publish);
+  void close(ChannelKey key, const wire::Close& close);
   void disconnect(ConnectionId connection);
   void work();
 
@@ -41,34 +45,37 @@ class StreamWriter {
     std::string name;
     Account* account = nullptr;
     std::optional<Filter> advertisement;
-    MemoryReservation reservation;  ///< For that.
-    bool is_open = false, awaits_room = false;
-    bool wants_to_close = false;  ///< Once its queued frames have been taken.
-    std::uint64_t id_base = 0, taken = 0, answered = 0;
-    std::uint64_t ids_possibly_seen = 0;
+    MemoryReservation reservation;  ///< Charges the advertisement to the tenant.
+    bool is_open = false;           ///< Whether Opened has been sent.
+    bool awaits_room = false;       ///< Its frames are dropped unanswered, until the disks have free space.
+    bool wants_to_close = false;    ///< It closes once its queued frames have been taken.
+    std::uint64_t id_base = 0, ids_possibly_seen = 0;  ///< See PublisherTable::Publisher.
+    std::uint64_t taken = 0;                           ///< The number of the last request that was accepted or refused.
+    std::uint64_t answered = 0;                        ///< The number of the last request that was answered.
   };
   using Channels = std::map<ChannelKey, Channel>;
-  enum class Room { plenty, reserve, none };  ///< On the disks.
+  /// Whether events have free disk space, may use the space that is reserved for resent events, or must be refused.
+  enum class DiskSpace { plenty, reserve, none };
 
   void advertise(const std::optional<Filter>& advertisement);
-  void finish_opening(ChannelKey channel_key);
-  void finish_closing(ChannelKey channel_key);
-  Error admit(const Channel& channel, Bytes event, bool is_full) const;
+  void finish_opening(ChannelKey key);
+  void finish_closing(ChannelKey key);
+  Error check_event(const Channel& channel, Bytes event, bool is_full) const;
   bool keeps_too_many_refusals(const Channel& channel) const;
   bool is_backed_up() const;
-  void enqueue(ChannelKey channel_key, const Channel& channel, const wire::Publish& publish, bool is_over_rate);
+  void enqueue(ChannelKey key, const Channel& channel, const wire::Publish& publish, bool is_over_rate);
   void take_queued();
-  void take_frame(ChannelKey channel_key, const wire::Publish& publish);
+  void take_frame(ChannelKey key, const wire::Publish& publish);
   /// Adds each event, or its refusal, to the entry being gathered. Returns false if it had to stop short.
-  bool take(Channel& channel, Bytes events, Room room);
+  bool take(Channel& channel, Bytes events, DiskSpace space);
   void append(std::function<void()> saved = {});
-  void answer(ChannelKey channel_key, std::uint64_t through);
-  void end(ChannelKey channel_key, const Error& why);
-  void redirect(ChannelKey channel_key);
-  void remove(ChannelKey channel_key);
-  void send_all_elsewhere();
+  void answer(ChannelKey key, std::uint64_t through);
+  void end(ChannelKey key, const Error& why);
+  void redirect(ChannelKey key);
+  void remove(ChannelKey key);
+  void redirect_all();
   void resume_input();
-  void recall_those_awaiting_room();
+  void redirect_those_awaiting_room();
 
   Context& context_;
   Network& network_;
@@ -76,10 +83,10 @@ class StreamWriter {
   AppendQueue append_queue_{replica_};
   const PublisherTable& publisher_table_;
   Channels channels_;
-  std::map<std::string, ChannelKey, std::less<>> channel_keys_by_name_;  ///< Of every channel that has a name.
+  std::map<std::string, ChannelKey, std::less<>> channels_by_name_;  ///< Has every channel that has a name.
   PublishQueue queue_;
   std::set<ChannelKey> paused_;     ///< Channels with so much in the queue that their connections are not read.
-  std::uint64_t reserve_used_ = 0;  ///< By events that could not be refused, since a disk became full.
+  std::uint64_t reserve_used_ = 0;  ///< The bytes of resent events that were accepted since a disk became full.
   Instant uncongested_at_ = context_.clock.now;
 
   // The entry being gathered.
