@@ -1,1 +1,2 @@
-weir_library(edge USES weir_flow)
+weir_folders(sessions)
+weir_library(edge USES weir_edge_sessions)

@@ -8,7 +8,7 @@
 #include "base/step_marker.h"
 #include "base/time.h"
 #include "core/cluster/context.h"
-#include "core/edge/session_table.h"
+#include "core/edge/sessions/session_table.h"
 #include "core/tenant/account.h"
 #include "matching/filter/filter.h"
 #include "protocol/delta_encoding.h"

@@ -1,6 +1,6 @@
 // A session whose stored filter this version of the broker does not accept.
 
-#include "core/edge/session_table.h"
+#include "core/edge/sessions/session_table.h"
 #include "core/log/local_log.h"
 #include "tests/sim/stories/story.h"
 

@@ -1,4 +1,4 @@
-#include "core/edge/session_table.h"
+#include "core/edge/sessions/session_table.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,1 @@
+weir_library(edge_sessions USES weir_flow)
