@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "core/edge/offset_vector.h"
+#include "core/edge/sessions/offset_vector.h"
 #include "core/flow/events.h"
 
 namespace weir {

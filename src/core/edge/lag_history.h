@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "core/edge/offset_vector.h"
+#include "core/edge/sessions/offset_vector.h"
 
 namespace weir {
 

@@ -3,8 +3,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
-#include "core/edge/offset_vector.h"
-#include "core/edge/selectors.h"
+#include "core/edge/sessions/offset_vector.h"
+#include "core/edge/sessions/selectors.h"
 #include "core/log/state_machine.h"
 #include "matching/filter/cost.h"
 #include "protocol/channel_key.h"

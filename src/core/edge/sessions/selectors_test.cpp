@@ -1,4 +1,4 @@
-#include "core/edge/selectors.h"
+#include "core/edge/sessions/selectors.h"
 
 #include <gtest/gtest.h>
 

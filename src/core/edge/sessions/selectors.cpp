@@ -1,6 +1,6 @@
 // A record is the id, then zero for a removal or one more than the selector's length, and then the selector.
 
-#include "core/edge/selectors.h"
+#include "core/edge/sessions/selectors.h"
 
 namespace weir {
 namespace {
