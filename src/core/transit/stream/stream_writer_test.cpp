@@ -1,0 +1,191 @@
+#include "core/transit/stream/stream_writer.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "protocol/publication.h"
+#include "tests/support/test_primary.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr ChannelKey kFirst{ConnectionId{TestPrimary::kFirstClient}, 1};
+constexpr ChannelKey kSecond{ConnectionId{TestPrimary::kFirstClient + 1}, 1};
+
+Event reading(std::int64_t celsius) { return Event().set("celsius", celsius); }
+
+std::string describe(const wire::Opened& opened) { return fmt::format("opened after {}", opened.taken); }
+std::string describe(const wire::Answered& answered) { return fmt::format("answered {}", answered.through); }
+std::string describe(const wire::Refused& refused) {
+  return fmt::format("refused {}-{} {}", refused.first, refused.last, name_of(refused.code));
+}
+std::string describe(const wire::Ended& ended) { return fmt::format("ended {}", name_of(ended.code)); }
+std::string describe(const wire::Redirect&) { return "redirected"; }
+
+class StreamWriterTest : public testing::Test, protected TestPrimary {
+ protected:
+  StreamWriterTest() {
+    writer.emplace(primary.context, primary, *primary.replica);
+    work = [this] {
+      if (writer) writer->work();
+    };
+  }
+
+  /// Runs for long enough to save what can be saved, and returns what that client has been told meanwhile.
+  std::vector<std::string> replies_to(ChannelKey key) {
+    run_for(50ms);
+    std::vector<std::string> replies;
+    read_all<wire::Opened, wire::Answered, wire::Refused, wire::Ended, wire::Redirect>(
+        primary.output(key.connection), [&](const auto& reply) { replies.push_back(describe(reply)); });
+    return replies;
+  }
+
+  std::vector<std::string> open(ChannelKey key, wire::Open open) {
+    open.name = "feed";
+    writer->open(key, open, nullptr);
+    return replies_to(key);
+  }
+
+  void publish(ChannelKey key, std::uint64_t first, const std::vector<Event>& events) {
+    Buffer bytes;
+    for (const Event& event : events) {
+      bytes.append_varint(event.bytes().size());
+      bytes.append(event.bytes());
+    }
+    ASSERT_TRUE(writer->publish(key, {.channel = key.channel, .first = first, .events = bytes.view()}));
+  }
+
+  /// The number in the ID of each event in the log.
+  std::vector<std::uint64_t> logged() {
+    std::vector<std::uint64_t> numbers;
+    LocalLog& log = primary.replica->local_log();
+    for (auto entry = log.after(log.trimmed()); entry != log.end(); ++entry)
+      for (Reader in(StreamEntry::read(log.body(*entry)).events); !in.empty();)
+        numbers.push_back(wire::Publication::read(in.sized_bytes()).number);
+    return numbers;
+  }
+
+  std::optional<StreamWriter> writer;
+};
+
+TEST_F(StreamWriterTest, AnswersOnlyOnceEventsAreOnBothDisks) {
+  ASSERT_THAT(open(kFirst, {.instance = 1}), ElementsAre("opened after 0"));
+  std::uint64_t request = 0;
+  for (Node* node : {&primary, &backup}) {
+    node->is_disk_stalled = true;
+    publish(kFirst, ++request, {reading(1)});
+    EXPECT_THAT(replies_to(kFirst), IsEmpty());
+    node->is_disk_stalled = false;
+    EXPECT_THAT(replies_to(kFirst), ElementsAre(fmt::format("answered {}", request)));
+  }
+}
+
+TEST_F(StreamWriterTest, PutsTheEventsOfOneTurnInOneEntry) {
+  open(kFirst, {.instance = 1});
+  const Offset head = primary.replica->local_log().head();
+  publish(kFirst, 1, {reading(1), reading(2)});
+  publish(kFirst, 3, {reading(3)});
+  run_for(1ms);
+  EXPECT_EQ(primary.replica->local_log().head(), head + 1);
+  EXPECT_THAT(logged(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(StreamWriterTest, RefusesOnlyTheEventsThatAreOutsideTheAdvertisement) {
+  open(kFirst, {.instance = 1, .advertisement = "celsius < 10"});
+  publish(kFirst, 1, {reading(1), reading(20), reading(30), reading(4)});
+  EXPECT_THAT(replies_to(kFirst), ElementsAre("refused 2-3 outside_advertisement", "answered 4"));
+  EXPECT_THAT(logged(), ElementsAre(1, 4));
+}
+
+TEST_F(StreamWriterTest, RefusesEventsWhileEitherDiskIsFull) {
+  open(kFirst, {.instance = 1});
+  std::uint64_t request = 0;
+  for (Node* node : {&primary, &backup}) {
+    node->is_disk_full = true;
+    run_for(500ms);
+    publish(kFirst, ++request, {reading(1)});
+    EXPECT_THAT(replies_to(kFirst), ElementsAre(fmt::format("refused {0}-{0} disk_full", request)));
+    node->is_disk_full = false;
+  }
+  EXPECT_THAT(logged(), IsEmpty());
+}
+
+TEST_F(StreamWriterTest, TellsAPublisherThatReconnectsTheOutcomesThatItMissed) {
+  open(kFirst, {.instance = 1, .advertisement = "celsius < 10"});
+  publish(kFirst, 1, {reading(1), reading(20), reading(3)});
+  writer->disconnect(kFirst.connection);
+  EXPECT_THAT(open(kSecond, {.instance = 1, .resuming = true}),
+              ElementsAre("opened after 3", "refused 2-2 outside_advertisement", "answered 3"));
+  EXPECT_THAT(logged(), ElementsAre(1, 3));
+}
+
+TEST_F(StreamWriterTest, ANewProcessFencesOutTheOldOneAndDoesNotReuseItsIds) {
+  open(kFirst, {.instance = 1});
+  publish(kFirst, 1, {reading(1), reading(2)});
+  ASSERT_THAT(replies_to(kFirst), ElementsAre("answered 2"));
+  EXPECT_THAT(open(kSecond, {.instance = 2}), ElementsAre("opened after 0"));
+  EXPECT_THAT(replies_to(kFirst), ElementsAre("ended fenced"));
+  EXPECT_THAT(open(kFirst, {.instance = 1, .resuming = true}), ElementsAre("ended fenced"));
+  publish(kSecond, 1, {reading(3)});
+  EXPECT_THAT(replies_to(kSecond), ElementsAre("answered 1"));
+  EXPECT_THAT(logged(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(StreamWriterTest, DoesNotReportDataLossUntilItHasProvedThatItIsStillThePrimary) {
+  backup.is_frozen = true;
+  EXPECT_THAT(open(kFirst, {.instance = 1, .resuming = true}), IsEmpty());
+  backup.is_frozen = false;
+  EXPECT_THAT(replies_to(kFirst), ElementsAre("ended data_lost"));
+}
+
+TEST_F(StreamWriterTest, EndsAPublisherThatSkipsARequest) {
+  open(kFirst, {.instance = 1});
+  publish(kFirst, 2, {reading(1)});
+  EXPECT_THAT(replies_to(kFirst), ElementsAre("ended protocol_error"));
+  EXPECT_THAT(logged(), IsEmpty());
+}
+
+TEST_F(StreamWriterTest, QueuesEventsWhileTheLogIsCongestedAndTakesThemAllBeforeClosing) {
+  constexpr std::uint64_t kEvents = 20;
+  open(kFirst, {.instance = 1});
+  primary.context.settings.unsaved_bytes = 1;
+  backup.is_disk_stalled = true;
+  for (std::uint64_t request = 1; request <= kEvents; ++request) {
+    publish(kFirst, request, {reading(1)});
+    run_for(1ms);
+  }
+  writer->close(kFirst, {.graceful = true});
+  EXPECT_LT(logged().size(), kEvents);
+  EXPECT_FALSE(primary.is_input_paused[kFirst.connection]);
+
+  backup.is_disk_stalled = false;
+  const std::vector<std::string> replies = replies_to(kFirst);
+  ASSERT_GE(replies.size(), 2u);
+  EXPECT_THAT(std::vector(replies.end() - 2, replies.end()), ElementsAre("answered 20", "ended closed"));
+  EXPECT_EQ(logged().size(), kEvents);
+}
+
+TEST_F(StreamWriterTest, StopsReadingAConnectionThatIgnoresItsWindowUntilItsQueueDrains) {
+  open(kFirst, {.instance = 1});
+  primary.context.settings.unsaved_bytes = 1;
+  backup.is_disk_stalled = true;
+  const Event large = Event().set_payload(std::string(1 << 20, 'x'));
+  for (std::uint64_t request = 1; request <= 20; ++request) publish(kFirst, request, {large});
+  EXPECT_TRUE(primary.is_input_paused[kFirst.connection]);
+  backup.is_disk_stalled = false;
+  run_for(100ms);
+  EXPECT_FALSE(primary.is_input_paused[kFirst.connection]);
+  EXPECT_EQ(logged().size(), 20u);
+}
+
+TEST_F(StreamWriterTest, RedirectsItsPublishersWhenItIsDestroyed) {
+  open(kFirst, {.instance = 1});
+  writer.reset();
+  EXPECT_THAT(replies_to(kFirst), ElementsAre("redirected"));
+}
+
+}  // namespace
+}  // namespace weir
