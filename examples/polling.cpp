@@ -1,4 +1,4 @@
-// No threads: the application owns the loop, and publishes as fast as the brokers take it.
+// Publishes as fast as the brokers allow, without threads: the application polls the event loop itself.
 
 #include <weir/client.h>
 
@@ -14,8 +14,16 @@ int main(int argc, char** argv) {
   weir::Publisher counter = client.publisher({
       .name = "counter",
       .window_events = 10'000,
-      .on_answer = [&](const weir::PublishAnswer& answer) { ++answered, saved += answer.code == weir::Code::ok; },
-      .on_ended = [&](const weir::Ending& ending) { std::cerr << ending.error.message << '\n', ended = true; },
+      .on_answer =
+          [&](const weir::PublishAnswer& answer) {
+            ++answered;
+            if (answer.code == weir::Code::ok) ++saved;
+          },
+      .on_ended =
+          [&](const weir::Ending& ending) {
+            std::cerr << ending.error.message << '\n';
+            ended = true;
+          },
   });
 
   weir::Event event;

@@ -19,20 +19,20 @@ void print(const weir::Delivery& delivery) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  constexpr std::chrono::seconds kPatience(10);
+  constexpr std::chrono::seconds kTimeout(10);
   weir::Client client({.servers = {argc > 1 ? argv[1] : "127.1.0.1:7400"}});
 
   weir::Session alarms = client.session({.on_event = print});  // With a .name it would outlive this process.
   alarms.subscribe(1, "room = 'lab' AND celsius > 30");
-  if (failed(alarms.flush(kPatience))) return 1;
+  if (failed(alarms.flush(kTimeout))) return 1;
 
   weir::Publisher sensor = client.publisher({.name = "thermometer"});
   for (const double celsius : {21.5, 34.0, 28.0, 41.5}) {
     sensor.publish(weir::Event().set("room", "lab").set("celsius", celsius).set_payload(std::to_string(celsius)));
   }
-  if (failed(sensor.close(kPatience))) return 1;
+  if (failed(sensor.close(kTimeout))) return 1;
 
   // Those events are saved, so the two hot ones arrive before the answer to this.
   alarms.unsubscribe(1);
-  return failed(alarms.close(kPatience));
+  return failed(alarms.close(kTimeout));
 }

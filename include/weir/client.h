@@ -7,7 +7,7 @@
 //     session.subscribe(1, "symbol = 'AAB' AND price > 100");
 //
 // Requests are pipelined: a call queues one and returns, and answers come in order. The library finds another broker
-// when one fails, sends again what was unanswered and drops repeats, all unseen by the application.
+// when one fails, resends what was unanswered and drops duplicates, without involving the application.
 //
 // A client runs in one of two ways. On a thread of its own, which makes all callbacks, it may be called from any
 // thread. On a Loop, which the application polls and any number of clients share, there are no threads and no locks.
@@ -29,7 +29,8 @@ class Channel;
 using Timeout = std::chrono::nanoseconds;
 inline constexpr Timeout kForever = Timeout::max();
 
-/// Drives clients from the caller's thread. Only that thread may use them. A client with nothing to do costs nothing.
+/// An event loop that drives clients from the caller's thread. Only that thread may use them. An idle client costs
+/// nothing.
 class Loop {
  public:
   Loop();
@@ -57,17 +58,22 @@ class Handle {
   Handle& operator=(Handle&& other) noexcept;
 
   const std::string& name() const;
+  /// How many requests have been made and not yet answered.
   std::size_t unanswered() const;
-  /// Whether a request would be taken without waiting.
+  /// Whether a request would be queued without waiting.
   bool ready() const;
 
-  /// Sends nothing, and answers with `error` in turn: for a front end that could not make a request of its input.
+  /// Queues a request that is never sent, and is answered with `error` after the requests before it. A gateway can use
+  /// it to report bad input in order.
   Queued refuse(Error error, Tag tag = 0);
 
-  /// Waits until all is answered. Returns why it is not; or else the first refusal since the last flush; or `ok`.
+  /// Waits until every request has been answered. Returns `unavailable` if the time ran out, or the reason if the
+  /// publisher or session has failed. Otherwise returns the first refusal since the last flush, or `ok` if there was
+  /// none.
   Error flush(Timeout timeout = kForever);
-  /// Takes no more requests, and ends once all are answered. A session goes on delivering until the broker has noted
-  /// how far it got. Waits for that, and returns as flush() does. With a zero timeout only `on_ended` tells.
+  /// Accepts no more requests, and ends once all have been answered. A session goes on delivering until the broker has
+  /// stored how far it got. Waits for the end, and returns what flush() would. With a zero timeout it does not wait,
+  /// and `on_ended` reports the end.
   Error close(Timeout timeout = kForever);
 
  protected:
@@ -87,7 +93,7 @@ class Publisher : public Handle {
   /// Copies and queues the event, first waiting for room in the window if need be.
   Queued publish(EventView event, Tag tag = 0);
   Queued publish(const Event& event, Tag tag = 0) { return publish(event.view(), tag); }
-  /// Never waits.
+  /// Like publish(), but returns `Queued::full` instead of waiting.
   [[nodiscard]] Queued try_publish(EventView event, Tag tag = 0);
   [[nodiscard]] Queued try_publish(const Event& event, Tag tag = 0) { return try_publish(event.view(), tag); }
 };
@@ -100,7 +106,7 @@ class Session : public Handle {
   Queued subscribe(SubscriptionId id, std::string_view filter, Tag tag = 0);
   Queued modify(SubscriptionId id, std::string_view filter, Tag tag = 0);
   Queued unsubscribe(SubscriptionId id, Tag tag = 0);
-  /// Never waits.
+  /// Like those, but returns `Queued::full` instead of waiting.
   [[nodiscard]] Queued try_change(ChangeOp op, SubscriptionId id, std::string_view filter, Tag tag = 0);
 
   /// Stops delivering at once and deletes the session from the brokers. Waits as close() does.
@@ -108,8 +114,8 @@ class Session : public Handle {
   Error erase(Timeout timeout = kForever);
 };
 
-/// Connections to a cluster, one for each broker in use, shared by all the client's publishers and sessions.
-/// They last until the client and all of those are destroyed.
+/// A connection to a cluster. It keeps one TCP connection to each broker in use, which all its publishers and sessions
+/// share. Those keep working if the Client object is destroyed before them.
 class Client {
  public:
   /// Runs on a thread of its own. Other threads' calls wait while it is in a callback.
@@ -117,14 +123,14 @@ class Client {
   /// Runs when `loop` is polled. Calls that wait poll it meanwhile.
   Client(Loop& loop, ClientOptions options);
 
-  /// These return at once, and requests may be queued at once.
+  /// These return without waiting for a broker, and requests may be queued straight away.
   Publisher publisher(PublisherOptions options = {});
   Session session(SessionOptions options);
 
   /// Deletes a session, ending any process that has it open.
   Error delete_session(std::string name, Timeout timeout = kForever);
 
-  /// Puts an operator's question (docs/wire.md) to the first of the given servers that can be reached.
+  /// Sends an admin request (docs/wire.md) to the first of the given servers that can be reached.
   void ask(std::string json, Timeout timeout, std::function<void(Result<std::string>)> on_reply);
   Result<std::string> ask(std::string json, Timeout timeout);
 

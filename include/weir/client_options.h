@@ -23,9 +23,9 @@ using Tag = std::uint64_t;
 
 /// What became of a request when it was made.
 enum class Queued : std::uint8_t {
-  yes,    ///< Its answer will come in its turn.
-  full,   ///< Not taken: the window is full. Try again after some answers.
-  ended,  ///< Not taken: the publisher or session is closing or has ended.
+  yes,    ///< Queued. It will be answered after the requests before it.
+  full,   ///< Not queued, because the window is full. Try again after some answers.
+  ended,  ///< Not queued, because the publisher or session is closing or has ended.
 };
 
 /// One event, handed to a session once however many of its filters accept it. Its ID is `publisher:number`.
@@ -33,7 +33,7 @@ struct Delivery {
   std::string_view publisher;
   std::uint64_t number = 0;
   EventView event;
-  std::span<const SubscriptionId> subscriptions;  ///< Exactly those whose filter accepts it.
+  std::span<const SubscriptionId> subscriptions;  ///< The session's subscriptions whose filters accept the event.
 };
 
 /// `Code::ok` means that the event is saved. Anything else means that it will never be delivered.
@@ -42,7 +42,7 @@ struct PublishAnswer {
   Code code = Code::ok;
   std::string_view message;
   std::uint64_t number = 0;    ///< A saved event's ID is `publisher:number`.
-  std::string_view publisher;  ///< Its name, or the pseudonym by which a secure cluster hides that from others.
+  std::string_view publisher;  ///< The publisher's name, or in a secure cluster the pseudonym that others see.
 };
 
 enum class ChangeOp : std::uint8_t { subscribe, modify, unsubscribe };
@@ -57,7 +57,8 @@ struct ChangeAnswer {
   SubscriptionId id = 0;
 };
 
-/// A publisher or session found its broker, or lost it. This is only news: the library reconnects by itself.
+/// Reports that a publisher or session has connected to its broker, or lost it. The application need do nothing,
+/// because the library reconnects by itself.
 struct ConnectionStatus {
   bool connected = false;
   std::string_view broker;  ///< Empty if no broker was reached.
@@ -65,16 +66,18 @@ struct ConnectionStatus {
   std::string_view reason;  ///< Why it is not connected.
 };
 
-/// The last that is heard of a publisher or session. `Code::closed` if the application asked for it.
+/// The argument of a publisher's or session's last callback. The code is `Code::closed` if the application asked for
+/// the end.
 struct Ending {
   Error error;
   std::size_t unanswered = 0;  ///< Requests that get no answer. Each may or may not have taken effect.
 };
 
 struct PublisherOptions {
-  std::string name;           ///< A later process with the same name fences this one out. Empty: one is made up.
-  std::string advertisement;  ///< A selector that all its events satisfy: others are refused. Empty: anything.
-  std::size_t window_events = 256 << 10;  ///< The most that may be unanswered.
+  std::string name;  ///< A later process with the same name fences this one out. If empty, a name is generated.
+  /// A selector that all its events must satisfy, or they are refused. If empty, any event is allowed.
+  std::string advertisement;
+  std::size_t window_events = 256 << 10;  ///< The most events, and bytes of them, that may be unanswered.
   std::size_t window_bytes = 32 << 20;
 
   std::function<void(const PublishAnswer&)> on_answer;  ///< Once for each event, in the order published.
@@ -83,10 +86,10 @@ struct PublisherOptions {
 };
 
 struct SessionOptions {
-  /// A named session outlives the process, with its subscriptions and all that it is owed.
-  /// Empty: a name is made up, and closing the session deletes it.
+  /// A named session outlives the process, with its subscriptions and the events that it has yet to receive. If the
+  /// name is empty, one is generated, and closing the session deletes it.
   std::string name;
-  std::size_t window_changes = 64 << 10;  ///< The most that may be unanswered.
+  std::size_t window_changes = 64 << 10;  ///< The most changes, and bytes of them, that may be unanswered.
   std::size_t window_bytes = 32 << 20;
 
   std::function<void(const Delivery&)> on_event;
@@ -100,27 +103,29 @@ enum class Checkpoint : std::uint64_t {};
 
 struct ClientOptions {
   std::vector<std::string> servers;  ///< HOST:PORT of one or more brokers, best first. Others are learned from them.
-  /// For a secure cluster: the tenant's credential, and the PEM file of the authority that vouches for the brokers.
-  /// Left empty, they are taken from WEIR_CREDENTIAL (which may also be @FILE) and WEIR_CA.
+  /// For a secure cluster: the tenant's credential, and the PEM file of the certificate authority that signed the
+  /// brokers' certificates. If they are empty, they are taken from WEIR_CREDENTIAL (which may also be @FILE) and
+  /// WEIR_CA.
   std::string credential, ca;
   std::uint64_t seed = 0;  ///< For simulations. It must differ between processes; 0 draws one at random.
 
-  /// Unset, an event counts as handled when `on_event` returns, and no later process gets it again. An application
-  /// that buffers or hands events on sets this, and calls `confirm()` once it has finished with all that came before.
-  /// Be prompt: changes wait for it.
+  /// If this is not set, an event counts as handled when `on_event` returns, and is then confirmed so that no later
+  /// process gets it again. An application that buffers events or hands them on sets this, and calls `confirm()` once
+  /// it has finished with every event that came before the checkpoint. Confirm promptly, because changes wait for it.
   std::function<void(Checkpoint)> on_checkpoint;
 
-  /// More brokers that may be asked to forward a connection to one that cannot be reached. Those given and those
-  /// learned of are asked anyway.
+  /// More brokers that may be asked to proxy a connection to one that cannot be reached. The `servers`, and the brokers
+  /// that are learned from them, may be asked anyway.
   std::vector<std::string> forwarders;
-  /// Called again and again while a broker that is needed has been out of reach for six seconds, both directly and
-  /// through others. If no broker at all answers, it names the first server. This is only news: the library keeps
-  /// trying.
+  /// Called repeatedly once a broker that is needed has been unreachable for six seconds, both directly and through
+  /// proxies. If no broker at all answers, it names the first server. The application need do nothing, because the
+  /// library keeps trying.
   std::function<void(std::string_view address, std::string_view reason)> on_unreachable;
-  /// The client runs inside the first of its servers, as a broker's gateway does. That broker is then asked first and
-  /// for longer where a channel belongs, and is not asked to forward, since it has the same links as the client.
+  /// Set this if the client runs inside the first of its servers, as a broker's gateway does. That broker is then asked
+  /// first, and for longer, where a publisher or session belongs. It is not used as a proxy, since it can reach only
+  /// what the client can.
   bool is_inside_first_server = false;
-  std::string source_host;  ///< The numeric address that connections are made from. Empty: the system chooses.
+  std::string source_host;  ///< The numeric address that connections are made from. If empty, the system chooses.
 };
 
 }  // namespace weir

@@ -61,7 +61,7 @@ inline constexpr std::uint64_t kSpanMask = (1 << kOffsetShift) - 1;
 
 }  // namespace event_format
 
-/// Reads an encoded event in place. Safe on any bytes: malformed ones read as an event with less in it.
+/// Reads an encoded event in place. It is safe on any bytes: malformed ones read as an event with less in it.
 class EventView {
  public:
   template <bool kSkipsSecondValues>
@@ -76,7 +76,10 @@ class EventView {
     std::uint32_t header;
     std::memcpy(&header, bytes.data(), sizeof header);
     const std::uint32_t count = header & ((1 << kCountBits) - 1), cells = kHeaderBytes + (header >> kCountBits);
-    if (cells + count * kCellBytes <= bytes.size()) count_ = count, cells_ = cells;
+    if (cells + count * kCellBytes <= bytes.size()) {
+      count_ = count;
+      cells_ = cells;
+    }
   }
 
   std::string_view bytes() const { return bytes_; }
@@ -201,7 +204,7 @@ inline std::string_view EventView::payload() const {
   return tail(strings);
 }
 
-/// Builds an event, copying all that it is given. Cleared and used again, it stops allocating.
+/// Builds an event, copying all that it is given. Reuse one with clear() to avoid allocating for each event.
 ///
 ///     weir::Event event;
 ///     event.set("room", "lab").set("celsius", 21.5).set_payload("hello");
@@ -225,8 +228,17 @@ class Event {
     names_[type_at] = static_cast<char>(value.index() | event_format::kSecondValue);
     return *this;
   }
-  Event& set_payload(std::string_view payload) { return payload_.assign(payload), changed(); }
-  Event& clear() { return names_.clear(), cells_.clear(), strings_.clear(), payload_.clear(), changed(); }
+  Event& set_payload(std::string_view payload) {
+    payload_.assign(payload);
+    return changed();
+  }
+  Event& clear() {
+    names_.clear();
+    cells_.clear();
+    strings_.clear();
+    payload_.clear();
+    return changed();
+  }
 
   /// The encoding, valid until the event next changes. The first call after a change is not thread-safe.
   std::string_view bytes() const {
@@ -240,7 +252,10 @@ class Event {
   EventView view() const { return bytes(); }
 
  private:
-  Event& changed() { return encoded_.clear(), *this; }
+  Event& changed() {
+    encoded_.clear();
+    return *this;
+  }
 
   std::uint64_t make_cell(std::int64_t integer) { return static_cast<std::uint64_t>(integer); }
   std::uint64_t make_cell(double real) { return std::bit_cast<std::uint64_t>(real); }

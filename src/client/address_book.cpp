@@ -51,14 +51,14 @@ bool AddressBook::all_failed_last_time() const { return std::ranges::all_of(entr
 
 AddressBook::Choice AddressBook::choose(std::size_t skip, Instant now,
                                         const std::function<bool(std::string_view)>& taken) const {
-  std::vector<const Entry*> sound;
+  std::vector<const Entry*> healthy;
   const Entry* fallback = nullptr;
   for (const Entry& entry : entries_) {
     if (taken(entry.address)) continue;
-    if (!entry.doubtful(now)) sound.push_back(&entry);
+    if (!entry.has_failed_recently(now)) healthy.push_back(&entry);
     if (!fallback || entry.failed_at < fallback->failed_at) fallback = &entry;
   }
-  if (!sound.empty()) return {sound[skip % sound.size()]->address, false};
+  if (!healthy.empty()) return {healthy[skip % healthy.size()]->address, false};
   return {fallback ? fallback->address : std::string(), true};
 }
 

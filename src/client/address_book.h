@@ -8,7 +8,9 @@
 
 namespace weir::client {
 
-/// The brokers that a client knows of, those it was given first, and which of them have lately failed it.
+/// The addresses of the brokers that a client knows, and which of them have failed recently. The Core owns it. The
+/// addresses that the application gave come first and are never forgotten. A limited number of others are learned from
+/// brokers.
 class AddressBook {
  public:
   explicit AddressBook(const std::vector<std::string>& given, bool is_inside_first = false);
@@ -27,10 +29,10 @@ class AddressBook {
 
   struct Choice {
     std::string address;  ///< Empty if there is none.
-    bool doubtful = false;
+    bool has_failed_recently = false;
   };
-  /// Of the brokers that are not `taken`: the one `skip` places after the first that has not lately failed, or if all
-  /// have, the one that failed longest ago.
+  /// Chooses among the brokers that are not `taken`. Of those that have not failed recently, it chooses the one at
+  /// position `skip`, wrapping around. If all have failed recently, it chooses the one that failed longest ago.
   Choice choose(std::size_t skip, Instant now, const std::function<bool(std::string_view)>& taken) const;
 
  private:
@@ -39,7 +41,7 @@ class AddressBook {
     std::uint8_t failures = 0;
     Instant failed_at;
 
-    bool doubtful(Instant now) const { return failures > 0 && now < failed_at + failures * 1s; }
+    bool has_failed_recently(Instant now) const { return failures > 0 && now < failed_at + failures * 1s; }
   };
 
   std::size_t index_of(std::string_view address) const;

@@ -2,21 +2,21 @@
 
 namespace weir::client {
 
-void Channel::close() { wish_for(Wish::close); }
+void Channel::close() { set_intent(Intent::close); }
 
-void Channel::wish_for(Wish wish) {
-  wish_ = std::max(wish_, wish);
-  touch();
+void Channel::set_intent(Intent intent) {
+  intent_ = std::max(intent_, intent);
+  mark_dirty();
 }
 
 Queued Channel::refuse(Error error, Request request) {
   if (room() != Queued::yes) return room();
   outbox_.push_refused(request, std::move(error));
-  touch();
+  mark_dirty();
   return Queued::yes;
 }
 
-std::optional<Error> Channel::defect() const {
+std::optional<Error> Channel::check_options() const {
   if (name_.size() > wire::kMaxNameBytes) {
     return Error{Code::invalid_name, "a name has at most " + std::to_string(wire::kMaxNameBytes) + " bytes"};
   }
@@ -38,22 +38,24 @@ wire::Open Channel::open_message() const {
 bool Channel::on_opened(const wire::Opened& opened) {
   if (opened.taken > outbox_.ever_sent()) return false;
   outbox_.rewind(opened.taken);
-  touch();
+  mark_dirty();
   return true;
 }
 
-bool Channel::settle(std::uint64_t through, Code code, Bytes message) {
+bool Channel::complete(std::uint64_t through, Code code, Bytes message) {
   if (through > outbox_.ever_sent()) return false;
-  for (settle_refused(); listening() && outbox_.answered() < through; settle_refused()) {
+  complete_local_refusals();
+  while (listening() && outbox_.answered() < through) {
     const Request request = outbox_.pop();
     note_outcome(code, message);
     answer(request, outbox_.answered(), code, message);
+    complete_local_refusals();
   }
-  touch();
+  mark_dirty();
   return true;
 }
 
-void Channel::settle_refused() {
+void Channel::complete_local_refusals() {
   while (listening()) {
     const auto refusal = outbox_.pop_refused();
     if (!refusal) return;
@@ -75,7 +77,7 @@ void Channel::end(Error error) {
   ending_ = std::move(error);
   const Ending ending{ending_, outbox_.size()};
   outbox_.clear();
-  if (on_ended_ && wish_ != Wish::release) on_ended_(ending);
+  if (on_ended_ && intent_ != Intent::release) on_ended_(ending);
 }
 
 }  // namespace weir::client

@@ -10,18 +10,24 @@ namespace weir::client {
 
 class Channel;
 
-/// Brokers have a lower limit. This one only keeps a frame within bounds, or it would cost the connection.
+/// Brokers enforce a lower limit. This one only keeps a frame within bounds, since a broker closes the connection on
+/// one that is too large.
 inline constexpr std::size_t kMaxFilterBytes = wire::kMaxClientFrameBytes - 1024;
 
 /// The channels that have something to do before the turn ends.
-using Agenda = std::vector<Channel*>;
+using DirtyChannels = std::vector<Channel*>;
 
-/// What publishers and sessions have in common: requests that are kept until answered, and an end.
+/// The base class of a publisher and a session. It keeps each request until it is answered, so that the request can be
+/// sent again after a failover, and it gives the answers to the application in the order of the requests. The Core owns
+/// it.
+///
+/// The application's calls only record what is wanted and mark the channel as dirty. The Core acts on that at the end
+/// of the turn.
 class Channel {
  public:
   struct Identity {
-    std::uint64_t serial = 0;  ///< Orders the channels of one core.
-    std::uint64_t instance = 0;
+    std::uint64_t serial = 0;    ///< Orders the channels of one core.
+    std::uint64_t instance = 0;  ///< See wire::Open.
   };
 
   virtual ~Channel() = default;
@@ -30,12 +36,12 @@ class Channel {
 
   const std::string& name() const { return name_; }
   std::size_t unanswered() const { return outbox_.size(); }
-  /// What would become of a request made now.
+  /// What a request would return if it were made now.
   Queued room() const {
-    if (wish_ != Wish::run || ended()) return Queued::ended;
+    if (intent_ != Intent::run || ended()) return Queued::ended;
     return outbox_.size() < window_requests_ && outbox_.bytes() < window_bytes_ ? Queued::yes : Queued::full;
   }
-  /// Sends nothing, and answers with `error` in turn.
+  /// Queues a request that is never sent, and is answered with `error` after the requests before it.
   Queued refuse(Error error, Tag tag = 0) { return refuse(std::move(error), Request{.tag = tag}); }
   /// Takes no more requests, and ends cleanly once all are answered.
   void close();
@@ -48,24 +54,24 @@ class Channel {
   // ---- For the core ----
 
   /// What the application wants of the channel. It only ever moves down this list.
-  enum class Wish : std::uint8_t { run, close, erase, release };
+  enum class Intent : std::uint8_t { run, close, erase, release };
 
-  Wish wish() const { return wish_; }
-  virtual void wish_for(Wish wish);
-  /// Whether what brokers say on the channel is still passed on.
-  bool listening() const { return wish_ <= Wish::close; }
+  Intent intent() const { return intent_; }
+  virtual void set_intent(Intent intent);
+  /// Whether the application is still given the channel's events and answers.
+  bool listening() const { return intent_ <= Intent::close; }
   std::uint64_t serial() const { return identity_.serial; }
   const Outbox& outbox() const { return outbox_; }
 
-  /// Why the channel cannot even be asked for, if so.
-  std::optional<Error> defect() const;
+  /// Returns an error if the channel's options are too large to be sent in an Open.
+  std::optional<Error> check_options() const;
   virtual wire::Open open_message() const;
-  /// Returns false if the broker claims requests that were never sent, as does settle().
+  /// Returns false if the broker claims to have requests that were never sent.
   virtual bool on_opened(const wire::Opened& opened);
-  /// Gives every unanswered request up to `through` this outcome.
-  bool settle(std::uint64_t through, Code code, Bytes message);
-  /// Answers the requests at the head of the line that were refused here.
-  void settle_refused();
+  /// Answers every unanswered request up to `through` with this outcome. Returns false if some of them were never sent.
+  bool complete(std::uint64_t through, Code code, Bytes message);
+  /// Answers the requests at the front of the queue that the library refused itself.
+  void complete_local_refusals();
   virtual wire::Role role() const = 0;
   virtual bool has_to_send() const = 0;
   /// Writes whatever may now be sent on the open channel.
@@ -73,28 +79,30 @@ class Channel {
   void report(const ConnectionStatus& status);
   void end(Error error);
 
-  /// Puts the channel on the agenda.
-  void touch() {
-    if (!std::exchange(on_agenda, true)) agenda_.push_back(this);
+  /// Has the Core look at the channel before the turn ends.
+  void mark_dirty() {
+    if (is_dirty) return;
+    is_dirty = true;
+    dirty_channels_.push_back(this);
   }
 
   Search search;
-  bool on_agenda = false;
+  bool is_dirty = false;
 
  protected:
   template <class Options>
-  Channel(Options& options, std::size_t window_requests, Identity identity, Agenda& agenda)
+  Channel(Options& options, std::size_t window_requests, Identity identity, DirtyChannels& dirty_channels)
       : outbox_(options.window_bytes),
         name_(options.name),
         identity_(identity),
-        agenda_(agenda),
+        dirty_channels_(dirty_channels),
         window_requests_(std::max<std::size_t>(window_requests, 1)),
         window_bytes_(std::max<std::size_t>(options.window_bytes, 1)),
         on_status_(std::move(options.on_status)),
         on_ended_(std::move(options.on_ended)) {}
 
   Queued refuse(Error error, Request request);
-  /// Tells the application. `number` is 0 for a request that was refused here.
+  /// Gives the application one answer. `number` is 0 for a request that the library refused itself.
   virtual void answer(const Request& request, std::uint64_t number, Code code, Bytes message) = 0;
 
   Outbox outbox_;
@@ -102,10 +110,10 @@ class Channel {
  private:
   void note_outcome(Code code, Bytes message);
 
-  Wish wish_ = Wish::run;
+  Intent intent_ = Intent::run;
   std::string name_;
   Identity identity_;
-  Agenda& agenda_;
+  DirtyChannels& dirty_channels_;
   std::size_t window_requests_, window_bytes_;
   Error ending_, first_refusal_;
   std::function<void(const ConnectionStatus&)> on_status_;

@@ -24,9 +24,9 @@ class Call {
     if (channel.room() == Queued::full) wait(kForever, [&] { return channel.room() != Queued::full; });
   }
 
-  /// What flush() and the like return, after a wait that came to an end or was `cut_short`.
-  static Error outcome(Channel& channel, bool cut_short) {
-    if (cut_short) return {Code::unavailable, "still waiting for a broker"};
+  /// The result of flush(), close() or erase(), after a wait that either finished or `timed_out`.
+  static Error outcome(Channel& channel, bool timed_out) {
+    if (timed_out) return {Code::unavailable, "still waiting for a broker"};
     if (channel.ended() && channel.ending().code != Code::closed) return channel.ending();
     return channel.take_first_refusal();
   }

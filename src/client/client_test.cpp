@@ -51,14 +51,22 @@ class EchoBroker {
     for (const auto& [fd, peer] : peers_) fds.push_back({fd, short(POLLIN | (peer.out.empty() ? 0 : POLLOUT))});
     ::poll(fds.data(), fds.size(), 5);
     for (const pollfd& ready : fds) {
-      if (ready.revents) ready.fd == listener_ ? void(peers_[::accept(listener_, nullptr, nullptr)]) : serve(ready.fd);
+      if (!ready.revents) continue;
+      if (ready.fd == listener_)
+        peers_.try_emplace(::accept(listener_, nullptr, nullptr));
+      else
+        serve(ready.fd);
     }
   }
 
   void serve(int fd) {
     Peer& peer = peers_[fd];
     const ssize_t count = ::recv(fd, peer.in.room(1 << 16), 1 << 16, MSG_DONTWAIT);
-    if (count == 0 || (count < 0 && errno != EAGAIN)) return ::close(fd), void(peers_.erase(fd));
+    if (count == 0 || (count < 0 && errno != EAGAIN)) {
+      ::close(fd);
+      peers_.erase(fd);
+      return;
+    }
     peer.in.commit(std::max<ssize_t>(count, 0));
     Bytes input = peer.in.view();
     for (Bytes frame; wire::split_frame(input, frame, wire::kMaxClientFrameBytes) == wire::Split::frame;) {
@@ -138,7 +146,7 @@ TEST_F(Api, OneLoopDrivesManyClients) {
   for (Session& session : sessions) EXPECT_EQ(session.close().code, Code::ok);
 }
 
-TEST_F(Api, FramesSurviveBeingCutAnywhere) {
+TEST_F(Api, FramesSurviveBeingSplitAnywhere) {
   Client client(loop, options);
   std::vector<std::string> sent, received;
   Session session =
@@ -168,7 +176,7 @@ TEST_F(Api, SkipsServersThatCannotBeReached) {
   EXPECT_EQ(Client(loop, {.servers = {"127.0.0.1:1"}}).ask("{}", kForever).error().code, Code::unavailable);
 }
 
-TEST_F(Api, HearsNothingWhileReadingIsPaused) {
+TEST_F(Api, ReceivesNothingWhileReadingIsPaused) {
   Client client(loop, options);
   Session session = client.session({});
   client.pause_reading(true);

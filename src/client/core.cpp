@@ -2,15 +2,16 @@
 
 #include <fmt/format.h>
 
-#include "client/finder.h"
+#include "client/admin_requests.h"
+#include "client/broker_finder.h"
 #include "client/inbox.h"
-#include "client/questions.h"
 
 namespace weir::client {
 
-using Wish = Channel::Wish;
+using Intent = Channel::Intent;
 
-/// Beyond this many, a link's unconfirmed checkpoints are folded together.
+/// A link keeps at most this many unconfirmed checkpoints. A later one stands for all before it, so it can replace the
+/// last.
 constexpr std::size_t kMaxUnconfirmed = 1024;
 
 struct Core::Parts {
@@ -23,17 +24,17 @@ struct Core::Parts {
   }
 
   Channel::Identity new_identity() { return {++last_serial, random.next() | 1}; }
-  std::string made_up_name(Bytes prefix) { return fmt::format("{}-{:012x}", prefix, random.next() >> 16); }
+  std::string random_name(Bytes prefix) { return fmt::format("{}-{:012x}", prefix, random.next() >> 16); }
 
   template <class Kind>
   Kind& adopt(std::unique_ptr<Kind> channel) {
     Kind& adopted = *channel;
     channels.emplace(adopted.serial(), std::move(channel));
-    adopted.touch();
+    adopted.mark_dirty();
     return adopted;
   }
 
-  // ---- What brokers say. Each returns false if the broker has broken the protocol. ----
+  // ---- Frames from brokers. Each returns false if the broker has broken the protocol. ----
 
   bool on_frame(Link& link, Bytes frame);
   bool handle(Link& link, const wire::Welcome& welcome);
@@ -43,30 +44,34 @@ struct Core::Parts {
   bool handle(Link& link, const wire::Refused& refused);
   bool handle(Link& link, const wire::Checkpoint& checkpoint);
   bool handle(Link& link, const wire::Ended& ended);
-  bool handle(Link& link, const wire::Reply& reply) { return questions.on_reply(link, reply), true; }
+  bool handle(Link& link, const wire::Reply& reply) {
+    admin_requests.on_reply(link, reply);
+    return true;
+  }
   bool handle(Link&, const wire::Heartbeat&) { return true; }
 
-  /// Null if the number means nothing to us any more, which is normal after a Close.
+  /// Returns null if the number is no longer in use, which is normal after a Close.
   Channel* channel_at(const Link& link, wire::Channel number) const {
     const auto found = link.channels.find(number);
     if (found == link.channels.end()) return nullptr;
-    prefetch(found->second, sizeof(SessionChannel));  // An answer needs most of it, one line after another.
+    prefetch(found->second, sizeof(SessionChannel));  // Handling an answer reads most of it.
     return found->second;
   }
 
   enum class Loss { failed, timed_out, refused };
-  /// Channels that used the link look for another, unless the `verdict` is something other than `unavailable`.
-  void lose(Link& link, const Error& verdict, Loss how = Loss::failed);
-  void change_paths();
+  /// Closes a link. Its channels look for another broker if the error is `unavailable`, and otherwise end with that
+  /// error.
+  void on_link_failed(Link& link, const Error& error, Loss how = Loss::failed);
+  void switch_to_successful_trials();
   void end(Channel& channel, Error error);
 
   // ---- The end of a turn ----
 
-  void work_through_agenda();
+  void advance_dirty_channels();
   void advance(Channel& channel);
   Buffer& output_for(Channel& channel);
   void finish_closing(Channel& channel);
-  void leave_if_deaf(Channel& channel);
+  void leave_unless_listening(Channel& channel);
   void destroy(Channel& channel);
   void send_confirmations();
 
@@ -75,14 +80,15 @@ struct Core::Parts {
   Links links;
   SplitMix random;
   Inbox inbox;
-  Finder finder{links, book, random, now};
-  Questions questions{links, book};
-  Agenda agenda, agenda_in_hand;
+  BrokerFinder finder{links, book, random, now};
+  AdminRequests admin_requests{links, book};
+  DirtyChannels dirty_channels, channels_in_progress;
   std::map<std::uint64_t, std::unique_ptr<Channel>> channels;
   std::uint64_t last_serial = 0;
   bool pause_wanted = false;
 
   std::function<void(Checkpoint)> on_checkpoint;
+  /// The latest checkpoint that has arrived, that the application has been told of, and that it has confirmed.
   Checkpoint received{}, announced{}, confirmed{};
 };
 
@@ -92,11 +98,11 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   const auto type = static_cast<wire::ClientType>(frame.front());
   if (!link.welcomed && type != wire::ClientType::welcome && type != wire::ClientType::ended) return false;
   if (type == wire::ClientType::deliveries) return inbox.deliver(link, frame.substr(1));
-  bool sound = false;
+  bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
-                 wire::Redirect, wire::Ended, wire::Reply>(frame,
-                                                           [&](const auto& message) { sound = handle(link, message); });
-  return sound;
+                 wire::Redirect, wire::Ended, wire::Reply>(
+      frame, [&](const auto& message) { is_valid = handle(link, message); });
+  return is_valid;
 }
 
 bool Core::Parts::handle(Link& link, const wire::Welcome& welcome) {
@@ -126,16 +132,16 @@ bool Core::Parts::handle(Link& link, const wire::Redirect& redirect) {
 bool Core::Parts::handle(Link& link, const wire::Answered& answered) {
   Channel* channel = channel_at(link, answered.channel);
   if (!channel || !channel->listening()) return true;
-  return channel->search.current.link == &link && channel->settle(answered.through, Code::ok, {});
+  return channel->search.current.link == &link && channel->complete(answered.through, Code::ok, {});
 }
 
 bool Core::Parts::handle(Link& link, const wire::Refused& refused) {
   Channel* channel = channel_at(link, refused.channel);
   if (!channel || !channel->listening()) return true;
-  const bool sound = channel->search.current.link == &link && refused.code != Code::ok && refused.first > 0 &&
-                     refused.first <= refused.last && refused.last <= channel->outbox().ever_sent();
-  return sound && channel->settle(refused.first - 1, Code::ok, {}) &&
-         channel->settle(refused.last, refused.code, refused.message);
+  const bool is_valid = channel->search.current.link == &link && refused.code != Code::ok && refused.first > 0 &&
+                        refused.first <= refused.last && refused.last <= channel->outbox().ever_sent();
+  return is_valid && channel->complete(refused.first - 1, Code::ok, {}) &&
+         channel->complete(refused.last, refused.code, refused.message);
 }
 
 bool Core::Parts::handle(Link& link, const wire::Checkpoint& checkpoint) {
@@ -149,35 +155,36 @@ bool Core::Parts::handle(Link& link, const wire::Ended& ended) {
   if (ended.code == Code::ok) return false;
   const Error error{ended.code, std::string(ended.message)};
   if (ended.channel == 0) {
-    lose(link, error, Loss::refused);
+    on_link_failed(link, error, Loss::refused);
   } else if (Channel* channel = channel_at(link, ended.channel)) {
     finder.forget(*channel, link);
-    // An ending of the channel that was is not the answer to a deletion still to be asked for.
-    if (channel->wish() == Wish::erase && !channel->search.erasing) return true;
-    const bool as_wished = channel->search.erasing && error.code == Code::session_deleted;
-    end(*channel, as_wished ? Error{Code::closed, "the session is deleted"} : error);
+    // If we have yet to ask for the session to be deleted, this ends only the earlier channel, and we still have to
+    // ask.
+    if (channel->intent() == Intent::erase && !channel->search.erasing) return true;
+    const bool was_requested = channel->search.erasing && error.code == Code::session_deleted;
+    end(*channel, was_requested ? Error{Code::closed, "the session is deleted"} : error);
   }
   return true;
 }
 
-void Core::Parts::lose(Link& link, const Error& verdict, Loss how) {
+void Core::Parts::on_link_failed(Link& link, const Error& error, Loss how) {
   const std::unique_ptr<Link> lost = links.remove(link);
-  links.note_failure(link, verdict.message, how == Loss::refused, now);
-  questions.on_link_lost(link, verdict, how == Loss::timed_out);
+  links.note_failure(link, error.message, how == Loss::refused, now);
+  admin_requests.on_link_lost(link, error, how == Loss::timed_out);
   const std::map<wire::Channel, Channel*> orphans(link.channels.begin(), link.channels.end());
   for (const auto& [number, channel] : orphans) {
-    if (verdict.code == Code::unavailable) {
-      finder.on_link_lost(*channel, link, verdict.message);
+    if (error.code == Code::unavailable) {
+      finder.on_link_lost(*channel, link, error.message);
     } else {
       finder.forget(*channel, link);
-      end(*channel, verdict);
+      end(*channel, error);
     }
   }
 }
 
-void Core::Parts::change_paths() {
+void Core::Parts::switch_to_successful_trials() {
   for (const std::unique_ptr<Link>& replaced : links.review_trials(now)) {
-    questions.on_link_lost(*replaced, {Code::unavailable, "no answer"}, /*timed_out=*/true);
+    admin_requests.on_link_lost(*replaced, {Code::unavailable, "no answer"}, /*timed_out=*/true);
     const std::map<wire::Channel, Channel*> orphans(replaced->channels.begin(), replaced->channels.end());
     for (const auto& [number, channel] : orphans) finder.on_link_replaced(*channel, *replaced);
   }
@@ -188,23 +195,24 @@ void Core::Parts::end(Channel& channel, Error error) {
   channel.end(std::move(error));
 }
 
-void Core::Parts::work_through_agenda() {
-  agenda_in_hand.swap(agenda);
-  for (Channel* channel : agenda_in_hand) {
-    if (channel->wish() != Wish::release) channel->settle_refused();
-    channel->on_agenda = false;
+void Core::Parts::advance_dirty_channels() {
+  channels_in_progress.swap(dirty_channels);
+  for (Channel* channel : channels_in_progress) {
+    if (channel->intent() != Intent::release) channel->complete_local_refusals();
+    channel->is_dirty = false;
     advance(*channel);
   }
-  agenda_in_hand.clear();
-  // Callbacks just made may have dropped sessions, and the next Confirm must not speak for those.
-  for (Channel* channel : agenda) leave_if_deaf(*channel);
+  channels_in_progress.clear();
+  // The callbacks above may have released sessions. Close those now, so that the next Confirm does not apply to them.
+  for (Channel* channel : dirty_channels) leave_unless_listening(*channel);
 }
 
 void Core::Parts::advance(Channel& channel) {
-  if (channel.wish() == Wish::close && channel.unanswered() == 0) finish_closing(channel);
-  if (channel.on_agenda && channel.wish() == Wish::release) return;  // By a callback just now: it comes up again.
-  leave_if_deaf(channel);
-  if (channel.wish() == Wish::release) return destroy(channel);
+  if (channel.intent() == Intent::close && channel.unanswered() == 0) finish_closing(channel);
+  // A callback has just released it, so it is in the next list.
+  if (channel.is_dirty && channel.intent() == Intent::release) return;
+  leave_unless_listening(channel);
+  if (channel.intent() == Intent::release) return destroy(channel);
   if (channel.ended()) return;
 
   if (const Attempt& current = channel.search.current; current.link) {
@@ -212,24 +220,26 @@ void Core::Parts::advance(Channel& channel) {
     finder.expect_answers(channel);
   } else if (channel.search.idle()) {
     if (book.given_count() == 0) return end(channel, {Code::invalid_config, "no server was given"});
-    if (auto defect = channel.defect()) return end(channel, std::move(*defect));
+    if (auto error = channel.check_options()) return end(channel, std::move(*error));
     finder.start(channel);
   }
 }
 
-/// An application that waits for each answer before its next request has no company to wait for.
+/// Requests may linger so that several share a packet. That would gain nothing for an application that waits for each
+/// answer before its next request, so its requests are written at once.
 Buffer& Core::Parts::output_for(Channel& channel) {
   Link& link = *channel.search.current.link;
   const wire::Channel number = channel.search.current.number;
-  const bool alone = std::exchange(link.last_to_request, number) == number && !channel.outbox().awaits_broker();
-  if (alone || channel.wish() != Wish::run) return links.output(link);
+  const bool alone = link.last_to_request == number && !channel.outbox().awaits_broker();
+  link.last_to_request = number;
+  if (alone || channel.intent() != Intent::run) return links.output(link);
   return links.paced_output(link, channel.role() == wire::Role::publisher ? link.events : link.changes, now);
 }
 
 void Core::Parts::finish_closing(Channel& channel) {
   auto* session = dynamic_cast<SessionChannel*>(&channel);
   if (session) {
-    if (session->temporary()) session->erase();  // Any other says goodbye in send().
+    if (session->temporary()) session->erase();  // A named session sends a graceful Close in send().
     return;
   }
   const auto& publisher = static_cast<const PublisherChannel&>(channel);
@@ -238,14 +248,19 @@ void Core::Parts::finish_closing(Channel& channel) {
   end(channel, {Code::closed, "the publisher is closed"});
 }
 
-void Core::Parts::leave_if_deaf(Channel& channel) {
-  if (channel.listening() || (channel.wish() == Wish::erase && std::exchange(channel.search.erasing, true))) return;
+void Core::Parts::leave_unless_listening(Channel& channel) {
+  if (channel.listening()) return;
+  if (channel.intent() == Intent::erase) {
+    if (channel.search.erasing) return;  // It has left already, and its pending Opens ask for the deletion.
+    channel.search.erasing = true;
+  }
   finder.stop(channel);
 }
 
 void Core::Parts::destroy(Channel& channel) {
   if (auto* session = dynamic_cast<SessionChannel*>(&channel)) inbox.remove(session->listener());
-  channels.extract(channel.serial());  // Its callbacks may own other channels, so it dies outside the map.
+  // The channel's callbacks may own other channels, so it is taken out of the map before it is destroyed.
+  channels.extract(channel.serial());
 }
 
 void Core::Parts::send_confirmations() {
@@ -262,11 +277,15 @@ Core::Core(ClientOptions options, Network& network) : parts_(std::make_unique<Pa
 
 Core::~Core() = default;
 
-void Core::warm_up(int step) const {
+void Core::prefetch_for_turn(int step) const {
   if (step == 0) return prefetch(parts_.get(), sizeof(Parts));
-  for (const auto& link : parts_->links.all())
-    step == 1 ? prefetch(link.get(), sizeof(Link)) : link->sessions.prefetch(0);
-  if (step == 2) parts_->inbox.warm_up();
+  for (const auto& link : parts_->links.all()) {
+    if (step == 1)
+      prefetch(link.get(), sizeof(Link));
+    else
+      link->sessions.prefetch(0);
+  }
+  if (step == 2) parts_->inbox.prefetch_for_turn();
 }
 
 void Core::begin_turn(Instant now) { parts_->now = now; }
@@ -274,60 +293,67 @@ void Core::begin_turn(Instant now) { parts_->now = now; }
 Instant Core::end_turn() {
   Parts& parts = *parts_;
   const Instant now = parts.now;
-  // A broker must not be judged silent in a turn in which it was not listened to.
+  // Pause first, so that no broker is taken for silent in a turn in which its socket was not read.
   if (parts.pause_wanted) parts.links.pause(true, now);
   while (Link* link = parts.links.find_silent(now)) {
-    parts.lose(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"},
-               Parts::Loss::timed_out);
+    parts.on_link_failed(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"},
+                         Parts::Loss::timed_out);
   }
   while (Link* link = parts.links.find_overdue(now)) parts.finder.on_overdue(*link);
-  if (std::exchange(parts.announced, parts.received) != parts.received) {
-    parts.on_checkpoint ? parts.on_checkpoint(parts.received) : confirm(parts.received);
+  if (parts.announced != parts.received) {
+    parts.announced = parts.received;
+    if (parts.on_checkpoint)
+      parts.on_checkpoint(parts.received);
+    else
+      confirm(parts.received);
   }
-  parts.questions.run(now);
-  parts.work_through_agenda();
+  parts.admin_requests.run(now);
+  parts.advance_dirty_channels();
   parts.send_confirmations();
   parts.links.pause(parts.pause_wanted, now);
   if (!parts.links.paused()) {
-    parts.change_paths();
+    parts.switch_to_successful_trials();
     parts.finder.run();
   }
 
-  const Instant due = std::min(parts.links.tidy(now), parts.questions.due(now));
-  if (!parts.agenda.empty()) return now;
+  const Instant due = std::min(parts.links.end_turn(now), parts.admin_requests.due(now));
+  if (!parts.dirty_channels.empty()) return now;
   return parts.links.paused() ? due : std::min(due, parts.finder.due());
 }
 
 void Core::on_frame(ConnectionId connection, Bytes frame) {
   Link* link = parts_->links.find(connection);
-  if (link && !parts_->on_frame(*link, frame)) parts_->lose(*link, {Code::unavailable, "the broker talks nonsense"});
+  if (link && !parts_->on_frame(*link, frame))
+    parts_->on_link_failed(*link, {Code::unavailable, "the broker broke the protocol"});
 }
 
 void Core::on_closed(ConnectionId connection) {
   Link* link = parts_->links.find(connection);
-  if (link) parts_->lose(*link, {Code::unavailable, link->welcomed ? "the connection closed" : "cannot connect"});
+  if (link)
+    parts_->on_link_failed(*link, {Code::unavailable, link->welcomed ? "the connection closed" : "cannot connect"});
 }
 
-void Core::on_failed(ConnectionId connection, const Error& verdict) {
-  if (Link* link = parts_->links.find(connection)) parts_->lose(*link, verdict);
+void Core::on_failed(ConnectionId connection, const Error& error) {
+  if (Link* link = parts_->links.find(connection)) parts_->on_link_failed(*link, error);
 }
 
 PublisherChannel& Core::open_publisher(PublisherOptions options) {
-  if (options.name.empty()) options.name = parts_->made_up_name("pub");
-  return parts_->adopt(std::make_unique<PublisherChannel>(std::move(options), parts_->new_identity(), parts_->agenda));
+  if (options.name.empty()) options.name = parts_->random_name("pub");
+  return parts_->adopt(
+      std::make_unique<PublisherChannel>(std::move(options), parts_->new_identity(), parts_->dirty_channels));
 }
 
 SessionChannel& Core::open_session(SessionOptions options) {
   const bool temporary = options.name.empty();
-  if (temporary) options.name = parts_->made_up_name(wire::kTemporaryMark + std::string("sub"));
+  if (temporary) options.name = parts_->random_name(wire::kTemporaryMark + std::string("sub"));
   return parts_->adopt(std::make_unique<SessionChannel>(std::move(options), temporary, parts_->inbox,
-                                                        parts_->new_identity(), parts_->agenda));
+                                                        parts_->new_identity(), parts_->dirty_channels));
 }
 
-void Core::release(Channel& channel) { channel.wish_for(Wish::release); }
+void Core::release(Channel& channel) { channel.set_intent(Intent::release); }
 
 void Core::ask(std::string json, Duration timeout, std::function<void(Result<std::string>)> on_reply) {
-  parts_->questions.add(std::move(json), timeout, std::move(on_reply));
+  parts_->admin_requests.add(std::move(json), timeout, std::move(on_reply));
 }
 
 void Core::confirm(Checkpoint checkpoint) {

@@ -21,8 +21,9 @@ class Core {
   Core(ClientOptions options, Network& network);
   ~Core();
 
-  /// Starts to fetch what a turn will need. Steps 0 to 2 each build on the last, and are best some time apart.
-  void warm_up(int step) const;
+  /// Prefetches the memory that a turn will use. Steps 0 to 2 each follow pointers that the step before fetched, so
+  /// leave some time between them.
+  void prefetch_for_turn(int step) const;
 
   void begin_turn(Instant now);
   /// Returns when the next turn is due even if nothing happens.
@@ -31,8 +32,8 @@ class Core {
   /// One frame without its length (protocol/frame.h). The bytes need only last for the call.
   void on_frame(ConnectionId connection, Bytes frame);
   void on_closed(ConnectionId connection);
-  /// In place of on_closed(), if the reason is known. Any but `unavailable` ends the connection's channels.
-  void on_failed(ConnectionId connection, const Error& verdict);
+  /// Call in place of on_closed() if the reason is known. Any code but `unavailable` ends the connection's channels.
+  void on_failed(ConnectionId connection, const Error& error);
 
   /// A channel lasts, also after it has ended, until release() or the end of the core.
   PublisherChannel& open_publisher(PublisherOptions options);
@@ -40,12 +41,12 @@ class Core {
   /// Drops the channel abruptly. It makes no more callbacks, and must not be used again.
   void release(Channel& channel);
 
-  /// Asks the first of the given servers that can be reached.
+  /// Sends an admin request to the first of the given servers that can be reached.
   void ask(std::string json, Duration timeout, std::function<void(Result<std::string>)> on_reply);
   /// See ClientOptions::on_checkpoint.
   void confirm(Checkpoint checkpoint);
   void pause_reading(bool paused);
-  /// The memory that it keeps to drop repeats, which grows with the number of publishers that it has heard.
+  /// The memory that is used to drop duplicates, which grows with the number of publishers whose events have arrived.
   std::size_t repeats_bytes() const;
 
  private:

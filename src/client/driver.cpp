@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "client/trust.h"
+#include "client/tls_config.h"
 #include "protocol/client_messages.h"
 
 namespace weir::client {
@@ -28,7 +28,7 @@ std::shared_ptr<Driver> Driver::make(std::shared_ptr<Reactor> reactor, ClientOpt
 Driver::Driver(Reactor& reactor, ClientOptions options)
     : reactor_(reactor),
       source_host_(options.source_host),
-      tls_(settle_trust(options)),
+      tls_(configure_tls(options)),
       core_(std::move(options), *this) {}
 
 Driver::~Driver() {
@@ -36,9 +36,10 @@ Driver::~Driver() {
 }
 
 Instant Driver::turn(Instant now, int readable_fd) {
-  // Before the core judges a broker silent, look: in a swamped process epoll may not have got round to its socket.
+  // When a timer is due, read every socket before the core takes a broker for silent. In an overloaded process, epoll
+  // may not have reported the socket yet.
   const bool overdue = now >= due_;
-  core_.warm_up(2);
+  core_.prefetch_for_turn(2);
   core_.begin_turn(now);
   // The pause is applied as this turn ends, and when it is lifted epoll reports the socket again.
   const bool may_read = !may_read_ || may_read_();
@@ -60,10 +61,14 @@ Instant Driver::turn(Instant now, int readable_fd) {
   return due_;
 }
 
-void Driver::warm_up(int step) const {
-  core_.warm_up(step);
-  for (const auto& connection : connections_)
-    step == 0 ? prefetch(connection.get(), sizeof *connection) : prefetch(connection->output.view().data());
+void Driver::prefetch_for_turn(int step) const {
+  core_.prefetch_for_turn(step);
+  for (const auto& connection : connections_) {
+    if (step == 0)
+      prefetch(connection.get(), sizeof *connection);
+    else
+      prefetch(connection->output.view().data());
+  }
 }
 
 void Driver::read(Connection& connection) {
@@ -93,13 +98,17 @@ Bytes Driver::pass_frames(Connection& connection, Bytes input) {
   for (Bytes frame; !connection.closed;) {
     const wire::Split split = wire::split_frame(input, frame, wire::kMaxClientFrameBytes);
     if (split == wire::Split::incomplete) return input;
-    split == wire::Split::frame ? core_.on_frame(connection.id, frame) : fail(connection);
+    if (split == wire::Split::frame)
+      core_.on_frame(connection.id, frame);
+    else
+      fail(connection);
   }
   return {};
 }
 
-/// One bad certificate must not end the sessions of a client that has met good ones.
-std::optional<Error> Driver::verdict_on(const Connection& connection) const {
+/// Returns the TLS error that made the connection fail, if any. A bad certificate is final only if no broker has been
+/// trusted yet, since one such broker must not end the sessions of a client that has reached others.
+std::optional<Error> Driver::tls_error_of(const Connection& connection) const {
   if (!tls_) return tls_.error();
   const tls::Stream* tls = connection.socket.tls();
   if (!tls || tls->failure().empty()) return std::nullopt;
@@ -109,7 +118,7 @@ std::optional<Error> Driver::verdict_on(const Connection& connection) const {
 
 void Driver::fail(Connection& connection) {
   connection.closed = true;
-  if (const auto verdict = verdict_on(connection)) return core_.on_failed(connection.id, *verdict);
+  if (const auto error = tls_error_of(connection)) return core_.on_failed(connection.id, *error);
   core_.on_closed(connection.id);
 }
 
@@ -122,7 +131,7 @@ void Driver::flush(Connection& connection) {
   trim(connection.output);
   const std::uint32_t in = connection.paused ? 0u : EPOLLIN,
                       out = connection.socket.has_to_send(connection.output) ? EPOLLOUT : 0u;
-  watch(connection, connection.closed ? 0 : in && !out ? Reactor::kArrivals : in | out);
+  watch(connection, connection.closed ? 0 : in && !out ? Reactor::kEdgeTriggeredRead : in | out);
 }
 
 void Driver::trim(Buffer& buffer) const {
@@ -148,7 +157,8 @@ std::size_t Driver::arriving_bytes() const {
 }
 
 void Driver::watch(Connection& connection, std::uint32_t events) {
-  reactor_.watch(connection.socket.fd(), *this, std::exchange(connection.watched, events), events);
+  reactor_.watch(connection.socket.fd(), *this, connection.watched, events);
+  connection.watched = events;
 }
 
 Driver::Connection* Driver::find(ConnectionId id) const {
@@ -159,8 +169,9 @@ Driver::Connection* Driver::find(ConnectionId id) const {
 }
 
 ConnectionId Driver::dial(std::string_view address) {
-  // If TLS was wanted and cannot be had, the connection is to nowhere, and its failure says why.
-  auto made = std::make_unique<Connection>(ConnectionId{++last_id_}, tls_ ? address : "", tls_ ? *tls_ : tls::Context(),
+  // If TLS could not be configured, we dial an empty address. That fails at once, and reports the TLS error.
+  ++last_id_;
+  auto made = std::make_unique<Connection>(ConnectionId{last_id_}, tls_ ? address : "", tls_ ? *tls_ : tls::Context(),
                                            source_host_);
   return connections_.emplace_back(std::move(made))->id;
 }

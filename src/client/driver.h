@@ -8,24 +8,28 @@
 
 namespace weir::client {
 
-/// One client's core, joined to real sockets.
+/// Connects one client's Core to real sockets. It is the core's Network, and the Reactor gives it its turns. The Client
+/// and all its publishers and sessions share ownership of it. Every call needs the reactor's lock.
 class Driver final : public Reactor::Actor, private Network {
  public:
-  /// When the last owner lets go the driver is destroyed under the reactor's lock, and the reactor's thread stops.
+  /// When its last owner releases it, the driver is destroyed under the reactor's lock, and the reactor's thread stops.
   static std::shared_ptr<Driver> make(std::shared_ptr<Reactor> reactor, ClientOptions options);
   ~Driver() override;
 
   Reactor& reactor() { return reactor_; }
-  /// For queueing work, under the reactor's lock: a turn will follow.
-  Core& core() { return reactor_.wake(*this), core_; }
+  /// Returns the core, and asks for a turn, in which whatever the caller queues will be done.
+  Core& core() {
+    wake();
+    return core_;
+  }
   void wake() { reactor_.wake(*this); }
 
-  /// For a process that holds many clients for others: the memory that its connections' buffers take.
+  /// The memory that its connections' buffers take. A gateway uses this to limit each of its clients.
   std::size_t buffered_bytes() const;
   /// The full size of the frames that have begun to arrive.
   std::size_t arriving_bytes() const;
   std::size_t repeats_bytes() const { return core_.repeats_bytes(); }
-  /// It is asked at the start of each turn. It may say no only if it has paused the core's reading.
+  /// `may_read` is called at the start of each turn. It may return false only if it has paused the core's reading.
   void ask_before_reading(std::function<bool()> may_read) { may_read_ = std::move(may_read); }
   /// An empty buffer keeps no more memory than this.
   void keep_at_most(std::size_t bytes) { kept_bytes_ = bytes; }
@@ -40,18 +44,18 @@ class Driver final : public Reactor::Actor, private Network {
     std::uint32_t watched = 0;
     bool paused = false, closed = false;
     Buffer output;
-    Buffer partial;  ///< The beginning of a frame.
+    Buffer partial;  ///< The part of a frame that has arrived so far.
   };
 
   Driver(Reactor& reactor, ClientOptions options);
 
   Instant turn(Instant now, int readable_fd) override;
-  void warm_up(int step) const override;
+  void prefetch_for_turn(int step) const override;
   void read(Connection& connection);
   Bytes complete_partial(Connection& connection, Bytes fresh);
   Bytes pass_frames(Connection& connection, Bytes input);
   void fail(Connection& connection);
-  std::optional<Error> verdict_on(const Connection& connection) const;
+  std::optional<Error> tls_error_of(const Connection& connection) const;
   void flush(Connection& connection);
   void trim(Buffer& buffer) const;
   void watch(Connection& connection, std::uint32_t events);
@@ -72,7 +76,7 @@ class Driver final : public Reactor::Actor, private Network {
   Buffer discarded_;
   std::size_t kept_bytes_ = 128 << 10;
   std::function<bool()> may_read_;
-  bool has_trusted_ = false;  ///< Some broker has proved itself.
+  bool has_trusted_ = false;  ///< Whether some broker's certificate has been accepted.
   const std::string source_host_;
   const Result<tls::Context> tls_;
   Core core_;

@@ -18,9 +18,11 @@ class Scratch {
 
  private:
   [[gnu::noinline]] void grow(std::size_t used, std::size_t more) {
-    auto larger = std::make_unique_for_overwrite<T[]>(capacity_ = 2 * used + more);
+    capacity_ = 2 * used + more;
+    auto larger = std::make_unique_for_overwrite<T[]>(capacity_);
     std::copy_n(data_, used, larger.get());
-    data_ = (heap_ = std::move(larger)).get();
+    heap_ = std::move(larger);
+    data_ = heap_.get();
   }
 
   T* data_ = in_place_;
@@ -29,8 +31,8 @@ class Scratch {
   T in_place_[kInPlace];
 };
 
-/// An event for a channel without a session normally means that the broker has not yet seen our Close. But one that is
-/// ahead of its Opened must not be dropped and confirmed.
+/// An event for a channel without a session normally means that the broker has not yet seen our Close. But an event
+/// that comes before its channel's Opened breaks the protocol, and must not be silently dropped and then confirmed.
 [[gnu::cold]] bool is_being_opened(const Link& link, wire::Channel number) {
   const auto found = link.channels.find(number);
   return found != link.channels.end() && found->second->listening();
@@ -42,24 +44,29 @@ Listener& Inbox::add(std::function<void(const Delivery&)> on_event) {
   if (free_columns_.empty()) return listeners_.emplace_back(Listener{std::move(on_event), columns_++});
   const std::uint32_t column = free_columns_.back();
   free_columns_.pop_back();
-  return listeners_[column] = {std::move(on_event), column};
+  listeners_[column] = {std::move(on_event), column};
+  return listeners_[column];
 }
 
 void Inbox::remove(Listener& listener) {
-  const auto on_event = std::exchange(listener.on_event, nullptr);  // It may own other sessions, so it dies last.
+  // The callback may own other sessions, so it is destroyed last.
+  const auto on_event = std::exchange(listener.on_event, nullptr);
   free_columns_.push_back(listener.column);
-  free_columns_.size() == columns_ ? repeats_.clear() : repeats_.clear_column(listener.column);
+  if (free_columns_.size() == columns_)
+    dedup_table_.clear();
+  else
+    dedup_table_.clear_column(listener.column);
 }
 
-/// Some of a frame's events, taken apart. It lives on the stack, which is warm whichever client's turn it is.
+/// Some of a frame's events, decoded. It lives on the stack, which is in the CPU cache whichever client's turn it is.
 struct Inbox::Batch {
   static constexpr std::size_t kMostEvents = 32;
 
   struct Event {
-    const char *publisher, *shape, *values;  ///< The first two are null if they are as before.
+    const char *publisher, *shape, *values;  ///< The first two are null if they are the same as the previous event's.
     std::uint32_t shape_bytes, values_bytes, row, last_recipient;
     std::uint64_t number;
-    Repeats::Key key;
+    DedupTable::Key key;
   };
   struct Recipient {
     Listener* listener;
@@ -67,8 +74,8 @@ struct Inbox::Batch {
     std::uint32_t column, first_id, ids;
   };
 
-  // What runs on from one batch to the next.
-  wire::DeltaDecoder run;
+  // These carry over from one batch to the next.
+  wire::DeltaDecoder decoder;
   std::uint32_t row = 0, shape_bytes = 0;
   Delivery delivery;
   Scratch<char, 1024> whole_event;
@@ -81,30 +88,35 @@ struct Inbox::Batch {
 
 bool Inbox::deliver(Link& link, Bytes body) {
   Batch batch;
-  repeats_.widen(columns_);
+  dedup_table_.widen(columns_);
   for (Reader in(body); !in.empty();) {
     const bool well_formed = read(link, in, batch);
     look_up(link, batch);
-    if (!hand_out(link, batch) || !well_formed) return false;
+    if (!dispatch(link, batch) || !well_formed) return false;
   }
   return true;
 }
 
-/// An event's own bytes need no check: a view is safe on any.
+/// The events' own bytes are not validated, because an EventView is safe on any bytes.
 [[gnu::always_inline]] inline bool Inbox::read(const Link& link, Reader& frame, Batch& batch) const {
-  Reader in = frame;  // Copies that can stay in registers.
-  wire::DeltaDecoder run = batch.run;
+  Reader in = frame;  // The compiler can keep local copies in registers.
+  wire::DeltaDecoder decoder = batch.decoder;
   std::uint32_t recipients = 0, ids = 0;
   for (batch.event_count = 0; batch.event_count < Batch::kMostEvents && !in.empty(); ++batch.event_count) {
-    if (!run.read_next(in)) return false;
+    if (!decoder.read_next(in)) return false;
     Batch::Event& event = batch.events[batch.event_count];
-    event.publisher = run.has_new_publisher ? run.publisher.data() : nullptr;
-    event.shape = run.has_new_shape ? run.shape.data() : nullptr, event.shape_bytes = run.shape.size();
-    event.values = run.values.data(), event.values_bytes = run.values.size();
-    event.number = run.number;
-    if (event.publisher) repeats_.prefetch_row(event.key = Repeats::Key::of(run.publisher));
+    event.publisher = decoder.has_new_publisher ? decoder.publisher.data() : nullptr;
+    event.shape = decoder.has_new_shape ? decoder.shape.data() : nullptr;
+    event.shape_bytes = decoder.shape.size();
+    event.values = decoder.values.data();
+    event.values_bytes = decoder.values.size();
+    event.number = decoder.number;
+    if (event.publisher) {
+      event.key = DedupTable::Key::of(decoder.publisher);
+      dedup_table_.prefetch_row(event.key);
+    }
 
-    for (std::uint64_t number; (number = in.varint()) != 0;) {
+    while (const std::uint64_t number = in.varint()) {
       const auto channel = static_cast<wire::Channel>(number);
       const std::uint64_t count = in.varint();
       if (channel != number || count > in.rest().size()) return false;
@@ -118,36 +130,44 @@ bool Inbox::deliver(Link& link, Bytes body) {
     if (!in.ok()) return false;
     event.last_recipient = recipients;
   }
-  frame = in, batch.run = run;
+  frame = in;
+  batch.decoder = decoder;
   return true;
 }
 
 [[gnu::always_inline]] inline void Inbox::look_up(Link& link, Batch& batch) {
   Batch::Recipient *const first = batch.recipients.data(), *recipient = first;
   for (Batch::Event& event : std::span(batch.events, batch.event_count)) {
-    if (event.publisher) batch.row = repeats_.row_of(event.key, {event.publisher, event.key.size});
-    const std::uint64_t* const cells = repeats_.cells(event.row = batch.row);
+    if (event.publisher) batch.row = dedup_table_.row_of(event.key, {event.publisher, event.key.size});
+    event.row = batch.row;
+    const std::uint64_t* const cells = dedup_table_.cells(event.row);
     for (; recipient < first + event.last_recipient; ++recipient) {
       const Routes::Route route = link.sessions.find(recipient->channel);
-      recipient->listener = route.listener, recipient->column = route.column;
-      if (route.listener)
-        prefetch(route.listener), prefetch(&route.listener->listening), prefetch(cells + route.column);
+      recipient->listener = route.listener;
+      recipient->column = route.column;
+      if (!route.listener) continue;
+      prefetch(route.listener);
+      prefetch(&route.listener->listening);
+      prefetch(cells + route.column);
     }
   }
 }
 
 /// Callbacks only queue work, so neither the table nor the link's sessions change meanwhile.
-[[gnu::always_inline]] inline bool Inbox::hand_out(const Link& link, Batch& batch) {
+[[gnu::always_inline]] inline bool Inbox::dispatch(const Link& link, Batch& batch) {
   const Batch::Recipient *const first = batch.recipients.data(), *recipient = first;
   Delivery& delivery = batch.delivery;
   for (const Batch::Event& event : std::span(batch.events, batch.event_count)) {
     char* const whole = batch.whole_event.make_room(batch.shape_bytes, event.shape_bytes + event.values_bytes);
-    if (event.shape) store_bytes(whole, {event.shape, batch.shape_bytes = event.shape_bytes});
+    if (event.shape) {
+      batch.shape_bytes = event.shape_bytes;
+      store_bytes(whole, {event.shape, event.shape_bytes});
+    }
     delivery.event = Bytes(whole, store_bytes(whole + event.shape_bytes, {event.values, event.values_bytes}));
     delivery.number = event.number;
     if (event.publisher) delivery.publisher = {event.publisher, event.key.size};
 
-    std::uint64_t* const highest = repeats_.cells(event.row);
+    std::uint64_t* const highest = dedup_table_.cells(event.row);
     for (; recipient < first + event.last_recipient; ++recipient) {
       const Listener* const listener = recipient->listener;
       if (!listener && is_being_opened(link, recipient->channel)) return false;

@@ -46,8 +46,10 @@ TEST(Inbox, AgreesWithAPlainTableOfHighestNumbers) {
         Recipient to{channels[random() % channels.size()], std::vector<SubscriptionId>(1 + random() % 5)};
         for (SubscriptionId& id : to.subscriptions) id = static_cast<std::int32_t>(random()) >> random() % 32;
         encode(body, to);
-        if (std::uint64_t& had = highest[{to.channel, name}]; next.number > had)
-          expected.push_back(line(to.channel, {name, had = next.number, event.view(), to.subscriptions}));
+        std::uint64_t& had = highest[{to.channel, name}];
+        if (next.number <= had) continue;
+        had = next.number;
+        expected.push_back(line(to.channel, {name, next.number, event.view(), to.subscriptions}));
       }
       body.append_varint(0);
     }

@@ -2,13 +2,14 @@
 
 namespace weir::client {
 
-/// Longer than the pauses of a search, which keeps asking the same broker.
-constexpr Duration kLinger = 1s;
-/// A broker that has not said Welcome is overdue after the first of these, and is given up after the second.
-constexpr Duration kPromptWelcome = 500ms, kLatestWelcome = 8 * kLongestRoundTrip;
-/// A detour takes seconds to find again, so it is kept for longer.
-constexpr Duration kDetourLinger = 5s;
-/// How often the direct path is tried while a detour is in use, and how long it must then last.
+/// An unused link is closed after this long. It is longer than a search's usual backoff, since a search keeps asking
+/// the same broker.
+constexpr Duration kIdleTimeout = 1s;
+/// A broker that has not sent Welcome is overdue after the first of these, and is given up after the second.
+constexpr Duration kWelcomeOverdueAfter = 500ms, kWelcomeTimeout = 8 * kLongestRoundTrip;
+/// A proxied link takes seconds to make again, so it is kept for longer.
+constexpr Duration kProxiedIdleTimeout = 5s;
+/// How often the direct path is tried while a proxied link is in use, and how long it must then last.
 constexpr Duration kBetweenDirectTrials = 3s, kSteadyAfter = 3s;
 constexpr std::size_t kMostTrials = 3;  ///< For one address at a time.
 constexpr Duration kLeastSilence = 10ms;
@@ -24,7 +25,7 @@ Link* Links::in_use(std::string_view address) const {
 Link& Links::to(const std::string& address, Instant now) {
   if (Link* link = in_use(address)) return *link;
   Link& link = dial(address, /*via=*/{}, now);
-  link.overdue_at = now + kPromptWelcome;
+  link.overdue_at = now + kWelcomeOverdueAfter;
   return link;
 }
 
@@ -34,7 +35,7 @@ Link& Links::dial(std::string_view address, std::string_view via, Instant now) {
   link.via = via;
   link.connection = network_.dial(via.empty() ? address : via);
   link.dialled_at = now;
-  link.liveness_timer.restart(now, kLatestWelcome);
+  link.liveness_timer.restart(now, kWelcomeTimeout);
   if (paused_) network_.pause_input(link.connection, true);
   const wire::Hello hello{.credential = credential_};
   if (via.empty()) {
@@ -45,18 +46,19 @@ Link& Links::dial(std::string_view address, std::string_view via, Instant now) {
   return link;
 }
 
-void Links::insist_on(std::string_view address, Instant now) {
+void Links::note_needed(std::string_view address, Instant now) {
   const Link* link = in_use(address);
   if (link && link->welcomed) return;
-  const auto earlier_calls = detours_.need(address, /*is_connected=*/link && round_trip(*link) > 0s, now);
-  if (!earlier_calls || count_trials(address) >= kMostTrials) return;
-  // Each call is to the next broker, since one that is asked may be dead, full, or unable to reach it either.
-  const AddressBook::Choice forwarder = book_.choose(*earlier_calls, now, [&](std::string_view candidate) {
+  const auto earlier_attempts = proxy_policy_.need(address, /*is_connected=*/link && round_trip(*link) > 0s, now);
+  if (!earlier_attempts || count_trials(address) >= kMostTrials) return;
+  // Each attempt uses the next broker as the proxy, since any one may be dead, full, or unable to reach the target
+  // either.
+  const AddressBook::Choice proxy = book_.choose(*earlier_attempts, now, [&](std::string_view candidate) {
     const auto goes_that_way = [&](const auto& other) { return other->address == address && other->via == candidate; };
     return candidate == address || candidate == book_.host_broker() || std::ranges::any_of(links_, goes_that_way);
   });
-  if (forwarder.doubtful) return;
-  dial(address, forwarder.address, now).is_trial = true;
+  if (proxy.has_failed_recently) return;
+  dial(address, proxy.address, now).is_trial = true;
   may_have_trials_ = true;
 }
 
@@ -73,10 +75,10 @@ void Links::end_trials(std::string_view address) {
 Link* Links::find_successful_trial(Instant now) const {
   for (const auto& trial : links_) {
     if (!trial->is_trial || !trial->welcomed) continue;
-    const Link* rival = in_use(trial->address);
-    if (!rival || !rival->welcomed) return trial.get();
-    // A question might be a command, which must not be sent a second time.
-    if (now - trial->welcomed_at >= kSteadyAfter && rival->questions == 0) return trial.get();
+    const Link* current = in_use(trial->address);
+    if (!current || !current->welcomed) return trial.get();
+    // An admin request may be a command, which must not be sent again on the new link.
+    if (now - trial->welcomed_at >= kSteadyAfter && current->admin_requests == 0) return trial.get();
   }
   return nullptr;
 }
@@ -85,16 +87,16 @@ Links::List Links::review_trials(Instant now) {
   List replaced;
   if (!may_have_trials_) return replaced;
   while (Link* trial = find_successful_trial(now)) {
-    if (Link* rival = in_use(trial->address)) replaced.push_back(remove(*rival));
+    if (Link* current = in_use(trial->address)) replaced.push_back(remove(*current));
     trial->is_trial = false;
     trial->next_direct_trial = now + kBetweenDirectTrials;
     end_trials(trial->address);
   }
   may_have_trials_ = false;
-  for (std::size_t index = 0; index < links_.size(); ++index) {  // It may dial meanwhile.
+  for (std::size_t index = 0; index < links_.size(); ++index) {  // Dialling adds to the list.
     Link& link = *links_[index];
     may_have_trials_ |= link.is_trial || !link.via.empty();
-    // The detour's heartbeats bring turns often enough for this.
+    // This needs no timer, because the proxied link's heartbeats cause turns often enough.
     if (link.is_trial || link.via.empty() || now < link.next_direct_trial) continue;
     link.next_direct_trial = now + kBetweenDirectTrials;
     if (count_trials(link.address) == 0) dial(link.address, /*via=*/{}, now).is_trial = true;
@@ -105,17 +107,21 @@ Links::List Links::review_trials(Instant now) {
 void Links::note_failure(const Link& link, std::string_view reason, bool was_refused, Instant now) {
   if (!link.is_trial) book_.note_failure(link.address, now);
   if (!link.via.empty()) {
-    detours_.note_failure(link.address, link.via, reason);
+    proxy_policy_.note_failure(link.address, link.via, reason);
   } else if (was_refused) {
-    detours_.note_answer(link.address);
+    proxy_policy_.note_answer(link.address);
   }
 }
 
 Buffer& Links::output(Link& link) {
   Buffer& output = network_.output(link.connection);
-  if (std::exchange(link.waiting_until, kNever) == kNever) return output;
+  if (link.waiting_until == kNever) return output;
+  link.waiting_until = kNever;
   output.append(link.waiting.view());
-  link.waiting.capacity() > 4 * kMostWaitingBytes ? link.waiting.release() : link.waiting.clear();
+  if (link.waiting.capacity() > 4 * kMostWaitingBytes)
+    link.waiting.release();
+  else
+    link.waiting.clear();
   return output;
 }
 
@@ -128,16 +134,18 @@ Buffer& Links::paced_output(Link& link, Pace& pace, Instant now) {
 }
 
 void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
-  if (!std::exchange(link.welcomed, true)) {
+  if (!link.welcomed) {
+    link.welcomed = true;
     link.welcomed_at = now;
-    detours_.note_answer(link.address);
+    proxy_policy_.note_answer(link.address);
     if (!link.is_trial) end_trials(link.address);
   }
   link.is_overdue = false;
   link.overdue_at = kNever;
   link.broker = welcome.broker;
   const Duration silence = std::max<Duration>(welcome.silence_ms * 1ms, kLeastSilence);
-  // The kernel knows only the first leg of a detour. The call took at least two round trips of the whole path.
+  // The kernel measures only the first leg of a proxied link. Connecting took at least two round trips of the whole
+  // path.
   const Duration longest =
       link.via.empty() ? 0s : std::min((link.welcomed_at - link.dialled_at) / 2, 2 * kLongestRoundTrip);
   link.liveness_timer.restart(now, allowed_silence(silence, std::max(round_trip(link), longest)));
@@ -170,21 +178,22 @@ Link* Links::find_silent(Instant now) {
   for (const auto& link : links_) {
     if (now < link->liveness_timer.due()) continue;
     const std::size_t partial_bytes = network_.partial_bytes(link->connection);
-    if (std::exchange(link->partial_bytes, partial_bytes) != partial_bytes && partial_bytes)
-      link->liveness_timer.heard(now);
+    if (partial_bytes != 0 && partial_bytes != link->partial_bytes) link->liveness_timer.heard(now);
+    link->partial_bytes = partial_bytes;
     if (link->liveness_timer.expired(now)) return link.get();
   }
   return nullptr;
 }
 
-Instant Links::tidy(Instant now) {
+Instant Links::end_turn(Instant now) {
   Instant due = kNever;
   for (std::size_t index = links_.size(); index-- > 0;) {
     Link& link = *links_[index];
     if (now >= link.waiting_until || link.waiting.size() > kMostWaitingBytes) output(link);
-    const bool used = !link.channels.empty() || link.questions > 0 || link.is_trial;
+    const bool used = !link.channels.empty() || link.admin_requests > 0 || link.is_trial;
     link.unused_since = used ? kNever : std::min(link.unused_since, now);
-    const Instant close_at = used ? kNever : link.unused_since + (link.via.empty() ? kLinger : kDetourLinger);
+    const Instant close_at =
+        used ? kNever : link.unused_since + (link.via.empty() ? kIdleTimeout : kProxiedIdleTimeout);
     if (now >= close_at) {
       remove(link);
     } else {
@@ -193,12 +202,13 @@ Instant Links::tidy(Instant now) {
     }
   }
   if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed))
-    due = std::min(due, detours_.note_blackout(book_.given(0), now));
+    due = std::min(due, proxy_policy_.note_outage(book_.given(0), now));
   return due;
 }
 
 void Links::pause(bool paused, Instant now) {
-  if (std::exchange(paused_, paused) == paused) return;
+  if (paused == paused_) return;
+  paused_ = paused;
   for (const auto& link : links_) {
     network_.pause_input(link->connection, paused);
     link->liveness_timer.heard(now);

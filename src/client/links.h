@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "client/address_book.h"
-#include "client/detours.h"
 #include "client/pace.h"
+#include "client/proxy_policy.h"
 #include "client/routes.h"
 #include "ports/network.h"
 #include "protocol/client_messages.h"
@@ -17,29 +17,35 @@ namespace weir::client {
 
 class Channel;
 
-/// Decides when a broker has been quiet for too long. It takes several looks, each timed from the one before, so
-/// that however long this process is paused or stuck, the broker is charged for one look at most.
+/// Decides when a broker has been silent for too long. The timer must expire several times in a row, each timed from
+/// the one before, so a pause of this process, however long, counts against the broker only once.
 class LivenessTimer {
  public:
-  void restart(Instant now, Duration limit) { limit_ = limit, heard(now); }
-  void heard(Instant now) { looks_ = 0, due_ = now + limit_ / 2; }
+  void restart(Instant now, Duration limit) {
+    limit_ = limit;
+    heard(now);
+  }
+  void heard(Instant now) {
+    checks_ = 0;
+    due_ = now + limit_ / 2;
+  }
   Instant due() const { return due_; }
 
   bool expired(Instant now) {
     if (now < due_) return false;
-    due_ = now + limit_ / (2 * kLaterLooks);
-    return ++looks_ > kLaterLooks;
+    due_ = now + limit_ / (2 * kLaterChecks);
+    return ++checks_ > kLaterChecks;
   }
 
  private:
-  static constexpr int kLaterLooks = 3;
+  static constexpr int kLaterChecks = 3;
 
   Duration limit_{};
   Instant due_;
-  int looks_ = 0;
+  int checks_ = 0;
 };
 
-/// The connection to one broker.
+/// The connection to one broker, and what the client keeps for it. Links owns it.
 struct Link {
   struct Unconfirmed {
     Checkpoint checkpoint;  ///< What the application calls it.
@@ -49,41 +55,42 @@ struct Link {
   ConnectionId connection{};
   LivenessTimer liveness_timer;
   bool welcomed = false;
-  /// It has not been welcomed as soon as a near broker would have done it. The broker may be dead, swamped or far away,
-  /// so the call stays open while others are tried too.
+  /// Welcome has not come as soon as a nearby broker would have sent it. The broker may be dead, overloaded or far
+  /// away, so the connection stays open while others are tried too.
   bool is_overdue = false;
-  /// It tries out another path to the broker, and carries nothing until it has taken the place of the link in use.
+  /// It tests another path to the broker, and carries nothing until it replaces the link that is in use.
   bool is_trial = false;
   Instant overdue_at = kNever;                                  ///< kNever once it is welcomed or overdue.
   Routes sessions;                                              ///< Those of `channels` that get deliveries.
   boost::unordered_flat_map<wire::Channel, Channel*> channels;  ///< Open, or being opened.
   wire::Channel last_channel = 0;
-  std::size_t questions = 0;
-  std::size_t partial_bytes = 0;  ///< At the liveness timer's last look.
+  std::size_t admin_requests = 0;  ///< How many are using it.
+  std::size_t partial_bytes = 0;   ///< How much of a frame had arrived at the liveness timer's last check.
   std::vector<Unconfirmed> unconfirmed;
   Instant unused_since = kNever;
 
-  Buffer waiting;  ///< Requests that go with whatever is next written, or else at `waiting_until`.
+  Buffer waiting;  ///< Lingering requests. They go with whatever is written next, or else at `waiting_until`.
   Instant waiting_until = kNever;
   wire::Channel last_to_request = 0;
   /// A busy link's changes mostly leave with its next confirmation, which it has to send anyway.
   Pace events{200us, 200us}, changes{8ms, 6ms};
 
   std::string address, broker;
-  std::string via;  ///< The address of the broker that forwards it. Empty if it is direct.
+  std::string via;  ///< The address of the broker that proxies it. Empty if it is direct.
   Instant dialled_at, welcomed_at;
-  Instant next_direct_trial;  ///< If it is forwarded.
+  Instant next_direct_trial;  ///< Only for a proxied link.
 };
 
-/// A client's connections: at most one in use for each address, dialled on demand and closed when unused.
+/// A client's connections to brokers. The Core owns it. At most one is in use for each address. It is dialled on
+/// demand, and closed when it has been unused for a while.
 ///
-/// Beside those there may be trials. While a broker that is needed does not answer, they go through other brokers, and
-/// the first to be welcomed comes into use. While such a detour is in use, the trials are direct, and one comes into
-/// use when it has lasted a few seconds.
+/// There may also be *trials*, which test another path. While a broker that is needed does not answer, trials go
+/// through proxies, and the first to be welcomed comes into use. While a proxied link is in use, trials are direct, and
+/// one comes into use when it has lasted a few seconds.
 class Links {
  public:
-  Links(Network& network, AddressBook& book, std::string credential, Detours::OnUnreachable on_unreachable)
-      : network_(network), book_(book), credential_(std::move(credential)), detours_(std::move(on_unreachable)) {}
+  Links(Network& network, AddressBook& book, std::string credential, ProxyPolicy::OnUnreachable on_unreachable)
+      : network_(network), book_(book), credential_(std::move(credential)), proxy_policy_(std::move(on_unreachable)) {}
 
   using List = boost::container::small_vector<std::unique_ptr<Link>, 2>;
 
@@ -97,18 +104,18 @@ class Links {
 
   /// Dials if there is no link yet.
   Link& to(const std::string& address, Instant now);
-  /// Says that no other broker will do. If this one does not answer, and that is said for long, detours are tried.
-  void insist_on(std::string_view address, Instant now);
+  /// Notes that no other broker will do. If that goes on while this one does not answer, proxies are tried.
+  void note_needed(std::string_view address, Instant now);
   Buffer& output(Link& link);
   template <class Message>
   void send(Link& link, const Message& message) {
     wire::write(output(link), message);
   }
-  /// Where to write requests that can wait a moment, if `pace` says that the link is busy.
+  /// Returns the buffer for requests that may linger. They do so only if `pace` finds the link busy.
   Buffer& paced_output(Link& link, Pace& pace, Instant now);
 
   void on_welcome(Link& link, const wire::Welcome& welcome, Instant now);
-  /// To be called when a link has failed. `was_refused`: a broker said so, with an Ended.
+  /// Call when a link has failed. `was_refused` means that the broker ended it with an Ended.
   void note_failure(const Link& link, std::string_view reason, bool was_refused, Instant now);
   /// Starts the direct trials that are due, and puts into use those trials that have succeeded. Returns the links
   /// that they have replaced, which are closed.
@@ -121,9 +128,9 @@ class Links {
   Link* find_overdue(Instant now);
   /// A link whose broker has been quiet for too long, if there is one.
   Link* find_silent(Instant now);
-  /// Writes requests that have waited enough, closes links that have long been unused, and returns when the links next
-  /// need a turn.
-  Instant tidy(Instant now);
+  /// Writes requests that have lingered long enough, closes links that have long been unused, and returns when the
+  /// links next need a turn.
+  Instant end_turn(Instant now);
 
   bool paused() const { return paused_; }
   void pause(bool paused, Instant now);
@@ -139,9 +146,9 @@ class Links {
   AddressBook& book_;
   List links_;
   bool paused_ = false;
-  bool may_have_trials_ = false;  ///< If not, every link is direct and in use, and a turn need not look.
+  bool may_have_trials_ = false;  ///< False if every link is direct and in use, which lets a turn skip review_trials().
   std::string credential_;
-  Detours detours_;
+  ProxyPolicy proxy_policy_;
 };
 
 }  // namespace weir::client

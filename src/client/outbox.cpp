@@ -4,13 +4,13 @@
 
 namespace weir::client {
 
-constexpr std::size_t kBytesAhead = 256;
+constexpr std::size_t kPrefetchBytesAhead = 256;
 
 void Outbox::push(Request request, Bytes body, bool sized) {
   const std::size_t before = bodies_.size();
   if (sized) bodies_.append_varint(body.size());
   bodies_.append(body);
-  if (bodies_.size() > kBytesAhead) prefetch(bodies_.data() + bodies_.size() + kBytesAhead, 128);
+  if (bodies_.size() > kPrefetchBytesAhead) prefetch(bodies_.data() + bodies_.size() + kPrefetchBytesAhead, 128);
   request.bytes = static_cast<std::uint32_t>(bodies_.size() - before);
   requests_.push_back(request);
 }
@@ -22,9 +22,11 @@ void Outbox::push_refused(Request request, Error error) {
 Outbox::Run Outbox::take(std::uint64_t window, std::size_t max_bytes) {
   const std::uint64_t first = sent_ + 1;
   const bool resent = first <= ever_sent_;
-  std::size_t bytes = request(++sent_).bytes;
+  std::size_t bytes = request(first).bytes;
+  sent_ = first;
   while (can_send(window) && sent_ != ever_sent_ && bytes + request(sent_ + 1).bytes <= max_bytes) {
-    bytes += request(++sent_).bytes;
+    ++sent_;
+    bytes += request(sent_).bytes;
   }
   const Run run{first, bodies_.view().substr(sent_bytes_, bytes), resent};
   sent_bytes_ += bytes;
@@ -34,7 +36,7 @@ Outbox::Run Outbox::take(std::uint64_t window, std::size_t max_bytes) {
 
 void Outbox::rewind(std::uint64_t number) {
   sent_bytes_ = 0;
-  for (sent_ = answered_; sent_ < number;) sent_bytes_ += request(++sent_).bytes;
+  for (sent_ = answered_; sent_ < number; ++sent_) sent_bytes_ += request(sent_ + 1).bytes;
 }
 
 Request Outbox::pop() {
@@ -42,7 +44,8 @@ Request Outbox::pop() {
   requests_.pop_front();
   bodies_.consume(first.bytes);
   if (sent_ > answered_) sent_bytes_ -= first.bytes;
-  sent_ = std::max(sent_, ++answered_);
+  ++answered_;
+  sent_ = std::max(sent_, answered_);
   if (requests_.empty() && bodies_.capacity() > kept_bytes_) bodies_.release();
   return first;
 }

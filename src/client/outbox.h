@@ -17,11 +17,11 @@ struct Request {
   ChangeOp op = ChangeOp::subscribe;
 };
 
-/// One channel's unanswered requests, numbered from 1. Those that the library refused itself have no number, but keep
-/// their place in the line.
+/// One channel's unanswered requests, numbered from 1, and how many of them have been sent. The Channel owns it. A
+/// request that the library refused itself has no number, but keeps its place in the order.
 class Outbox {
  public:
-  /// When empty it keeps only a small part of the memory that a full window takes.
+  /// While it is empty, it keeps only a small part of the memory that a full window takes.
   explicit Outbox(std::size_t window_bytes) : kept_bytes_(std::min<std::size_t>(window_bytes / 128, 256 << 10)) {}
 
   struct Refusal {
@@ -30,7 +30,7 @@ class Outbox {
     Error error;
   };
 
-  /// Requests `first` and on, back to back.
+  /// The bytes of consecutive requests, starting with number `first`.
   struct Run {
     std::uint64_t first = 0;
     Bytes bytes;
@@ -43,7 +43,7 @@ class Outbox {
 
   std::size_t size() const { return requests_.size() + refusals_.size(); }
   std::size_t bytes() const { return bodies_.size(); }
-  /// Of the requests that have been sent on this channel, or that its broker has, and are unanswered.
+  /// The size of the unanswered requests that have been sent on the current channel, or that its broker already has.
   std::size_t sent_bytes() const { return sent_bytes_; }
   std::uint64_t answered() const { return answered_; }
   /// The highest number that any broker may have seen.
@@ -58,12 +58,12 @@ class Outbox {
   /// Marks as sent, and returns, at least one request, and then more while they fit in `max_bytes`.
   Run take(std::uint64_t window, std::size_t max_bytes);
   Run take_one() { return take(0, 0); }
-  /// Makes sending go on after `number`, which is at most ever_sent().
+  /// Makes sending resume after `number`, which is at most ever_sent().
   void rewind(std::uint64_t number);
 
   /// Removes request answered() + 1.
   Request pop();
-  /// Removes the first in line if it was refused here.
+  /// Removes the first request if the library refused it.
   std::optional<Refusal> pop_refused();
   void clear();
 

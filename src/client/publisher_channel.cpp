@@ -6,8 +6,8 @@ namespace weir::client {
 
 constexpr std::size_t kBatchBytes = 64 << 10;
 
-PublisherChannel::PublisherChannel(PublisherOptions options, Identity identity, Agenda& agenda)
-    : Channel(options, options.window_events, identity, agenda),
+PublisherChannel::PublisherChannel(PublisherOptions options, Identity identity, DirtyChannels& dirty_channels)
+    : Channel(options, options.window_events, identity, dirty_channels),
       advertisement_(std::move(options.advertisement)),
       on_answer_(std::move(options.on_answer)) {}
 
@@ -15,7 +15,7 @@ Queued PublisherChannel::publish(Bytes event, Tag tag) {
   if (room() != Queued::yes) return room();
   if (Error error = validate_event(event); error.code != Code::ok) return refuse(std::move(error), tag);
   outbox_.push({.tag = tag}, event, /*sized=*/true);
-  touch();
+  mark_dirty();
   return Queued::yes;
 }
 

@@ -4,12 +4,13 @@
 
 namespace weir::client {
 
-/// A publisher, as the core keeps it.
+/// The Core's state for one publisher. Its requests are events.
 class PublisherChannel final : public Channel {
  public:
-  PublisherChannel(PublisherOptions options, Identity identity, Agenda& agenda);
+  PublisherChannel(PublisherOptions options, Identity identity, DirtyChannels& dirty_channels);
 
-  /// Copies an encoded event. One that is malformed or too large is answered in its turn without being sent.
+  /// Copies an encoded event. One that is malformed or too large is not sent, and is refused after the events before it
+  /// are answered.
   Queued publish(Bytes event, Tag tag = 0);
 
   wire::Open open_message() const override;
@@ -19,8 +20,8 @@ class PublisherChannel final : public Channel {
     return outbox_.can_send(wire::kMaxUnansweredEvents) && outbox_.sent_bytes() < wire::kPublishWindowBytes;
   }
   void send(Buffer& out, wire::Channel number) override;
-  /// A stream keeps a refusal, against the tenant's limit, until a Publish says that it was heard. If no event follows
-  /// the last refusal, an empty Publish must say so before the channel closes.
+  /// A stream keeps a refusal, and counts it against the tenant's limit, until a Publish says that it was received. If
+  /// no event follows the last refusal, an empty Publish must say so before the channel closes.
   bool has_unreported_refusal() const { return last_refused_ > reported_; }
   void report_refusals(Buffer& out, wire::Channel number) const;
 

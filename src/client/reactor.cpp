@@ -14,7 +14,7 @@
 namespace weir::client {
 namespace {
 
-/// Few enough that alarms and the caller's own work are not kept waiting.
+/// This is small enough that alarms and the caller's own work are not kept waiting.
 constexpr int kEventsPerPoll = 256;
 constexpr std::size_t kActorBytes = 256;
 constexpr Duration kLongestSleep = 1h;
@@ -47,14 +47,15 @@ int wait_for_events(int epoll, std::span<epoll_event> events, Duration timeout) 
 Reactor::Reactor() : epoll_(checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
 
 Reactor::~Reactor() {
-  if (bell_ >= 0) ::close(bell_);
+  if (wakeup_fd_ >= 0) ::close(wakeup_fd_);
   ::close(epoll_);
 }
 
 void Reactor::start_thread(const std::shared_ptr<Reactor>& reactor) {
-  reactor->bell_ = checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
-  epoll_event event{EPOLLIN | EPOLLET, {.fd = reactor->bell_}};  // Each write is an edge, so it need never be read.
-  checked(::epoll_ctl(reactor->epoll_, EPOLL_CTL_ADD, reactor->bell_, &event), "epoll_ctl");
+  reactor->wakeup_fd_ = checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
+  epoll_event event{EPOLLIN | EPOLLET,
+                    {.fd = reactor->wakeup_fd_}};  // Each write is an edge, so it need never be read.
+  checked(::epoll_ctl(reactor->epoll_, EPOLL_CTL_ADD, reactor->wakeup_fd_, &event), "epoll_ctl");
   reactor->threaded_ = true;
   reactor->thread_ = std::thread([reactor] {
     const auto stopping = [&] {
@@ -69,14 +70,17 @@ void Reactor::stop_thread() {
   if (!threaded_) return;
   Lock held = lock();
   stopping_ = true;
-  ring();
+  wake_thread();
   held.unlock();
-  thread_.get_id() == std::this_thread::get_id() ? thread_.detach() : thread_.join();
+  if (thread_.get_id() == std::this_thread::get_id())
+    thread_.detach();
+  else
+    thread_.join();
 }
 
-void Reactor::ring() {
+void Reactor::wake_thread() {
   asleep_ = false;
-  ::eventfd_write(bell_, 1);
+  ::eventfd_write(wakeup_fd_, 1);
 }
 
 bool Reactor::wait(Lock& lock, Duration timeout, const std::function<bool()>& done) {
@@ -84,7 +88,10 @@ bool Reactor::wait(Lock& lock, Duration timeout, const std::function<bool()>& do
   while (!done()) {
     const Duration left = std::min(timeout - (now() - start), kLongestSleep);
     if (left <= 0s || in_turn_) return false;
-    threaded_ ? void(progress_.wait_for(lock, left)) : poll(left);
+    if (threaded_)
+      progress_.wait_for(lock, left);
+    else
+      poll(left);
   }
   return true;
 }
@@ -113,12 +120,16 @@ void Reactor::poll(Duration timeout) {
     // The socket may have been closed since, and its number even used again: reading it then finds nothing.
     Actor* actor = watcher_of(event.data.fd);
     if (!actor) continue;
-    if (event.events & ~(EPOLLIN | EPOLLOUT)) report_again(event.data.fd);  // Its end may lie behind other bytes.
-    event.events == EPOLLOUT ? wake(*actor) : wake_to_read(*actor, event.data.fd);
+    // A hang-up is seen only after the bytes before it have been read, which may take another turn.
+    if (event.events & ~(EPOLLIN | EPOLLOUT)) report_again(event.data.fd);
+    if (event.events == EPOLLOUT)
+      wake(*actor);
+    else
+      wake_to_read(*actor, event.data.fd);
   }
   wake_alarmed();
   run_awake();
-  if (!awake_.empty()) run_awake();  // What callbacks have asked of other actors.
+  if (!awake_.empty()) run_awake();  // Callbacks may have queued work for other actors.
 }
 
 /// An actor that has both something to send and something to read gets one turn, and so makes one write.
@@ -147,12 +158,12 @@ void Reactor::set_alarm(Actor& actor) {
 }
 
 void Reactor::run_awake() {
-  ActorList batch;  // Those that wake meanwhile wait, so that sockets are not starved.
+  ActorList batch;  // Actors that wake meanwhile wait for the next batch, so that sockets are not starved.
   batch.swap(awake_);
   while (!batch.empty()) {
     if (const auto second = std::next(batch.begin()); second != batch.end()) {
-      second->warm_up(1);
-      if (const auto third = std::next(second); third != batch.end()) third->warm_up(0);
+      second->prefetch_for_turn(1);
+      if (const auto third = std::next(second); third != batch.end()) third->prefetch_for_turn(0);
     }
     run(batch.front());
   }
@@ -168,11 +179,12 @@ void Reactor::run(Actor& actor) {
   actor.due_ = actor.turn(start, std::exchange(actor.readable_fd_, -1));
   if (supervisor) supervisor->on_ran(now() - start);
   in_turn_ = false;
-  // An alarm that is too early is moved when it rings, which is cheaper than moving it after every frame.
+  // An alarm that is too early is moved only when it fires, which is cheaper than moving it after every frame.
   if (actor.due_ < actor.alarm_) set_alarm(actor);
 }
 
 void Reactor::finish_turns() {
+  // Destroying an actor may retire others.
   while (!retired_.empty()) std::exchange(retired_, {});
   if (threaded_) progress_.notify_all();
 }
@@ -180,7 +192,10 @@ void Reactor::finish_turns() {
 void Reactor::retire(std::unique_ptr<Actor> actor) {
   const Lock held = lock();
   actor->retired_ = true;
-  in_turn_ ? retired_.push_back(std::move(actor)) : actor.reset();
+  if (in_turn_)
+    retired_.push_back(std::move(actor));
+  else
+    actor.reset();
 }
 
 void Reactor::watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after) {

@@ -17,7 +17,8 @@
 
 namespace weir::client {
 
-/// One epoll loop that gives turns to any number of actors. An actor with nothing to do is on no list that is walked.
+/// An epoll loop that gives turns to any number of actors, such as clients' Drivers. An idle actor costs nothing, since
+/// it is on no list that the loop walks. A Loop or a threaded Client owns it, and it must outlive its actors.
 class Reactor {
   using Unlinking = boost::intrusive::link_mode<boost::intrusive::auto_unlink>;
   using Uncounted = boost::intrusive::constant_time_size<false>;
@@ -25,11 +26,11 @@ class Reactor {
  public:
   class Actor;
 
-  /// For a process that runs actors for others, and must share its time between them.
+  /// Lets a process that runs many clients' actors, such as a gateway, share its time fairly between them.
   class Supervisor {
    public:
     virtual ~Supervisor() = default;
-    /// If it says no, it must wake the actor later. What the actor had to read is remembered.
+    /// If it returns false, the supervisor must wake the actor later. The reactor remembers which socket was readable.
     virtual bool may_run(Actor& actor) = 0;
     virtual void on_ran(Duration taken) = 0;
   };
@@ -40,9 +41,9 @@ class Reactor {
     /// Runs one turn, first reading `readable_fd` unless that is negative. Returns when the next is due.
     virtual Instant turn(Instant now, int readable_fd) = 0;
 
-    /// Called with step 0 and then 1 shortly before a turn, to start fetching what it will need. With thousands of
-    /// actors a turn is mostly a chain of cache misses, and this way they pass during others' system calls.
-    virtual void warm_up(int /*step*/) const {}
+    /// Called with step 0 and then 1 shortly before a turn, to prefetch what the turn will use. With thousands of
+    /// actors a turn is mostly a chain of cache misses, and this overlaps them with other actors' system calls.
+    virtual void prefetch_for_turn(int /*step*/) const {}
 
     /// The supervisor must last until the actor has been retired, and has finished any turn.
     void answer_to(Supervisor& supervisor) { supervisor_ = &supervisor; }
@@ -51,7 +52,7 @@ class Reactor {
 
    private:
     friend Reactor;
-    Instant alarm_ = kNever, due_ = kNever;  ///< The alarm may be the earlier.
+    Instant alarm_ = kNever, due_ = kNever;  ///< The alarm is its key in `alarms_`, and may be earlier than it is due.
     Supervisor* supervisor_ = nullptr;
     int readable_fd_ = -1;
     bool retired_ = false;
@@ -67,7 +68,7 @@ class Reactor {
   void stop_thread();
 
   using Lock = std::unique_lock<std::recursive_mutex>;
-  /// Needed for all below but poll() and retire().
+  /// Every method below needs this lock, except poll() and retire().
   Lock lock() { return threaded_ ? Lock(mutex_) : Lock(); }
   /// Lets the loop run until `done`, and returns false if time ran out first. Inside a callback it does not wait.
   bool wait(Lock& lock, Duration timeout, const std::function<bool()>& done);
@@ -82,18 +83,18 @@ class Reactor {
   void wake(Actor& actor) {
     if (actor.list_base_hook::is_linked() || actor.retired_) return;
     awake_.push_back(actor);
-    if (asleep_) ring();
+    if (asleep_) wake_thread();
   }
   /// Destroys the actor, once no turn is in progress.
   void retire(std::unique_ptr<Actor> actor);
 
-  /// Like EPOLLIN, but reported once for each arrival, which spares the kernel a second look at an emptied socket.
-  static constexpr std::uint32_t kArrivals = EPOLLIN | EPOLLRDHUP | EPOLLET;
+  /// Edge-triggered EPOLLIN, which saves the kernel from polling a socket again after it has been emptied.
+  static constexpr std::uint32_t kEdgeTriggeredRead = EPOLLIN | EPOLLRDHUP | EPOLLET;
   /// Changes the epoll events that a socket is watched for. With none it is not watched.
   void watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after);
-  /// For a socket watched for kArrivals that has not been read to its end.
+  /// Makes epoll report an edge-triggered socket again. Call it if the socket has not been read to its end.
   void report_again(int fd);
-  /// Where all actors read to, after clearing it, so that an idle connection holds no buffer.
+  /// The buffer that all actors clear and read into, so that an idle connection needs none of its own.
   Buffer& input() { return input_; }
 
  private:
@@ -110,10 +111,10 @@ class Reactor {
   void run(Actor& actor);
   void wake_alarmed();
   void set_alarm(Actor& actor);
-  void ring();
+  void wake_thread();
   void finish_turns();
 
-  int epoll_, bell_ = -1;
+  int epoll_, wakeup_fd_ = -1;
   Buffer input_;
   std::vector<Watcher> watchers_;  ///< By file descriptor.
   ActorList awake_;

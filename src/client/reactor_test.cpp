@@ -8,14 +8,17 @@
 namespace weir::client {
 namespace {
 
-/// Reads four bytes in a turn, and notes "." for the end.
-class Nibbling : public testing::Test, Reactor::Actor {
+/// An actor that reads four bytes in each turn, and records "." for the end of the stream.
+class SlowReader : public testing::Test, Reactor::Actor {
  protected:
-  Nibbling() {
+  SlowReader() {
     ::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends_);
-    reactor_.watch(ends_[0], *this, 0, Reactor::kArrivals);
+    reactor_.watch(ends_[0], *this, 0, Reactor::kEdgeTriggeredRead);
   }
-  ~Nibbling() override { ::close(ends_[0]), ::close(ends_[1]); }
+  ~SlowReader() override {
+    ::close(ends_[0]);
+    ::close(ends_[1]);
+  }
 
   void say(std::string_view text) { ::send(ends_[1], text.data(), text.size(), 0); }
   void hang_up() { ::shutdown(ends_[1], SHUT_WR); }
@@ -30,7 +33,10 @@ class Nibbling : public testing::Test, Reactor::Actor {
     const ssize_t count = ::recv(fd, bytes, sizeof bytes, 0);
     if (count > 0) heard_.append(bytes, count);
     if (count == sizeof bytes) reactor_.report_again(fd);
-    if (count == 0) heard_ += '.', reactor_.watch(fd, *this, Reactor::kArrivals, 0);
+    if (count == 0) {
+      heard_ += '.';
+      reactor_.watch(fd, *this, Reactor::kEdgeTriggeredRead, 0);
+    }
     return kNever;
   }
 
@@ -39,13 +45,14 @@ class Nibbling : public testing::Test, Reactor::Actor {
   std::string heard_;
 };
 
-TEST_F(Nibbling, ASocketThatWasNotEmptiedIsReportedAgain) {
+TEST_F(SlowReader, ASocketThatWasNotEmptiedIsReportedAgain) {
   say("0123456789");
   EXPECT_EQ(heard(), "0123456789");
 }
 
-TEST_F(Nibbling, AnEndThatCameWithTheLastBytesIsNotMissed) {
-  say("bye"), hang_up();
+TEST_F(SlowReader, AnEndThatCameWithTheLastBytesIsNotMissed) {
+  say("bye");
+  hang_up();
   EXPECT_EQ(heard(), "bye.");
 }
 

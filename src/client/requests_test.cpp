@@ -27,7 +27,7 @@ TEST_F(Publishing, SplitsLongRunsIntoFrames) {
   EXPECT_EQ(stage.heard("a"), (Lines{"publish 1 #1-2", "publish 1 #3-4", "publish 1 #5-5"}));
 }
 
-TEST_F(Publishing, AnswersItsOwnRefusalsInTurnWithoutUsingANumber) {
+TEST_F(Publishing, AnswersItsOwnRefusalsInOrderWithoutUsingANumber) {
   auto& feed = publisher();
   open_at_a();
   feed.refuse({Code::invalid_request}, 1);
@@ -55,7 +55,7 @@ TEST_F(Publishing, ResendsOnlyWhatTheNextBrokerLacks) {
   EXPECT_EQ(told(), (Lines{"1 ok 1", "2 disk_full 0", "3 ok 3", "4 ok 4", "5 ok 5"}));
 }
 
-TEST_F(Publishing, PushesBackWhenTheWindowIsFull) {
+TEST_F(Publishing, TakesNoMoreWhenTheWindowIsFull) {
   auto& feed = publisher({.name = "p", .window_events = 2});
   open_at_a();
   EXPECT_EQ(feed.publish(event.bytes()), Queued::yes);
@@ -136,8 +136,9 @@ TEST_F(Subscribing, KeepsWithinTheProtocolsWindow) {
   EXPECT_EQ(stage.heard("a").size(), 3u);
 }
 
-TEST_F(Subscribing, DropsRepeatsForEachSessionAndPublisherApart) {
-  session("s"), session("t");
+TEST_F(Subscribing, DropsDuplicatesSeparatelyForEachSessionAndPublisher) {
+  session("s");
+  session("t");
   open_at_a(2);
   deliver("a", "p", 5, {{1, {1, 2}}});
   stage.hang_up("a");
@@ -148,7 +149,7 @@ TEST_F(Subscribing, DropsRepeatsForEachSessionAndPublisherApart) {
   EXPECT_EQ(told(), (Lines{"s gets p:5 for 1,2", "t gets p:5 for 3", "s gets q:4 for 1", "s gets p:6 for 2"}));
 }
 
-TEST_F(Subscribing, DropsExactlyTheRepeatsHoweverSessionsLagOrFramesRepeatThem) {
+TEST_F(Subscribing, DropsExactlyTheDuplicatesHoweverFarSessionsLag) {
   constexpr wire::Channel kSessions = 20;
   for (wire::Channel channel = 1; channel <= kSessions; ++channel) session(std::to_string(channel));
   open_at_a(kSessions);
@@ -162,8 +163,11 @@ TEST_F(Subscribing, DropsExactlyTheRepeatsHoweverSessionsLagOrFramesRepeatThem) 
       const std::uint64_t number = random() % 4 ? ++newest : newest - random() % 10;
       std::vector<Recipient> to(1 + random() % 5, {0, {1}});
       for (auto& [channel, subscriptions] : to) {
-        std::uint64_t& had = highest[{channel = 1 + random() % kSessions, publisher}];
-        if (number > had) expected.push_back(fmt::format("{} gets {}:{} for 1", channel, publisher, had = number));
+        channel = 1 + random() % kSessions;
+        std::uint64_t& had = highest[{channel, publisher}];
+        if (number <= had) continue;
+        had = number;
+        expected.push_back(fmt::format("{} gets {}:{} for 1", channel, publisher, number));
       }
       write_deliveries(frames, {publisher, number, event.bytes()}, to);
     }
@@ -208,16 +212,16 @@ TEST_F(Subscribing, ClosesADroppedSessionBeforeConfirmingAnything) {
   EXPECT_EQ(stage.heard("a"), (Lines{"close 1", "confirm 9"}));
 }
 
-TEST_F(Subscribing, GoesOnDeliveringAndConfirmingThroughAGoodbyeAndAFailover) {
+TEST_F(Subscribing, GoesOnDeliveringAndConfirmingThroughAGracefulCloseAndAFailover) {
   auto& desk = session();
   open_at_a();
   desk.close();
-  EXPECT_EQ(stage.heard("a"), Lines{"goodbye 1"});
+  EXPECT_EQ(stage.heard("a"), Lines{"close gracefully 1"});
   stage.hang_up("a");
   stage.say("b", welcome("b"), wire::Opened{1, kLog});
   deliver("b", "p", 1, {{1, {1}}});
   stage.say("b", wire::Checkpoint{1});
-  EXPECT_EQ(stage.heard("b"), (Lines{"open 1 s resuming", "goodbye 1", "confirm 1"}));
+  EXPECT_EQ(stage.heard("b"), (Lines{"open 1 s resuming", "close gracefully 1", "confirm 1"}));
   stage.say("b", wire::Ended{1, Code::closed});
   EXPECT_EQ(told(), (Lines{"s gets p:1 for 1", "ended closed with 0 unanswered"}));
 }

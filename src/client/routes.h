@@ -11,37 +11,43 @@ namespace weir::client {
 
 struct Listener;
 
-/// Which session each channel of a link delivers to. Channels are numbered in turn, so in front of the map is an array
-/// indexed by the number's low bits, which is dense and can be prefetched.
+/// Maps each channel of a link to the session that gets its deliveries. The Link owns it. Channels are numbered
+/// consecutively, so a direct-mapped cache, indexed by the number's low bits, stands in front of the map. It is dense,
+/// and can be prefetched.
 class Routes {
  public:
   struct Route {
     wire::Channel channel = 0;
-    std::uint32_t column = 0;      ///< In the table of repeats.
+    std::uint32_t column = 0;      ///< The session's column in the DedupTable.
     Listener* listener = nullptr;  ///< Null if the channel delivers to nobody.
   };
 
   void add(const Route& route) {
     all_.emplace(route.channel, route);
-    if (all_.size() > front_.size()) front_.assign(std::bit_ceil(all_.size()), {}), mask_ = front_.size() - 1;
-    front_[place(route.channel)] = route;
+    if (all_.size() > cache_.size()) {
+      cache_.assign(std::bit_ceil(all_.size()), {});
+      mask_ = cache_.size() - 1;
+    }
+    cache_[slot_of(route.channel)] = route;
   }
   void erase(wire::Channel channel) {
-    if (all_.erase(channel)) front_[place(channel)] = {};
+    if (all_.erase(channel)) cache_[slot_of(channel)] = {};
   }
 
-  void prefetch(wire::Channel channel) const { weir::prefetch(&front_[place(channel)]); }
+  void prefetch(wire::Channel channel) const { weir::prefetch(&cache_[slot_of(channel)]); }
   Route find(wire::Channel channel) {
-    Route& front = front_[place(channel)];
-    if (front.channel == channel) return front;
+    Route& cached = cache_[slot_of(channel)];
+    if (cached.channel == channel) return cached;
     const auto found = all_.find(channel);
-    return found == all_.end() ? Route{channel} : front = found->second;
+    if (found == all_.end()) return Route{channel};
+    cached = found->second;
+    return cached;
   }
 
  private:
-  std::size_t place(wire::Channel channel) const { return channel & mask_; }
+  std::size_t slot_of(wire::Channel channel) const { return channel & mask_; }
 
-  std::vector<Route> front_ = std::vector<Route>(1);
+  std::vector<Route> cache_ = std::vector<Route>(1);
   std::size_t mask_ = 0;
   boost::unordered_flat_map<wire::Channel, Route> all_;
 };

@@ -5,8 +5,9 @@ namespace weir::client {
 static_assert(raw(ChangeOp::subscribe) == raw(wire::Op::subscribe) && raw(ChangeOp::modify) == raw(wire::Op::modify) &&
               raw(ChangeOp::unsubscribe) == raw(wire::Op::unsubscribe));
 
-SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity, Agenda& agenda)
-    : Channel(options, options.window_changes, identity, agenda),
+SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
+                               DirtyChannels& dirty_channels)
+    : Channel(options, options.window_changes, identity, dirty_channels),
       listener_(inbox.add(std::move(options.on_event))),
       temporary_(temporary),
       on_answer_(std::move(options.on_answer)) {}
@@ -19,12 +20,12 @@ Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag 
     return refuse({Code::filter_too_large, "the filter has " + std::to_string(filter.size()) + " bytes"}, request);
   }
   outbox_.push(request, filter, /*sized=*/false);
-  touch();
+  mark_dirty();
   return Queued::yes;
 }
 
-void SessionChannel::wish_for(Wish wish) {
-  Channel::wish_for(wish);
+void SessionChannel::set_intent(Intent intent) {
+  Channel::set_intent(intent);
   listener_.listening = listening();
 }
 
@@ -46,7 +47,8 @@ void SessionChannel::send(Buffer& out, wire::Channel number) {
     wire::write(out,
                 wire::Change{number, run.first, outbox_.answered(), wire::Op{raw(request.op)}, request.id, run.bytes});
   }
-  if (wish() == Wish::close && unanswered() == 0 && !std::exchange(close_sent_, true)) {
+  if (intent() == Intent::close && unanswered() == 0 && !close_sent_) {
+    close_sent_ = true;
     wire::write(out, wire::Close{.channel = number, .graceful = true});
   }
 }

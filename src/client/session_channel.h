@@ -5,27 +5,30 @@
 
 namespace weir::client {
 
-/// A session, as the core keeps it.
+/// The Core's state for one session. Its requests are changes, and its events arrive through the Inbox.
 class SessionChannel final : public Channel {
  public:
   /// A `temporary` session is deleted when it is closed.
-  SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity, Agenda& agenda);
+  SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
+                 DirtyChannels& dirty_channels);
 
   /// `filter` is ignored when unsubscribing.
   Queued change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag = 0);
   /// Stops delivering, and deletes the session from the brokers. It then ends with Code::closed.
-  void erase() { wish_for(Wish::erase); }
+  void erase() { set_intent(Intent::erase); }
 
   // ---- For the core ----
 
   bool temporary() const { return temporary_; }
   Listener& listener() const { return listener_; }
 
-  void wish_for(Wish wish) override;
+  void set_intent(Intent intent) override;
   wire::Open open_message() const override;
   bool on_opened(const wire::Opened& opened) override;
   wire::Role role() const override { return wire::Role::subscriber; }
-  bool has_to_send() const override { return outbox_.can_send(wire::kMaxUnansweredChanges) || wish() == Wish::close; }
+  bool has_to_send() const override {
+    return outbox_.can_send(wire::kMaxUnansweredChanges) || intent() == Intent::close;
+  }
   void send(Buffer& out, wire::Channel number) override;
 
  private:

@@ -69,7 +69,10 @@ Socket::Socket(std::string_view address, const tls::Context& context, const std:
   if (fd_ < 0) return;
   tune_for_latency(fd_);
   if (!source_host.empty()) bind_source(fd_, source_host, *target);
-  if (::connect(fd_, target->ai_addr, target->ai_addrlen) != 0 && errno != EINPROGRESS) ::close(std::exchange(fd_, -1));
+  if (::connect(fd_, target->ai_addr, target->ai_addrlen) != 0 && errno != EINPROGRESS) {
+    ::close(fd_);
+    fd_ = -1;
+  }
   if (context && fd_ >= 0) tls_ = std::make_unique<tls::Stream>(context, host_of(address));
 }
 

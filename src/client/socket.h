@@ -8,7 +8,7 @@
 
 namespace weir::client {
 
-/// A TCP connection that never blocks, with TLS if the context is for that.
+/// A non-blocking TCP connection, which uses TLS unless the context is empty. The Driver owns it.
 class Socket {
  public:
   /// Starts connecting to HOST:PORT or [IPV6]:PORT. Only looking up a host's name may block. The connection comes
@@ -32,8 +32,8 @@ class Socket {
   /// The bytes replace whatever `scratch` held.
   Received receive(Buffer& scratch);
 
-  /// Sends and consumes what it can. If the connection is broken it drops all, and leaves receive() to report that,
-  /// after the broker's last words.
+  /// Sends and consumes as much as it can. If the connection is broken it drops all the output. receive() reports the
+  /// failure later, after whatever the broker had sent.
   void send(Buffer& output);
 
   bool has_to_send(const Buffer& output) const { return tls_ ? tls_->has_to_send(output) : !output.empty(); }

@@ -6,7 +6,7 @@
 
 namespace weir::client {
 
-/// A client that was given brokers "a" and "b", and an application that notes down all that it is told.
+/// A client that was given the brokers "a" and "b", and an application that records every callback.
 class CoreFixture : public testing::Test {
  protected:
   static constexpr LogId kLog{5};
@@ -67,7 +67,11 @@ class CoreFixture : public testing::Test {
     }
   }
 
-  Lines told() { return stage.turn(), std::exchange(notes_, {}); }
+  /// Runs a turn, and returns the callbacks that have been made since the last call.
+  Lines told() {
+    stage.turn();
+    return std::exchange(notes_, {});
+  }
 
   Event event = Event().set("x", 1.5);
   std::function<void()> after_event;

@@ -1,8 +1,5 @@
 #pragma once
 
-// For tests, the fuzzer and the benchmark: a core with a hand-wound clock, and a network on which the caller plays
-// every broker.
-
 #include <fmt/format.h>
 
 #include <map>
@@ -28,6 +25,8 @@ inline void write_deliveries(Buffer& out, const wire::Publication& publication, 
   wire::end_frame(out, start);
 }
 
+/// Runs a client's Core for tests, the fuzzer and the benchmark. The caller advances the clock, and plays every broker
+/// on a fake network.
 class Stage final : public Network {
  public:
   struct Dialled {
@@ -87,7 +86,7 @@ class Stage final : public Network {
     turn([&] { core.on_closed(id); });
   }
 
-  /// What the client has sent since the last call, a line for each frame but Hello.
+  /// Returns what the client has sent since the last call, as one line for each frame but Hello.
   Lines heard(Bytes address) {
     turn();
     Lines lines;
@@ -144,7 +143,7 @@ class Stage final : public Network {
   }
   static std::string describe(const wire::Confirm& confirm) { return fmt::format("confirm {}", confirm.checkpoint); }
   static std::string describe(const wire::Close& close) {
-    return fmt::format("{} {}", close.graceful ? "goodbye" : "close", close.channel);
+    return fmt::format("{} {}", close.graceful ? "close gracefully" : "close", close.channel);
   }
   static std::string describe(const wire::Ask& ask) { return fmt::format("ask {} {}", ask.id, ask.json); }
 };

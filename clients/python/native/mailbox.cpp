@@ -7,13 +7,13 @@
 namespace weir::python {
 namespace {
 
-/// Small, since a change takes effect only when the application has worked through all that is queued.
+/// This is small, since a change takes effect only when the application has handled all that is queued.
 constexpr std::size_t kPauseAtBytes = 256 << 10;
 
-os::Descriptor make_bell() {
-  os::Descriptor bell(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!bell) throw std::system_error(errno, std::generic_category(), "eventfd");
-  return bell;
+os::Descriptor make_wakeup_fd() {
+  os::Descriptor fd(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!fd) throw std::system_error(errno, std::generic_category(), "eventfd");
+  return fd;
 }
 
 ClientOptions posting_checkpoints(ClientOptions options, Mailbox& mailbox) {
@@ -24,21 +24,22 @@ ClientOptions posting_checkpoints(ClientOptions options, Mailbox& mailbox) {
 }  // namespace
 
 Mailbox::Mailbox(ClientOptions options, bool holds_checkpoints)
-    : bell_(make_bell()), client_(holds_checkpoints ? posting_checkpoints(options, *this) : options) {}
+    : wakeup_fd_(make_wakeup_fd()), client_(holds_checkpoints ? posting_checkpoints(options, *this) : options) {}
 
-void Mailbox::post(Letter letter, std::size_t bytes) {
+void Mailbox::post(Notification notification, std::size_t bytes) {
   const std::lock_guard lock(mutex_);
-  if (letters_.empty()) ::eventfd_write(*bell_, 1);
-  letters_.push_back(std::move(letter));
-  if ((bytes_ += bytes) > kPauseAtBytes) client_.pause_reading(true);
+  if (notifications_.empty()) ::eventfd_write(*wakeup_fd_, 1);
+  notifications_.push_back(std::move(notification));
+  bytes_ += bytes;
+  if (bytes_ > kPauseAtBytes) client_.pause_reading(true);
 }
 
-std::vector<Letter> Mailbox::take() {
+std::vector<Notification> Mailbox::take() {
   std::unique_lock lock(mutex_);
-  if (letters_.empty()) return {};
-  eventfd_t rings;
-  ::eventfd_read(*bell_, &rings);
-  std::vector<Letter> taken = std::exchange(letters_, {});
+  if (notifications_.empty()) return {};
+  eventfd_t count;
+  ::eventfd_read(*wakeup_fd_, &count);
+  std::vector<Notification> taken = std::exchange(notifications_, {});
   const bool was_paused = std::exchange(bytes_, 0) > kPauseAtBytes;
   lock.unlock();  // Callbacks hold the client's lock when they take ours.
   if (was_paused) client_.pause_reading(false);

@@ -9,7 +9,7 @@
 
 namespace weir::python {
 
-// What the library's callbacks say, copied so that it outlasts them.
+// The arguments of the library's callbacks, copied so that they outlive the call.
 
 struct Delivered {
   std::string publisher;
@@ -27,33 +27,33 @@ struct Changed {
   ChangeOp op;
   SubscriptionId id;
 };
-struct Moved {
+struct StatusChanged {
   bool connected;
   std::string broker, reason;
 };
-using Letter = std::variant<Delivered, Published, Changed, Moved, Checkpoint, Ending>;
+using Notification = std::variant<Delivered, Published, Changed, StatusChanged, Checkpoint, Ending>;
 
 /// A native client on a thread of its own, and the queue from that thread to Python. The thread never needs the GIL,
 /// so a failover goes ahead however busy the interpreter is.
 class Mailbox {
  public:
-  /// If it `holds_checkpoints`, they are queued in their place among the events, and are for the reader to confirm.
+  /// If `holds_checkpoints` is set, checkpoints are queued in order among the events, and the reader must confirm them.
   Mailbox(ClientOptions options, bool holds_checkpoints);
 
   Client& client() { return client_; }
-  /// Readable while there are letters.
-  int fd() const { return *bell_; }
+  /// A file descriptor that is readable while notifications are queued.
+  int fd() const { return *wakeup_fd_; }
 
-  /// From a callback. Once many bytes are waiting the client stops reading, and the brokers keep the rest.
-  void post(Letter letter, std::size_t bytes = 0);
-  std::vector<Letter> take();
+  /// Call from a callback. Once many bytes are queued the client stops reading, and the brokers keep the rest.
+  void post(Notification notification, std::size_t bytes = 0);
+  std::vector<Notification> take();
 
  private:
-  os::Descriptor bell_;
+  os::Descriptor wakeup_fd_;
   std::mutex mutex_;
-  std::vector<Letter> letters_;
+  std::vector<Notification> notifications_;
   std::size_t bytes_ = 0;
-  Client client_;  ///< Last, so that its thread is the first thing to go.
+  Client client_;  ///< It is declared last, so that its thread stops before the rest is destroyed.
 };
 
 }  // namespace weir::python

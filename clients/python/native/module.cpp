@@ -43,8 +43,8 @@ py::tuple tuple_of(const Published& answer) {
 py::tuple tuple_of(const Changed& answer) {
   return py::make_tuple("changed", object_of(answer.outcome), answer.tag, static_cast<int>(answer.op), answer.id);
 }
-py::tuple tuple_of(const Moved& moved) {
-  return py::make_tuple("moved", moved.connected, object_of(moved.broker), object_of(moved.reason));
+py::tuple tuple_of(const StatusChanged& status) {
+  return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason));
 }
 py::tuple tuple_of(Checkpoint checkpoint) {
   return py::make_tuple("checkpoint", static_cast<std::uint64_t>(checkpoint));
@@ -77,19 +77,19 @@ class Channel {
   int fileno() const { return mailbox_.fd(); }
 
   py::list take() {
-    py::list letters;
-    for (const Letter& letter : mailbox_.take())
-      letters.append(std::visit([](const auto& held) { return tuple_of(held); }, letter));
-    return letters;
+    py::list notifications;
+    for (const Notification& notification : mailbox_.take())
+      notifications.append(std::visit([](const auto& held) { return tuple_of(held); }, notification));
+    return notifications;
   }
 
  protected:
   Channel(ClientOptions options, bool holds_checkpoints) : mailbox_(std::move(options), holds_checkpoints) {}
 
   template <class Options>
-  Options with_news(Options options) {
+  Options with_status_callbacks(Options options) {
     options.on_status = [this](const ConnectionStatus& status) {
-      mailbox_.post(Moved{status.connected, std::string(status.broker), std::string(status.reason)});
+      mailbox_.post(StatusChanged{status.connected, std::string(status.broker), std::string(status.reason)});
     };
     options.on_ended = [this](const Ending& ending) { mailbox_.post(ending); };
     return options;
@@ -107,7 +107,7 @@ class PublisherChannel : public Channel {
                               std::string(answer.publisher) + ':' + std::to_string(answer.number)});
     };
     publisher_ = mailbox_.client().publisher(
-        with_news(PublisherOptions{.name = name, .advertisement = advertisement, .on_answer = on_answer}));
+        with_status_callbacks(PublisherOptions{.name = name, .advertisement = advertisement, .on_answer = on_answer}));
   }
 
   const std::string& name() const { return publisher_.name(); }
@@ -137,11 +137,11 @@ class SessionChannel : public Channel {
       mailbox_.post(Changed{{answer.code, std::string(answer.message)}, answer.tag, answer.op, answer.id});
     };
     // Python keeps the limit on unanswered changes, so that it can make two at once or neither.
-    session_ = mailbox_.client().session(with_news(SessionOptions{.name = name,
-                                                                  .window_changes = SIZE_MAX,
-                                                                  .window_bytes = SIZE_MAX,
-                                                                  .on_event = on_event,
-                                                                  .on_answer = on_answer}));
+    session_ = mailbox_.client().session(with_status_callbacks(SessionOptions{.name = name,
+                                                                              .window_changes = SIZE_MAX,
+                                                                              .window_bytes = SIZE_MAX,
+                                                                              .on_event = on_event,
+                                                                              .on_answer = on_answer}));
   }
 
   const std::string& name() const { return session_.name(); }

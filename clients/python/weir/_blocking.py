@@ -8,12 +8,12 @@ from types import TracebackType
 from typing import Self, TypeVar, cast
 
 from . import _native
-from ._channels import Channel, Native, PublisherChannel, SessionChannel, directions, event_of
+from ._channels import Channel, Native, PublisherChannel, SessionChannel, connection_args, event_of
 from ._values import Answer, Cluster, Ended, Event, Receipt, Value, WeirError
 
 T = TypeVar("T")
 Handler = Callable[[Event], object]
-TIDYING_SECONDS = 2
+CLEANUP_TIMEOUT_SECONDS = 2
 
 
 def _deadline(timeout: float | None) -> float | None:
@@ -22,16 +22,16 @@ def _deadline(timeout: float | None) -> float | None:
 
 def _wait(channel: Channel[Native], attempt: Callable[[], T | None], deadline: float | None) -> T:
     while not (outcome := attempt()):
-        bell = select.poll()
-        bell.register(channel._native.fileno(), select.POLLIN)
-        if not bell.poll(None if deadline is None else max(0, deadline - time.monotonic()) * 1000):
+        poller = select.poll()
+        poller.register(channel._native.fileno(), select.POLLIN)
+        if not poller.poll(None if deadline is None else max(0, deadline - time.monotonic()) * 1000):
             raise TimeoutError(f"{channel.name} is still waiting")
     return outcome
 
 
 def delete_session(cluster: Cluster | str, name: str, *, timeout: float = 10) -> None:
-    """Deletes a session with all that it is owed, even one that has expired, and ends any process that has it open."""
-    if failure := _native.delete_session(*directions(cluster), name, timeout):
+    """Deletes a session, even one that has expired, and ends it for any process that has it open."""
+    if failure := _native.delete_session(*connection_args(cluster), name, timeout):
         raise WeirError(*failure)
 
 
@@ -49,13 +49,13 @@ class Publisher(PublisherChannel):
         return self._outcome(receipt)
 
     def flush(self, *, timeout: float | None = None) -> None:
-        """Waits until all is answered, and raises the first refusal since the last flush."""
+        """Waits until every event is answered, and raises the first refusal since the last flush."""
         last = self._last_receipt()
         _wait(self, lambda: self._is_answered(last), _deadline(timeout))
         self._raise_refusal()
 
     def close(self, *, timeout: float | None = None) -> None:
-        """Flushes, and then lets go even if that raised."""
+        """Flushes, and then disconnects even if that raised."""
         self._is_closing = True
         try:
             if self._held:
@@ -67,7 +67,10 @@ class Publisher(PublisherChannel):
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
-        self.abandon() if error else self.close()
+        if error:
+            self.abandon()
+        else:
+            self.close()
 
 
 class Session(SessionChannel):
@@ -81,7 +84,7 @@ class Session(SessionChannel):
         return self._receive(_deadline(timeout))
 
     def next_event(self, *, timeout: float | None = None) -> Event:
-        """Passes over answers, but raises `Refused` for a change that was. Reading can go on after that."""
+        """Skips answers, but raises `Refused` for a change that was refused. Reading can go on after that."""
         deadline = _deadline(timeout)
         while not (event := event_of(self._receive(deadline))):
             pass
@@ -95,9 +98,9 @@ class Session(SessionChannel):
                 handle(event)
 
     def close(self, handle: Handler | None = None, *, timeout: float | None = None) -> None:
-        """With `handle` for the events still on their way, the next process to open the session gets no repeats.
+        """Gives `handle` the events still in flight, so that the next process to open the session gets no duplicates.
 
-        Without, it gets those events, and perhaps again some just before them.
+        Without `handle`, the next process gets those events, and perhaps duplicates of some just before them.
         """
         deadline, erase = _deadline(timeout), not self._is_durable and handle is None
         self._begin_closing(erase)
@@ -132,10 +135,10 @@ class Session(SessionChannel):
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
-        """After an exception the event in hand may not have been handled, so nothing more is confirmed."""
+        """After an exception the current event may not have been handled, so nothing more is confirmed."""
         if error is None:
             return self.close()
         if not self._is_durable:
             with suppress(Exception):
-                self.close(timeout=TIDYING_SECONDS)
+                self.close(timeout=CLEANUP_TIMEOUT_SECONDS)
         self.abandon()

@@ -1,4 +1,4 @@
-"""All that the blocking and asyncio classes share. Nothing here waits: it says whether there is any need to."""
+"""What the blocking and asyncio classes share. A method that would have to wait returns None or False instead."""
 
 import logging
 import os
@@ -18,7 +18,7 @@ log = logging.getLogger("weir")
 Native = TypeVar("Native", _native.Publisher, _native.Session)
 
 
-def directions(cluster: Cluster | str) -> tuple[list[str], str, str]:
+def connection_args(cluster: Cluster | str) -> tuple[list[str], str, str]:
     if isinstance(cluster, str):
         cluster = Cluster(cluster)
     servers = cluster.servers or os.environ.get("WEIR_SERVER") or LOCAL_SERVERS
@@ -35,7 +35,7 @@ class Channel(Generic[Native]):
         """The broker in use, as last heard. Failing over needs nothing from the application."""
 
     def abandon(self) -> None:
-        """Lets go at once, as a crash would."""
+        """Disconnects at once, as a crash would."""
         self._ending = self._ending or ("closed", "it was abandoned")
         self._held = None
 
@@ -49,37 +49,37 @@ class Channel(Generic[Native]):
         if self._is_closing:
             raise Ended("closed", "it is closed")
 
-    def _note(self, letter: tuple[Any, ...]) -> None:
-        if letter[0] == "ended":
-            self._ending = letter[1]
+    def _note(self, notification: tuple[Any, ...]) -> None:
+        if notification[0] == "ended":
+            self._ending = notification[1]
             return
-        _, connected, broker, reason = letter
+        _, connected, broker, reason = notification
         self.broker = broker if connected else None
         log.info("%s is %s", self.name, f"connected to {broker}" if connected else f"not connected: {reason}")
 
 
 class PublisherChannel(Channel[_native.Publisher]):
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "") -> None:
-        """A later publisher with the same name fences this one out. With none, one is made up.
+        """A later publisher with the same name fences this one out. Without a name, one is generated.
 
         `advertisement` is a filter that all its events satisfy: others are refused.
         """
-        super().__init__(_native.Publisher(*directions(cluster), name, advertisement))
+        super().__init__(_native.Publisher(*connection_args(cluster), name, advertisement))
         self._unanswered: deque[Receipt] = deque()
         self._refusal: Refused | None = None
 
     def _collect(self) -> bool:
-        """Returns whether there was any news."""
-        letters = self._held.take() if self._held else []
-        for letter in letters:
-            if letter[0] != "published":
-                self._note(letter)
-            elif letter[1] is None:
-                self._unanswered.popleft().id = letter[2]
+        """Handles the queued notifications, and returns whether there were any."""
+        notifications = self._held.take() if self._held else []
+        for notification in notifications:
+            if notification[0] != "published":
+                self._note(notification)
+            elif notification[1] is None:
+                self._unanswered.popleft().id = notification[2]
             else:
-                self._unanswered.popleft().error = refusal = Refused(*letter[1])
+                self._unanswered.popleft().error = refusal = Refused(*notification[1])
                 self._refusal = self._refusal or refusal
-        return bool(letters)
+        return bool(notifications)
 
     def _try_publish(self, attributes: Mapping[str, Value], payload: bytes | str) -> Receipt | None:
         self._check_open()
@@ -116,13 +116,13 @@ class PublisherChannel(Channel[_native.Publisher]):
 
 class SessionChannel(Channel[_native.Session]):
     def __init__(self, cluster: Cluster | str = "", name: str = "") -> None:
-        """A session with a name outlives the process, with its subscriptions and all the events that it is owed.
+        """A session with a name outlives the process, with its subscriptions and the events it has yet to receive.
 
         One without is deleted when it is closed.
         """
-        super().__init__(_native.Session(*directions(cluster), name))
+        super().__init__(_native.Session(*connection_args(cluster), name))
         self._is_durable = bool(name)
-        self._letters: deque[tuple[Any, ...]] = deque()
+        self._notifications: deque[tuple[Any, ...]] = deque()
         self._unanswered: deque[None] = deque()  # Only its length matters, and any thread may add to it.
         self._probe_refusal: tuple[str, str] | None = None
 
@@ -155,35 +155,40 @@ class SessionChannel(Channel[_native.Session]):
             raise
 
     def _poll(self) -> Event | Answer | None:
-        """To be asked for more is the sign that all before has been handled, so checkpoints are confirmed here."""
+        """Confirms checkpoints on the way, since asking for more means that every earlier event has been handled."""
         while True:
             native = self._native
-            if not self._letters:
-                self._letters.extend(native.take())
-            if not self._letters:
+            if not self._notifications:
+                self._notifications.extend(native.take())
+            if not self._notifications:
                 return None
-            letter = self._letters.popleft()
-            if letter[0] == "event":
-                return Event(*letter[1:])
-            if letter[0] == "checkpoint":
-                native.confirm(letter[1])
-            elif letter[0] != "changed":
-                self._note(letter)
-            elif letter[2] == PROBE:
-                self._probe_refusal = letter[1] if letter[1] and letter[1][0] != "duplicate_subscription" else None
+            notification = self._notifications.popleft()
+            if notification[0] == "event":
+                return Event(*notification[1:])
+            if notification[0] == "checkpoint":
+                native.confirm(notification[1])
+            elif notification[0] != "changed":
+                self._note(notification)
+            elif notification[2] == PROBE:
+                error = notification[1]
+                self._probe_refusal = error if error and error[0] != "duplicate_subscription" else None
             else:
-                refusal, self._probe_refusal = letter[1] and (self._probe_refusal or letter[1]), None
+                refusal = notification[1] and (self._probe_refusal or notification[1])
+                self._probe_refusal = None
                 self._unanswered.pop()
-                return Answer(OPS[letter[3]], letter[4], refusal and Refused(*refusal))
+                return Answer(OPS[notification[3]], notification[4], refusal and Refused(*refusal))
 
     def _begin_closing(self, erase: bool) -> None:
         self._is_closing = True
         if self._ending is None and self._held:
-            self._held.erase() if erase else self._held.close()
+            if erase:
+                self._held.erase()
+            else:
+                self._held.close()
 
 
 def event_of(item: Event | Answer) -> Event | None:
-    """For those who read only events: a change that succeeded passes in silence, and one that was refused raises."""
+    """For callers that read only events. Returns None for a change that succeeded, and raises if it was refused."""
     if isinstance(item, Event):
         return item
     if item.error is not None:

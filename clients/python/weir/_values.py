@@ -17,7 +17,7 @@ class Cluster:
     """HOST:PORT of one or more brokers, best first, as a list or with commas. Others are learned from them."""
     credential: str = field(default="", repr=False)
     ca: str | os.PathLike[str] = ""
-    """The PEM file of the authority that vouches for the brokers. With one, all connections are TLS."""
+    """The PEM file of the CA that signed the brokers' certificates. If it is given, all connections use TLS."""
 
 
 class WeirError(Exception):
@@ -41,7 +41,7 @@ class Ended(WeirError):
 
 @dataclass(slots=True)
 class Event:
-    """It comes once however many of the session's filters accept it. `subscriptions` are exactly those that do."""
+    """A delivered event. It comes once however many of the session's filters accept it, and lists those that do."""
 
     publisher: str
     number: int
@@ -59,7 +59,7 @@ class Event:
 
 @dataclass(frozen=True, slots=True)
 class Answer:
-    """Without an `error`, the exact point among a session's events at which a change takes effect."""
+    """The outcome of a change. Without an `error`, it marks the point among the events where that takes effect."""
 
     op: Op
     id: int
@@ -80,5 +80,5 @@ class Receipt:
 
 
 def quote(text: str) -> str:
-    """A string as a filter must have it."""
+    """Returns the text as a string literal for use in a filter."""
     return "'" + text.replace("'", "''") + "'"

@@ -11,7 +11,7 @@ from types import TracebackType
 from typing import Self, TypeVar
 
 from . import _blocking, _native
-from ._blocking import TIDYING_SECONDS, Handler
+from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler
 from ._channels import Channel, Native, PublisherChannel, SessionChannel, event_of
 from ._values import Answer, Cluster, Ended, Event, Receipt, Value
 
@@ -21,37 +21,37 @@ T = TypeVar("T")
 _CALLS_PER_TURN = 64
 
 
-class _Bell:
-    """Lets any number of tasks wait for news on one channel."""
+class _Waiters:
+    """Lets any number of tasks wait for notifications on one channel."""
 
     def __init__(self) -> None:
-        self._waiters: set[asyncio.Future[None]] = set()
+        self._futures: set[asyncio.Future[None]] = set()
         self._watched: tuple[asyncio.AbstractEventLoop, _native.Channel] | None = None
         self._calls = 0
 
     async def until(self, channel: Channel[Native], attempt: Callable[[], T | None]) -> T:
         self._calls += 1
-        if self._calls % _CALLS_PER_TURN == 0:  # Or a task that never has to wait would starve the others.
+        if self._calls % _CALLS_PER_TURN == 0:  # Otherwise a task that never has to wait would starve the others.
             await asyncio.sleep(0)
         while not (outcome := attempt()):
             loop = asyncio.get_running_loop()
             if self._watched is None:
                 self._watched = loop, channel._native
-                loop.add_reader(channel._native.fileno(), self.ring)
-            self._waiters.add(waiter := loop.create_future())
+                loop.add_reader(channel._native.fileno(), self.wake_all)
+            self._futures.add(waiter := loop.create_future())
             try:
                 await waiter
             finally:
-                self._waiters.discard(waiter)
-                if not self._waiters:
-                    self.ring()
+                self._futures.discard(waiter)
+                if not self._futures:
+                    self.wake_all()
         return outcome
 
-    def ring(self) -> None:
+    def wake_all(self) -> None:
         if self._watched is not None:
             (loop, native), self._watched = self._watched, None
             loop.remove_reader(native.fileno())
-        for waiter in self._waiters:
+        for waiter in self._futures:
             if not waiter.done():
                 waiter.set_result(None)
 
@@ -70,18 +70,18 @@ class Publisher(PublisherChannel):
 
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "") -> None:
         super().__init__(cluster, name, advertisement=advertisement)
-        self._bell = _Bell()
+        self._waiters = _Waiters()
 
     async def publish(self, attributes: Mapping[str, Value], payload: bytes | str = b"") -> Receipt:
-        return await self._bell.until(self, lambda: self._try_publish(attributes, payload))
+        return await self._waiters.until(self, lambda: self._try_publish(attributes, payload))
 
     async def wait(self, receipt: Receipt) -> str:
-        await self._bell.until(self, lambda: self._is_answered(receipt))
+        await self._waiters.until(self, lambda: self._is_answered(receipt))
         return self._outcome(receipt)
 
     async def flush(self) -> None:
         last = self._last_receipt()
-        await self._bell.until(self, lambda: self._is_answered(last))
+        await self._waiters.until(self, lambda: self._is_answered(last))
         self._raise_refusal()
 
     async def close(self) -> None:
@@ -93,19 +93,22 @@ class Publisher(PublisherChannel):
             self.abandon()
 
     def abandon(self) -> None:
-        self._bell.ring()
+        self._waiters.wake_all()
         super().abandon()
 
     def _collect(self) -> bool:
-        if has_news := super()._collect():  # Which may be what another task is waiting for.
-            self._bell.ring()
-        return has_news
+        if has_notifications := super()._collect():  # Another task may be waiting for one of them.
+            self._waiters.wake_all()
+        return has_notifications
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
-        self.abandon() if error else await self.close()
+        if error:
+            self.abandon()
+        else:
+            await self.close()
 
 
 class Session(SessionChannel):
@@ -113,10 +116,10 @@ class Session(SessionChannel):
 
     def __init__(self, cluster: Cluster | str = "", name: str = "") -> None:
         super().__init__(cluster, name)
-        self._bell = _Bell()
+        self._waiters = _Waiters()
 
     async def receive(self) -> Event | Answer:
-        return await self._bell.until(self, self._poll)
+        return await self._waiters.until(self, self._poll)
 
     async def next_event(self) -> Event:
         while not (event := event_of(await self.receive())):
@@ -129,7 +132,7 @@ class Session(SessionChannel):
                 await _give(handle, event)
 
     def abandon(self) -> None:
-        self._bell.ring()
+        self._waiters.wake_all()
         super().abandon()
 
     async def close(self, handle: Handler | None = None) -> None:
@@ -167,5 +170,5 @@ class Session(SessionChannel):
             return await self.close()
         if not self._is_durable:
             with suppress(Exception):
-                await asyncio.wait_for(self.close(), TIDYING_SECONDS)
+                await asyncio.wait_for(self.close(), CLEANUP_TIMEOUT_SECONDS)
         self.abandon()

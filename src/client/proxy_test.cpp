@@ -5,17 +5,18 @@
 namespace weir::client {
 namespace {
 
-/// The session belongs at "far", which never answers a direct call unless a test says so. "a" keeps naming it.
-class Detouring : public CoreFixture {
+/// The session belongs at "far", which never answers a direct connection unless a test says so. "a" keeps redirecting
+/// to it.
+class Proxying : public CoreFixture {
  protected:
-  explicit Detouring(bool is_inside_a = false)
+  explicit Proxying(bool is_inside_a = false)
       : CoreFixture({.servers = {"a"},
                      .forwarders = {"b", "c"},
                      .on_unreachable = [this](Bytes address,
-                                              Bytes reason) { complaint = fmt::format("{}: {}", address, reason); },
+                                              Bytes reason) { unreachable = fmt::format("{}: {}", address, reason); },
                      .is_inside_first_server = is_inside_a}) {}
 
-  /// Plays every broker but "far". Each names "far" to an Open, and the test is left to answer a Forward.
+  /// Plays every broker but "far". Each redirects an Open to "far", and leaves a Forward for the test to answer.
   void redirect_for(Duration time) {
     for (const Instant end = stage.now + time; stage.now < end; stage.pass(10ms)) {
       for (std::uint64_t id = 1; id <= stage.dialled.size(); ++id) answer(ConnectionId{id});
@@ -30,14 +31,14 @@ class Detouring : public CoreFixture {
   }
 
   /// Leaves the session open through the first broker that was asked to forward.
-  ConnectionId open_on_a_detour() {
+  ConnectionId open_through_a_proxy() {
     session();
     redirect_for(1300ms);
-    const ConnectionId detour = forwards.at(0);
-    say(detour, welcome("far"));
-    EXPECT_EQ(sent_on(detour), "open");
-    say(detour, wire::Opened{1, kLog});
-    return detour;
+    const ConnectionId proxied = forwards.at(0);
+    say(proxied, welcome("far"));
+    EXPECT_EQ(sent_on(proxied), "open");
+    say(proxied, wire::Opened{1, kLog});
+    return proxied;
   }
 
   /// The type of the last frame that has not been looked at, if it is one that these tests care about.
@@ -56,31 +57,31 @@ class Detouring : public CoreFixture {
     return last;
   }
 
-  void beat_for(Duration time, ConnectionId detour, bool is_direct_path_alive) {
+  void send_heartbeats_for(Duration time, ConnectionId proxied, bool is_direct_path_alive) {
     for (; time > 0s; time -= 100ms) {
       stage.pass(100ms);
-      say(detour, wire::Heartbeat{});
+      say(proxied, wire::Heartbeat{});
       if (is_direct_path_alive) stage.say("far", wire::Heartbeat{});
     }
   }
 
   std::vector<ConnectionId> forwards;
-  std::string complaint;
+  std::string unreachable;
 
  private:
   void answer(ConnectionId id) {
-    const Stage::Dialled& call = stage.dialled[id];
-    if (call.closed || call.address == "far" || std::ranges::count(forwards, id)) return;
+    const Stage::Dialled& dialled = stage.dialled[id];
+    if (dialled.closed || dialled.address == "far" || std::ranges::count(forwards, id)) return;
     const std::string sent = sent_on(id);
     if (sent == "forward far") return forwards.push_back(id);
-    say(id, welcome(call.address));
+    say(id, welcome(dialled.address));
     if (sent == "open") say(id, wire::Redirect{last_channel_, kLog, "far"});
   }
 
   wire::Channel last_channel_ = 0;
 };
 
-TEST_F(Detouring, WaitsASecondAndThenAsksOneBrokerAfterAnother) {
+TEST_F(Proxying, WaitsASecondAndThenAsksOneBrokerAfterAnother) {
   session();
   redirect_for(990ms);
   EXPECT_EQ(forwards.size(), 0u);
@@ -91,7 +92,7 @@ TEST_F(Detouring, WaitsASecondAndThenAsksOneBrokerAfterAnother) {
   EXPECT_EQ(forwards.size(), 3u);
 }
 
-TEST_F(Detouring, WaitsLongerForABrokerThatHasAcceptedTheConnection) {
+TEST_F(Proxying, WaitsLongerForABrokerThatHasAcceptedTheConnection) {
   stage.round_trip_to_all = 1ms;
   session();
   redirect_for(3900ms);
@@ -100,76 +101,76 @@ TEST_F(Detouring, WaitsLongerForABrokerThatHasAcceptedTheConnection) {
   EXPECT_GT(forwards.size(), 0u);
 }
 
-TEST_F(Detouring, ReplacesTheDirectCall) {
-  open_on_a_detour();
+TEST_F(Proxying, ReplacesTheDirectConnection) {
+  open_through_a_proxy();
   EXPECT_FALSE(stage.connected("far"));
 }
 
-TEST_F(Detouring, IsCalledOffIfTheDirectCallIsAnsweredFirst) {
+TEST_F(Proxying, IsCancelledIfTheDirectConnectionIsAnsweredFirst) {
   session();
   redirect_for(1300ms);
   stage.say("far", welcome("far"));
   EXPECT_TRUE(stage.dialled[forwards.at(0)].closed);
 }
 
-TEST_F(Detouring, ARefusalToForwardEndsNothing) {
+TEST_F(Proxying, ARefusalToForwardEndsNothing) {
   session();
   redirect_for(1300ms);
   say(forwards.at(0), wire::Ended{0, Code::protocol_error, "what is that?"});
   EXPECT_EQ(told(), Lines{});
 }
 
-TEST_F(Detouring, GivesWayToADirectPathOnlyOnceThatHasLasted) {
-  const ConnectionId detour = open_on_a_detour();
-  beat_for(3200ms, detour, false);
+TEST_F(Proxying, GivesWayToADirectPathOnlyOnceThatHasLasted) {
+  const ConnectionId proxied = open_through_a_proxy();
+  send_heartbeats_for(3200ms, proxied, false);
   stage.say("far", welcome("far"));
-  beat_for(2s, detour, true);
-  beat_for(1200ms, detour, false);  // It breaks again.
-  EXPECT_FALSE(stage.dialled[detour].closed);
+  send_heartbeats_for(2s, proxied, true);
+  send_heartbeats_for(1200ms, proxied, false);  // It breaks again.
+  EXPECT_FALSE(stage.dialled[proxied].closed);
 
-  while (!stage.connected("far")) beat_for(100ms, detour, false);
+  while (!stage.connected("far")) send_heartbeats_for(100ms, proxied, false);
   stage.say("far", welcome("far"));
-  beat_for(3100ms, detour, true);
-  EXPECT_TRUE(stage.dialled[detour].closed);
+  send_heartbeats_for(3100ms, proxied, true);
+  EXPECT_TRUE(stage.dialled[proxied].closed);
   EXPECT_EQ(stage.heard("far"), Lines{"open 1 s resuming"});
 }
 
-TEST_F(Detouring, TellsTheApplicationIfNoPathWorks) {
+TEST_F(Proxying, TellsTheApplicationIfNoPathWorks) {
   session();
   redirect_for(5900ms);
   say(forwards.at(0), wire::Ended{0, Code::unavailable, "no room"});
-  EXPECT_EQ(complaint, "");
+  EXPECT_EQ(unreachable, "");
   redirect_for(1s);
-  EXPECT_EQ(complaint, "far: through a: no room");
+  EXPECT_EQ(unreachable, "far: through a: no room");
 }
 
-TEST_F(Detouring, TellsTheApplicationAgainAndAgainIfNoBrokerAnswersAtAll) {
+TEST_F(Proxying, TellsTheApplicationAgainAndAgainIfNoBrokerAnswersAtAll) {
   session();
   pass(5900ms, {});
-  EXPECT_EQ(complaint, "");
+  EXPECT_EQ(unreachable, "");
   for (int round = 0; round < 30; ++round) {
     pass(2s, {});
-    ASSERT_EQ(std::exchange(complaint, ""), "a: no broker answers");
+    ASSERT_EQ(std::exchange(unreachable, ""), "a: no broker answers");
   }
 }
 
-TEST_F(Detouring, IsNotTriedForABrokerThatAnswersWithARefusal) {
+TEST_F(Proxying, IsNotTriedForABrokerThatAnswersWithARefusal) {
   session();
   for (int round = 0; round < 40; ++round) {
     redirect_for(250ms);
     if (stage.connected("far")) stage.say("far", wire::Ended{0, Code::unavailable, "the tenant is unloaded"});
   }
   EXPECT_EQ(forwards.size(), 0u);
-  EXPECT_EQ(complaint, "");
+  EXPECT_EQ(unreachable, "");
 }
 
-class InsideABroker : public Detouring {
+class InsideABroker : public Proxying {
  protected:
-  InsideABroker() : Detouring(/*is_inside_a=*/true) {}
+  InsideABroker() : Proxying(/*is_inside_a=*/true) {}
 };
 
-TEST_F(InsideABroker, ADetourTakesOnlyOneCallToAnotherBroker) {
-  EXPECT_EQ(stage.dialled[open_on_a_detour()].address, "b");
+TEST_F(InsideABroker, ProxyingTakesOnlyOneConnectionToAnotherBroker) {
+  EXPECT_EQ(stage.dialled[open_through_a_proxy()].address, "b");
   EXPECT_EQ(stage.dials("a"), 1u);
   EXPECT_EQ(stage.dials("b") + stage.dials("c"), 1u);
 }

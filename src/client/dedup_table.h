@@ -9,11 +9,13 @@
 
 namespace weir::client {
 
-/// The highest number that each session has had from each publisher: a row for a publisher, a column for a session.
-/// Rows are found through a hash table made by hand, because a library's cannot be asked to prefetch a key.
-class Repeats {
+/// The highest event number that each session has had from each publisher, by which duplicates are recognised. It has a
+/// row for each publisher and a column for each session. The Inbox owns it.
+///
+/// Rows are found through a hand-written hash table, because a library's cannot prefetch a key.
+class DedupTable {
  public:
-  /// Tells names of up to 16 bytes apart for certain, and longer ones nearly always.
+  /// A publisher's name in a fixed size. It is exact for names of up to 16 bytes, and a hash for longer ones.
   struct Key {
     std::uint64_t head, tail;
     std::uint32_t size;
@@ -34,7 +36,7 @@ class Repeats {
     }
   }
 
-  /// Makes sure that there are so many columns.
+  /// Makes sure that there are at least that many columns.
   void widen(std::size_t columns) {
     if (columns > width_) lay_out(columns + columns / 8);
   }
@@ -56,7 +58,7 @@ class Repeats {
 
   struct Slot {
     std::uint64_t head = 0, tail = 0;
-    std::uint32_t size = 0, row = 0;  ///< No name is empty.
+    std::uint32_t size = 0, row = 0;  ///< A size of zero marks a free slot, since no name is empty.
   };
 
   std::uint32_t add_row(const Key& key, Bytes publisher);
@@ -67,17 +69,17 @@ class Repeats {
   std::vector<std::uint64_t> cells_;
   std::size_t mask_ = 0, width_ = 0;
   std::uint32_t rows_ = 0;
-  std::vector<std::string> long_names_;  ///< By row, as far as the last that has one.
+  std::vector<std::string> long_names_;  ///< By row, up to the last row that has a long name.
 };
 
-inline Repeats::Key Repeats::Key::of(Bytes name) {
+inline DedupTable::Key DedupTable::Key::of(Bytes name) {
   const char *const first = name.data(), *const end = first + name.size();
   const auto size = static_cast<std::uint32_t>(name.size());
   if (size > kLongestExact) return {std::hash<Bytes>()(name), 0, size};
   if (size >= 8) return {load<std::uint64_t>(first), load<std::uint64_t>(end - 8), size};
   if (size >= 4) return {load<std::uint32_t>(first), load<std::uint32_t>(end - 4), size};
   std::uint64_t head = 0;
-  for (const char letter : name) head = head << 8 | static_cast<std::uint8_t>(letter);
+  for (const char character : name) head = head << 8 | static_cast<std::uint8_t>(character);
   return {head, 0, size};
 }
 

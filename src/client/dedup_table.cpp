@@ -1,8 +1,8 @@
-#include "client/repeats.h"
+#include "client/dedup_table.h"
 
 namespace weir::client {
 
-std::uint32_t Repeats::add_row(const Key& key, Bytes publisher) {
+std::uint32_t DedupTable::add_row(const Key& key, Bytes publisher) {
   const std::uint32_t row = rows_++;
   if (2 * rows_ > slots_.size()) {
     const std::vector<Slot> known = std::exchange(slots_, std::vector<Slot>(std::max(2 * slots_.size(), kLeastSlots)));
@@ -11,25 +11,29 @@ std::uint32_t Repeats::add_row(const Key& key, Bytes publisher) {
       if (slot.size != 0) place(slot);
   }
   place({key.head, key.tail, key.size, row});
-  if (key.size > kLongestExact) long_names_.resize(rows_), long_names_[row] = publisher;
+  if (key.size > kLongestExact) {
+    long_names_.resize(rows_);
+    long_names_[row] = publisher;
+  }
   cells_.resize(rows_ * width_);
   return row;
 }
 
-void Repeats::place(const Slot& slot) {
+void DedupTable::place(const Slot& slot) {
   std::size_t at = Key{slot.head, slot.tail, slot.size}.hash();
   while (slots_[at & mask_].size != 0) ++at;
   slots_[at & mask_] = slot;
 }
 
-void Repeats::lay_out(std::size_t width) {
+void DedupTable::lay_out(std::size_t width) {
   std::vector<std::uint64_t> wider(rows_ * width);
   for (std::size_t row = 0; row < rows_; ++row)
     std::copy_n(cells_.begin() + row * width_, width_, wider.begin() + row * width);
-  cells_ = std::move(wider), width_ = width;
+  cells_ = std::move(wider);
+  width_ = width;
 }
 
-void Repeats::clear_column(std::uint32_t column) {
+void DedupTable::clear_column(std::uint32_t column) {
   for (std::uint32_t row = 0; column < width_ && row < rows_; ++row) cells(row)[column] = 0;
 }
 

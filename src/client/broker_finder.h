@@ -8,27 +8,27 @@
 
 namespace weir::client {
 
-/// Finds each channel's broker, and finds it again when it is lost.
+/// Finds each channel's broker, and finds it again after a failure. The Core owns it.
 ///
-/// Any broker can be asked with an Open, and any may be dead, silent, cut off or out of date. So the finder never
-/// stakes everything on one: while an Open is unanswered it goes on asking others, leaving the first in place, and the
-/// first Opened wins. It does the same for an open channel whose requests stop being answered.
-class Finder {
+/// Any broker can be sent an Open, and answers with Opened or a Redirect. But any broker may also be dead, silent,
+/// partitioned or out of date, so requests are hedged: while one Open is unanswered the finder sends others, and the
+/// first Opened wins. It does the same for an open channel whose requests are no longer answered.
+class BrokerFinder {
  public:
-  Finder(Links& links, AddressBook& book, SplitMix& random, const Instant& now)
+  BrokerFinder(Links& links, AddressBook& book, SplitMix& random, const Instant& now)
       : links_(links), book_(book), random_(random), now_(now) {}
 
   void start(Channel& channel);
-  /// Leaves every broker, abruptly, and stops searching.
+  /// Closes the channel abruptly at every broker, and stops searching.
   void stop(Channel& channel);
-  /// To be called when an open channel has sent requests.
+  /// Call when an open channel has sent requests, to start the timer for their answers.
   void expect_answers(Channel& channel);
 
   void on_welcome(Link& link);
   void on_overdue(Link& link);
   void on_opened(Channel& channel, Link& link, const wire::Opened& opened);
   void on_redirect(Channel& channel, Link& link, const wire::Redirect& redirect);
-  /// The channel's number on this link is no more: the link is gone, or the broker has ended the channel.
+  /// Forgets the channel's number on this link, because the link is gone or the broker has ended the channel.
   void forget(Channel& channel, Link& link);
   void on_link_lost(Channel& channel, Link& link, std::string_view reason);
   /// Another link to the same broker has taken the place of this one.
@@ -39,26 +39,28 @@ class Finder {
   Instant due() const { return due_; }
 
  private:
-  void ask_around(Channel& channel);
+  void try_next_broker(Channel& channel);
   void check_progress(Channel& channel);
-  void attempt(Channel& channel, const std::string& address, bool directed);
+  void attempt(Channel& channel, const std::string& address, bool was_redirected);
   void retry_lost_broker(Channel& channel);
-  Attempt send_open(Channel& channel, const std::string& address, bool directed);
+  Attempt send_open(Channel& channel, const std::string& address, bool was_redirected);
   void abandon(const Attempt& attempt);
   void abandon_pending(Search& search);
   void report_loss(Channel& channel, const Link& link, std::string_view reason);
 
-  AddressBook::Choice whom_to_ask(const Search& search) const;
-  Duration pause(const Search& search);
-  Duration patience(const Search& search) const;
+  AddressBook::Choice choose_broker(const Search& search) const;
+  /// How long to wait before retrying after a failure.
+  Duration backoff(const Search& search);
+  /// How long to wait for a broker's answer before asking another as well.
+  Duration hedge_delay(const Search& search) const;
   void schedule(Channel& channel, Instant due);
 
   Links& links_;
   AddressBook& book_;
   SplitMix& random_;
   const Instant& now_;
-  Instant due_ = kNever;  ///< The first of the timers, which every turn asks for.
-  Instant round_;         ///< When the latest pause ends.
+  Instant due_ = kNever;     ///< The earliest of the timers. It is cached because every turn asks for it.
+  Instant backoff_ends_at_;  ///< When the latest backoff ends.
   std::map<std::pair<Instant, std::uint64_t>, Channel*> timers_;
   /// By a searching channel's serial: the broker to which it lost its connection, until that has been tried again.
   std::map<std::uint64_t, std::string> lost_addresses_;

@@ -6,7 +6,8 @@ namespace {
 using Finding = CoreFixture;
 
 TEST_F(Finding, ChannelsShareTheFirstServerThatCanBeReached) {
-  session("s"), publisher();
+  session("s");
+  publisher();
   stage.turn();
   stage.hang_up("a");
   EXPECT_EQ(stage.heard("b"), (Lines{"open 1 s", "open 2 p"}));
@@ -87,7 +88,7 @@ TEST_F(Finding, KeepsAskingWhileRedirectedToADeadBroker) {
   }
 }
 
-TEST_F(Finding, DoesNotCampAtASilentBroker) {
+TEST_F(Finding, KeepsAskingOthersWhileRedirectedToASilentBroker) {
   session();
   open_at_a();
   stage.pass(700ms);
@@ -102,7 +103,7 @@ TEST_F(Finding, DoesNotCampAtASilentBroker) {
   EXPECT_EQ(stage.heard("a"), (Lines{"open 1 s resuming", "close 1"}));
 }
 
-TEST_F(Finding, PausesWhenRedirectsGoInCircles) {
+TEST_F(Finding, BacksOffWhenRedirectsGoInCircles) {
   session();
   stage.turn();
   stage.say("a", welcome("a"), wire::Redirect{1, kLog, "b"});
@@ -196,7 +197,7 @@ TEST_F(Finding, AConnectionEndedForGoodTakesItsChannelsWithIt) {
   EXPECT_EQ(told(), Lines{"ended unauthenticated with 0 unanswered"});
 }
 
-TEST(Dialling, WaitsForABrokerThatIsSwampedOrFarAndThenDialsAgain) {
+TEST(Dialling, WaitsForABrokerThatIsOverloadedOrFarAndThenDialsAgain) {
   Stage stage({.servers = {"a"}});
   stage.core.open_session({.name = "s"});
   stage.pass(7900ms);

@@ -1,4 +1,4 @@
-#include "client/trust.h"
+#include "client/tls_config.h"
 
 #include <fstream>
 #include <map>
@@ -7,21 +7,21 @@
 namespace weir::client {
 namespace {
 
-std::string variable(const char* name) {
+std::string environment_variable(const char* name) {
   const char* value = std::getenv(name);
   return value ? value : "";
 }
 
-/// Only the environment may name a file: an option could hold whatever a gateway's own client sent.
+/// Only the environment may name a file, because an option could hold whatever a gateway's own client sent.
 Result<std::string> credential_in_environment() {
-  std::string credential = variable("WEIR_CREDENTIAL");
+  std::string credential = environment_variable("WEIR_CREDENTIAL");
   if (!credential.starts_with('@')) return credential;
   const std::string file = credential.substr(1);
   if (std::ifstream(file) >> credential) return credential;
   return Error{Code::invalid_config, "cannot read a credential from " + file};
 }
 
-Result<tls::Context> trusting(const std::string& authority) {
+Result<tls::Context> context_for(const std::string& authority) {
   static std::mutex mutex;
   static std::map<std::pair<std::string, std::filesystem::file_time_type>, tls::Context> contexts;
   std::error_code reported_below;
@@ -35,14 +35,14 @@ Result<tls::Context> trusting(const std::string& authority) {
 
 }  // namespace
 
-Result<tls::Context> settle_trust(ClientOptions& options) {
-  if (options.ca.empty()) options.ca = variable("WEIR_CA");
+Result<tls::Context> configure_tls(ClientOptions& options) {
+  if (options.ca.empty()) options.ca = environment_variable("WEIR_CA");
   if (options.credential.empty()) {
     auto credential = credential_in_environment();
     if (!credential) return credential.error();
     options.credential = std::move(*credential);
   }
-  if (!options.ca.empty()) return trusting(options.ca);
+  if (!options.ca.empty()) return context_for(options.ca);
   if (options.credential.empty()) return tls::Context();
   return Error{Code::invalid_config, "a credential is sent only over TLS: name the cluster's authority too (WEIR_CA)"};
 }
