@@ -55,7 +55,7 @@ These are promised too, and left to other tests:
 |---|---|
 | A power cut loses nothing acknowledged. SIGKILL spares the page cache, so this series cannot see a missing flush | The series `power`, and the simulator |
 | An event is on one disk before it is delivered, or on two if so set; a move goes on without etcd | The simulator |
-| A flush that has returned survives a power cut, on real file systems | `src/server/power_cut_test.cpp` |
+| A flush that has returned survives a power cut, on real file systems | `src/runtime/disk/power_cut_test.cpp` |
 | Damaged files; leaving a full disk; trimming; summaries draining; no deposing in a loop; a site lost for good | The simulator |
 | A malformed batch costs its link and no event | `tests/sim/stories/malformed_batches_test.cpp` |
 | Brokers refuse the peers and the roster of another cluster | `tests/sim/stories/identity_test.cpp` |

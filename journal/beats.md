@@ -48,5 +48,5 @@ also get past the firewall rules with which tests cut brokers off, and say nothi
 ## A second thread
 
 Nine brokers are limited by their one thread, a quarter of which went on writing to 44 clients. That part shares nothing with
-the rest, so with 12 or more to write to it is handed to a thread (`src/server/socket_writer.h`). It [encrypts](last-hop.md) too.
+the rest, so with 12 or more to write to it is handed to a thread (`src/runtime/net/socket_writer.h`). It [encrypts](last-hop.md) too.
 In single runs the worst second was 39 ms with it and 49 without, which is within the noise; the loop does a sixth less.

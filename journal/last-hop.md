@@ -55,7 +55,7 @@ in any second. No way was found to make a packet much cheaper: see above, and [t
 
 At higher rates the couriers took every processor, and starved the matching and the readers. So a courier now asks the kernel
 how long it queued for a processor. Once that is longer than it ran, rounds of over 80 writes earn an extra rest, of up to two
-thirds of a heartbeat (`src/server/client_pace.h`). A broker with a processor to spare never takes it.
+thirds of a heartbeat (`src/runtime/net/client_pace.h`). A broker with a processor to spare never takes it.
 
 Worst second in ms, single runs on a busy machine (`bench/results/last-hop-exploring.txt`):
 

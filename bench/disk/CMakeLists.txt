@@ -1,2 +1,2 @@
 add_executable(disk_loop_waits loop_waits.cpp)
-target_link_libraries(disk_loop_waits PRIVATE weir_server)
+target_link_libraries(disk_loop_waits PRIVATE weir_disk)

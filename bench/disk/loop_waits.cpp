@@ -5,10 +5,10 @@
 #include <sys/eventfd.h>
 
 #include "base/durations.h"
+#include "runtime/disk/file_disk.h"
 #include "runtime/os/files.h"
-#include "server/file_disk.h"
 
-namespace weir::server {
+namespace weir::disk {
 namespace {
 
 constexpr std::uint64_t kRecordBytes = 8000, kRecordsPerSegment = 2000, kSegments = 12;
@@ -55,7 +55,7 @@ void replay(FileDisk& disk, std::string_view name) {
 }
 
 }  // namespace
-}  // namespace weir::server
+}  // namespace weir::disk
 
 int main(int argc, char** argv) {
   using namespace weir;
@@ -63,8 +63,8 @@ int main(int argc, char** argv) {
   auto folder = os::lock_folder(argv[1]);
   if (!folder) return fmt::print("{}\n", folder.error().message), 1;
   const os::Descriptor bell(eventfd(0, 0));
-  server::FileDisk disk(std::move(*folder), {*bell, 16 << 20});
-  server::write(disk, *bell);
-  server::replay(disk, "first replay");
-  server::replay(disk, "second replay");
+  disk::FileDisk disk(std::move(*folder), {*bell, 16 << 20});
+  disk::write(disk, *bell);
+  disk::replay(disk, "first replay");
+  disk::replay(disk, "second replay");
 }

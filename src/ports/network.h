@@ -17,6 +17,9 @@ inline Duration allowed_silence(Duration silence, Duration round_trip) {
   return std::max(silence, silence / 2 + 2 * round_trip);
 }
 
+/// Whether a connection carries the traffic of another broker or of a client.
+enum class Port { peer, client };
+
 /// Ordered byte streams, as the protocol sees them. No method calls back into the protocol.
 class Network {
  public:

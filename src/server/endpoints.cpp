@@ -62,10 +62,10 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
   respond({404, "try /, /healthz, /readyz, /metrics or /status\n"});
 }
 
-void add_runtime_figures(const EventLoop& loop, const accept::Figures& acceptor, const gateway::Figures& stomp,
+void add_runtime_figures(const loop::EventLoop& loop, const accept::Figures& acceptor, const gateway::Figures& stomp,
                          json::object& report) {
   const Durations& turns = loop.turns();
-  const TcpNetwork::Counters& counters = loop.network().counters();
+  const net::TcpNetwork::Counters& counters = loop.network().counters();
   report["shell"] = json::object{{"processor_us", os::processor_time().count()},
                                  {"resident_bytes", os::resident_bytes()},
                                  {"allocated_bytes", os::allocated_bytes()},

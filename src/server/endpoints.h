@@ -1,8 +1,11 @@
 #pragma once
 
+#include <boost/json/object.hpp>
+
 #include "admin/console/console.h"
+#include "core/tenant/tenant.h"
 #include "gateway/service/gateway.h"
-#include "server/event_loop.h"
+#include "runtime/loop/event_loop.h"
 
 namespace weir::server {
 
@@ -34,7 +37,7 @@ class Endpoints {
 };
 
 /// Adds what the process, its event loop and its gateway have done to a broker's report.
-void add_runtime_figures(const EventLoop& loop, const accept::Figures& acceptor, const gateway::Figures& stomp,
+void add_runtime_figures(const loop::EventLoop& loop, const accept::Figures& acceptor, const gateway::Figures& stomp,
                          boost::json::object& report);
 
 }  // namespace weir::server

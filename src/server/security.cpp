@@ -3,9 +3,9 @@
 namespace weir::server {
 namespace {
 
-Result<Tls> load(const tls::Files& files) {
+Result<net::TlsContexts> load(const tls::Files& files) {
   using Side = tls::Context::Side;
-  Tls tls;
+  net::TlsContexts tls;
   for (const auto& [side, context] : {std::pair(Side::open_server, &tls.for_clients),
                                       {Side::mutual_server, &tls.for_peers},
                                       {Side::caller, &tls.as_caller}}) {
@@ -18,12 +18,12 @@ Result<Tls> load(const tls::Files& files) {
 
 }  // namespace
 
-Result<Tls> prepare_security(const Config& config) {
+Result<net::TlsContexts> prepare_security(const Config& config) {
   if (config.security) return load(config.security->files);
-  if (config.insecure) return Tls{};
+  if (config.insecure) return net::TlsContexts{};
   const auto endpoint = os::Endpoint::resolve({config.listen_host, config.place.address.port});
   if (!endpoint) return endpoint.error();
-  if (endpoint->is_loopback()) return Tls{};
+  if (endpoint->is_loopback()) return net::TlsContexts{};
   return Error{Code::invalid_config,
                "refusing to listen on " + config.listen_host +
                    " without security, where anyone could read, publish and administer: add a [security] table "

@@ -6,7 +6,10 @@
 #include <random>
 #include <thread>
 
+#include "core/broker/broker.h"
 #include "gateway/service/gateway.h"
+#include "runtime/disk/file_disk.h"
+#include "runtime/disk/label.h"
 #include "runtime/etcd/etcd_store.h"
 #include "runtime/os/exit_helper.h"
 #include "runtime/os/files.h"
@@ -14,8 +17,7 @@
 #include "runtime/os/process.h"
 #include "server/crash_reporter.h"
 #include "server/endpoints.h"
-#include "server/file_disk.h"
-#include "server/label.h"
+#include "server/security.h"
 
 namespace weir::server {
 namespace {
@@ -58,7 +60,7 @@ std::size_t files_in_reserve() {
   return std::min<std::size_t>((os::raise_open_file_limit() - files_for_stomp()) / 2, 1024);
 }
 
-TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& listener, Tls tls) {
+net::TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& listener, net::TlsContexts tls) {
   const std::size_t files = os::raise_open_file_limit() - files_for_stomp();
   const std::size_t reserve = files_in_reserve();
   return {.source = os::Endpoint::numeric({os::local_address(listener).host, 0}),
@@ -96,7 +98,7 @@ std::uint64_t memory_for_stomp(const Tuning& tuning) {
 }
 
 /// Newcomers may have the files that established connections are not using, and a part of the reserve in any case.
-accept::Acceptor::Options acceptor_options(const TcpNetwork& network, const gateway::Figures& stomp) {
+accept::Acceptor::Options acceptor_options(const net::TcpNetwork& network, const gateway::Figures& stomp) {
   static constexpr std::size_t kMostNewcomers = 32'768;
   const std::size_t reserve = files_in_reserve(), shared = os::raise_open_file_limit() - reserve;
   return {.room = [&network, &stomp, reserve, shared] {
@@ -110,7 +112,7 @@ std::uint64_t random_number() {
   return std::uint64_t{random()} << 32 | random();
 }
 
-BrokerOptions broker_options(const Config& config, const EventLoop& loop, const accept::Figures& acceptor,
+BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, const accept::Figures& acceptor,
                              const gateway::Figures& stomp, directory::Runtime runtime, etcd::EtcdStore& store) {
   return {.self = config.place.member(),
           .founders = config.founders,
@@ -125,14 +127,14 @@ BrokerOptions broker_options(const Config& config, const EventLoop& loop, const 
 }
 
 /// It calls from the address that the broker does, so that a firewall treats the two alike.
-ClientOptions as_own_client(const Config& config, const TcpNetwork::Options& network) {
+ClientOptions as_own_client(const Config& config, const net::TcpNetwork::Options& network) {
   return {.servers = {config.place.address.text()},
           .ca = config.security ? config.security->files.authority : "",
           .is_inside_first_server = true,
           .source_host = network.source ? network.source->address().host : ""};
 }
 
-gateway::Options gateway_options(const Config& config, const TcpNetwork::Options& network,
+gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Options& network,
                                  gateway::Options::Authenticate authenticate) {
   return {.broker = config.place.name,
           .cluster = as_own_client(config, network),
@@ -143,7 +145,7 @@ gateway::Options gateway_options(const Config& config, const TcpNetwork::Options
 }
 
 /// Peers take a broker for dead `silence` after its last heartbeat, so a stall has to be reported well before that.
-CrashReporter::Options reporter_options(const Tuning& tuning, const TcpNetwork::Options& network,
+CrashReporter::Options reporter_options(const Tuning& tuning, const net::TcpNetwork::Options& network,
                                         const Broker& broker) {
   return {.suspect = [&broker] { return broker.suspect(); },
           .progress = [&broker] { return broker.filter_progress(); },
@@ -154,13 +156,14 @@ CrashReporter::Options reporter_options(const Tuning& tuning, const TcpNetwork::
 }
 
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
-class Runtime final : public Protocol {
+class Runtime final : public loop::Protocol {
  public:
-  Runtime(const Config& config, Claims claims, const TcpNetwork::Options& network, std::optional<std::uint64_t> cluster)
+  Runtime(const Config& config, Claims claims, const net::TcpNetwork::Options& network,
+          std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
-        store_({config.etcd, "/weir/" + config.cluster + "/", network.source, std::bind_front(&EventLoop::post, &loop_),
-                os::log, network.tls.as_caller, random_number()}),
+        store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
+                std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_caller, random_number()}),
         broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, runtime_for_directory(config, cluster),
                                store_),
                 loop_.network(), disk_, store_, Instant::clock::now()),
@@ -172,7 +175,7 @@ class Runtime final : public Protocol {
         acceptor_(listeners(claims, network.tls), acceptor_options(loop_.network(), stomp_figures_),
                   acceptor_figures_) {}
 
-  EventLoop& loop() { return loop_; }
+  loop::EventLoop& loop() { return loop_; }
   /// Why the loop stopped, unless it was asked to.
   const std::optional<Error>& failure() const { return failure_; }
   bool must_restart() const { return must_restart_; }
@@ -189,7 +192,7 @@ class Runtime final : public Protocol {
   void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }
 
  private:
-  std::vector<accept::Listener> listeners(Claims& claims, const Tls& tls) {
+  std::vector<accept::Listener> listeners(Claims& claims, const net::TlsContexts& tls) {
     std::vector<accept::Listener> all;
     all.push_back(loop_.network().listener(std::move(claims.peer), Port::peer));
     all.push_back(loop_.network().listener(std::move(claims.client), Port::client));
@@ -218,11 +221,11 @@ class Runtime final : public Protocol {
     const auto label = [&config, labelled](std::uint64_t cluster) {
       if (labelled) return;
       // A full disk is no reason to stay away. The next start tries again.
-      if (const auto error = write_label(config.data, {.cluster = cluster, .broker = config.place.name}))
+      if (const auto error = disk::write_label(config.data, {.cluster = cluster, .broker = config.place.name}))
         os::log("folder_unlabelled", error->message);
     };
     const auto refuse = [this, &config] {
-      failure_ = refuse_folder(config.data, "belongs to a cluster that this etcd does not hold");
+      failure_ = disk::refuse_folder(config.data, "belongs to a cluster that this etcd does not hold");
       loop_.stop();
     };
     const auto restart = [this] {
@@ -232,10 +235,10 @@ class Runtime final : public Protocol {
     return {labelled, label, refuse, restart};
   }
 
-  EventLoop loop_;
+  loop::EventLoop loop_;
   std::optional<Error> failure_;
   bool must_restart_ = false;
-  FileDisk disk_;
+  disk::FileDisk disk_;
   etcd::EtcdStore store_;
   accept::Figures acceptor_figures_;
   gateway::Figures stomp_figures_;
@@ -247,11 +250,11 @@ class Runtime final : public Protocol {
   accept::Acceptor acceptor_;  ///< Last, because it passes connections to the others.
 };
 
-std::atomic<EventLoop*> running_loop;
+std::atomic<loop::EventLoop*> running_loop;
 
 /// A broker recovers from any kind of exit, so stopping in good order is a courtesy that gets only a short time.
 void on_stop_signal(int) {
-  EventLoop* loop = running_loop.exchange(nullptr);
+  loop::EventLoop* loop = running_loop.exchange(nullptr);
   if (!loop) _exit(0);
   loop->stop();
   alarm(2);
@@ -259,12 +262,12 @@ void on_stop_signal(int) {
 
 enum class Ending { stopped, restart };
 
-Result<Ending> run_broker(const Config& config, const Tls& tls) {
+Result<Ending> run_broker(const Config& config, const net::TlsContexts& tls) {
   auto claims = claim_patiently(config);
   if (!claims) return claims.error();
-  const auto cluster = check_label(config.data, config.place.name);
+  const auto cluster = disk::check_label(config.data, config.place.name);
   if (!cluster) return cluster.error();
-  const TcpNetwork::Options network = network_options(config.tuning, claims->peer, tls);
+  const net::TcpNetwork::Options network = network_options(config.tuning, claims->peer, tls);
   const os::ExitHelper exit_helper(*claims->folder);  // No successor may load the folder while a write is under way.
   const os::LoggingInBackground logging;
   Runtime runtime(config, std::move(*claims), network, *cluster);

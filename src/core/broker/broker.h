@@ -37,8 +37,6 @@ struct BrokerOptions {
   double least_share_to_shed = LoadShedder::kLeastShare;  ///< Only the simulator changes it.
 };
 
-enum class Port { peer, client };
-
 /// One broker, with every role it holds. It has no sockets, clock or threads: a shell tells it what happened, and it
 /// acts through the three ports. One thread calls it, in turns:
 ///

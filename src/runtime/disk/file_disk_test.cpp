@@ -1,0 +1,203 @@
+#include "runtime/disk/file_disk.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <sys/mount.h>
+#include <sys/wait.h>
+
+#include <fstream>
+#include <random>
+
+#include "runtime/os/files.h"
+#include "tests/support/scratch_folder.h"
+
+namespace weir::disk {
+namespace {
+
+class FileDiskTest : public testing::Test {
+ protected:
+  void open() {
+    disk.reset();
+    disk.emplace(std::move(*os::lock_folder(folder.path())), FileDisk::Options{*bell, 1 << 20, false, recent_bytes});
+  }
+
+  void append(std::uint64_t segment, Bytes bytes) {
+    Buffer buffer;
+    buffer.append(bytes);
+    disk->append(segment, std::move(buffer));
+  }
+
+  void await_flush() {
+    for (eventfd_t rings; take_flushed() != asked;) eventfd_read(*bell, &rings);
+  }
+
+  std::uint64_t take_flushed() { return flushed = disk->take_flushed().value_or(flushed); }
+
+  /// As the next process would see it.
+  std::string file_of(std::uint64_t segment) {
+    std::ifstream file(folder / segment_file_name(segment));
+    return {std::istreambuf_iterator<char>(file), {}};
+  }
+
+  void flush() {
+    disk->flush(++asked);
+    await_flush();
+  }
+
+  /// Gives this process a small disk of its own at `folder`.
+  bool mount_small_disk() {
+    if (getuid() != 0) {
+      const std::string user = "0 " + std::to_string(getuid()) + " 1", group = "0 " + std::to_string(getgid()) + " 1";
+      if (unshare(CLONE_NEWUSER) != 0) return false;
+      std::ofstream("/proc/self/setgroups") << "deny";
+      std::ofstream("/proc/self/uid_map") << user;
+      std::ofstream("/proc/self/gid_map") << group;
+    }
+    return unshare(CLONE_NEWNS) == 0 && mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+           mount("small", folder.path().c_str(), "tmpfs", 0, "size=24m") == 0;
+  }
+
+  void fill_the_disk_and_free_it() {
+    const std::string small(1 << 20, 's'), large(6 << 20, 'L');
+    open();
+    std::ofstream(folder / "hog") << std::string(24 << 20, 'h');
+    append(1, small);
+    flush();  // The ballast makes room for this much.
+    append(1, large);
+    append(1, "end");
+    disk->flush(++asked);
+    std::this_thread::sleep_for(200ms);
+    EXPECT_LT(take_flushed(), asked);
+    EXPECT_EQ(disk->free_bytes(), 0);
+    std::filesystem::remove(folder / "hog");
+    await_flush();
+    EXPECT_TRUE(file_of(1).starts_with(small + large + "end"));
+  }
+
+  os::ScratchFolder folder;
+  os::Descriptor bell{eventfd(0, 0)};
+  std::size_t recent_bytes = 0;
+  std::uint64_t flushed = 0, asked = 0;
+  std::optional<FileDisk> disk;
+};
+
+TEST(SegmentWriter, KeepsManySegmentsThatAreFreedTogetherAndLetsThemGoOneAtATime) {
+  const os::ScratchFolder folder;
+  SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 4096);
+  const auto spares = [&] {
+    return std::count_if(std::filesystem::directory_iterator(folder.path()), {},
+                         [](const auto& file) { return file.path().extension() == ".spare"; });
+  };
+  writer.tend(Instant::clock::now());
+  for (std::uint64_t segment = 1; segment <= 30; ++segment) {
+    std::ofstream(folder / segment_file_name(segment)) << "records";
+    writer.remove(segment);
+  }
+  writer.tend(Instant::clock::now());
+  EXPECT_EQ(spares(), 30);
+  writer.tend(Instant::clock::now() + 1h);
+  EXPECT_EQ(spares(), 29);
+}
+
+TEST_F(FileDiskTest, TheNextProcessFindsWhatWasAppendedAndNotWhatWasRemoved) {
+  open();
+  append(9, "gone");
+  append(10, "hello ");
+  append(10, "world");
+  append(300, "last");
+  disk->remove(9);
+  flush();
+  EXPECT_EQ(disk->read(10, 6, 5), "world");
+  open();
+  EXPECT_EQ(disk->segments(), (std::vector<std::uint64_t>{10, 300}));
+  EXPECT_EQ(disk->read(10, 0, 11), "hello world");
+  EXPECT_EQ(disk->read(300, 0, 4), "last");
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 2);
+}
+
+TEST_F(FileDiskTest, ARemovedSegmentsFileIsOverwrittenByALaterOne) {
+  open();
+  append(1, std::string(kBlockBytes, '.') + "old");
+  append(2, "middle");
+  disk->remove(1);
+  flush();
+  append(3, "new");
+  flush();
+  EXPECT_EQ(file_of(3).substr(0, 3), "new");
+  EXPECT_EQ(file_of(3).substr(kBlockBytes, 3), "old");
+  EXPECT_EQ(disk->read(1, 0, 11), "");
+}
+
+TEST_F(FileDiskTest, WhatWasFlushedIsInTheFileAndCanBeReadWhateverTheSizes) {
+  recent_bytes = 1 << 20;
+  open();
+  std::mt19937 random(1);
+  std::map<std::uint64_t, std::string> written;
+  for (std::uint64_t step = 0, segment = 1; step < 600; ++step, segment += random() % 100 == 0) {
+    std::string bytes(1 + random() % (1 << random() % 20), '\0');
+    std::ranges::generate(bytes, std::ref(random));
+    append(segment, bytes);
+    written[segment] += bytes;
+    if (random() % 2) disk->flush(++asked);  // The next append then meets a write under way.
+    if (random() % 2) continue;
+    flush();
+    const std::uint64_t earlier = 1 + random() % segment, byte_offset = random() % written[earlier].size();
+    const std::string expected = written[earlier].substr(byte_offset, random() % (1 << 19));
+    while (!disk->fetch(earlier, byte_offset, expected.size())) std::this_thread::yield();
+    ASSERT_TRUE(disk->read(earlier, byte_offset, expected.size()) == expected) << step;
+  }
+  disk.reset();
+  for (const auto& [segment, bytes] : written) EXPECT_TRUE(file_of(segment).starts_with(bytes)) << segment;
+}
+
+TEST_F(FileDiskTest, ABrokerThatWritesLittleStaysSmall) {
+  open();
+  for (int count = 0; count < 100; ++count) append(1, "a few bytes"), flush();
+  EXPECT_LT(file_of(1).size(), 512 << 10);
+}
+
+TEST_F(FileDiskTest, FilesOfAnEarlierProcessAreNeverReused) {
+  open();
+  append(1, std::string(kBlockBytes, '.') + "old");
+  open();
+  disk->remove(1);
+  append(2, "new");
+  flush();
+  EXPECT_EQ(file_of(2).find("old"), std::string::npos);
+}
+
+TEST_F(FileDiskTest, ReadsStopAtTheEndOfATruncatedFileAndStrangersAreIgnored) {
+  open();
+  append(1, "0123456789");
+  disk.reset();
+  std::filesystem::resize_file(folder / segment_file_name(1), 4);
+  std::ofstream(folder / "2.segment.bak") << "?";
+  open();
+  EXPECT_EQ(disk->segments(), std::vector<std::uint64_t>{1});
+  EXPECT_EQ(disk->read(1, 2, SIZE_MAX), "23");
+  EXPECT_EQ(disk->read(1, 7, 10), "");
+}
+
+TEST_F(FileDiskTest, TwoCannotShareAFolder) {
+  open();
+  EXPECT_FALSE(os::lock_folder(folder.path()));
+}
+
+TEST_F(FileDiskTest, AFullDiskDelaysWritesAndLosesNone) {
+  constexpr int kCannotMount = 77;
+  const pid_t child = fork();
+  if (child == 0) {
+    if (!mount_small_disk()) _exit(kCannotMount);
+    alarm(60);
+    fill_the_disk_and_free_it();
+    _exit(HasFailure());
+  }
+  int status = 0;
+  waitpid(child, &status, 0);
+  if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotMount) GTEST_SKIP() << "needs a mount namespace";
+  EXPECT_EQ(status, 0);
+}
+
+}  // namespace
+}  // namespace weir::disk

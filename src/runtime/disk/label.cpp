@@ -1,0 +1,54 @@
+#include "runtime/disk/label.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <sstream>
+
+#include "runtime/os/files.h"
+
+namespace weir::disk {
+namespace {
+
+constexpr const char* kFileName = "label";
+
+/// This must stay as it is in every format, or a build would take another's label for damage.
+std::string text_of(const Label& label) {
+  const std::string text =
+      fmt::format("format {}\ncluster {:016x}\nbroker {}\n", label.format, label.cluster, label.broker);
+  return text + fmt::format("checksum {:016x}\n", XXH3_64bits(text.data(), text.size()));
+}
+
+std::optional<Label> parse(const std::string& text) {
+  Label label;
+  std::string key;
+  std::istringstream in(text);
+  in >> key >> label.format >> key >> std::hex >> label.cluster >> key >> label.broker;
+  return text_of(label) == text ? std::optional(label) : std::nullopt;
+}
+
+}  // namespace
+
+Result<std::optional<std::uint64_t>> check_label(const std::filesystem::path& folder, std::string_view broker) {
+  const auto text = os::read_file(folder / kFileName);
+  const auto label = text ? parse(*text) : std::nullopt;
+  if (!label) return std::optional<std::uint64_t>();
+  if (label->format != Label::kFormat)
+    return refuse_folder(folder,
+                         fmt::format("is in format {}, and this build reads {}", label->format, Label::kFormat));
+  if (label->broker != broker)
+    return refuse_folder(folder, fmt::format("belongs to the broker {}, and this is {}", label->broker, broker));
+  return std::optional(label->cluster);
+}
+
+std::optional<Error> write_label(const std::filesystem::path& folder, const Label& label) {
+  return os::replace_file(folder / kFileName, text_of(label));
+}
+
+Error refuse_folder(const std::filesystem::path& folder, std::string_view whose) {
+  return {Code::invalid_config,
+          fmt::format("the data folder {} {}; start this broker on its own folder, or on an empty one", folder.string(),
+                      whose)};
+}
+
+}  // namespace weir::disk

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "weir/error.h"
+
+namespace weir::disk {
+
+/// A small file in a data folder that says whose it is. Logs and offsets have the same numbers in every cluster, so
+/// nothing in the journal itself would keep a stranger's from passing for an old copy of our own.
+struct Label {
+  /// Rises whenever a journal can no longer be read as it was written.
+  static constexpr std::uint32_t kFormat = 3;
+
+  std::uint32_t format = kFormat;
+  std::uint64_t cluster = 0;  ///< Membership::identity
+  std::string broker;
+};
+
+/// Returns the cluster that the folder belongs to, or why this broker may not use it.
+/// A damaged label counts as none, since a broker must be able to come back with any damage.
+Result<std::optional<std::uint64_t>> check_label(const std::filesystem::path& folder, std::string_view broker);
+
+[[nodiscard]] std::optional<Error> write_label(const std::filesystem::path& folder, const Label& label);
+
+/// `whose` finishes the sentence "the data folder ...".
+Error refuse_folder(const std::filesystem::path& folder, std::string_view whose);
+
+}  // namespace weir::disk

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <optional>
+
+#include "base/time.h"
+#include "runtime/disk/worker.h"
+#include "runtime/os/descriptor.h"
+
+namespace weir::disk {
+
+/// Reads segment files through the kernel's cache, which a thread fills ahead of those who ask.
+class SegmentReader {
+ public:
+  explicit SegmentReader(int folder) : folder_(folder) {}
+
+  /// Bytes that cannot be read are, to the caller, a segment that has been cut short.
+  std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
+  /// Whether these bytes have lately been fetched. Sends for them if not, and in any case for what follows.
+  bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
+  /// The number of the request that the thread is working on, or zero.
+  std::uint64_t read_in_progress() const {
+    const std::uint64_t fetched = fetched_;
+    return fetched < requested_ ? fetched + 1 : 0;
+  }
+  /// Call it before the segment is removed, since an open file keeps its space.
+  void forget(std::uint64_t segment);
+
+ private:
+  using Piece = std::pair<std::uint64_t, std::uint64_t>;  ///< A segment, and which part of it.
+  struct Request {
+    std::uint64_t number = 0;
+    Instant made;
+  };
+
+  bool fetch(Piece piece, Instant now);
+
+  const int folder_;
+  os::Descriptor file_;
+  std::uint64_t segment_ = 0, file_bytes_ = 0;
+
+  std::map<Piece, Request> requests_;
+  Piece ahead_of_;  ///< The last that was read ahead of.
+  std::uint64_t requested_ = 0;
+  std::atomic<std::uint64_t> fetched_ = 0;
+  std::optional<Worker> worker_;  ///< Most brokers never need it.
+};
+
+}  // namespace weir::disk

@@ -1,0 +1,162 @@
+#include "runtime/disk/segment_writer.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "runtime/os/process.h"
+
+namespace weir::disk {
+namespace {
+
+/// A snapshot frees dozens of segments at once. A disk that is told to discard them all does nothing else meanwhile,
+/// for anyone, so they are kept to be written over.
+constexpr std::size_t kMostSpares = 64;
+constexpr Duration kSpareLife = 1min;
+constexpr std::uint64_t kLeastAllocation = 256 << 10, kMostAllocation = 1 << 20;
+constexpr std::uint64_t kBallastBytes = 4 << 20;
+
+std::string spare_file_name(std::uint64_t segment) { return fmt::format("{:016x}.spare", segment); }
+
+bool disk_is_full() { return errno == ENOSPC || errno == EDQUOT; }
+
+/// After a failed write or sync nobody knows what the file holds. The next process will read it and find out.
+void must(bool succeeded, std::string_view doing) {
+  if (succeeded) return;
+  os::log_now("disk_failed", os::last_error(doing).message);
+  _exit(1);
+}
+
+std::vector<std::string> names_in(int folder) {
+  DIR* listing = fdopendir(openat(folder, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  must(listing, "cannot list the data folder");
+  std::vector<std::string> names;
+  while (const dirent* entry = readdir(listing)) names.push_back(entry->d_name);
+  closedir(listing);
+  return names;
+}
+
+}  // namespace
+
+std::string segment_file_name(std::uint64_t segment) { return fmt::format("{:016x}.segment", segment); }
+
+SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes)
+    : folder_(std::move(folder)), segment_bytes_(segment_bytes) {
+  for (const std::string& name : names_in(*folder_)) {
+    const std::uint64_t number = std::strtoull(name.c_str(), nullptr, 16);
+    if (name == spare_file_name(number)) unlinkat(*folder_, name.c_str(), 0);
+    if (name == segment_file_name(number)) found_.push_back(number);
+  }
+  std::ranges::sort(found_);
+  // A process that was killed leaves bytes that can be read but would not survive a power cut.
+  for (const std::uint64_t segment : found_) {
+    const os::Descriptor file(openat(*folder_, segment_file_name(segment).c_str(), O_RDONLY | O_CLOEXEC));
+    must(file && fdatasync(*file) == 0, "cannot flush " + segment_file_name(segment));
+  }
+  must(fsync(*folder_) == 0, "cannot flush the data folder");
+  // The folder itself may have just been made.
+  if (const os::Descriptor parent{openat(*folder_, "..", O_RDONLY | O_CLOEXEC)}) fsync(*parent);
+}
+
+bool SegmentWriter::open_segment(std::uint64_t segment) {
+  file_ = {};
+  const std::string name = segment_file_name(segment);
+  // Old contents can be told from new only if they were written under another number.
+  if (!spares_.empty() && spares_.back().segment < segment &&
+      renameat(*folder_, spare_file_name(spares_.back().segment).c_str(), *folder_, name.c_str()) == 0) {
+    spares_.pop_back();
+  }
+  file_ = os::Descriptor(openat(*folder_, name.c_str(), O_WRONLY | O_CREAT | O_DSYNC | O_CLOEXEC, 0600));
+  if (!file_ && (disk_is_full() || errno == EMFILE || errno == ENFILE)) return false;
+  must(bool(file_), "cannot create " + name);
+  segment_ = segment;
+  posix_fadvise(*file_, 0, 0, POSIX_FADV_DONTNEED);  // Or each direct write would have to, for its own part.
+  is_direct_ = fcntl(*file_, F_SETFL, O_DIRECT) == 0;
+  allocated_ = lseek(*file_, 0, SEEK_END);
+  // Before anything is overwritten, or a power cut could bring the file back, spoiled, under its old name.
+  folder_dirty_ = true;
+  sync_folder();
+  return true;
+}
+
+void SegmentWriter::allocate(std::uint64_t bytes, bool is_busy) {
+  if (bytes <= allocated_) return;
+  // After more than two steps ext4 has no room for the file's extents in its inode, and each flush takes one more
+  // write.
+  const std::uint64_t step = std::min(std::clamp(bytes, kLeastAllocation, kMostAllocation), segment_bytes_);
+  const std::uint64_t wanted = is_busy && bytes < segment_bytes_ ? segment_bytes_ + kBlockBytes : bytes + step;
+  // Failure costs only speed, and the write that follows will meet the cause if it matters.
+  fallocate(*file_, 0, allocated_, wanted - allocated_);
+  allocated_ = wanted;
+}
+
+bool SegmentWriter::was_whole(const Write& write, std::int64_t outcome) {
+  if (outcome >= 0) return static_cast<std::uint64_t>(outcome) == write.length;
+  errno = -outcome;
+  must(disk_is_full() || errno == EINVAL, "cannot write a segment");
+  return false;
+}
+
+bool SegmentWriter::write(const Write& write, bool is_busy) {
+  if ((!file_ || write.segment != segment_) && !open_segment(write.segment)) return false;
+  allocate(write.end(), is_busy);
+  ssize_t count = pwritev(*file_, write.parts.data(), write.parts.size(), write.byte_offset);
+  if (count < 0 && errno == EINVAL && std::exchange(is_direct_, false)) {  // Its blocks are larger than ours.
+    must(fcntl(*file_, F_SETFL, 0) == 0, "cannot give up direct writes");
+    count = pwritev(*file_, write.parts.data(), write.parts.size(), write.byte_offset);
+  }
+  must(count >= 0 || disk_is_full(), "cannot write a segment");
+  return static_cast<std::uint64_t>(count) == write.length;
+}
+
+void SegmentWriter::remove(std::uint64_t segment) {
+  if (segment == segment_) file_ = {};
+  folder_dirty_ = true;
+  const std::string name = segment_file_name(segment);
+  // Without ballast, space is short. A file from an earlier process may hold records under any number.
+  const bool keep = ballast_ && spares_.size() < kMostSpares && !std::ranges::binary_search(found_, segment);
+  if (keep && renameat(*folder_, name.c_str(), *folder_, spare_file_name(segment).c_str()) == 0) {
+    spares_.push_back({segment, Instant::clock::now()});
+  } else {
+    must(unlinkat(*folder_, name.c_str(), 0) == 0 || errno == ENOENT, "cannot remove " + name);
+  }
+}
+
+void SegmentWriter::sync_folder() {
+  if (std::exchange(folder_dirty_, false)) must(fsync(*folder_) == 0, "cannot flush the data folder");
+}
+
+void SegmentWriter::delete_oldest_spare() {
+  unlinkat(*folder_, spare_file_name(spares_.front().segment).c_str(), 0);
+  spares_.pop_front();
+}
+
+void SegmentWriter::shed() {
+  ballast_ = {};
+  while (!spares_.empty()) delete_oldest_spare();
+}
+
+std::uint64_t SegmentWriter::free_bytes() const {
+  struct statvfs space {};
+  must(fstatvfs(*folder_, &space) == 0, "cannot measure the disk");
+  return std::uint64_t{space.f_bavail} * space.f_frsize;
+}
+
+std::uint64_t SegmentWriter::tend(Instant now) {
+  if (!spares_.empty() && now - spares_.front().since > kSpareLife) delete_oldest_spare();
+  // Spares must never be the reason that space is short.
+  std::uint64_t free = free_bytes();
+  for (; spares_.size() * segment_bytes_ > free / 4; free = free_bytes()) delete_oldest_spare();
+  sync_folder();
+  if (!ballast_ && free > 4 * kBallastBytes) {
+    ballast_ = os::Descriptor(openat(*folder_, "ballast", O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    unlinkat(*folder_, "ballast", 0);
+    if (ballast_) fallocate(*ballast_, 0, 0, kBallastBytes);
+  }
+  return free;
+}
+
+}  // namespace weir::disk

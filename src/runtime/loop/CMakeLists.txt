@@ -1,0 +1,1 @@
+weir_library(loop USES weir_net weir_cluster)

@@ -1,0 +1,321 @@
+#include "runtime/loop/event_loop.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <map>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "protocol/frame.h"
+#include "runtime/tls/certificates.h"
+
+namespace weir::loop {
+namespace {
+
+std::string framed(Bytes body) {
+  Buffer out;
+  out.append_fixed(static_cast<std::uint32_t>(body.size()));
+  out.append(body);
+  return std::string(out.view());
+}
+
+/// For a loop that is both the caller and the server.
+net::TlsContexts make_tls() {
+  const tls::Identity authority = tls::make_authority("test"), own = *tls::issue(authority, "a1", {"127.0.0.1"});
+  const std::string stem = testing::TempDir() + "weir-loop-" + std::to_string(getpid());
+  const tls::Files files{stem + ".ca", stem + ".pem", stem + ".key"};
+  std::ofstream(files.authority) << authority.certificate;
+  std::ofstream(files.certificate) << own.certificate;
+  std::ofstream(files.key) << own.key;
+  const net::TlsContexts made{.for_clients = *tls::Context::load(tls::Context::Side::open_server, files),
+                              .as_caller = *tls::Context::load(tls::Context::Side::caller, files)};
+  for (const auto& file : {files.authority, files.certificate, files.key}) std::filesystem::remove(file);
+  return made;
+}
+
+/// One loop that dials itself, and notes all that it is told.
+class EventLoopTest : public testing::Test, public Protocol {
+ protected:
+  void start(net::TcpNetwork::Options options = {}, Duration pace = 0us) {
+    loop.emplace(options, pace);
+    auto listener = os::listen_on({"127.0.0.1", 0});
+    address = os::local_address(*listener);
+    std::vector<accept::Listener> listeners;
+    listeners.push_back(network().listener(std::move(*listener), Port::client));
+    if (!needs_first_frame) listeners[0].judge = [](Bytes) { return accept::Opening::complete; };
+    acceptor.emplace(std::move(listeners), accept::Acceptor::Options{[] { return 1000; }, patience}, figures);
+  }
+
+  net::TcpNetwork& network() { return loop->network(); }
+  void turn() { loop->turn(*this, Instant::clock::now() + 1ms); }
+  void settle() {
+    for (int n = 0; n < 20; ++n) turn();
+  }
+
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition) {
+    for (const Instant end = Instant::clock::now() + 30s; !condition() && Instant::clock::now() < end;) turn();
+    return condition();
+  }
+
+  /// Returns the dialling end and the accepted one.
+  std::pair<ConnectionId, ConnectionId> connect() {
+    const std::size_t before = accepted.size();
+    const ConnectionId dialled = network().dial(address.text());
+    WEIR_CHECK(run_until([&] { return accepted.size() > before; }));
+    return {dialled, accepted.back()};
+  }
+
+  void begin_turn(Instant) override {}
+  Instant end_turn() override { return work ? work() : void(), kNever; }
+  void on_accepted(ConnectionId id, Port) override { accepted.push_back(id); }
+  void on_closed(ConnectionId id) override { EXPECT_TRUE(closed.insert(id).second); }
+  void on_frame(ConnectionId id, Bytes frame) override {
+    if (react) react(id, frame);
+    frames[id].emplace_back(frame);
+  }
+
+  bool needs_first_frame = false;
+  Duration patience = 10s;
+  std::optional<EventLoop> loop;
+  accept::Figures figures;
+  std::optional<accept::Acceptor> acceptor;
+  os::Address address;
+  std::function<void(ConnectionId, Bytes)> react;
+  std::function<void()> work;
+  std::vector<ConnectionId> accepted;
+  std::set<ConnectionId> closed;
+  std::map<ConnectionId, std::vector<std::string>> frames;
+};
+
+TEST_F(EventLoopTest, TheSocketWriterKeepsOrderWhenSocketsFillAndClose) {
+  start({.client_pace = 0us, .socket_writer_writes = 1});
+  std::vector<std::pair<ConnectionId, ConnectionId>> pairs;
+  for (int n = 0; n < 4; ++n) pairs.push_back(connect());
+  std::mt19937 random(1);
+  std::vector<std::string> sent;
+  for (int round = 0; round < 300; ++round) {
+    sent.emplace_back(1 + random() % 200'000, 'a' + round % 26);
+    for (const auto& [reader, writer] : pairs) network().output(writer).append(framed(sent.back()));
+    network().pause_input(pairs[0].first, round % 100 < 80);
+    if (round == 150) network().close(pairs[3].second);
+    if (round == 200) network().close(pairs[2].first);
+    turn();
+  }
+  for (const int kept : {0, 1}) {
+    ASSERT_TRUE(run_until([&] { return frames[pairs[kept].first].size() == sent.size(); }));
+    EXPECT_TRUE(frames[pairs[kept].first] == sent);
+  }
+  EXPECT_TRUE(run_until([&] { return closed.contains(pairs[3].first) && closed.contains(pairs[2].second); }));
+}
+
+TEST_F(EventLoopTest, PeersHaveASocketWriterToo) {
+  start({.socket_writer_writes = 1});
+  const auto [kept, kept_reader] = connect();
+  const auto [ended, ended_reader] = connect();
+  std::vector<std::string> sent;
+  for (int round = 0; round < 300; ++round) {
+    sent.emplace_back(1 + round * 997 % 200'000, 'a' + round % 26);
+    for (const ConnectionId peer : {kept, ended}) network().output(peer).append(framed(sent.back()));
+    network().pause_input(kept_reader, round % 100 < 80);
+    if (round == 150) network().close(ended);
+    turn();
+  }
+  ASSERT_TRUE(run_until([&, kept_reader = kept_reader, ended_reader = ended_reader] {
+    return frames[kept_reader].size() == sent.size() && closed.contains(ended_reader);
+  }));
+  EXPECT_TRUE(frames[kept_reader] == sent);
+  EXPECT_TRUE(std::ranges::equal(frames[ended_reader], std::span(sent).first(frames[ended_reader].size())));
+}
+
+TEST_F(EventLoopTest, AnExpeditedPeerCutsARestShortButClientsWaitForTheirTurn) {
+  start({.client_pace = 0us}, 1500ms);
+  const auto ends = connect();
+  const ConnectionId peer = ends.first, client = ends.second;
+  for (int n = 0; n < 8; ++n) loop->turn(*this, Instant::clock::now() + 100ms);  // It has no turns in hand after these.
+  work = [&] {
+    network().output(client).append(framed("to the peer"));
+    network().output(peer).append(framed("from the client"));
+    network().expedite(peer);
+  };
+  loop->turn(*this, Instant::clock::now() + 100ms);
+  work = nullptr;
+  loop->turn(*this, Instant::clock::now() + 100ms);
+  EXPECT_EQ(frames[peer].size(), 1);
+  EXPECT_EQ(frames[client].size(), 0);
+  loop->turn(*this, Instant::clock::now() + 100ms);
+  EXPECT_EQ(frames[client].size(), 1);
+}
+
+TEST_F(EventLoopTest, TheSocketWriterEncryptsInOrderWhileTheLoopDecryptsAndSocketsFill) {
+  start({.client_pace = 0us, .socket_writer_writes = 1, .tls = make_tls()});
+  std::vector<std::pair<ConnectionId, ConnectionId>> pairs;
+  for (int n = 0; n < 4; ++n) pairs.push_back(connect());
+  std::mt19937 random(1);
+  std::vector<std::string> sent;
+  for (int round = 0; round < 300; ++round) {
+    sent.emplace_back(round == 0 ? 1 : 1 + random() % 200'000, 'a' + round % 26);
+    for (const auto& [caller, server] : pairs) {
+      network().output(server).append(framed(sent.back()));
+      network().output(caller).append(framed(std::to_string(round)));
+    }
+    network().pause_input(pairs[0].first, round > 10 && round % 100 < 80);
+    if (round == 150) network().close(pairs[3].second);
+    if (round == 200) network().close(pairs[2].first);
+    turn();
+  }
+  for (const int kept : {0, 1}) {
+    ASSERT_TRUE(run_until([&] {
+      return frames[pairs[kept].first].size() == sent.size() && frames[pairs[kept].second].size() == sent.size();
+    }));
+    EXPECT_TRUE(frames[pairs[kept].first] == sent);
+  }
+  EXPECT_TRUE(run_until([&] { return closed.contains(pairs[3].first) && closed.contains(pairs[2].second); }));
+}
+
+TEST_F(EventLoopTest, FramesOfAnySizeArriveWholeAndInOrderThroughPauses) {
+  start();
+  const ConnectionId out = network().dial(address.text());
+  std::mt19937 random(1);
+  std::vector<std::string> sent;
+  for (int n = 0; n < 600; ++n) {
+    sent.emplace_back(1 + random() % (2 << random() % 21), 'a' + n % 26);
+    network().output(out).append(framed(sent.back()));
+  }
+  react = [&](ConnectionId id, Bytes) { network().pause_input(id, random() % 4 == 0); };
+  ASSERT_TRUE(run_until([&] {
+    if (!accepted.empty()) network().pause_input(accepted[0], false);
+    return !accepted.empty() && frames[accepted[0]].size() == sent.size();
+  }));
+  EXPECT_TRUE(frames[accepted[0]] == sent);
+  EXPECT_EQ(network().backlog(out), 0);
+}
+
+TEST_F(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {
+  start();
+  ConnectionId out, in;
+  std::tie(out, in) = connect();
+  react = [&](ConnectionId id, Bytes) { network().pause_input(id, true); };
+  for (int n = 0; n < 64'000; ++n) network().output(out).append(framed(std::string(1000, 'x')));
+  ASSERT_TRUE(run_until([&] { return !frames[in].empty(); }));
+  settle();
+  EXPECT_EQ(frames[in].size(), 1);
+  EXPECT_GT(network().backlog(out), 0);
+  EXPECT_GT(network().due(), Instant::clock::now());  // It does not spin meanwhile.
+}
+
+TEST_F(EventLoopTest, LastWordsArriveBeforeTheCloseOfWhichOnlyTheOtherSideIsTold) {
+  start();
+  const auto [out, in] = connect();
+  network().output(out).append(framed("goodbye"));
+  network().close(out);
+  network().output(out).append(framed("too late"));
+  ASSERT_TRUE(run_until([&] { return !closed.empty(); }));
+  EXPECT_EQ(frames[in], std::vector<std::string>{"goodbye"});
+  EXPECT_EQ(closed, std::set{in});
+  EXPECT_EQ(network().connections(), 0);
+  EXPECT_NE(connect().first, out);
+}
+
+TEST_F(EventLoopTest, NothingIsReportedAfterClosingFromWithinAFrame) {
+  start();
+  ConnectionId out, in;
+  std::tie(out, in) = connect();
+  react = [&](ConnectionId id, Bytes) { network().close(id); };
+  network().output(out).append(framed("one") + framed("two"));
+  ASSERT_TRUE(run_until([&] { return closed.contains(out); }));
+  EXPECT_EQ(frames[in], std::vector<std::string>{"one"});
+  EXPECT_FALSE(closed.contains(in));
+}
+
+TEST_F(EventLoopTest, AFailedDialIsReportedLaterAsAClose) {
+  start();
+  for (const char* text : {"127.0.0.1:1", "nonsense", "bad..name:80"}) {
+    const ConnectionId id = network().dial(text);
+    network().output(id).append(framed("hello"));
+    EXPECT_FALSE(closed.contains(id));
+    EXPECT_TRUE(run_until([&] { return closed.contains(id); })) << text;
+  }
+}
+
+TEST_F(EventLoopTest, DialsAHostByNameFromItsOwnAddress) {
+  start({.source = os::Endpoint::numeric({"127.9.9.9", 0})});
+  const auto listener = os::listen_on({"127.0.0.1", 0});
+  network().dial("localhost:" + std::to_string(os::local_address(*listener).port));
+  os::Endpoint caller{.length = sizeof caller.storage};
+  os::Descriptor socket;
+  ASSERT_TRUE(run_until([&] {
+    if (!socket) socket = os::Descriptor(::accept(**listener, reinterpret_cast<sockaddr*>(&caller), &caller.length));
+    return bool(socket);
+  }));
+  EXPECT_EQ(caller.address().host, "127.9.9.9");
+}
+
+TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAQuietSpeakerIsNot) {
+  needs_first_frame = true;
+  patience = 1s;
+  start();
+  const auto call = [&](Bytes words) {
+    const ConnectionId id = network().dial(address.text());
+    network().output(id).append(words);
+    return id;
+  };
+  const ConnectionId speaker = call(framed("hello")), vandal = call("GET / HTTP/1.1\r\n\r\n"),
+                     late_vandal = call(framed("hello") + "GET / HTTP/1.1\r\n\r\n"), mute = call("");
+  ASSERT_TRUE(
+      run_until([&] { return closed.contains(vandal) && closed.contains(late_vandal) && closed.contains(mute); }));
+  EXPECT_FALSE(closed.contains(speaker));
+  EXPECT_EQ(accepted.size(), 2);
+  EXPECT_EQ(figures.dropped_for_garbage, 1);
+  EXPECT_EQ(network().counters().dropped_for_garbage, 1);
+  EXPECT_EQ(figures.dropped_for_silence, 1);
+}
+
+TEST_F(EventLoopTest, AFloodingClientDoesNotStarveAnother) {
+  start({.client_read_budget = 0us});
+  ConnectionId flood, flood_in;
+  std::tie(flood, flood_in) = connect();
+  ConnectionId modest, modest_in;
+  std::tie(modest, modest_in) = connect();
+  for (int n = 0; n < 20'000; ++n) network().output(flood).append(framed(std::string(1000, 'x')));
+  ASSERT_TRUE(run_until([&] { return !frames[flood_in].empty(); }));
+  network().output(modest).append(framed("me too"));
+  ASSERT_TRUE(run_until([&] { return !frames[modest_in].empty(); }));
+  EXPECT_LT(frames[flood_in].size(), 10'000);
+}
+
+TEST_F(EventLoopTest, ClientsBeyondTheLimitAreTurnedAway) {
+  start({.most_connections = 2});
+  connect();
+  const ConnectionId extra = network().dial(address.text());
+  ASSERT_TRUE(run_until([&] { return closed.contains(extra); }));
+  EXPECT_EQ(accepted.size(), 1);
+}
+
+TEST_F(EventLoopTest, RunsEveryTaskThatOtherThreadsPost) {
+  start();
+  int done = 0;
+  const auto post_many = [&] {
+    for (int n = 0; n < 20'000; ++n) loop->post([&] { ++done == 40'000 ? loop->stop() : void(); });
+  };
+  const std::jthread one(post_many), other(post_many);
+  loop->run(*this);
+  EXPECT_EQ(done, 40'000);
+}
+
+TEST(Pacer, LetsAFewTurnsThroughAfterARestAndThenKeepsThePace) {
+  Pacer pacer(500us);
+  const Instant rested = Instant() + 1h;
+  Instant now = rested;
+  for (int turn = 0; turn < 1000; ++turn) {
+    now = std::max(now, pacer.next_turn());
+    EXPECT_TRUE(turn > 5 || now == rested);
+    pacer.on_turn(now);
+  }
+  EXPECT_NEAR((now - rested) / 500us, 1000, 10);
+}
+
+}  // namespace
+}  // namespace weir::loop

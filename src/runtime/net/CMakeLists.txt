@@ -1,0 +1,1 @@
+weir_library(net USES weir_accept weir_protocol)

@@ -1,0 +1,141 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+
+#include "ports/network.h"
+#include "runtime/accept/acceptor.h"
+#include "runtime/net/buffer_pool.h"
+#include "runtime/net/client_pace.h"
+#include "runtime/net/connection.h"
+#include "runtime/net/poller.h"
+#include "runtime/net/socket_writer.h"
+#include "runtime/net/tls_contexts.h"
+#include "runtime/os/inbox.h"
+#include "runtime/os/log_limiter.h"
+#include "runtime/os/resolver.h"
+
+namespace weir::net {
+
+/// Who is told what arrives. The calls mean what Broker's do.
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+  virtual void on_accepted(ConnectionId connection, Port port) = 0;
+  virtual void on_frame(ConnectionId connection, Bytes frame) = 0;
+  virtual void on_closed(ConnectionId connection) = 0;
+};
+
+/// The Network over TCP. In a turn each connection is read at most once and written at most once, peers first.
+class TcpNetwork final : public Network {
+ public:
+  struct Options {
+    std::optional<os::Endpoint> source;  ///< Where outgoing connections come from.
+    /// Clients are turned away beyond this, and peers a little later, so that the disk and etcd still get descriptors.
+    std::size_t most_connections = 1000, more_for_peers = 0;
+    /// Once a turn has spent this long on clients' input, the rest of them go first in the next.
+    /// New connections may take half as long again.
+    Duration client_read_budget = 2ms;
+    Duration client_pace = 12ms;  ///< Least time between writes to clients, when there are many to write to.
+    Duration most_extra_client_rest = 100ms;  ///< When the machine cannot keep up with those writes.
+    std::size_t socket_writer_writes = 12;
+    std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
+    TlsContexts tls;
+  };
+
+  struct Counters {
+    std::uint64_t reads = 0, writes = 0, bytes_read = 0, bytes_written = 0;
+    std::uint64_t accepted = 0, turned_away = 0, dropped_for_garbage = 0, tls_failures = 0;
+  };
+
+  /// Poller tags below this are free for others.
+  static constexpr std::uint64_t kFirstTag = 1;
+
+  TcpNetwork(Poller& poller, os::Inbox& inbox, Options options) : poller_(poller), inbox_(inbox), options_(options) {}
+
+  /// For an Acceptor, which passes each connection to this network once its first frame has come.
+  accept::Listener listener(os::Descriptor socket, Port port);
+
+  // A turn calls these three in this order.
+  void note(const epoll_event& event);
+  void report_input(Receiver& receiver, bool from_clients = true);
+  /// Clients may be left for a later turn.
+  void send_output(Instant now);
+
+  /// When a turn is needed even if the poller says nothing. In the past if there is input left over.
+  /// Clients' input does not count before `clients_turn`.
+  Instant due(Instant clients_turn = {}) const;
+  /// Those that the last turn asked to hear from at once.
+  const std::vector<int>& expedited_sockets() const { return expedited_sockets_; }
+
+  const Counters& counters() const { return counters_; }
+  /// From any thread.
+  std::size_t connections() const { return connections_; }
+
+  ConnectionId dial(std::string_view address) override { return dial(address, Port::peer); }
+  ConnectionId dial_for_client(std::string_view address) override;
+  Buffer& output(ConnectionId connection) override;
+  std::size_t backlog(ConnectionId connection) const override;
+  std::size_t partial_bytes(ConnectionId connection) const override;
+  Duration unacknowledged_for(ConnectionId connection) const override;
+  void pause_input(ConnectionId connection, bool paused) override;
+  void expedite(ConnectionId connection) override;
+  void send_to_peers() override { write_queued(Port::peer); }
+  void close(ConnectionId connection) override;
+
+ private:
+  /// A connection's id is a serial number above its place in `slots_`.
+  static constexpr int kSlotBits = 24;
+  static std::size_t slot_of(ConnectionId id) { return raw(id) & ((1 << kSlotBits) - 1); }
+
+  /// Null once it is closed.
+  Connection* find(ConnectionId id) const;
+  Connection& add(Port port);
+  ConnectionId dial(std::string_view address, Port port);
+  void attach(Connection& connection, os::Descriptor socket);
+  void connect(Connection& connection, const std::optional<os::Endpoint>& target);
+  void take_arrivals(Port port, Receiver& receiver);
+
+  bool is_held_back(const Connection& connection) const;
+  void queue_to_read(Connection& connection);
+  void read_queued(Port port, Receiver& receiver, Instant stop);
+  void read(Connection& connection, Receiver& receiver);
+  bool report_frames(Connection& connection, Buffer& bytes, Receiver& receiver);
+  void drop(Connection& connection, Receiver& receiver);
+  void on_tls_failure(const Connection& connection);
+
+  // tcp_network_output.cpp
+  void queue_to_write(Connection& connection);
+  void write_queued(Port port);
+  void write(Connection& connection);
+  /// Returns false if it had better be written here.
+  bool hand_to_socket_writer(Connection& connection);
+  /// Returns false if it is still out.
+  bool collect_from_socket_writer(Port port, Instant now);
+
+  Poller& poller_;
+  os::Inbox& inbox_;
+  const Options options_;
+  os::Resolver resolver_;
+  std::array<std::deque<std::shared_ptr<accept::Arrival>>, 2> arrivals_;  ///< By port.
+
+  /// An id is a serial number above the index of its slot, so finding a connection takes no hashing.
+  std::vector<std::unique_ptr<Connection>> slots_;
+  std::vector<std::uint32_t> free_slots_;
+  std::uint64_t serial_ = 0;
+  std::atomic<std::size_t> connections_ = 0;
+
+  std::array<std::deque<ConnectionId>, 2> to_read_;   ///< By port.
+  std::array<std::vector<Connection*>, 2> to_write_;  ///< By port.
+  std::vector<int> expedited_sockets_;
+  Buffer shared_input_, discarded_;
+  BufferPool pool_;
+  ClientPace client_pace_{options_.client_pace, options_.most_extra_client_rest};
+  Instant next_client_writes_, next_collection_ = kNever;
+  Counters counters_;
+  os::LogLimiter tls_complaints_;
+  std::array<SocketWriter, 2> couriers_;  ///< By port. Last, so that they are back before any socket closes.
+};
+
+}  // namespace weir::net
