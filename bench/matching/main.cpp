@@ -280,7 +280,7 @@ void run(const Options& options) {
 
 int main(int argc, char** argv) {
   using namespace weir;
-  heap::keep_warm();
+  heap::start_prefaulting();
   std::vector<std::string> kernels;
   for (const match::Kernels& usable : match::usable_kernels()) kernels.push_back(usable.name);
   matching::Options options;

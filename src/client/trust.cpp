@@ -28,7 +28,7 @@ Result<tls::Context> trusting(const std::string& authority) {
   const std::pair version(authority, std::filesystem::last_write_time(authority, reported_below));
   const std::lock_guard lock(mutex);
   if (const auto found = contexts.find(version); found != contexts.end()) return found->second;
-  auto context = tls::Context::load(tls::Context::Side::caller, {authority});
+  auto context = tls::Context::load(tls::Context::Side::client, {authority});
   if (context) contexts.emplace(version, *context);
   return context;
 }

@@ -19,7 +19,7 @@ inline os::Address address_of(Service service, const os::Address& base) {
 }
 
 /// A broker as an operator names it.
-struct Place {
+struct BrokerSpec {
   std::string name;
   std::uint32_t site = 0;
   os::Address address{"127.0.0.1", kDefaultPort};  ///< Where clients reach it.
@@ -57,7 +57,7 @@ struct Security {
 
 /// All that one broker's process is told.
 struct Config {
-  Place place;
+  BrokerSpec broker;
   std::string listen_host;
   std::filesystem::path data;
   std::string cluster = "weir";   ///< Sets this cluster's keys apart from others' in the same etcd.

@@ -62,7 +62,7 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
   respond({404, "try /, /healthz, /readyz, /metrics or /status\n"});
 }
 
-void add_runtime_figures(const loop::EventLoop& loop, const accept::Figures& acceptor, const gateway::Figures& stomp,
+void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acceptor, const gateway::Metrics& stomp,
                          json::object& report) {
   const Durations& turns = loop.turns();
   const net::TcpNetwork::Counters& counters = loop.network().counters();

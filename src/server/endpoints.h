@@ -37,7 +37,7 @@ class Endpoints {
 };
 
 /// Adds what the process, its event loop and its gateway have done to a broker's report.
-void add_runtime_figures(const loop::EventLoop& loop, const accept::Figures& acceptor, const gateway::Figures& stomp,
+void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acceptor, const gateway::Metrics& stomp,
                          boost::json::object& report);
 
 }  // namespace weir::server

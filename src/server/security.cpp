@@ -6,9 +6,9 @@ namespace {
 Result<net::TlsContexts> load(const tls::Files& files) {
   using Side = tls::Context::Side;
   net::TlsContexts tls;
-  for (const auto& [side, context] : {std::pair(Side::open_server, &tls.for_clients),
+  for (const auto& [side, context] : {std::pair(Side::server, &tls.for_clients),
                                       {Side::mutual_server, &tls.for_peers},
-                                      {Side::caller, &tls.as_caller}}) {
+                                      {Side::client, &tls.as_caller}}) {
     const auto loaded = tls::Context::load(side, files);
     if (!loaded) return loaded.error();
     *context = *loaded;
@@ -21,7 +21,7 @@ Result<net::TlsContexts> load(const tls::Files& files) {
 Result<net::TlsContexts> prepare_security(const Config& config) {
   if (config.security) return load(config.security->files);
   if (config.insecure) return net::TlsContexts{};
-  const auto endpoint = os::Endpoint::resolve({config.listen_host, config.place.address.port});
+  const auto endpoint = os::Endpoint::resolve({config.listen_host, config.broker.address.port});
   if (!endpoint) return endpoint.error();
   if (endpoint->is_loopback()) return net::TlsContexts{};
   return Error{Code::invalid_config,

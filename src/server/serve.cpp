@@ -35,7 +35,7 @@ Result<Claims> claim(const Config& config) {
                                         {Service::peer, &claims.peer},
                                         {Service::http, &claims.http},
                                         {Service::stomp, &claims.stomp}}) {
-    auto listener = os::listen_on(address_of(service, {config.listen_host, config.place.address.port}));
+    auto listener = os::listen_on(address_of(service, {config.listen_host, config.broker.address.port}));
     if (!listener) return listener.error();
     *socket = std::move(*listener);
   }
@@ -87,7 +87,7 @@ Settings with_memory_limit(const Tuning& tuning) {
 }
 
 /// The gateway keeps its own limit. Shedding a tenant's native sessions for what another holds there would not help.
-std::uint64_t memory_besides_stomp(const gateway::Figures& stomp) {
+std::uint64_t memory_besides_stomp(const gateway::Metrics& stomp) {
   const std::uint64_t all = os::memory_in_use();
   return all - std::min(all, stomp.held_bytes.load());
 }
@@ -98,10 +98,10 @@ std::uint64_t memory_for_stomp(const Tuning& tuning) {
 }
 
 /// Newcomers may have the files that established connections are not using, and a part of the reserve in any case.
-accept::Acceptor::Options acceptor_options(const net::TcpNetwork& network, const gateway::Figures& stomp) {
+accept::Acceptor::Options acceptor_options(const net::TcpNetwork& network, const gateway::Metrics& stomp) {
   static constexpr std::size_t kMostNewcomers = 32'768;
   const std::size_t reserve = files_in_reserve(), shared = os::raise_open_file_limit() - reserve;
-  return {.room = [&network, &stomp, reserve, shared] {
+  return {.capacity = [&network, &stomp, reserve, shared] {
     const std::size_t in_use = network.connections() + stomp.descriptors;
     return std::min(shared - std::min(shared, in_use) + reserve / 8, kMostNewcomers);
   }};
@@ -112,15 +112,15 @@ std::uint64_t random_number() {
   return std::uint64_t{random()} << 32 | random();
 }
 
-BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, const accept::Figures& acceptor,
-                             const gateway::Figures& stomp, directory::Runtime runtime, etcd::EtcdStore& store) {
-  return {.self = config.place.member(),
+BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, const accept::Metrics& acceptor,
+                             const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store) {
+  return {.self = config.broker.member(),
           .founders = config.founders,
           .settings = with_memory_limit(config.tuning),
           .seed = random_number(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
-          .add_to_report = std::bind_front(add_runtime_figures, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
+          .add_to_report = std::bind_front(add_runtime_metrics, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
           .runtime = std::move(runtime),
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
           .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
@@ -128,7 +128,7 @@ BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, 
 
 /// It calls from the address that the broker does, so that a firewall treats the two alike.
 ClientOptions as_own_client(const Config& config, const net::TcpNetwork::Options& network) {
-  return {.servers = {config.place.address.text()},
+  return {.servers = {config.broker.address.text()},
           .ca = config.security ? config.security->files.authority : "",
           .is_inside_first_server = true,
           .source_host = network.source ? network.source->address().host : ""};
@@ -136,7 +136,7 @@ ClientOptions as_own_client(const Config& config, const net::TcpNetwork::Options
 
 gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Options& network,
                                  gateway::Options::Authenticate authenticate) {
-  return {.broker = config.place.name,
+  return {.broker = config.broker.name,
           .cluster = as_own_client(config, network),
           .tls = network.tls.for_clients,
           .authenticate = std::move(authenticate),
@@ -164,16 +164,16 @@ class Runtime final : public loop::Protocol {
         disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                 std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_caller, random_number()}),
-        broker_(broker_options(config, loop_, acceptor_figures_, stomp_figures_, runtime_for_directory(config, cluster),
+        broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
                                store_),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config.tuning, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config, network)),
         http_(std::bind_front(&Runtime::answer_http, this)),
-        gateway_(gateway_options(config, network, std::bind_front(&Runtime::authenticate, this)), stomp_figures_),
-        acceptor_(listeners(claims, network.tls), acceptor_options(loop_.network(), stomp_figures_),
-                  acceptor_figures_) {}
+        gateway_(gateway_options(config, network, std::bind_front(&Runtime::authenticate, this)), stomp_metrics_),
+        acceptor_(listeners(claims, network.tls), acceptor_options(loop_.network(), stomp_metrics_),
+                  acceptor_metrics_) {}
 
   loop::EventLoop& loop() { return loop_; }
   /// Why the loop stopped, unless it was asked to.
@@ -221,7 +221,7 @@ class Runtime final : public loop::Protocol {
     const auto label = [&config, labelled](std::uint64_t cluster) {
       if (labelled) return;
       // A full disk is no reason to stay away. The next start tries again.
-      if (const auto error = disk::write_label(config.data, {.cluster = cluster, .broker = config.place.name}))
+      if (const auto error = disk::write_label(config.data, {.cluster = cluster, .broker = config.broker.name}))
         os::log("folder_unlabelled", error->message);
     };
     const auto refuse = [this, &config] {
@@ -240,8 +240,8 @@ class Runtime final : public loop::Protocol {
   bool must_restart_ = false;
   disk::FileDisk disk_;
   etcd::EtcdStore store_;
-  accept::Figures acceptor_figures_;
-  gateway::Figures stomp_figures_;
+  accept::Metrics acceptor_metrics_;
+  gateway::Metrics stomp_metrics_;
   Broker broker_;
   CrashReporter crash_reporter_;
   Endpoints endpoints_;
@@ -265,20 +265,20 @@ enum class Ending { stopped, restart };
 Result<Ending> run_broker(const Config& config, const net::TlsContexts& tls) {
   auto claims = claim_patiently(config);
   if (!claims) return claims.error();
-  const auto cluster = disk::check_label(config.data, config.place.name);
+  const auto cluster = disk::check_label(config.data, config.broker.name);
   if (!cluster) return cluster.error();
   const net::TcpNetwork::Options network = network_options(config.tuning, claims->peer, tls);
   const os::ExitHelper exit_helper(*claims->folder);  // No successor may load the folder while a write is under way.
   const os::LoggingInBackground logging;
   Runtime runtime(config, std::move(*claims), network, *cluster);
-  os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.place.name, config.place.site,
-                                 network.most_connections, config.place.address.text()));
+  os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.broker.name,
+                                 config.broker.site, network.most_connections, config.broker.address.text()));
   if (const std::uint64_t limit = with_memory_limit(config.tuning).memory_limit; limit < config.tuning.memory_limit)
     os::log("memory_limit_lowered", fmt::format("to {} MiB, two thirds of what this process may have", limit >> 20));
   running_loop = &runtime.loop();
   runtime.loop().run(runtime);
   const bool was_signalled = running_loop.exchange(nullptr) == nullptr;
-  os::log("stopped", config.place.name);
+  os::log("stopped", config.broker.name);
   if (runtime.failure()) return *runtime.failure();
   return runtime.must_restart() && !was_signalled ? Ending::restart : Ending::stopped;
 }

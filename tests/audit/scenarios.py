@@ -211,7 +211,7 @@ def crowded_edge(cluster, crowd, dice):
     throng = [crowd.add(Subscriber, name, edge, standing=filters.EVERYTHING) for name in names]
     crowd.await_progress(throng)
     crowd.record.note("crowded", connections=sum(client.broker == edge for client in throng))
-    wait_until(lambda: "weir-courier" in cluster.threads(edge), f"{edge} to start its courier")
+    wait_until(lambda: "weir-writer" in cluster.threads(edge), f"{edge} to start its socket writer")
     slow, doomed = throng[:4], throng[4:7]
     for client in slow:
         client.send(signal.SIGSTOP)

@@ -11,7 +11,7 @@ namespace weir::gateway {
 /// What all of a gateway's visits share.
 struct Commons {
   Options options;
-  Figures& figures;
+  Metrics& metrics;
   std::shared_ptr<client::Reactor> reactor = std::make_shared<client::Reactor>();
   Buffer input;  ///< Where every visit reads to.
 

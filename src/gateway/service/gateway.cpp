@@ -24,7 +24,7 @@ std::string tls_is_needed() {
 /// Lets callers in, and owns their visits.
 class Gateway::Porter final : public client::Reactor::Actor {
  public:
-  Porter(Options options, Figures& figures) : commons_{std::move(options), figures} {
+  Porter(Options options, Metrics& metrics) : commons_{std::move(options), metrics} {
     commons_.reactor->watch(inbox_.bell(), *this, 0, EPOLLIN);
     thread_ = std::jthread([this](std::stop_token stop) { run(stop); });
   }
@@ -53,8 +53,8 @@ class Gateway::Porter final : public client::Reactor::Actor {
       const Instant now = Instant::clock::now();
       take_arrivals(now);
       const Instant due = commons_.tenants.review(now);
-      commons_.figures.descriptors = commons_.tenants.descriptors() + commons_.strangers.size();
-      commons_.figures.held_bytes = commons_.tenants.bytes();
+      commons_.metrics.descriptors = commons_.tenants.descriptors() + commons_.strangers.size();
+      commons_.metrics.held_bytes = commons_.tenants.bytes();
 
       commons_.strangers_time.begin_round(wake);
       bool is_anyone_in_line = commons_.strangers_time.has_line();
@@ -81,13 +81,13 @@ class Gateway::Porter final : public client::Reactor::Actor {
   }
 
   void admit(accept::Arrival& arrival, Instant now) {
-    ++commons_.figures.accepted;
+    ++commons_.metrics.accepted;
     const Id id = ++last_id_;
     const Visit::Owner owner{.authenticate = std::bind_front(&Porter::authenticate, this, id),
                              .on_over = std::bind_front(&Porter::remove, this, id)};
     visits_.emplace(id, std::make_unique<Visit>(commons_, id, arrival, now, owner));
     if (commons_.strangers.size() <= commons_.most_strangers) return;
-    ++commons_.figures.turned_away;
+    ++commons_.metrics.turned_away;
     remove(commons_.strangers.first_to_drop());
   }
 
@@ -112,7 +112,7 @@ class Gateway::Porter final : public client::Reactor::Actor {
   std::jthread thread_;
 };
 
-Gateway::Gateway(Options options, Figures& figures) : porter_(std::make_unique<Porter>(std::move(options), figures)) {}
+Gateway::Gateway(Options options, Metrics& metrics) : porter_(std::make_unique<Porter>(std::move(options), metrics)) {}
 
 Gateway::~Gateway() = default;
 

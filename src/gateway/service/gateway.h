@@ -10,7 +10,7 @@
 namespace weir::gateway {
 
 /// Written by the gateway's thread, and read by any.
-struct Figures {
+struct Metrics {
   std::atomic<std::uint64_t> connections, accepted, turned_away, events_taken, messages_sent, errors_sent;
   std::atomic<std::uint64_t> descriptors, held_bytes, cut_for_memory;
   Stalls stalls;
@@ -32,7 +32,7 @@ struct Options {
 /// Serves STOMP on a thread of its own. To the broker beside it, it is only some more native clients.
 class Gateway {
  public:
-  Gateway(Options options, Figures& figures);
+  Gateway(Options options, Metrics& metrics);
   ~Gateway();
 
   /// For an Acceptor, which passes each connection to this gateway once it has said something.

@@ -52,7 +52,7 @@ Visit::Visit(Commons& commons, accept::BySource::Id id, accept::Arrival& arrival
       tls_(std::move(arrival.tls)),
       owner_(std::move(owner)),
       conversation_(*this, now) {
-  ++commons_.figures.connections;
+  ++commons_.metrics.connections;
   commons_.strangers.add(source_, id_);
   answer_to(*this);
   conversation_.on_received(arrival.bytes, now);
@@ -67,7 +67,7 @@ Visit::~Visit() {
     tenant_->holders.erase(this);
     commons_.tenants.charge(*tenant_, *this, {}, Instant::clock::now());
   }
-  --commons_.figures.connections;
+  --commons_.metrics.connections;
 }
 
 void Visit::on_ran(Duration taken) {
@@ -174,7 +174,7 @@ Error Visit::join_tenant() {
   // The connection is of no use without its first native client.
   if (Error error = commons_.tenants.check_room(tenant, 1 + kDescriptorsPerClient, 2 * kIdleBytes);
       error.code != Code::ok) {
-    ++commons_.figures.turned_away;
+    ++commons_.metrics.turned_away;
     return error;
   }
   time_share().forget(*this);
@@ -188,7 +188,7 @@ Error Visit::join_tenant() {
 Error Visit::check_room(std::size_t descriptors, std::size_t kept_bytes) {
   charge();
   Error error = commons_.tenants.check_room(*tenant_, descriptors, kept_bytes);
-  commons_.figures.turned_away += error.code != Code::ok;
+  commons_.metrics.turned_away += error.code != Code::ok;
   return error;
 }
 
@@ -206,7 +206,7 @@ void Visit::shed(const Error& why) {
   is_shed_ = true;
   conversation_.shed(why);
   charge();
-  ++commons_.figures.cut_for_memory;
+  ++commons_.metrics.cut_for_memory;
   const std::string whose = tenant_->name.empty() ? "" : tenant_->name + ": ";
   if (const auto line = commons_.shed_lines.pass(whose + why.message, Instant::clock::now()))
     os::log("stomp_connection_cut", *line);
@@ -217,7 +217,7 @@ Result<std::unique_ptr<stomp::Native>> Visit::dial(ClientOptions wanted) {
   ClientOptions options = commons_.options.cluster;
   if (commons_.options.tls) options.credential = std::move(wanted.credential);
   options.on_checkpoint = std::move(wanted.on_checkpoint);
-  options.on_unreachable = [&stalls = commons_.figures.stalls](std::string_view address, std::string_view reason) {
+  options.on_unreachable = [&stalls = commons_.metrics.stalls](std::string_view address, std::string_view reason) {
     stalls.note(address, reason, Instant::clock::now());
   };
   std::shared_ptr<client::Driver> driver = client::Driver::make(commons_.reactor, std::move(options));
@@ -239,14 +239,14 @@ std::string Visit::borrow_name() {
 }
 
 void Visit::count(stomp::Happening happening) {
-  Figures& figures = commons_.figures;
+  Metrics& metrics = commons_.metrics;
   switch (happening) {
     case stomp::Happening::event_taken:
-      return void(++figures.events_taken);
+      return void(++metrics.events_taken);
     case stomp::Happening::message_sent:
-      return void(++figures.messages_sent);
+      return void(++metrics.messages_sent);
     case stomp::Happening::error_sent:
-      return void(++figures.errors_sent);
+      return void(++metrics.errors_sent);
   }
 }
 

@@ -34,7 +34,7 @@ bool has_hung_up(const os::Descriptor& socket) {
 
 class Acceptor::Loop {
  public:
-  Loop(std::vector<Listener> listeners, Options options, Figures& figures);
+  Loop(std::vector<Listener> listeners, Options options, Metrics& metrics);
   ~Loop();
 
  private:
@@ -68,7 +68,7 @@ class Acceptor::Loop {
   Port& port_of(const Caller& caller) { return ports_[caller.arrival.source.front()]; }
 
   const Options options_;
-  Figures& figures_;
+  Metrics& metrics_;
   std::vector<Port> ports_;
   os::Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
   os::Inbox stop_bell_;
@@ -86,8 +86,8 @@ class Acceptor::Loop {
   std::thread thread_;
 };
 
-Acceptor::Loop::Loop(std::vector<Listener> listeners, Options options, Figures& figures)
-    : options_(std::move(options)), figures_(figures), last_id_(listeners.size()) {
+Acceptor::Loop::Loop(std::vector<Listener> listeners, Options options, Metrics& metrics)
+    : options_(std::move(options)), metrics_(metrics), last_id_(listeners.size()) {
   WEIR_CHECK(epoll_ && watch(EPOLL_CTL_ADD, stop_bell_.bell(), EPOLLIN, last_id_));
   for (Listener& listener : listeners) {
     WEIR_CHECK(watch(EPOLL_CTL_ADD, *listener.socket, EPOLLIN | EPOLLET, ports_.size()));
@@ -111,10 +111,10 @@ void Acceptor::Loop::run() {
       if (port.accept_at <= now) accept_from(port, now);
     const bool has_served = serve(now);
     while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
-      ++figures_.dropped_for_silence;
+      ++metrics_.dropped_for_silence;
       drop(deadlines_.begin()->second);
     }
-    figures_.waiting = callers_.size();
+    metrics_.waiting = callers_.size();
     due = next_due(now, /*is_stuck=*/!has_served);
   }
 }
@@ -155,7 +155,7 @@ void Acceptor::Loop::accept_from(Port& port, Instant now) {
     if (!socket) {
       // When out of descriptors or memory, leave the callers in the kernel's queue for a while.
       const bool is_failure = errno != EAGAIN;
-      figures_.accept_failures += is_failure;
+      metrics_.accept_failures += is_failure;
       port.accept_at = is_failure ? now + kAcceptPause : kNever;
       return;
     }
@@ -172,10 +172,10 @@ void Acceptor::Loop::accept_from(Port& port, Instant now) {
 
 /// Arrivals that have not been taken hold descriptors too, but are kept to half of the room.
 void Acceptor::Loop::make_room() {
-  std::size_t room = options_.room();
+  std::size_t room = options_.capacity();
   for (const Port& port : ports_) room -= std::min<std::size_t>(room, *port.untaken);
   while (callers_.size() > room) {
-    ++figures_.evicted;
+    ++metrics_.evicted;
     drop(everyone_.first_to_drop());
   }
 }
@@ -197,7 +197,7 @@ bool Acceptor::Loop::serve_one(BySource& line, Instant now) {
   Caller& caller = callers_.at(id);
   Arrival& arrival = caller.arrival;
   const Port& port = port_of(caller);
-  if (*port.untaken >= std::min(kMostUntaken, options_.room() / (2 * ports_.size()) + 1)) return false;
+  if (*port.untaken >= std::min(kMostUntaken, options_.capacity() / (2 * ports_.size()) + 1)) return false;
   if (port.listener.tls && !arrival.tls) {
     if (line.size() > kLongLine && has_hung_up(arrival.socket)) {
       drop(id);
@@ -222,7 +222,7 @@ bool Acceptor::Loop::make_room_for_handshake(const Source& source, Instant now) 
   const Caller& other = callers_.at(id);
   if (now - other.begun_at < options_.grace && !handshaking_.has_clearly_fewer(source, other.arrival.source))
     return false;
-  ++figures_.evicted;
+  ++metrics_.evicted;
   drop(id);
   return true;
 }
@@ -253,7 +253,7 @@ void Acceptor::Loop::read(Id id, Caller& caller) {
   const Opening opening = may_speak ? port_of(caller).listener.judge(arrival.bytes) : Opening::incomplete;
   if (opening == Opening::complete) return hand_over(id, caller);
   if (opening == Opening::garbage || caller.bytes_read > kMostBytes) {
-    ++figures_.dropped_for_garbage;
+    ++metrics_.dropped_for_garbage;
     return drop(id);
   }
   if (!watch(EPOLL_CTL_MOD, socket, EPOLLIN | EPOLLONESHOT, id)) drop(id);
@@ -274,7 +274,7 @@ void Acceptor::Loop::hand_over(Id id, Caller& caller) {
 void Acceptor::Loop::on_tls_failure(Caller& caller) {
   const Listener& listener = port_of(caller).listener;
   tls::Stream& tls = *caller.arrival.tls;
-  ++figures_.tls_failures;
+  ++metrics_.tls_failures;
   if (const auto line = tls_complaints_.pass("with " + listener.caller + ": " + tls.failure(), Instant::clock::now()))
     os::log("tls_failed", *line);
   if (tls.peer_is_plain()) tls.outgoing().append(listener.answer_to_plain);
@@ -298,8 +298,8 @@ void Acceptor::Loop::drop(Id id) {
   callers_.erase(id);
 }
 
-Acceptor::Acceptor(std::vector<Listener> listeners, Options options, Figures& figures)
-    : loop_(std::make_unique<Loop>(std::move(listeners), std::move(options), figures)) {}
+Acceptor::Acceptor(std::vector<Listener> listeners, Options options, Metrics& metrics)
+    : loop_(std::make_unique<Loop>(std::move(listeners), std::move(options), metrics)) {}
 
 Acceptor::~Acceptor() = default;
 

@@ -35,7 +35,7 @@ struct Listener {
 };
 
 /// Written by the acceptor's thread, and read by any.
-struct Figures {
+struct Metrics {
   std::atomic<std::uint64_t> waiting, evicted, accept_failures, tls_failures, dropped_for_garbage, dropped_for_silence;
 };
 
@@ -49,7 +49,7 @@ class Acceptor {
  public:
   struct Options {
     /// How many connections may wait here, which is whatever descriptors the rest of the process can spare.
-    std::function<std::size_t()> room;
+    std::function<std::size_t()> capacity;
     /// To say something, and then as long again to finish. It is enough for a handshake over a slow and lossy path.
     Duration patience = 10s;
     /// Of those that wait, how many may have begun a handshake, which takes tens of KiB.
@@ -59,7 +59,7 @@ class Acceptor {
     Duration grace = 3s;
   };
 
-  Acceptor(std::vector<Listener> listeners, Options options, Figures& figures);
+  Acceptor(std::vector<Listener> listeners, Options options, Metrics& metrics);
   ~Acceptor();
 
  private:

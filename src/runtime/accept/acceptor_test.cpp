@@ -51,8 +51,8 @@ class AcceptorTest : public testing::Test {
     std::ofstream(files.authority) << authority.certificate;
     std::ofstream(files.certificate) << own.certificate;
     std::ofstream(files.key) << own.key;
-    as_server_ = *tls::Context::load(tls::Context::Side::open_server, files);
-    as_caller_ = *tls::Context::load(tls::Context::Side::caller, files);
+    as_server_ = *tls::Context::load(tls::Context::Side::server, files);
+    as_caller_ = *tls::Context::load(tls::Context::Side::client, files);
     for (const auto& file : {files.authority, files.certificate, files.key}) std::filesystem::remove(file);
   }
 
@@ -66,7 +66,7 @@ class AcceptorTest : public testing::Test {
     };
     target_ = *os::Endpoint::numeric(os::local_address(listeners[0].socket));
     acceptor_.emplace(std::move(listeners), Acceptor::Options{[room] { return room; }, 1h, most_handshakes, grace},
-                      figures_);
+                      metrics_);
   }
 
   Caller prepare(const std::string& from) {
@@ -99,7 +99,7 @@ class AcceptorTest : public testing::Test {
   os::Endpoint target_;
   std::mutex mutex_;
   std::string heard_;
-  Figures figures_;
+  Metrics metrics_;
   std::optional<Acceptor> acceptor_;
 };
 
@@ -108,7 +108,7 @@ TEST_F(AcceptorTest, IdleSocketsEvictEachOtherAndNotAnOlderCallerFromElsewhere) 
   Caller slow = begin_handshake("127.0.0.1");
   std::vector<Caller> idle;
   for (int n = 1; n <= 100; ++n) idle.push_back(call("127.9.0." + std::to_string(n)));
-  ASSERT_TRUE(eventually([&] { return figures_.evicted == 91; }));
+  ASSERT_TRUE(eventually([&] { return metrics_.evicted == 91; }));
   EXPECT_TRUE(eventually([&] { return idle.front().has_been_dropped(); }));
   EXPECT_TRUE(gets_in(slow, "slow"));
   Caller neighbour = call("127.9.0.100");
@@ -127,7 +127,7 @@ TEST_F(AcceptorTest, UnfinishedHandshakesGiveWayToAnotherSourceButNotToTheirOwn)
   EXPECT_TRUE(gets_in(crowd[1], "second"));
   EXPECT_TRUE(gets_in(fourth, "fourth"));
   EXPECT_TRUE(gets_in(other, "other"));
-  EXPECT_EQ(figures_.evicted, 1);
+  EXPECT_EQ(metrics_.evicted, 1);
 }
 
 TEST_F(AcceptorTest, AfterTheGraceTheyGiveWayToAnyone) {
@@ -142,7 +142,7 @@ TEST_F(AcceptorTest, AnOpeningMessageThatNeverEndsIsCutShort) {
   Caller talker = begin_handshake("127.0.0.1");
   talker.say(std::string(100'000, 'x'));
   EXPECT_TRUE(eventually([&] { return talker.has_been_dropped(); }));
-  EXPECT_EQ(figures_.dropped_for_garbage, 1);
+  EXPECT_EQ(metrics_.dropped_for_garbage, 1);
 }
 
 TEST_F(AcceptorTest, AcceptingResumesAfterDescriptorsRanOut) {
@@ -155,9 +155,9 @@ TEST_F(AcceptorTest, AcceptingResumesAfterDescriptorsRanOut) {
   const rlimit none{0, usual.rlim_max};
   setrlimit(RLIMIT_NOFILE, &none);
   const int outcome = connect(*caller.socket, target_.get(), target_.length);
-  for (int wait = 0; wait < 30'000 && figures_.accept_failures == 0; ++wait) usleep(1000);
+  for (int wait = 0; wait < 30'000 && metrics_.accept_failures == 0; ++wait) usleep(1000);
   setrlimit(RLIMIT_NOFILE, &usual);
-  EXPECT_GT(figures_.accept_failures, 0) << outcome;
+  EXPECT_GT(metrics_.accept_failures, 0) << outcome;
   EXPECT_TRUE(gets_in(caller, "second"));
 }
 

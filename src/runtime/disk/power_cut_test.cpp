@@ -68,9 +68,9 @@ class PowerCutTest : public testing::TestWithParam<FileSystem> {
   std::uint64_t cache_flushes() {
     struct stat status {};
     stat((folder / "live").c_str(), &status);
-    std::ifstream figures(fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_dev), minor(status.st_dev)));
+    std::ifstream metrics(fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_dev), minor(status.st_dev)));
     std::uint64_t figure = 0;
-    for (int field = 1; field <= 16; ++field) figures >> figure;
+    for (int field = 1; field <= 16; ++field) metrics >> figure;
     return figure;
   }
 

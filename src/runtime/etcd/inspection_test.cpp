@@ -24,8 +24,8 @@ std::string trouble_with_a_member_that_ignores(int ignored) {
   });
   std::vector<accept::Listener> listeners;
   listeners.push_back(member.listener(std::move(*listener), {}));
-  accept::Figures figures;
-  const accept::Acceptor acceptor(std::move(listeners), {.room = [] { return 100; }}, figures);
+  accept::Metrics metrics;
+  const accept::Acceptor acceptor(std::move(listeners), {.capacity = [] { return 100; }}, metrics);
 
   http::Client http;
   const Members members(http, {address}, {}, {});

@@ -103,7 +103,7 @@ void give_back_spare() {
   }
 }
 
-void keep_warm() {
+void start_prefaulting() {
   keep_what_is_freed();
   if (mallocx) std::thread(work).detach();
 }

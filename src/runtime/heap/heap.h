@@ -10,6 +10,6 @@ void keep_what_is_freed();
 void give_back_spare();
 
 /// Starts a thread that touches memory ahead of need while the process is busy, and that does both of the above.
-void keep_warm();
+void start_prefaulting();
 
 }  // namespace weir::heap

@@ -42,7 +42,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void start() {
     if (over_) return;
-    timer_.expires_at(request_.patience == Duration::zero() ? kNever : Instant::clock::now() + request_.patience);
+    timer_.expires_at(request_.timeout == Duration::zero() ? kNever : Instant::clock::now() + request_.timeout);
     timer_.async_wait([self = shared_from_this()](error_code) { self->fail(); });
     if (!idle().empty()) {
       socket_ = std::move(idle().back());

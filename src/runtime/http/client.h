@@ -16,8 +16,8 @@ class Client {
   struct Request {
     os::Address server;
     std::string target;
-    std::string body;                      ///< POST if there is one, otherwise GET.
-    Duration patience = Duration::zero();  ///< For the whole exchange. Zero: no limit.
+    std::string body;                     ///< POST if there is one, otherwise GET.
+    Duration timeout = Duration::zero();  ///< For the whole exchange. Zero: no limit.
     /// For a response without end: is given each line of the body as it arrives.
     std::function<void(std::string_view line)> on_line;
     bool is_get = false;  ///< GET even though there is a body.

@@ -89,8 +89,8 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
   }
 
  private:
-  void allow(Duration patience) {
-    timer_.expires_after(patience);
+  void allow(Duration timeout) {
+    timer_.expires_after(timeout);
     timer_.async_wait([self = shared_from_this()](error_code cancelled) {
       if (cancelled) return;
       self->handling_ ? self->write({503, "no answer in time\n"}) : self->close();

@@ -30,8 +30,8 @@ net::TlsContexts make_tls() {
   std::ofstream(files.authority) << authority.certificate;
   std::ofstream(files.certificate) << own.certificate;
   std::ofstream(files.key) << own.key;
-  const net::TlsContexts made{.for_clients = *tls::Context::load(tls::Context::Side::open_server, files),
-                              .as_caller = *tls::Context::load(tls::Context::Side::caller, files)};
+  const net::TlsContexts made{.for_clients = *tls::Context::load(tls::Context::Side::server, files),
+                              .as_caller = *tls::Context::load(tls::Context::Side::client, files)};
   for (const auto& file : {files.authority, files.certificate, files.key}) std::filesystem::remove(file);
   return made;
 }
@@ -46,7 +46,7 @@ class EventLoopTest : public testing::Test, public Protocol {
     std::vector<accept::Listener> listeners;
     listeners.push_back(network().listener(std::move(*listener), Port::client));
     if (!needs_first_frame) listeners[0].judge = [](Bytes) { return accept::Opening::complete; };
-    acceptor.emplace(std::move(listeners), accept::Acceptor::Options{[] { return 1000; }, patience}, figures);
+    acceptor.emplace(std::move(listeners), accept::Acceptor::Options{[] { return 1000; }, patience}, metrics);
   }
 
   net::TcpNetwork& network() { return loop->network(); }
@@ -80,7 +80,7 @@ class EventLoopTest : public testing::Test, public Protocol {
   bool needs_first_frame = false;
   Duration patience = 10s;
   std::optional<EventLoop> loop;
-  accept::Figures figures;
+  accept::Metrics metrics;
   std::optional<accept::Acceptor> acceptor;
   os::Address address;
   std::function<void(ConnectionId, Bytes)> react;
@@ -268,9 +268,9 @@ TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAQuietSpeakerIsNot) {
       run_until([&] { return closed.contains(vandal) && closed.contains(late_vandal) && closed.contains(mute); }));
   EXPECT_FALSE(closed.contains(speaker));
   EXPECT_EQ(accepted.size(), 2);
-  EXPECT_EQ(figures.dropped_for_garbage, 1);
+  EXPECT_EQ(metrics.dropped_for_garbage, 1);
   EXPECT_EQ(network().counters().dropped_for_garbage, 1);
-  EXPECT_EQ(figures.dropped_for_silence, 1);
+  EXPECT_EQ(metrics.dropped_for_silence, 1);
 }
 
 TEST_F(EventLoopTest, AFloodingClientDoesNotStarveAnother) {

@@ -30,7 +30,7 @@ bool SocketWriter::wait_for_a_round() {
 }
 
 void SocketWriter::work() {
-  os::name_this_thread("weir-courier");
+  os::name_this_thread("weir-writer");
   for (os::ThreadMeter meter; wait_for_a_round(); is_out_ = false) {
     for (Parcel& parcel : parcels_) deliver(parcel);
     last_round_ = meter.take();

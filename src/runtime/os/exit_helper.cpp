@@ -24,7 +24,7 @@ int ExitHelper::wait_for_death(void* argument) {
     return above + 1 == below || syscall(SYS_close_range, above + 1, below - 1, 0) == 0;
   };
   if (!close_between(-1, low) || !close_between(low, high) || !close_between(high, INT32_MAX)) return 1;
-  syscall(SYS_prctl, PR_SET_NAME, "weir-undertaker");
+  syscall(SYS_prctl, PR_SET_NAME, "weir-exit");
   char never;
   return syscall(SYS_read, brief->pipe, &never, 1);
 }

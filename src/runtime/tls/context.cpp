@@ -42,11 +42,11 @@ Result<Context> Context::load(Side side, const Files& files) {
   SSL_CTX* native = context.native_.get();
   if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_complaint()};
   choose_protocols(native);
-  if (side != Side::open_server) {
+  if (side != Side::server) {
     if (SSL_CTX_load_verify_file(native, files.authority.c_str()) != 1) return unusable(files.authority);
     SSL_CTX_set_verify(native, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   }
-  if (side == Side::caller && files.certificate.empty()) return context;
+  if (side == Side::client && files.certificate.empty()) return context;
   if (SSL_CTX_use_certificate_chain_file(native, files.certificate.c_str()) != 1) return unusable(files.certificate);
   if (SSL_CTX_use_PrivateKey_file(native, files.key.c_str(), SSL_FILETYPE_PEM) != 1) return unusable(files.key);
   return context;
@@ -55,7 +55,7 @@ Result<Context> Context::load(Side side, const Files& files) {
 SSL* Context::begin(const std::string& host) const {
   SSL* ssl = SSL_new(native_.get());
   WEIR_CHECK(ssl);
-  if (side_ != Side::caller) return SSL_set_accept_state(ssl), ssl;
+  if (side_ != Side::client) return SSL_set_accept_state(ssl), ssl;
   SSL_set_connect_state(ssl);
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) == 1) return ssl;
   // OpenSSL takes an empty name to mean that any will do, and a leading dot to mean any in that domain.

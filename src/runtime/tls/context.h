@@ -19,8 +19,8 @@ struct Files {
 class Context {
  public:
   enum class Side {
-    caller,         ///< Checks the server's certificate, and shows its own if it has one.
-    open_server,    ///< Asks callers for no certificate.
+    client,         ///< Checks the server's certificate, and shows its own if it has one.
+    server,         ///< Asks callers for no certificate.
     mutual_server,  ///< Talks only to callers with a certificate from the authority.
   };
 
@@ -34,7 +34,7 @@ class Context {
 
  private:
   std::shared_ptr<ssl_ctx_st> native_;
-  Side side_ = Side::caller;
+  Side side_ = Side::client;
 };
 
 /// Why OpenSSL last failed on this thread. Forgets it too.

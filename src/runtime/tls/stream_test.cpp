@@ -55,33 +55,33 @@ TEST_F(TlsTest, CarriesEveryByteHoweverTheRecordsAreCut) {
   std::string message;
   for (int number = 0; number < 40'000; ++number) message += std::to_string(number);
   for (const std::size_t piece : {1, 7, 16'406, 1 << 20}) {
-    Stream caller(context(Side::caller, nullptr), "10.0.0.1"), server(context(Side::open_server, &ours_));
+    Stream caller(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &ours_));
     EXPECT_EQ(tell(caller, server, message, piece), message);
   }
 }
 
 TEST_F(TlsTest, ACallerTellsNothingToAServerFromAnotherAuthority) {
-  Stream caller(context(Side::caller, nullptr), "10.0.0.1"), server(context(Side::open_server, &theirs_));
+  Stream caller(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &theirs_));
   EXPECT_EQ(tell(caller, server, "secret"), "");
   EXPECT_TRUE(caller.distrusts_peer());
 }
 
 TEST_F(TlsTest, ACallerTellsNothingToAnotherHost) {
   for (const std::string host : {"10.0.0.2", "a2.example.org", ".example.org", "a1", "", "a1.example.org"}) {
-    Stream caller(context(Side::caller, nullptr), host), server(context(Side::open_server, &ours_));
+    Stream caller(context(Side::client, nullptr), host), server(context(Side::server, &ours_));
     EXPECT_EQ(tell(caller, server, "secret"), host == "a1.example.org" ? "secret" : "") << host;
   }
 }
 
 TEST_F(TlsTest, AMutualServerHearsOnlyCallersFromItsAuthority) {
   for (const Identity* issuer : {static_cast<const Identity*>(nullptr), &theirs_, &ours_}) {
-    Stream caller(context(Side::caller, issuer), "10.0.0.1"), server(context(Side::mutual_server, &ours_));
+    Stream caller(context(Side::client, issuer), "10.0.0.1"), server(context(Side::mutual_server, &ours_));
     EXPECT_EQ(tell(caller, server, "hello"), issuer == &ours_ ? "hello" : "");
   }
 }
 
 TEST_F(TlsTest, AnAlteredByteEndsTheStream) {
-  Stream caller(context(Side::caller, nullptr), "10.0.0.1"), server(context(Side::open_server, &ours_));
+  Stream caller(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &ours_));
   ASSERT_EQ(tell(caller, server, "hello"), "hello");
   Buffer plain, heard;
   plain.append("buy 100");
@@ -92,14 +92,14 @@ TEST_F(TlsTest, AnAlteredByteEndsTheStream) {
 }
 
 TEST_F(TlsTest, NoticesACallerWithoutTls) {
-  Stream server(context(Side::open_server, &ours_));
+  Stream server(context(Side::server, &ours_));
   Buffer heard;
   EXPECT_FALSE(server.open("GET / HTTP/1.1", heard));
   EXPECT_TRUE(server.peer_is_plain());
 }
 
 TEST_F(TlsTest, NamesTheFileThatCannotBeUsed) {
-  EXPECT_THAT(Context::load(Side::caller, {"nowhere.pem"}).error().message, HasSubstr("nowhere.pem"));
+  EXPECT_THAT(Context::load(Side::client, {"nowhere.pem"}).error().message, HasSubstr("nowhere.pem"));
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ int run(const Arguments& arguments) {
     return tls ? 0 : fail(tls.error());
   }
   if (!arguments.data.empty()) config->data = arguments.data;
-  heap::keep_warm();
+  heap::start_prefaulting();
   const auto error = server::serve(*config);
   return error ? fail(*error) : 0;
 }

@@ -15,8 +15,8 @@ constexpr std::uint64_t kMostStreamsTimesGroups = wire::kMaxPeerFrameBytes / 16;
 /// It leaves a third of etcd's limit for brokers that join later.
 constexpr std::size_t kMostMembershipBytes = 1 << 20;
 
-server::Place read_place(Table& table) {
-  server::Place place;
+server::BrokerSpec read_place(Table& table) {
+  server::BrokerSpec place;
   table.require("name");
   place.name = read_name(table, "name");
   place.site = table.integer("site", 0, kMostSites - 1, 0);
@@ -115,8 +115,8 @@ std::string to_toml(const Shape& shape) {
 Result<server::Config> read_broker_file(const std::filesystem::path& file,
                                         const std::vector<std::string>& assignments) {
   Table table = Table::load(file);
-  server::Config config{.place = read_place(table)};
-  config.listen_host = table.text("listen", config.place.address.host);
+  server::Config config{.broker = read_place(table)};
+  config.listen_host = table.text("listen", config.broker.address.host);
   table.require("data");
   config.data = file.parent_path() / table.text("data");
   config.cluster = read_name(table, "cluster", config.cluster);

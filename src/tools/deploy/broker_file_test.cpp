@@ -34,7 +34,7 @@ TEST_F(BrokerFile, TheLeastFileJoinsAClusterOnLoopback) {
   const auto config = read(kLeast);
   ASSERT_TRUE(config);
   EXPECT_EQ(config->listen_host, "127.0.0.1");
-  EXPECT_EQ(config->place.member().peer_address, "127.0.0.1:7403");
+  EXPECT_EQ(config->broker.member().peer_address, "127.0.0.1:7403");
   EXPECT_EQ(config->data, folder / "store");
   EXPECT_TRUE(config->founders.members.empty());
 }

@@ -67,12 +67,12 @@ Result<std::vector<Job>> HostFolder::read_jobs(const Contents& contents) const {
   for (const std::string& name : contents.brokers) {
     const auto config = read_broker_file(broker_file(name));
     if (!config) return config.error();
-    jobs.push_back(broker_job(config->place, config->listen_host, contents.options));
+    jobs.push_back(broker_job(config->broker, config->listen_host, contents.options));
   }
   return jobs;
 }
 
-Job HostFolder::broker_job(const server::Place& broker, const std::string& listen_host,
+Job HostFolder::broker_job(const server::BrokerSpec& broker, const std::string& listen_host,
                            const RunOptions& options) const {
   Job job{broker.name,
           broker.address.host,

@@ -54,7 +54,7 @@ class HostFolder {
   /// The etcd members first.
   Result<std::vector<Job>> read_jobs(const Contents& contents) const;
 
-  Job broker_job(const server::Place& broker, const std::string& listen_host, const RunOptions& options) const;
+  Job broker_job(const server::BrokerSpec& broker, const std::string& listen_host, const RunOptions& options) const;
   Job etcd_job(const launcher::Place& member, const std::string& listen_host, const RunOptions& options) const;
 
  private:

@@ -60,7 +60,7 @@ void read_site(Table& site, std::uint16_t port, Inventory& inventory) {
   inventory.sites.push_back(name);
   for (os::Address address : read_hosts(site, "brokers")) {
     const std::string machine = inventory.machine_of(address);
-    const auto on_that_host = [&](const server::Place& broker) { return broker.machine == machine; };
+    const auto on_that_host = [&](const server::BrokerSpec& broker) { return broker.machine == machine; };
     if (!address.port)
       address.port = port + kPortsBetweenBrokers * std::ranges::count_if(inventory.brokers, on_that_host);
     inventory.add_broker(std::move(address));
@@ -75,7 +75,7 @@ void read_site(Table& site, std::uint16_t port, Inventory& inventory) {
 /// Three brokers' machines, in as many sites as there are. With fewer machines one, as two tolerate no loss either.
 void place_etcd(Inventory& inventory, std::uint16_t port) {
   for (std::size_t turn = 0; turn < kEtcdMembers * inventory.sites.size(); ++turn) {
-    const auto broker = std::ranges::find_if(inventory.brokers, [&](const server::Place& place) {
+    const auto broker = std::ranges::find_if(inventory.brokers, [&](const server::BrokerSpec& place) {
       const auto beside = [&](const Inventory::EtcdMember& member) {
         return inventory.machine_of(member.client) == place.machine;
       };
@@ -130,7 +130,7 @@ std::string Inventory::machine_of(const os::Address& address) const {
 
 void Inventory::add_broker(os::Address address) {
   const std::uint32_t site = sites.size() - 1;
-  const auto number = std::ranges::count(brokers, site, &server::Place::site) + 1;
+  const auto number = std::ranges::count(brokers, site, &server::BrokerSpec::site) + 1;
   brokers.push_back({fmt::format("{}{}{}", sites[site], sites[site].size() == 1 ? "" : "-", number), site, address,
                      machine_of(address)});
 }

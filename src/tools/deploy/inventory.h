@@ -24,7 +24,7 @@ struct Inventory {
   std::filesystem::path data = "/var/lib/weir";  ///< Each process has a folder of its own name in it.
   std::string etcd_program = "etcd";
   std::vector<std::string> sites;
-  std::vector<server::Place> brokers;
+  std::vector<server::BrokerSpec> brokers;
   std::vector<EtcdMember> etcd;
   std::map<std::string, std::string> machines;  ///< Their names, by each address's host that the operator gave them.
   Shape shape;

@@ -50,7 +50,7 @@ Error died_early(const Children::Exit& exit, const fs::path& folder) {
 std::optional<Error> await_readiness(Children& children, const Inventory& inventory, const fs::path& folder) {
   const tls::Files files = HostFolder(folder).tls_files(inventory.name_of_etcd(0));  // etcd asks for a certificate.
   const Result<tls::Context> tls = inventory.security == Inventory::Security::tls
-                                       ? tls::Context::load(tls::Context::Side::caller, files)
+                                       ? tls::Context::load(tls::Context::Side::client, files)
                                        : tls::Context();
   if (!tls) return tls.error();
   const Readiness readiness(inventory, *tls);

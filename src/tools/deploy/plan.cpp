@@ -28,8 +28,8 @@ os::Address to_listen_on(const os::Address& address) {
 }
 
 /// Every loopback address is on the one machine, whatever the inventory calls it.
-bool share_memory(const server::Place& one, const server::Place& other) {
-  const auto is_local = [](const server::Place& broker) {
+bool share_memory(const server::BrokerSpec& one, const server::BrokerSpec& other) {
+  const auto is_local = [](const server::BrokerSpec& broker) {
     const auto endpoint = os::Endpoint::numeric(to_listen_on(broker.address));
     return endpoint && endpoint->is_loopback();
   };
@@ -64,7 +64,7 @@ std::map<std::string, HostFolder::Contents> Plan::hosts() const {
     const std::string machine = inventory_.machine_of(address);
     return hosts.try_emplace(machine, HostFolder::Contents{machine, run_options()}).first->second;
   };
-  for (const server::Place& broker : inventory_.brokers) host_of(broker.address).brokers.push_back(broker.name);
+  for (const server::BrokerSpec& broker : inventory_.brokers) host_of(broker.address).brokers.push_back(broker.name);
   for (std::size_t index = 0; index < inventory_.etcd.size(); ++index)
     host_of(inventory_.etcd[index].client).etcd.push_back(inventory_.name_of_etcd(index));
   return hosts;
@@ -74,7 +74,7 @@ std::map<std::string, HostFolder::Contents> Plan::hosts() const {
 std::set<std::string> Plan::founding_hosts() const {
   std::set<std::string> hosts;
   std::vector<std::size_t> in_site(inventory_.sites.size());
-  for (const server::Place& broker : inventory_.brokers)
+  for (const server::BrokerSpec& broker : inventory_.brokers)
     if (in_site[broker.site] < kFoundingHostsInSite && hosts.insert(broker.machine).second) ++in_site[broker.site];
   return hosts;
 }
@@ -151,8 +151,8 @@ std::optional<Error> Plan::check_against(const Inventory& earlier) const {
     return refuse(is_secure() ? "the cluster would be secure" : "the cluster would have no security");
   if (earlier.sites != inventory_.sites) return refuse("the sites are " + quote_all(inventory_.sites));
   if (earlier.etcd != inventory_.etcd) return refuse("etcd would run elsewhere (list its hosts to keep them)");
-  for (const server::Place& broker : inventory_.brokers) {
-    const auto same_place = std::ranges::find(earlier.brokers, broker.address, &server::Place::address);
+  for (const server::BrokerSpec& broker : inventory_.brokers) {
+    const auto same_place = std::ranges::find(earlier.brokers, broker.address, &server::BrokerSpec::address);
     if (same_place != earlier.brokers.end() && same_place->name != broker.name) {
       return refuse(fmt::format("{} would be {} (add brokers at a list's end)", broker.address.text(), broker.name));
     }
@@ -168,14 +168,15 @@ std::string Plan::security_lines(const std::string& name, const std::string& ope
                      quote(operator_hash));
 }
 
-std::string Plan::broker_file(const server::Place& broker, bool may_found, const std::string& operator_hash) const {
+std::string Plan::broker_file(const server::BrokerSpec& broker, bool may_found,
+                              const std::string& operator_hash) const {
   auto members = inventory_.etcd;
   std::stable_partition(members.begin(), members.end(), [&](const auto& member) { return member.site == broker.site; });
   std::vector<std::string> etcd;
   for (const auto& member : members) etcd.push_back(member.client.text());
   Overrides settings = inventory_.settings;
   const auto neighbours = std::ranges::count_if(
-      inventory_.brokers, [&](const server::Place& other) { return share_memory(other, broker); });
+      inventory_.brokers, [&](const server::BrokerSpec& other) { return share_memory(other, broker); });
   if (neighbours > 1) settings.try_emplace("brokers_on_host", std::to_string(neighbours));
   return fmt::format("name = {}\nsite = {}\nhost = {}\nport = {}\nlisten = {}\n", quote(broker.name), broker.site,
                      quote(broker.address.host), broker.address.port, quote(to_listen_on(broker.address).host)) +
@@ -187,7 +188,7 @@ std::string Plan::broker_file(const server::Place& broker, bool may_found, const
 
 std::string Plan::founders_file() const {
   std::string text = "brokers = [\n";
-  for (const server::Place& broker : inventory_.brokers) {
+  for (const server::BrokerSpec& broker : inventory_.brokers) {
     text += fmt::format("  {{name = {}, site = {}, host = {}, port = {}, machine = {}}},\n", quote(broker.name),
                         broker.site, quote(broker.address.host), broker.address.port, quote(broker.machine));
   }
@@ -213,7 +214,7 @@ std::string Plan::etcd_file(std::size_t index) const {
   return to_toml(config);
 }
 
-Job Plan::broker_job(const server::Place& broker) const {
+Job Plan::broker_job(const server::BrokerSpec& broker) const {
   return folder_for(broker.address).broker_job(broker, to_listen_on(broker.address).host, run_options());
 }
 
@@ -226,13 +227,13 @@ Job Plan::etcd_job(std::size_t index) const {
 std::vector<Job> Plan::jobs() const {
   std::vector<Job> jobs;
   for (std::size_t index = 0; index < inventory_.etcd.size(); ++index) jobs.push_back(etcd_job(index));
-  for (const server::Place& broker : inventory_.brokers) jobs.push_back(broker_job(broker));
+  for (const server::BrokerSpec& broker : inventory_.brokers) jobs.push_back(broker_job(broker));
   return jobs;
 }
 
 std::optional<Error> Plan::write_cluster_json(const std::map<std::string, int>& pids) const {
   std::vector<std::string> brokers, etcd;
-  for (const server::Place& broker : inventory_.brokers) {
+  for (const server::BrokerSpec& broker : inventory_.brokers) {
     json::object entry = describe(broker_job(broker), broker.site, pids);
     entry["client"] = address_of(Service::client, broker.address).text();
     entry["stomp"] = address_of(Service::stomp, broker.address).text();

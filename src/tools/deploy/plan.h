@@ -45,11 +45,11 @@ class Plan {
   void remove_what_has_moved(const Inventory& earlier) const;
   std::set<std::string> founding_hosts() const;
   RunOptions run_options() const { return {inventory_.data, inventory_.etcd_program, inventory_.security}; }
-  std::string broker_file(const server::Place& broker, bool may_found, const std::string& operator_hash) const;
+  std::string broker_file(const server::BrokerSpec& broker, bool may_found, const std::string& operator_hash) const;
   std::string etcd_file(std::size_t index) const;
   std::string security_lines(const std::string& name, const std::string& operator_hash) const;
   std::string founders_file() const;
-  Job broker_job(const server::Place& broker) const;
+  Job broker_job(const server::BrokerSpec& broker) const;
   Job etcd_job(std::size_t index) const;
 
   Inventory inventory_;

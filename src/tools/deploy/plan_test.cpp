@@ -24,13 +24,13 @@ TEST(Plan, EachBrokerReadsItsPlaceAndHasItsOwnSitesEtcdFirst) {
   ASSERT_FALSE(Plan(*inventory_of(three_sites("'rack{09..10}.example'")), folder.path()).write());
   const auto west = read_broker_file(folder / "hosts/rack10.example/brokers/west-2.toml");
   ASSERT_TRUE(west) << west.error().message;
-  EXPECT_EQ(west->place.address.text(), "rack10.example:7400");
-  EXPECT_EQ(west->place.site, 1);
+  EXPECT_EQ(west->broker.address.text(), "rack10.example:7400");
+  EXPECT_EQ(west->broker.site, 1);
   EXPECT_EQ(west->listen_host, "0.0.0.0");
   EXPECT_EQ(west->etcd, (std::vector<os::Address>{{"rack09.example", 7404}, {"10.1.0.1", 7404}, {"10.3.0.1", 7404}}));
   EXPECT_EQ(west->founders.members.size(), 7);
   EXPECT_EQ(west->tuning.silence, 2s);
-  EXPECT_EQ(read_broker_file(folder / "hosts/10.3.0.1/brokers/c2.toml")->place.address.text(), "10.3.0.1:7410");
+  EXPECT_EQ(read_broker_file(folder / "hosts/10.3.0.1/brokers/c2.toml")->broker.address.text(), "10.3.0.1:7410");
 }
 
 TEST(Plan, ABrokerAddedLaterIsNoFounder) {
@@ -93,7 +93,7 @@ TEST(Plan, AMachineWithSeveralAddressesIsOneHost) {
   EXPECT_THAT(plan.hosts().at("big").brokers, testing::ElementsAre("a1", "a2", "a5"));
   EXPECT_EQ(plan.hosts().at("big").etcd.size(), 1);
   const auto broker = read_broker_file(folder / "hosts/big/brokers/a2.toml");
-  EXPECT_EQ(broker->place.member().machine, "big");
+  EXPECT_EQ(broker->broker.member().machine, "big");
   EXPECT_EQ(broker->founders.members[0].machine, "big");
   EXPECT_EQ(broker->founders.members[2].machine, "10.0.0.3");
 }

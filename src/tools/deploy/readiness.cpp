@@ -5,7 +5,7 @@ namespace weir::deploy {
 Readiness::Readiness(const Inventory& inventory, tls::Context tls)
     : pause_(50ms + 1ms * inventory.brokers.size()), http_(std::nullopt, std::move(tls)) {
   std::map<std::string, http::Client::Request> questions;
-  for (const server::Place& broker : inventory.brokers)
+  for (const server::BrokerSpec& broker : inventory.brokers)
     questions[broker.name] = {address_of(server::Service::http, broker.address), "/readyz", "", 5s};
   // A member answers clients only once it has joined a majority.
   for (std::size_t index = 0; index < inventory.etcd.size(); ++index)

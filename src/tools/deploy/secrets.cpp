@@ -61,7 +61,7 @@ Result<std::string> Secrets::write(const Inventory& inventory, const FilesOf& fi
   const auto issuer = read_identity(authority(), authority_key);
   if (!issuer) return issuer.error();
 
-  for (const server::Place& broker : inventory.brokers) {
+  for (const server::BrokerSpec& broker : inventory.brokers) {
     const tls::Files files = files_of(broker.name, broker.address);
     if (auto error = issue(*issuer, broker.name, {broker.address.host}, files)) return *error;
   }

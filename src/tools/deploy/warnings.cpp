@@ -7,7 +7,7 @@ namespace weir::deploy {
 std::vector<std::string> warnings_about(const Inventory& inventory) {
   std::set<std::string> machines;
   std::vector<std::set<std::string>> machines_in_site(inventory.sites.size());
-  for (const server::Place& broker : inventory.brokers) {
+  for (const server::BrokerSpec& broker : inventory.brokers) {
     machines.insert(broker.machine);
     machines_in_site[broker.site].insert(broker.machine);
   }

@@ -143,7 +143,7 @@ std::optional<KeysHash> EtcdApi::hash_at(const Place& place, std::uint64_t revis
   const Reply reply = ask({.server = place.peer(),
                            .target = "/members/hashkv",
                            .body = fmt::format(R"({{"revision": {}}})", revision),
-                           .patience = kMostPatience,
+                           .timeout = kMostPatience,
                            .is_get = true});
   if (reply.status != 200) return std::nullopt;
   const json::value said = parse(reply.body);

@@ -50,12 +50,13 @@ class Announcement {
     static constexpr std::size_t kMostNewcomers = 128;
     std::vector<accept::Listener> listeners;
     listeners.push_back(server_.listener(std::move(socket), tls));
-    acceptor_.emplace(std::move(listeners), accept::Acceptor::Options{.room = [] { return kMostNewcomers; }}, figures_);
+    acceptor_.emplace(std::move(listeners), accept::Acceptor::Options{.capacity = [] { return kMostNewcomers; }},
+                      figures_);
   }
 
  private:
   http::Server server_;
-  accept::Figures figures_;
+  accept::Metrics figures_;
   std::optional<accept::Acceptor> acceptor_;
 };
 
@@ -346,7 +347,7 @@ Result<Bootstrap> prepare(const Config& config) {
   if (!lock) return lock.error();
   chmod(config.data.c_str(), S_IRWXU);                         // As etcd would have made it.
   if (config.others.empty()) return Bootstrap::found(config);  // There is nobody to ask, or to copy from.
-  const auto as_caller = tls_for(config, tls::Context::Side::caller);
+  const auto as_caller = tls_for(config, tls::Context::Side::client);
   const auto as_server = tls_for(config, tls::Context::Side::mutual_server);
   if (!as_caller) return as_caller.error();
   if (!as_server) return as_server.error();
