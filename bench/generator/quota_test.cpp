@@ -5,8 +5,8 @@
 #include <set>
 
 #include "bench/generator/workload/shape.h"
-#include "core/edge/form_counts.h"
-#include "core/edge/key_counts.h"
+#include "core/edge/delivery/form_counts.h"
+#include "core/edge/delivery/key_counts.h"
 #include "core/tenant/tenant.h"
 #include "matching/filter/filter.h"
 

@@ -51,7 +51,7 @@ bool FrontEnd::may_reopen(Account* account, const wire::Open& open) {
 
 void FrontEnd::recount_if_changed() {
   std::uint64_t mark = context_.tenants.accounts.size();
-  for (const auto& [log, group] : edge_.groups()) mark = mark * 31 + raw(log) + group.replica().local_log().head();
+  for (const auto& [log, group] : edge_.groups()) mark = mark * 31 + raw(log) + group.log().head();
   for (const auto& [log, stream] : logs_.streams())
     mark = mark * 31 + raw(log) + stream.stream_writer.publisher_table().size();
   if (std::exchange(logs_when_counted_, mark) == mark) return;

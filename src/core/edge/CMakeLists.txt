@@ -1,2 +1,3 @@
-weir_folders(sessions)
-weir_library(edge USES weir_edge_sessions)
+# The parts of the edge, which edge.h describes. Each may use only those named before it.
+weir_folders(sessions delivery catch_up quotas changes opening retention)
+weir_library(edge USES weir_edge_opening weir_edge_retention)

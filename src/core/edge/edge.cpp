@@ -1,135 +1,175 @@
-// The edge: events coming in, and the order of work in a beat.
-
 #include "core/edge/edge.h"
 
 #include "base/check.h"
 
 namespace weir {
 namespace {
-
-/// Filters parsed or indexed in one beat. It keeps turns short when a whole tenant arrives at once.
+/// How many ordinary filters one step may compile or index in a turn. It keeps turns short when a whole tenant arrives.
 constexpr int kFiltersPerTurn = 600;
-constexpr std::size_t kArrivalsWorthTaking = 32;
-
 }  // namespace
 
-Edge::Edge(FlowTable& board, Network& network, OnErased on_erased)
-    : context_(board.context),
-      network_(network),
-      on_erased_(std::move(on_erased)),
-      upstream_(board, *this),
+Edge::Edge(FlowTable& flows, Network& network, SessionRegistry::OnErased on_erased)
+    : context_(flows.context),
+      upstream_(flows, *this),
+      sessions_(context_.tenants, context_.telemetry, network, std::bind_front(&Edge::on_stopping, this),
+                std::move(on_erased)),
       dispatcher_(context_, network, upstream_.summary()),
-      catch_up_(board, dispatcher_, upstream_, *this),
-      retention_(board, upstream_, *this) {}
+      offsets_(upstream_, context_.cluster.membership.shape.streams),
+      backlogs_(context_.settings, context_.clock, network, sessions_),
+      checkpoints_(context_.settings, context_.clock, network, sessions_, dispatcher_, offsets_),
+      catch_up_(flows, upstream_, sessions_, dispatcher_, offsets_, backlogs_,
+                std::bind_front(&ChangePipeline::wake, &changes_)),
+      quotas_(context_, sessions_, dispatcher_, load_pacer_),
+      changes_(context_, network, upstream_, sessions_, dispatcher_, offsets_, checkpoints_, catch_up_, quotas_,
+               load_pacer_),
+      crash_guard_(context_, sessions_),
+      loader_(context_, upstream_, sessions_, dispatcher_, catch_up_, quotas_, load_pacer_, changes_, crash_guard_),
+      opener_(context_.telemetry, network, sessions_, crash_guard_, loader_),
+      retention_(flows, upstream_, sessions_, offsets_) {}
 
-void Edge::lead(Replica& replica) {
-  WEIR_CHECK(!groups_.contains(replica.id()));
-  groups_.try_emplace(replica.id(), replica, [this](const auto& sessions) {
-    to_close_.insert(to_close_.end(), sessions.begin(), sessions.end());
-  });
-  count_usage();
+void Edge::lead(std::unique_ptr<GroupLog> log) {
+  sessions_.add_group(std::move(log), std::bind_front(&ChangePipeline::on_batches_saved, &changes_));
+  quotas_.count_usage();
 }
 
 void Edge::stop_leading(LogId group) {
-  send_elsewhere(groups_.at(group));
-  WEIR_CHECK(groups_.at(group).attached_count() == 0);
-  groups_.erase(group);
-  usage_may_have_fallen_ = true;
+  sessions_.remove_group(group);
   retention_.forget(group);
 }
 
-Session* Edge::find(ChannelKey channel_key) const {
-  const auto found = channel_keys_.find(channel_key);
-  return found == channel_keys_.end() ? nullptr : found->second;
+void Edge::open(LogId group, ChannelKey channel_key, const wire::Open& open, NameBinding binding) {
+  changes_.take_arrivals();
+  opener_.open(group, channel_key, open, binding);
 }
 
-const OffsetVector& Edge::offset_vector() {
-  if (offset_vector_) return offset_vector_;
-  Offsets offsets(context_.cluster.membership.shape.streams);
-  for (flow::Stream stream = 0; stream < offsets.size(); ++stream) offsets[stream] = upstream_.cursor(stream);
-  return offset_vector_ = offset_vector_at(std::move(offsets));
+void Edge::close(ChannelKey channel_key, const wire::Close& close) {
+  changes_.take_arrivals();
+  Session* session = sessions_.find(channel_key);
+  if (!session) return;
+  if (close.graceful)
+    changes_.close_gracefully(*session);
+  else
+    sessions_.remove(*session);
 }
 
-/// The cut up to which the session has been sent all that it is owed.
-OffsetVector Edge::reached(const Session& session) {
-  if (session.state == State::live && !session.is_holding) return offset_vector();
-  if (!session.replayed) return session.sent;
-  WEIR_CHECK(session.state == State::catching_up && session.sent);
-  Offsets offsets = *session.sent;
-  raise(offsets, *session.replayed);
-  return offset_vector_at(std::move(offsets));
+void Edge::disconnect(ConnectionId id) {
+  ClientConnection* connection = sessions_.find(id);
+  if (!connection) return;
+  dispatcher_.forget(*connection);
+  backlogs_.forget(*connection);
+  sessions_.disconnect(*connection);
 }
 
+void Edge::on_stopping(Session& session) {
+  quotas_.on_stopping(session);
+  changes_.on_stopping(session);
+  dispatcher_.discard_held(session);
+  catch_up_.on_stopping(session);
+  crash_guard_.on_load_ended(session, /*is_finished=*/false);
+}
+
+bool Edge::has_sessions(ConnectionId id) const {
+  const ClientConnection* connection = sessions_.find(id);
+  return connection && !connection->sessions().empty();
+}
+
+bool Edge::was_recently_written(ConnectionId id) const {
+  const ClientConnection* connection = sessions_.find(id);
+  return connection && context_.clock.now - connection->output().written_at < context_.settings.heartbeat;
+}
+
+std::optional<Suspect> Edge::suspect() const {
+  const Session* session = dispatcher_.session_at_work();
+  if (!session) return std::nullopt;
+  return crash_guard_.describe(*session);
+}
+
+/// Events are gathered until the next beat, unless so many have come that they should not wait.
 void Edge::consume(const flow::Batch& batch) {
-  if (batch.lost) {
-    for (auto& [connection, line] : lines_)
-      for (auto& [channel, session] : line.sessions)
-        if ((session->state == State::live && session->sent) || session->replayed) on_events_lost(*session);
-  }
-  if (offset_vector_ && (*offset_vector_)[batch.stream] != batch.to) offset_vector_ = nullptr;
-  catch_up_.record(batch);
+  offsets_.on_batch(batch);
+  catch_up_.on_live_batch(batch);
   dispatcher_.gather_live(batch);
   if (dispatcher_.gathered_bytes() <= 2 * context_.settings.chunk_bytes) return;
-  deliver();
-  next_beat_ = context_.clock.now;  // It must see what has been written.
+  deliver_live();
+  next_beat_ = context_.clock.now;  // A beat in this turn must check the backlogs of the connections just written to.
 }
 
-/// Until this has been called, offset_vector() is ahead of what sessions have been sent.
-void Edge::deliver() {
+void Edge::deliver_live() {
   const bool is_complete = dispatcher_.deliver_live();
-  for (const SessionRef& session : dispatcher_.take_overflowed()) {
-    context_.telemetry.notice(session->is_holding ? "hold_overflowed" : "output_overflowed", session->record().name);
-    fall_behind_partly_sent(*session, session->is_holding ? session->sent : delivered_);
-  }
-  if (!is_complete) leave_all_to_catch_up();
-  delivered_ = offset_vector();
+  catch_up_.after_live_delivery(is_complete);
 }
 
 bool Edge::has_much_to_deliver() const {
   return context_.clock.now >= next_beat_ && dispatcher_.gathered_bytes() > context_.settings.chunk_bytes / 16;
 }
 
-/// All that makes a packet is done together, so that each client, relay and backup gets one for each beat. An edge that
-/// has delivered nothing lately does not wait.
 void Edge::work() {
   upstream_.repair_gaps();
   release_paced();
-  if (context_.clock.housekeeping || context_.clock.due(next_beat_))
+  if (context_.clock.housekeeping || context_.clock.due(next_beat_)) {
     beat();
-  else if (int budget = kFiltersPerTurn; !to_admit_.empty())
-    admit_changes(budget);
-  context_.clock.wake_at(std::min(pacer_.next_release(), change_batch_pacer_.next_release()));
+  } else if (changes_.has_changes_to_admit()) {
+    int budget = kFiltersPerTurn;
+    changes_.admit(budget);
+  }
+  context_.clock.wake_at(std::min(load_pacer_.next_release(), changes_.next_release()));
 }
 
+void Edge::release_paced() {
+  changes_.release_paced();
+  if (!context_.clock.due(load_pacer_.next_release())) return;
+  for (const SessionRef& session : load_pacer_.release(context_.clock.now)) {
+    if (!session->is_active()) continue;
+    if (session->is_loaded())
+      changes_.resume_admitting(session);
+    else
+      loader_.resume(session);
+  }
+}
+
+/// A beat does together all the work that sends anything, so that each client, relay and backup gets one packet for it.
+/// After a beat that delivered events, the next waits for `edge_tick`. An idle edge does not wait.
 void Edge::beat() {
-  close_change_batches(to_close_);
-  to_close_.clear();
-  deliver();
+  changes_.acknowledge();
+  deliver_live();
   catch_up_.work();
   dispatcher_.charge_tenants();
+
   int budget = kFiltersPerTurn;
-  open_change_batches(budget);
-  // Sessions that have failed over are already late, but the changes of the others must not starve meanwhile.
+  changes_.open_batches(budget);
+  // Sessions that have failed over are already late, so they go first, but new changes always get half a budget.
   budget = kFiltersPerTurn;
-  join(budget);
-  // A change can go nowhere before the next fence, and a few together cost far less than each alone.
-  if (!arrivals_.empty() && !context_.puts_off() && (arrivals_.size() >= kArrivalsWorthTaking || upstream_.may_fence()))
-    take_arrivals();
+  loader_.work(budget);
+  changes_.take_arrivals_if_worthwhile();
   budget = std::max(budget, kFiltersPerTurn / 2);
-  admit_changes(budget);
-  const bool has_more = !to_install_.empty() || !to_wake_.empty();
+  changes_.admit(budget);
+
+  const bool has_more = loader_.has_filters_to_load() || changes_.has_batches_to_open();
   if (has_more) context_.clock.wake_at(context_.clock.now);
   const bool rests = !has_more && !catch_up_.is_replaying() && !dispatcher_.written().empty();
   next_beat_ = context_.clock.now + (rests ? context_.clock.priority.stretched(context_.settings.edge_tick) : 0s);
 
-  for (Line* line : dispatcher_.written()) check_backlog(*line);
-  if (catch_up_.has_waiting() && !join_batch_) catch_up_.start(offset_vector());
+  for (ClientConnection* connection : dispatcher_.written()) check_backlog(*connection);
+  if (catch_up_.has_waiting() && !loader_.is_gathering()) catch_up_.start_replays();
   if (context_.clock.housekeeping) do_housekeeping();
-  if (context_.clock.housekeeping) tidy_quarantine();
-  if (!context_.puts_off()) checkpoint_lines();
-  send_checkpoints();
-  for (auto& [id, group] : groups_) group.flush();
+  if (!context_.puts_off()) checkpoints_.add_routine_items();
+  checkpoints_.send(changes_);
+  sessions_.flush_groups();
   upstream_.work(context_.telemetry.counters.events_pulled, context_.telemetry.counters.events_wanted);
+}
+
+void Edge::check_backlog(ClientConnection& connection) {
+  if (backlogs_.measure(connection)) catch_up_.on_connection_full(connection);
+}
+
+void Edge::do_housekeeping() {
+  WEIR_CHECK(dispatcher_.gathered_bytes() ==
+             0);  // Otherwise `offsets_` would be ahead of what sessions have been sent.
+  for (auto& [id, connection] : sessions_.connections())
+    if (connection.backlog().bytes) check_backlog(connection);
+  sessions_.redirect_stranded();
+  retention_.work();
+  crash_guard_.do_housekeeping();
 }
 
 }  // namespace weir

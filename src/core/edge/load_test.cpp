@@ -2,12 +2,12 @@
 
 #include <gtest/gtest.h>
 
-#include "core/edge/form_counts.h"
-#include "core/edge/load_pacer.h"
-#include "core/edge/long_searches.h"
-#include "core/edge/matching_work.h"
-#include "core/edge/quarantine.h"
-#include "core/edge/replay_turns.h"
+#include "core/edge/catch_up/replay_turns.h"
+#include "core/edge/delivery/form_counts.h"
+#include "core/edge/delivery/long_searches.h"
+#include "core/edge/delivery/matching_work.h"
+#include "core/edge/opening/quarantine.h"
+#include "core/edge/quotas/load_pacer.h"
 
 namespace weir {
 namespace {

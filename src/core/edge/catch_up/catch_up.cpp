@@ -1,0 +1,505 @@
+#include "core/edge/catch_up/catch_up.h"
+
+#include "base/check.h"
+
+namespace weir {
+namespace {
+
+using State = Session::State;
+
+/// These are besides the others, so that clients that do not read cannot keep everybody else from catching up.
+constexpr std::ptrdiff_t kMostPausedReplayGroups = 16;
+/// A filter counts as one more for each so many bytes of its cost.
+constexpr std::size_t kBytesOfALargeFilter = 4096;
+/// Sessions that were away for long travel apart, so that they do not hold up those that only missed a moment.
+constexpr std::uint64_t kFarEntries = 4096;
+/// For more filters than this, the edge's own summary is about as tight, and costs nothing to make.
+constexpr std::size_t kMostFiltersToSummarise = 1500;
+/// Within these, describing a lone replay group to every primary costs less than its relays' fetching the whole feed.
+constexpr std::size_t kMostLoneFilters = 25'000;
+constexpr std::uint64_t kLeastLoneEntries = 256;
+
+bool is_behind_by(std::uint64_t entries, const Offsets& sent, const Offsets& now) {
+  for (std::size_t stream = 0; stream < now.size(); ++stream)
+    if (count_of(now[stream]) > count_of(sent[stream]) + entries) return true;
+  return false;
+}
+
+std::uint64_t entries_behind(const Offsets& sent, const Offsets& now) {
+  std::uint64_t entries = 0;
+  for (std::size_t stream = 0; stream < now.size(); ++stream)
+    entries += count_of(now[stream]) - std::min(count_of(now[stream]), count_of(sent[stream]));
+  return entries;
+}
+
+}  // namespace
+
+CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& sessions, Dispatcher& dispatcher,
+                 LiveOffsets& offsets, const Backlogs& backlogs, OnProgress on_progress)
+    : flows_(flows),
+      upstream_(upstream),
+      sessions_(sessions),
+      dispatcher_(dispatcher),
+      offsets_(offsets),
+      backlogs_(backlogs),
+      on_progress_(std::move(on_progress)),
+      catch_up_buffer_(flows.context.settings.catch_up_buffer_bytes, flows.context.settings.chunk_bytes / 8) {}
+
+// ---- A session's beginning and end ----
+
+void CatchUp::expect(Session& session, bool is_resuming) {
+  Session::Progress& progress = session.progress.edit();
+  progress.sent = session.logged();
+  progress.is_ahead_of_sent = is_resuming;
+  if (!is_orphan(session)) return;
+  // Its replay may come from the primaries. An edge usually has no links to those, and a link to a far site takes two
+  // round trips to make, so start now.
+  for (flow::Stream stream = 0; stream < flows_.context.cluster.membership.shape.streams; ++stream)
+    flows_.peers.reach(flows_.placements.of(LogId{stream}).primary);
+}
+
+void CatchUp::join(Session& session) {
+  WEIR_CHECK(session.state == State::joining && session.is_loaded() && session.batch_size() == 0);
+  Session::Progress& progress = session.progress.edit();
+  progress.joined = offsets_.current();
+  if (progress.sent && !session.record().selectors.empty())
+    fall_behind(session, progress.sent);
+  else
+    make_live(session);
+}
+
+void CatchUp::make_live(Session& session) {
+  Session::Progress& progress = session.progress.edit();
+  WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
+  WEIR_CHECK(!progress.replayed && !session.matching().is_holding && session.batch_size() == 0);
+  session.state = State::live;
+  progress.is_ahead_of_sent = false;
+  progress.joined = nullptr;
+  progress.barrier = {};
+  dispatcher_.on_caught_up(session);
+  on_progress_(session);
+}
+
+void CatchUp::end_for_lost_events(Session& session) {
+  sessions_.end_permanently(*session.group, session.record(), Code::data_lost);
+}
+
+// ---- Falling behind ----
+
+void CatchUp::on_live_batch(const flow::Batch& batch) {
+  if (batch.lost) {
+    for (const auto& [id, connection] : sessions_.connections())
+      for (const auto& [channel, session] : connection.sessions())
+        if ((session->state == State::live && session->progress().sent) || session->progress().replayed)
+          end_for_lost_events(*session);
+  }
+  if (waiting_.empty() && replay_groups_.empty()) return;
+  catch_up_buffer_.add(batch);
+  newly_recorded_bytes_ += batch.events.size();
+}
+
+void CatchUp::after_live_delivery(bool is_complete) {
+  Telemetry& telemetry = flows_.context.telemetry;
+  for (const SessionRef& session : dispatcher_.take_overflowed()) {
+    telemetry.notice(session->matching().is_holding ? "hold_overflowed" : "output_overflowed", session->record().name);
+    fall_behind_live(*session);
+  }
+  if (!is_complete) {
+    // The turn had no time to match all that had arrived. A replay can match the rest, since it works in slices.
+    bool has_any = false;
+    for (const auto& [id, connection] : sessions_.connections()) {
+      for (const auto& [channel, session] : connection.sessions()) {
+        if (session->state != State::live || !session->may_be_owed_events()) continue;
+        fall_behind_live(*session);
+        has_any = true;
+      }
+    }
+    if (has_any) telemetry.notice("matching_cut_short");
+  }
+  delivered_ = offsets_.current();
+}
+
+void CatchUp::on_connection_full(const ClientConnection& connection) {
+  if (pause_for(connection)) return;
+  for (const auto& [channel, session] : connection.sessions()) {
+    if (session->state != State::live && session->state != State::catching_up) continue;
+    if (!session->may_be_owed_events()) continue;
+    if (session->progress().is_within_batch) continue;  // resume_batch() will wait for it or drop it.
+    flows_.context.telemetry.notice("session_fell_behind", session->record().name);
+    fall_behind(*session, offsets_.reached(*session));
+  }
+}
+
+void CatchUp::fall_behind(Session& session, OffsetVector sent) {
+  WEIR_CHECK(sent && session.is_active() && session.is_loaded());
+  dispatcher_.discard_held(session);
+  Session::Progress& progress = session.progress.edit();
+  progress.sent = std::move(sent);
+  progress.is_ahead_of_sent |= session.batch_size() > 0;
+  if (progress.is_within_batch) {
+    progress.is_within_batch = false;
+    progress.is_ahead_of_sent = true;
+    progress.barrier = {};
+  }
+  progress.replayed = nullptr;
+  if (session.state != State::behind) waiting_.push_back(&session);
+  session.state = State::behind;
+}
+
+void CatchUp::fall_behind_partly_sent(Session& session, OffsetVector sent) {
+  fall_behind(session, std::move(sent));
+  session.progress.edit().is_ahead_of_sent = true;
+  session.progress.edit().barrier = {};
+}
+
+/// The session missed some events of the last live delivery. If it was holding events, those are discarded too.
+void CatchUp::fall_behind_live(Session& session) {
+  fall_behind_partly_sent(session, session.matching().is_holding ? session.progress().sent : delivered_);
+}
+
+/// The session cannot be sent the rest of the batch that its replay group is delivering.
+void CatchUp::drop_from_replay(Session& session) { fall_behind_partly_sent(session, offsets_.reached(session)); }
+
+// ---- Barriers ----
+
+/// Most sessions that are behind are live again in a moment, and get there sooner if their changes wait until then.
+bool CatchUp::awaits_barrier(const Session& session) const {
+  const Session::Changes& changes = session.changes();
+  if (changes.wants_to_close) return true;
+  const Context& context = flows_.context;
+  return changes.admitted && context.clock.now - changes.pending.front().arrived >= 4 * context.settings.checkpoint;
+}
+
+bool CatchUp::needs_barrier_check(const Session& session) const {
+  if (!session.is_behind()) return false;
+  return awaits_barrier(session) || (session.progress().is_ahead_of_sent && !session.progress().barrier.offsets);
+}
+
+OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
+  Session::Progress& progress = session.progress.edit();
+  Session::Barrier& barrier = progress.barrier;
+  if (!barrier.offsets || barrier.fence < fence) barrier = {upstream_.passed(), offsets_.current()};
+  if (barrier.fence < fence || !awaits_barrier(session)) return nullptr;
+  OffsetVector reached = offsets_.reached(session);
+  if (is_short_of(*reached, *barrier.offsets)) return nullptr;
+  if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("landmark_reached", session.record().name);
+  progress.is_ahead_of_sent = false;
+  return reached;
+}
+
+// ---- Replaying ----
+
+void CatchUp::start_replays() {
+  if (!flows_.context.clock.due(next_start_)) return;
+  std::erase_if(waiting_, [](const SessionRef& session) { return session->state != State::behind; });
+  const std::size_t replay_groups = replay_groups_.size();
+  for (const bool far : {false, true}) start(offsets_.current(), far);
+  // Those left are waiting for their clients to read, which wakes nobody.
+  if (replay_groups_.size() == replay_groups)
+    next_start_ = flows_.context.clock.now + flows_.context.settings.heartbeat / 16;
+  if (!waiting_.empty()) flows_.context.clock.wake_at(next_start_);
+}
+
+bool CatchUp::is_ready(const Session& session, const Offsets& now, bool far) const {
+  return !session.batch_size() && backlogs_.has_room_for_replay(*session.connection) &&
+         is_behind_by(kFarEntries, *session.progress().sent, now) == far;
+}
+
+void CatchUp::start(const OffsetVector& now, bool far) {
+  ReplayTurns::Running running;
+  for (const ReplayGroup& replay_group : replay_groups_) {
+    if (replay_group.is_far != far || replay_group.is_paused) continue;
+    ++running.replays;
+    for (const SessionRef& member : replay_group.members)
+      if (replay_group.has(member)) running.tenants.insert(member->account);
+  }
+  std::vector<ReplayTurns::Request> requests;
+  for (const SessionRef& session : waiting_)
+    if (is_ready(*session, *now, far))
+      requests.push_back({session->account, far ? entries_behind(*session->progress().sent, *now) : 0,
+                          session->delivery().needs_own_replay});
+  const ReplayTurns::Tenants chosen = turns_[far].choose(requests, running, flows_.context.clock.now);
+  if (chosen.empty()) return;
+  const auto stays = [&](const SessionRef& session) {
+    return !chosen.contains(session->account) || !is_ready(*session, *now, far);
+  };
+  const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), stays);
+  if (going == waiting_.end()) return;
+  ReplayGroup& replay_group =
+      replay_groups_.emplace_back(ReplayGroup{far, *now, Offsets(now->size()), {going, waiting_.end()}});
+  waiting_.erase(going, waiting_.end());
+  replay_group.replays.resize(now->size());
+  replay_group.last_delivery = flows_.context.clock.now;
+  for (const SessionRef& member : replay_group.members) {
+    WEIR_CHECK(member->state == State::behind && !member->progress().replayed && member->delivery().held.empty());
+    lower(replay_group.cursor, *member->progress().sent);
+    if (member->progress().joined && is_short_of(*member->progress().sent, *member->progress().joined))
+      raise(replay_group.joined, *member->progress().joined);
+    member->state = State::catching_up;
+    member->progress.edit().replayed = &replay_group.cursor;
+  }
+  find_barrier(replay_group);
+  if (is_lone(replay_group, *now))
+    replay_group.description.emplace(*replay_group.summarise(flows_.context.settings, dispatcher_.load_marker()));
+  flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
+  flows_.context.clock.wake_at(flows_.context.clock.now);
+}
+
+std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
+  std::vector<const Replay*> waiting;
+  for (const ReplayGroup& replay_group : replay_groups_)
+    for (const auto& replay : replay_group.replays)
+      if (replay && replay->has_waited_since(then)) waiting.push_back(replay.get());
+  return waiting;
+}
+
+void CatchUp::find_barrier(ReplayGroup& replay_group) const {
+  for (const SessionRef& member : replay_group.members) {
+    const OffsetVector& barrier = member->progress().barrier.offsets;
+    if (!replay_group.has(member) || !barrier || !awaits_barrier(*member)) continue;
+    Offsets reached = *member->progress().sent;
+    raise(reached, replay_group.cursor);
+    if (is_short_of(reached, *barrier) && (!replay_group.barrier || is_short_of(*barrier, *replay_group.barrier)))
+      replay_group.barrier = barrier;
+  }
+}
+
+/// A session that falls behind again loses what its replay had fetched, and on a long path it would spend most of its
+/// time asking for that again. So a replay group that is reading a log waits, if none of its members could go on
+/// anyway.
+bool CatchUp::pause_for(const ClientConnection& connection) {
+  // If the connection's sessions are not all in one replay group, they set out again together, or one could starve the
+  // rest.
+  const auto holds_line = [&](const ReplayGroup& replay_group) {
+    return std::ranges::all_of(connection.sessions(), [&](const auto& seated) {
+      const SessionRef& session = seated.second;
+      return replay_group.has(session) || !session->may_be_owed_events();
+    });
+  };
+  const auto replay_group = std::ranges::find_if(replay_groups_, holds_line);
+  if (replay_group == replay_groups_.end()) return false;
+  if (replay_group->is_paused) return true;
+  const auto could_go_on = [&](const SessionRef& member) {
+    return replay_group->has(member) && !backlogs_.is_full(*member->connection);
+  };
+  const bool is_reading_a_log = std::ranges::any_of(replay_group->replays, [](const auto& replay) { return !!replay; });
+  if (!is_reading_a_log || std::ranges::any_of(replay_group->members, could_go_on)) return false;
+  if (std::ranges::count(replay_groups_, true, &ReplayGroup::is_paused) >= kMostPausedReplayGroups) return false;
+  replay_group->is_paused = true;
+  flows_.context.clock.wake_at(flows_.context.clock.now);
+  return true;
+}
+
+bool CatchUp::has_reader_with_room(const ReplayGroup& replay_group) const {
+  return std::ranges::any_of(replay_group.members, [&](const SessionRef& member) {
+    return replay_group.has(member) && backlogs_.has_room_for_replay(*member->connection);
+  });
+}
+
+bool CatchUp::resume(ReplayGroup& replay_group) {
+  if (!replay_group.is_paused) return true;
+  replay_group.is_paused = !has_reader_with_room(replay_group);
+  if (replay_group.is_paused) {
+    // No event tells us when a client has read, so poll.
+    flows_.context.clock.wake_at(flows_.context.clock.now + flows_.context.settings.heartbeat / 16);
+    return false;
+  }
+  replay_group.last_delivery = flows_.context.clock.now;
+  find_barrier(replay_group);
+  return true;
+}
+
+bool CatchUp::is_orphan(const Session& session) const {
+  return flows_.peers.is_silent(flows_.context.cluster.layout.home_of(session.group->id()));
+}
+
+/// Sessions that have come from a broker that fell silent, to one that stayed up. Their range is long, and only its few
+/// failover targets want it, so relays would fetch the whole feed with nobody to share it.
+bool CatchUp::is_lone(const ReplayGroup& replay_group, const Offsets& now) const {
+  const Context& context = flows_.context;
+  return context.clock.now - context.clock.started > context.settings.settle &&
+         std::ranges::all_of(replay_group.members, [&](const SessionRef& member) { return is_orphan(*member); }) &&
+         replay_group.filters() <= kMostLoneFilters && is_behind_by(kLeastLoneEntries, replay_group.cursor, now);
+}
+
+std::size_t CatchUp::ReplayGroup::filters() const {
+  std::size_t count = 0;
+  for (const SessionRef& member : members)
+    if (has(member))
+      count += std::max(member->record().selectors.size(), member->logged_cost().bytes / kBytesOfALargeFilter);
+  return count;
+}
+
+bool CatchUp::ReplayGroup::has_several_tenants() const {
+  const auto first = std::ranges::find_if(members, std::bind_front(&ReplayGroup::has, this));
+  return std::any_of(first, members.end(),
+                     [&](const SessionRef& member) { return has(member) && member->account != (*first)->account; });
+}
+
+std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(const Settings& settings, LoadMarker& marker) const {
+  std::unique_ptr<Summary> made = make_summary(settings.summary_policy);
+  for (const SessionRef& member : members) {
+    if (!has(member)) continue;
+    for (const auto& [id, selector] : member->record().selectors) {
+      const LoadMarker::Step step(marker, member.get());
+      if (const auto filter = Filter::parse(selector)) made->add(*filter);
+    }
+  }
+  return made;
+}
+
+const Summary& CatchUp::summary_of(ReplayGroup& replay_group) {
+  if (!replay_group.summary && replay_group.filters() <= kMostFiltersToSummarise)
+    replay_group.summary = replay_group.summarise(flows_.context.settings, dispatcher_.load_marker());
+  return replay_group.summary ? *replay_group.summary : upstream_.summary();
+}
+
+std::unique_ptr<Replay> CatchUp::replay_for(ReplayGroup& replay_group, flow::Stream stream, Offset until) {
+  const Offset from = replay_group.cursor[stream];
+  if (replay_group.description) return std::make_unique<Replay>(flows_, stream, from, until, *replay_group.description);
+  return std::make_unique<Replay>(flows_, stream, from, until, upstream_.uplinks(),
+                                  [this, &replay_group]() -> const Summary& { return summary_of(replay_group); });
+}
+
+void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
+  // A gap here would be a silent loss, and a step back would repeat events.
+  WEIR_CHECK(batch.from <= replay_group.cursor[batch.stream] && replay_group.cursor[batch.stream] < batch.to);
+  if (batch.lost)
+    for (const SessionRef& member : replay_group.members)
+      if (replay_group.has(member) && (*member->progress().sent)[batch.stream] < batch.to) end_for_lost_events(*member);
+  replay_group.batch.stream = batch.stream;
+  replay_group.batch.to = batch.to;
+  replay_group.batch.next = 0;
+  replay_group.batch.long_searches.clear();
+  replay_group.batch.events.clear();
+  replay_group.batch.events.add(batch);
+  deliver_slice(replay_group);
+}
+
+void CatchUp::deliver_slice(ReplayGroup& replay_group) {
+  ReplayGroup::Batch& batch = replay_group.batch;
+  batch.next =
+      dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, replay_group.cursor, batch.long_searches);
+  for (const SessionRef& session : dispatcher_.take_overflowed()) drop_from_replay(*session);
+  replay_group.last_delivery = flows_.context.clock.now;
+  const bool is_finished = batch.next == batch.events.size();
+  if (is_finished) replay_group.cursor[batch.stream] = batch.to;
+  if (is_finished && !replay_group.is_within_batch) return;
+  replay_group.is_within_batch = !is_finished;
+  for (const SessionRef& member : replay_group.members) {
+    if (!replay_group.has(member)) continue;
+    member->progress.edit().is_within_batch = !is_finished;
+    if (is_finished) on_progress_(*member);
+  }
+  flows_.context.clock.wake_at(flows_.context.clock.now);
+}
+
+/// A session that falls behind again starts from the beginning of its batch. If that is more than a connection may
+/// have unread, it would never get through, so the replay group goes no faster than its fastest reader.
+void CatchUp::resume_batch(ReplayGroup& replay_group) {
+  replay_group.is_paused |= !has_reader_with_room(replay_group);
+  if (!resume(replay_group) &&
+      std::ranges::count(replay_groups_, true, &ReplayGroup::is_paused) <= kMostPausedReplayGroups)
+    return;
+  for (const SessionRef& member : replay_group.members)
+    if (replay_group.has(member) && (replay_group.is_paused || backlogs_.is_full(*member->connection)))
+      drop_from_replay(*member);
+  if (!replay_group.is_paused) deliver_slice(replay_group);
+}
+
+bool CatchUp::read_log(ReplayGroup& replay_group, flow::Stream stream) {
+  std::unique_ptr<Replay>& replay = replay_group.replays[stream];
+  for (;; replay.reset()) {
+    if (!replay) {
+      if (replay_group.waits_on(stream)) return false;
+      // This comes round again if the catch-up buffer has had to let go of its beginning meanwhile.
+      const Offset until =
+          std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, upstream_.cursor(stream)));
+      if (replay_group.cursor[stream] >= until) return true;
+      replay = replay_for(replay_group, stream, until);
+    }
+    while (const auto batch = replay->next()) {
+      deliver(replay_group, batch->get());
+      if (replay_group.is_within_batch) return false;
+    }
+    if (!replay->is_done()) return false;
+  }
+}
+
+void CatchUp::read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
+  while (const auto batch = catch_up_buffer_.after(stream, replay_group.cursor[stream])) {
+    if (replay_group.waits_on(stream) || replay_group.is_within_batch) return;
+    if (budget <= 0) return flows_.context.clock.wake_at(flows_.context.clock.now);
+    budget -= batch->events.size();
+    deliver(replay_group, *batch);
+  }
+}
+
+bool CatchUp::advance(ReplayGroup& replay_group) {
+  const auto is_empty = [&] {
+    return std::ranges::none_of(replay_group.members, std::bind_front(&ReplayGroup::has, &replay_group));
+  };
+  if (replay_group.is_within_batch) {
+    // Even if this finishes the batch, the next waits a turn, so that windows can open between the two.
+    resume_batch(replay_group);
+    return is_empty();
+  }
+  if (!resume(replay_group)) return is_empty();
+  // A stream that is out of reach must not hold up the others.
+  const bool is_stalled = flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings.silence;
+  if (is_stalled) replay_group.barrier = nullptr;
+  // More than has just come in, so that it gains however long the edge's turns are.
+  std::ptrdiff_t budget = flows_.context.settings.chunk_bytes + 2 * newly_recorded_bytes_;
+  bool is_level = true;
+  // It begins after the stream at which it last ran out of time, so that none is starved.
+  const flow::Stream streams = replay_group.cursor.size(), first = replay_group.first_stream;
+  for (flow::Stream step = 0; step < streams; ++step) {
+    const flow::Stream stream = (first + step) % streams;
+    if (read_log(replay_group, stream)) read_catch_up_buffer(replay_group, stream, budget);
+    if (replay_group.is_within_batch) {
+      replay_group.first_stream = stream + 1;
+      return is_empty();
+    }
+    is_level &= replay_group.cursor[stream] == upstream_.cursor(stream);
+  }
+  if (replay_group.barrier && !is_short_of(replay_group.cursor, *replay_group.barrier)) {
+    replay_group.barrier = nullptr;
+    flows_.context.clock.wake_at(flows_.context.clock.now);
+  }
+  if (!is_level) return is_empty();
+  const OffsetVector level = offset_vector_at(replay_group.cursor);
+  for (const SessionRef& member : replay_group.members) {
+    if (!replay_group.has(member)) continue;
+    WEIR_CHECK(member->state == State::catching_up);
+    member->progress.edit().replayed = nullptr;
+    member->progress.edit().sent = level;
+    make_live(*member);
+  }
+  flows_.context.telemetry.notice("caught_up", std::to_string(replay_group.members.size()) + " sessions");
+  return true;
+}
+
+/// This also frees a replay group that has reached the end of a catch-up buffer which stopped short, because for a
+/// moment nobody was behind: once that is gone, it goes to the log for the rest.
+void CatchUp::trim_catch_up_buffer() {
+  Offsets needed(flows_.context.cluster.membership.shape.streams, std::numeric_limits<Offset>::max());
+  for (const ReplayGroup& replay_group : replay_groups_) lower(needed, replay_group.cursor);
+  for (const SessionRef& session : waiting_) lower(needed, *session->progress().sent);
+  catch_up_buffer_.forget_through(needed);
+}
+
+void CatchUp::work() {
+  const std::size_t sharing =
+      std::max<std::size_t>(std::ranges::count(replay_groups_, false, &ReplayGroup::is_paused), 1);
+  replay_groups_.remove_if([&](ReplayGroup& replay_group) {
+    dispatcher_.begin_replay(sharing, replay_group.has_several_tenants());
+    return advance(replay_group);
+  });
+  newly_recorded_bytes_ = 0;
+  if (waiting_.empty() && replay_groups_.empty())
+    catch_up_buffer_.clear();
+  else if (flows_.context.clock.housekeeping)
+    trim_catch_up_buffer();
+}
+
+}  // namespace weir

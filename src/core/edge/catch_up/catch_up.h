@@ -1,0 +1,150 @@
+#pragma once
+
+#include <list>
+
+#include "core/edge/catch_up/catch_up_buffer.h"
+#include "core/edge/catch_up/replay_turns.h"
+#include "core/edge/delivery/backlogs.h"
+#include "core/edge/delivery/dispatcher.h"
+#include "core/edge/delivery/live_offsets.h"
+
+namespace weir {
+
+/// Brings sessions that are behind back to the live path. Those that are waiting set out together, as a replay group.
+/// It is replayed the logs as far as the edge's own catch-up buffer reaches back, and then that, until it is level with
+/// the edge.
+class CatchUp {
+ public:
+  /// Reports that a session has become live, or has finished a batch of events that took several turns. Either may let
+  /// a change batch open.
+  using OnProgress = std::function<void(Session&)>;
+
+  CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& sessions, Dispatcher& dispatcher,
+          LiveOffsets& offsets, const Backlogs& backlogs, OnProgress on_progress);
+
+  // ---- A session's beginning and end ----
+
+  /// The session has been opened, and starts from its logged offsets. If it is resuming, its client may have more.
+  void expect(Session& session, bool is_resuming);
+  /// The session's stored filters have been through a fence. It becomes live if it is owed nothing, or else behind.
+  void join(Session& session);
+  void on_stopping(Session& session) { session.progress.edit().replayed = nullptr; }
+
+  // ---- Falling behind ----
+
+  /// Call it for each live batch. It buffers the batch if any session is behind. If the batch says that events were
+  /// lost, it ends the sessions that may have been owed them.
+  void on_live_batch(const flow::Batch& batch);
+  /// Call it with the result of each Dispatcher::deliver_live(). The sessions that missed events fall behind.
+  void after_live_delivery(bool is_complete);
+  /// The connection has too much unread. Its sessions fall behind, unless their replay group can wait for it.
+  void on_connection_full(const ClientConnection& connection);
+  /// The session has everything up to `sent`, and is sent nothing more until it is in a replay group. Its stored
+  /// filters must have been through a fence.
+  void fall_behind(Session& session, OffsetVector sent);
+
+  // ---- For changes ----
+
+  /// Records that the session has been sent exactly what it is owed up to `sent`, in case it falls behind.
+  void note_sent(Session& session, OffsetVector sent) { session.progress.edit().sent = std::move(sent); }
+  /// Whether the session is behind, and check_barrier() may have something to do for it.
+  bool needs_barrier_check(const Session& session) const;
+  /// Gives a session that is behind a barrier at `fence` or a later one, if that has passed. If a change or a close is
+  /// waiting for the barrier and the replay is beyond it, this returns the offsets that the session has reached. The
+  /// client then has nothing from beyond those. Otherwise it returns null.
+  OffsetVector check_barrier(Session& session, flow::FenceNumber fence);
+
+  // ---- Replaying ----
+
+  /// Whether any session is waiting for a replay group.
+  bool has_waiting() const { return !waiting_.empty(); }
+  bool is_replaying() const { return std::ranges::count(replay_groups_, false, &ReplayGroup::is_paused) > 0; }
+  bool has_replay_groups() const { return !replay_groups_.empty(); }
+  std::size_t recorded_bytes() const { return catch_up_buffer_.bytes(); }
+  /// The replays that have been waiting for a batch ever since then. A slow client is never the cause of that.
+  std::vector<const Replay*> replays_waiting_since(Instant then) const;
+  /// Forms replay groups of the waiting sessions that are ready.
+  void start_replays();
+  /// Every live batch so far must have been delivered.
+  void work();
+
+ private:
+  struct ReplayGroup {
+    bool is_far = false;
+    Offsets cursor;
+    /// Up to here the catch-up buffer may lack what some member is owed.
+    Offsets joined;
+    std::vector<SessionRef> members;
+    std::unique_ptr<Summary> summary;
+    std::optional<EncodedSummary> description;     ///< Only if it is lone.
+    std::vector<std::unique_ptr<Replay>> replays;  ///< By stream. Null while it is not reading that log.
+    /// The first barrier that a member's change or close is waiting for. No stream goes beyond it until all are there,
+    /// or else the streams that are quickest to hand could fill a slow reader for ever.
+    OffsetVector barrier;
+    Instant last_delivery;
+    bool is_paused = false;  ///< It waits for some member's client to read.
+
+    /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
+    struct Batch {
+      flow::Stream stream = 0;
+      Offset to = 0;
+      flow::EventList events = flow::EventList::for_clients();
+      std::size_t next = 0;
+      LongSearchResults long_searches;
+    } batch;
+    flow::Stream first_stream = 0;  ///< Which it reads first in a turn.
+    bool is_within_batch = false;
+
+    std::size_t filters() const;
+    bool has_several_tenants() const;
+    std::unique_ptr<Summary> summarise(const Settings& settings, LoadMarker& marker) const;
+    bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
+    bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }
+  };
+
+  void end_for_lost_events(Session& session);
+  /// The session has been sent everything up to `sent`, and some of what came after.
+  void fall_behind_partly_sent(Session& session, OffsetVector sent);
+  void fall_behind_live(Session& session);
+  void drop_from_replay(Session& session);
+  void make_live(Session& session);
+  bool awaits_barrier(const Session& session) const;
+  /// Returns true if the connection's sessions keep their replay group, which waits for the client to read.
+  bool pause_for(const ClientConnection& connection);
+  void start(const OffsetVector& now, bool far);
+  bool is_ready(const Session& session, const Offsets& now, bool far) const;
+  void find_barrier(ReplayGroup& replay_group) const;
+  bool has_reader_with_room(const ReplayGroup& replay_group) const;
+  /// Returns false if the replay group is paused and must stay so.
+  bool resume(ReplayGroup& replay_group);
+  bool is_orphan(const Session& session) const;
+  bool is_lone(const ReplayGroup& replay_group, const Offsets& now) const;
+  const Summary& summary_of(ReplayGroup& replay_group);
+  std::unique_ptr<Replay> replay_for(ReplayGroup& replay_group, flow::Stream stream, Offset until);
+  /// Returns true when the replay group is finished with.
+  bool advance(ReplayGroup& replay_group);
+  /// Returns true if it has no more to read of that log, for now.
+  bool read_log(ReplayGroup& replay_group, flow::Stream stream);
+  void read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget);
+  void deliver(ReplayGroup& replay_group, const flow::Batch& batch);
+  void deliver_slice(ReplayGroup& replay_group);
+  void resume_batch(ReplayGroup& replay_group);
+  void trim_catch_up_buffer();
+
+  FlowTable& flows_;
+  const Upstream& upstream_;
+  SessionRegistry& sessions_;
+  Dispatcher& dispatcher_;
+  LiveOffsets& offsets_;
+  const Backlogs& backlogs_;
+  const OnProgress on_progress_;
+  OffsetVector delivered_;  ///< The edge's offsets after the last delivery of live events.
+  std::vector<SessionRef> waiting_;
+  std::list<ReplayGroup> replay_groups_;
+  Instant next_start_;
+  std::array<ReplayTurns, 2> turns_;  ///< For near replay groups, and for far ones.
+  CatchUpBuffer catch_up_buffer_;
+  std::size_t newly_recorded_bytes_ = 0;
+};
+
+}  // namespace weir

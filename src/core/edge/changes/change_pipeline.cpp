@@ -1,0 +1,418 @@
+// Most of a change's time would go in cache misses, so each step first prefetches for many changes together. Each such
+// loop follows one pointer for all of them, and asks for what the next loop will need.
+
+#include "core/edge/changes/change_pipeline.h"
+
+#include "base/check.h"
+
+namespace weir {
+namespace {
+
+using Phase = Dispatcher::Phase;
+using State = Session::State;
+
+/// No more than this many changes are prefetched at once.
+constexpr std::size_t kMostArrivals = 256;
+constexpr std::size_t kArrivalsWorthTaking = 32;
+constexpr std::size_t kAdmissionsFetchedTogether = 32;
+/// Sessions take turns at admitting this many changes, so that one with thousands does not make the others wait.
+constexpr std::size_t kMostAdmissionsInARow = 128;
+/// A longer selector is counted against its tenant as soon as it arrives.
+constexpr std::size_t kLongSelectorBytes = 4096;
+constexpr std::size_t kMostChangesInABatch = 256;
+/// A batch is logged in one entry, which has to fit in a frame.
+constexpr std::size_t kMostBytesInABatch = 1 << 20;
+/// A batch is also indexed in one turn, so a filter that is large once compiled counts as if its text were long.
+constexpr std::size_t kBytesForAShareOfTheTurn = 1024;
+
+}  // namespace
+
+ChangePipeline::ChangePipeline(Context& context, Network& network, Upstream& upstream, SessionRegistry& sessions,
+                               Dispatcher& dispatcher, LiveOffsets& offsets, Checkpoints& checkpoints,
+                               CatchUp& catch_up, QuotaKeeper& quotas, LoadPacer& load_pacer)
+    : context_(context),
+      network_(network),
+      upstream_(upstream),
+      sessions_(sessions),
+      dispatcher_(dispatcher),
+      offsets_(offsets),
+      checkpoints_(checkpoints),
+      catch_up_(catch_up),
+      quotas_(quotas),
+      load_pacer_(load_pacer) {}
+
+// ---- A session's beginning and end ----
+
+void ChangePipeline::start(Session& session, std::uint64_t client_has) {
+  Session::Changes& changes = session.changes.edit();
+  WEIR_CHECK(changes.pending.empty() && changes.versions.empty());
+  const Outcomes& outcomes = session.record().outcomes;
+  outcomes.answer(network_.output(session.connection->id), session.channel, client_has, outcomes.taken);
+  if (!outcomes.refusals.empty()) checkpoints_.note_refusal(session);
+  changes.answered = outcomes.taken;
+  changes.client_has = client_has;
+}
+
+void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
+  const Version version = dispatcher_.announce(session, id, filter, cost);
+  session.changes.edit().versions[id] = version;
+  dispatcher_.index(version, filter, Phase::steady);
+}
+
+void ChangePipeline::close_gracefully(Session& session) {
+  session.changes.edit().wants_to_close = true;
+  wake(session);
+}
+
+void ChangePipeline::close_if_finished(Session& session) {
+  if (!session.changes().wants_to_close || !session.changes().pending.empty()) return;
+  if (session.progress().is_ahead_of_sent) return;  // No offsets yet describe all that the client has been sent.
+  const OffsetVector last = offsets_.reached(session);
+  sessions_.stop(session);
+  checkpoints_.add(session, CheckpointItem::Kind::close, last);
+}
+
+void ChangePipeline::on_stopping(Session& session) {
+  Session::Changes& changes = session.changes.edit();
+  for (const auto& [id, version] : changes.versions) dispatcher_.retire(version);
+  for (const Change& change : changes.pending)
+    if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
+  changes.versions = {};
+  changes.pending.clear();
+  changes.admitted = 0;
+  session.batch_size.edit() = 0;
+}
+
+// ---- Step 1: receive ----
+
+void ChangePipeline::receive(ChannelKey channel_key, const wire::Change& change) {
+  // One byte too many is enough for the parser to refuse the selector, so the rest need not be kept.
+  const Bytes selector = change.selector.substr(0, kMaxSelectorBytes + 1);
+  arrivals_.push_back(
+      {channel_key, change.number, change.answered, {change.op, change.id, std::string(selector), context_.clock.now}});
+  if (arrivals_.size() == kMostArrivals || selector.size() > kLongSelectorBytes) take_arrivals();
+}
+
+/// Waiting delays no change, since none can get further before the next fence leaves.
+void ChangePipeline::take_arrivals_if_worthwhile() {
+  if (arrivals_.empty() || context_.puts_off()) return;
+  if (arrivals_.size() >= kArrivalsWorthTaking || upstream_.may_fence()) take_arrivals();
+}
+
+void ChangePipeline::take_arrivals() {
+  for (Arrival& arrival : arrivals_) {
+    arrival.session = sessions_.find(arrival.channel_key);
+    if (arrival.session) arrival.session->prefetch();
+  }
+  for (Arrival& arrival : arrivals_)
+    if (arrival.session) prefetch_current_version(*arrival.session, arrival.change.id);
+  for (Arrival& arrival : arrivals_)
+    if (arrival.session && arrival.session->is_active()) take(*arrival.session, arrival);
+  arrivals_.clear();
+}
+
+void ChangePipeline::prefetch_current_version(const Session& session, wire::SubscriptionId id) const {
+  const auto& versions = session.changes().versions;
+  if (const auto found = versions.find(id); found != versions.end()) dispatcher_.prefetch(found->second);
+}
+
+void ChangePipeline::take(Session& session, Arrival& arrival) {
+  Session::Changes& changes = session.changes.edit();
+  if (session.state == State::opening || arrival.number != changes.answered + changes.pending.size() + 1 ||
+      arrival.answered > changes.answered || arrival.number - arrival.answered > wire::kMaxUnansweredChanges)
+    return sessions_.end(session, {Code::protocol_error, "changes were sent out of turn"});
+  changes.client_has = arrival.answered;
+  if (Error error = quotas_.reserve(session, arrival.change); error.code != Code::ok)
+    return sessions_.end(session, std::move(error));
+  changes.pending.push_back(std::move(arrival.change));
+  queue_to_admit(session);
+}
+
+// ---- Step 2: admit ----
+
+void ChangePipeline::queue_to_admit(Session& session) {
+  Session::Changes& changes = session.changes.edit();
+  if (changes.admitted == changes.pending.size() || changes.is_queued_to_admit) return;
+  changes.is_queued_to_admit = true;
+  to_admit_.push_back(&session);
+}
+
+/// If the queue is long it has been waiting, so what take_arrivals() prefetched has left the cache again.
+void ChangePipeline::prefetch_admissions() const {
+  if (to_admit_.size() <= kMostArrivals) return;
+  const auto first = to_admit_.begin(), last = first + kAdmissionsFetchedTogether;
+  std::for_each(first, last, [](const SessionRef& session) { session->prefetch(); });
+  std::for_each(first, last, [](const SessionRef& session) {
+    const Session::Changes& changes = session->changes();
+    if (changes.admitted < changes.pending.size()) prefetch(&changes.pending[changes.admitted], sizeof(Change));
+  });
+  std::for_each(first, last, [this](const SessionRef& session) {
+    const Session::Changes& changes = session->changes();
+    if (changes.admitted >= changes.pending.size()) return;
+    const Change& change = changes.pending[changes.admitted];
+    prefetch(change.selector.data(), std::min<std::size_t>(change.selector.size(), 256));
+    prefetch_current_version(*session, change.id);
+  });
+}
+
+void ChangePipeline::admit(int& budget) {
+  if (context_.puts_off()) return;
+  for (std::size_t done = 0; !to_admit_.empty() && budget > 0; ++done) {
+    if (done % kAdmissionsFetchedTogether == 0) prefetch_admissions();
+    const SessionRef session = std::move(to_admit_.front());
+    to_admit_.pop_front();
+    Session::Changes& changes = session->changes.edit();
+    changes.is_queued_to_admit = false;
+    if (!session->is_active() || !session->is_loaded() || changes.admitted == changes.pending.size()) continue;
+    if (load_pacer_.must_wait(*session, context_.clock.now)) {
+      changes.is_queued_to_admit = true;  // It comes back through resume_admitting().
+      load_pacer_.hold(session, context_.clock.now);
+      continue;
+    }
+    const std::size_t last = std::min(changes.pending.size(), changes.admitted + kMostAdmissionsInARow);
+    for (; changes.admitted < last && budget > 0; ++changes.admitted) {
+      Change& change = changes.pending[changes.admitted];
+      const Cost cost = admit(*session, change);
+      budget -= quotas_.charge_for_loading(*session, cost) + change.selector.size() / 256;
+    }
+    awaiting_fence_.emplace_back(upstream_.request_fence(), session);
+    if (context_.settings.planted.acknowledge_covered_change_locally) wake(*session);
+    queue_to_admit(*session);
+  }
+  if (!to_admit_.empty()) context_.clock.wake_at(context_.clock.now);
+}
+
+Cost ChangePipeline::admit(Session& session, Change& change) {
+  const PlantedBugs& planted = context_.settings.planted;
+  ++context_.telemetry.counters.changes;
+  const bool is_covered = change.op == wire::Op::unsubscribe;
+  change.fence = planted.acknowledge_covered_change_locally && is_covered ? 0 : upstream_.request_fence();
+
+  auto& versions = session.changes.edit().versions;
+  const auto found = versions.find(change.id);
+  const bool exists = found != versions.end();
+  const Version current = exists ? found->second : kNoVersion;
+  const auto refuse = [&](Code code, const char* why) {
+    change.error = {code, "subscription " + std::to_string(change.id) + why};
+    return cost_of_text(0);
+  };
+  if (change.error.code != Code::ok) return cost_of_text(0);
+  if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
+  if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
+  if (change.op != wire::Op::subscribe && !exists) return refuse(Code::unknown_subscription, " does not exist");
+
+  Cost cost = cost_of_text(change.selector.size());
+  if (change.op == wire::Op::unsubscribe) {
+    quotas_.refund_subscription(session);
+    versions.erase(found);
+  } else {
+    if (exists) dispatcher_.prefetch(current);  // Its cost is needed as soon as the selector is compiled.
+    const LoadMarker::Step step(dispatcher_.load_marker(), &session);
+    auto filter = session.compile(change.selector);
+    if (filter) cost = filter->footprint().cost(change.selector.size());
+    change.error = filter ? quotas_.charge(session, change, *filter, cost, current) : filter.error();
+    if (change.error.code != Code::ok) return cost;
+    change.filter = std::move(*filter);
+    change.adds = dispatcher_.announce(session, change.id, change.filter, cost, current);
+    if (exists)
+      found->second = change.adds;
+    else
+      versions.emplace(change.id, change.adds);
+  }
+  change.replaces = current;
+  if (planted.narrow_before_swap && exists) dispatcher_.withdraw(current);
+  return cost;
+}
+
+// ---- Step 3: open a batch ----
+
+void ChangePipeline::open_batches(int& budget) {
+  if (context_.clock.housekeeping && (catch_up_.has_waiting() || catch_up_.has_replay_groups())) wake_those_behind();
+  const flow::FenceNumber passed = awaiting_fence_.empty() ? 0 : upstream_.passed();
+  for (; !awaiting_fence_.empty() && awaiting_fence_.front().first <= passed; awaiting_fence_.pop_front())
+    to_open_.emplace_back(std::move(awaiting_fence_.front().second))->prefetch();
+  prefetch_openings(passed);
+  for (; !to_open_.empty() && budget > 0; to_open_.pop_front()) {
+    Session& session = *to_open_.front();
+    if (!session.is_active() || session.state == State::opening) continue;
+    if (session.batch_size() || session.progress().is_within_batch) continue;  // It is woken again when that ends.
+    const bool has_admitted = session.changes().admitted > 0;
+    if (has_admitted && batch_pacer_.must_wait(session, context_.clock.now)) {
+      batch_pacer_.hold(&session, context_.clock.now);
+      continue;
+    }
+    if (session.state == State::live && has_admitted)
+      open_batch(session, upstream_.passed(), offsets_.current(), budget);
+    if (session.is_behind()) open_batch_behind(session, budget);
+    close_if_finished(session);
+  }
+}
+
+void ChangePipeline::prefetch_openings(flow::FenceNumber passed) {
+  const auto soon = to_open_.begin() + std::min(to_open_.size(), kMostArrivals);
+  std::for_each(to_open_.begin(), soon, [](const SessionRef& session) { session->prefetch_changes(); });
+  boost::container::small_vector<Version, kMostArrivals> replaced;
+  std::for_each(to_open_.begin(), soon, [&](const SessionRef& session) {
+    if (session->changes().admitted == 0) return;
+    const Change& change = session->changes().pending.front();
+    dispatcher_.prefetch(change);
+    if (!session->batch_size() && change.fence <= passed && change.adds != kNoVersion && change.replaces != kNoVersion)
+      replaced.push_back(change.replaces);
+  });
+  dispatcher_.prefetch_index({replaced.data(), replaced.size()});
+}
+
+/// No event tells us when a replay passes a session's barrier, so the sessions that are behind are polled.
+void ChangePipeline::wake_those_behind() {
+  for (const auto& [id, connection] : sessions_.connections())
+    for (const auto& [channel, session] : connection.sessions())
+      if (catch_up_.needs_barrier_check(*session)) to_open_.push_back(session);
+}
+
+/// A client that reads more slowly than its events arrive will never be live, yet it must be able to narrow its
+/// filters. Once its replay has passed its barrier, the batch opens at the offsets that the replay has reached. The
+/// session then goes on catching up from there, in a new replay group.
+void ChangePipeline::open_batch_behind(Session& session, int& budget) {
+  const Session::Changes& changes = session.changes();
+  const OffsetVector at = catch_up_.check_barrier(session, changes.admitted ? changes.pending.front().fence : 0);
+  if (!at || !changes.admitted) return;
+  catch_up_.fall_behind(session, at);
+  open_batch(session, session.progress().barrier.fence, at, budget);
+  context_.telemetry.notice("window_opened_behind", session.record().name);
+}
+
+void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget) {
+  Session::Changes& changes = session.changes.edit();
+  std::uint16_t& batch_size = session.batch_size.edit();
+  WEIR_CHECK(batch_size == 0 && changes.admitted <= changes.pending.size());
+  WEIR_CHECK(session.state == State::live || session.state == State::behind);
+  const std::size_t most = std::min(changes.admitted, kMostChangesInABatch);
+  Work work = 0;
+  std::size_t bytes = 0;
+  while (batch_size < most && bytes < kMostBytesInABatch && changes.pending[batch_size].fence <= passed) {
+    Change& change = changes.pending[batch_size];
+    ++batch_size;
+    --budget;
+    bytes += change.selector.size() + change.error.message.size();
+    if (change.adds != kNoVersion) {
+      const LoadMarker::Step step(dispatcher_.load_marker(), &session);
+      dispatcher_.index(change.adds, change.filter, Phase::entering, change.replaces);
+      change.filter = {};
+      const Work to_load = dispatcher_.forms().work_to_load(session.account, dispatcher_.cost(change.adds));
+      const int extra = share_of_turn(to_load) - 1;
+      work += to_load;
+      budget -= extra;
+      bytes += extra * kBytesForAShareOfTheTurn;
+    }
+    if (change.replaces == kNoVersion) continue;
+    // A batch is acknowledged all at once, so a version that is both added and replaced within it is never in force.
+    if (dispatcher_.phase(change.replaces) == Phase::entering) {
+      std::ranges::find(changes.pending, change.replaces, &Change::adds)->adds = kNoVersion;
+      retire(session, change.replaces);
+      change.replaces = kNoVersion;
+    } else {
+      dispatcher_.set_phase(change.replaces, Phase::leaving);
+    }
+  }
+  if (batch_size == 0) return;
+  if (context_.tenants.accounts.has_several_in_use) batch_pacer_.charge(session, work, context_.clock.now);
+  if (!session.logged()) changes.first_batch_at = at;
+  catch_up_.note_sent(session, at);
+  checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
+}
+
+void ChangePipeline::retire(Session& session, Version version) {
+  quotas_.refund_version(session, version);
+  dispatcher_.retire(version);
+}
+
+// ---- Step 5: log the batch ----
+
+void ChangePipeline::on_batch_confirmed(Session& session, const OffsetVector& offsets) {
+  const Session::Changes& changes = session.changes();
+  WEIR_CHECK(session.batch_size() > 0 && session.batch_size() <= changes.admitted);
+  SessionGroup& group = *session.group;
+  const SessionTable::Number number = session.number();
+  group.write_offsets(session, offsets);
+  std::uint64_t request = changes.answered;
+  Cost cost = session.logged_cost();
+  for (const Change& change : std::span(changes.pending).first(session.batch_size())) {
+    ++request;
+    if (change.adds != kNoVersion) cost += dispatcher_.cost_to_log(change.adds);
+    if (change.replaces != kNoVersion) cost -= dispatcher_.cost_to_log(change.replaces);
+    if (change.error.code != Code::ok)
+      group.write(SessionTable::Refused{number, {request, request, change.error.code, change.error.message}});
+    else if (change.op == wire::Op::unsubscribe)
+      group.write(SessionTable::Removed{number, change.id});
+    else
+      group.write(SessionTable::Put{number, change.id, change.selector});
+  }
+  group.write_cost(session, cost);
+  group.write(SessionTable::Took{number, request, changes.client_has});
+  group.report_when_saved(session);
+  group.limit_entry(context_.settings.chunk_bytes);
+}
+
+// ---- Step 6: acknowledge ----
+
+void ChangePipeline::on_batches_saved(const std::vector<SessionRef>& sessions) {
+  to_acknowledge_.insert(to_acknowledge_.end(), sessions.begin(), sessions.end());
+}
+
+void ChangePipeline::acknowledge() {
+  for (const SessionRef& session : to_acknowledge_) session->prefetch();
+  for (const SessionRef& session : to_acknowledge_) session->prefetch_changes();
+  for (const SessionRef& session : to_acknowledge_)
+    if (session->batch_size()) dispatcher_.prefetch(session->changes().pending.front());
+  for (const SessionRef& session : to_acknowledge_) acknowledge(*session);
+  to_acknowledge_.clear();
+}
+
+void ChangePipeline::acknowledge(Session& session) {
+  if (!session.is_active()) return;
+  Session::Changes& changes = session.changes.edit();
+  const std::size_t count = session.batch_size();
+  WEIR_CHECK(count > 0 && count <= changes.admitted && session.logged());
+  session.batch_size.edit() = 0;
+  changes.admitted -= count;
+  const std::uint64_t answered_before = changes.answered;
+  Outcomes outcomes;
+  for (const Change& change : std::span(changes.pending).first(count)) {
+    const std::uint64_t request = ++changes.answered;
+    if (change.error.code != Code::ok)
+      outcomes.refusals.push_back({request, request, change.error.code, change.error.message});
+    context_.telemetry.timings.change.record(context_.clock.now - change.arrived);
+    if (change.replaces != kNoVersion) retire(session, change.replaces);
+    if (change.adds != kNoVersion) dispatcher_.set_phase(change.adds, Phase::steady);
+  }
+  if (!outcomes.refusals.empty()) checkpoints_.note_refusal(session);
+  outcomes.answer(network_.output(session.connection->id), session.channel, answered_before, changes.answered);
+  changes.pending.erase(changes.pending.begin(), changes.pending.begin() + count);
+  // Freeing the memory lets the next change of any session reuse it while it is still in the cache.
+  if (changes.pending.empty()) std::vector<Change>().swap(changes.pending);
+  dispatcher_.release(session);
+  wake(session);
+}
+
+// ---- Scheduling ----
+
+void ChangePipeline::wake(Session& session) {
+  queue_to_admit(session);
+  if (session.changes().admitted > 0 || session.changes().wants_to_close) to_open_.push_back(&session);
+}
+
+void ChangePipeline::release_paced() {
+  if (!context_.clock.due(batch_pacer_.next_release())) return;
+  for (SessionRef& session : batch_pacer_.release(context_.clock.now)) to_open_.push_back(std::move(session));
+}
+
+SessionRef ChangePipeline::mark_queues() {
+  const SessionRef marker = new Session;
+  marker->state = State::gone;
+  to_admit_.push_back(marker);
+  to_open_.push_back(marker);
+  to_acknowledge_.push_back(marker);
+  return marker;
+}
+
+}  // namespace weir

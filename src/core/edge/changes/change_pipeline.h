@@ -1,0 +1,124 @@
+#pragma once
+
+#include "core/edge/catch_up/catch_up.h"
+#include "core/edge/delivery/checkpoints.h"
+#include "core/edge/quotas/quota_keeper.h"
+
+namespace weir {
+
+/// Takes each change of a session's subscriptions from its request to its acknowledgement. The Edge owns it.
+///
+/// A change goes through six steps, and waits in a queue before each of the later ones:
+///
+///     1. receive()             It is checked to be in sequence, and joins its session's pending changes.
+///     2. admit()               It is compiled and charged for, the summary is widened, and a fence is requested.
+///     3. open_batches()        The fence has passed. The new filter enters the index beside the old one, and a
+///                              checkpoint is sent. Events on which the two differ are held from here on.
+///     4. Checkpoints::confirm  The client confirms that it has handled all that the old filter owed it.
+///     5. on_batch_confirmed()  The change, and the offsets at which it takes effect, are logged in one entry.
+///     6. acknowledge()         The entry is saved. The old filter is retired, and the answer is sent, followed by the
+///                              held events.
+///
+/// From step 3 on, a session's changes move in batches, and a session has at most one batch open. A refused change
+/// takes the same steps, so that answers stay in order and survive a failover. A graceful close waits for all pending
+/// changes.
+///
+/// A `budget` counts ordinary filters, and bounds the work of one turn.
+class ChangePipeline final : public Checkpoints::Listener {
+ public:
+  ChangePipeline(Context& context, Network& network, Upstream& upstream, SessionRegistry& sessions,
+                 Dispatcher& dispatcher, LiveOffsets& offsets, Checkpoints& checkpoints, CatchUp& catch_up,
+                 QuotaKeeper& quotas, LoadPacer& load_pacer);
+
+  // ---- A session's beginning and end ----
+
+  /// Goes on from the session's record, and repeats the answers after `client_has`, which the client has missed.
+  void start(Session& session, std::uint64_t client_has);
+  /// Puts into force a filter from the session's record.
+  void add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost);
+  /// Closes the session once its changes have been answered and the client has confirmed all that it was sent.
+  void close_gracefully(Session& session);
+  /// Retires all the session's filters, and drops its pending changes.
+  void on_stopping(Session& session);
+
+  // ---- The steps ----
+
+  /// Step 1. Requests are gathered, because several together cost far less than each alone.
+  void receive(ChannelKey channel_key, const wire::Change& change);
+  /// Hands the gathered requests to their sessions. Call it before anything that must not overtake them.
+  void take_arrivals();
+  /// Does the same, but only if many have gathered or a fence could leave now.
+  void take_arrivals_if_worthwhile();
+  /// Step 2.
+  void admit(int& budget);
+  /// Step 3. Every live batch so far must have been delivered.
+  void open_batches(int& budget);
+  /// Step 5.
+  void on_batch_confirmed(Session& session, const OffsetVector& offsets) override;
+  /// The batches of these sessions have been saved.
+  void on_batches_saved(const std::vector<SessionRef>& sessions);
+  /// Step 6.
+  void acknowledge();
+
+  // ---- Scheduling ----
+
+  /// Queues the session for whichever steps it may now be able to take.
+  void wake(Session& session);
+  /// Takes back a session that the LoadPacer held on its way to step 2.
+  void resume_admitting(SessionRef session) { to_admit_.push_back(std::move(session)); }
+  /// Queues again the sessions that were held on their way to step 3, if their tenants have time again.
+  void release_paced();
+  Instant next_release() const { return batch_pacer_.next_release(); }
+  bool has_changes_to_admit() const { return !to_admit_.empty(); }
+  bool has_batches_to_open() const { return !to_open_.empty(); }
+
+  /// For the health check. It puts a session that has already ended at the back of the queues for steps 2, 3 and 6.
+  /// Each step skips it and drops it, so all three queues have moved once the caller holds the only reference.
+  SessionRef mark_queues();
+
+ private:
+  /// A request that has not been handed to its session yet.
+  struct Arrival {
+    ChannelKey channel_key;
+    std::uint64_t number, answered;
+    Change change;
+    Session* session = nullptr;
+  };
+
+  void take(Session& session, Arrival& arrival);
+  void queue_to_admit(Session& session);
+  /// Returns the cost of what it compiled, even if the change is refused.
+  Cost admit(Session& session, Change& change);
+  void wake_those_behind();
+  void open_batch_behind(Session& session, int& budget);
+  /// Opens a batch of the changes whose fence is at most `passed`. The session has been sent all it is owed up to `at`.
+  void open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget);
+  void close_if_finished(Session& session);
+  void acknowledge(Session& session);
+  void retire(Session& session, Version version);
+  void prefetch_current_version(const Session& session, wire::SubscriptionId id) const;
+  void prefetch_admissions() const;
+  void prefetch_openings(flow::FenceNumber passed);
+
+  Context& context_;
+  Network& network_;
+  Upstream& upstream_;
+  SessionRegistry& sessions_;
+  Dispatcher& dispatcher_;
+  LiveOffsets& offsets_;
+  Checkpoints& checkpoints_;
+  CatchUp& catch_up_;
+  QuotaKeeper& quotas_;
+  LoadPacer& load_pacer_;
+  /// Paces step 3. A client decides when its batches open, so it could save up changes and have all indexed at once.
+  LoadPacer batch_pacer_{&Account::indexing};
+
+  // The queues, in the order in which a change passes through them.
+  std::vector<Arrival> arrivals_;
+  std::deque<SessionRef> to_admit_;
+  std::deque<std::pair<flow::FenceNumber, SessionRef>> awaiting_fence_;
+  std::deque<SessionRef> to_open_;
+  std::vector<SessionRef> to_acknowledge_;
+};
+
+}  // namespace weir

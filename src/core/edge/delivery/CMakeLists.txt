@@ -1,0 +1,1 @@
+weir_library(edge_delivery USES weir_edge_sessions)

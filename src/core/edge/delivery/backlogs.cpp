@@ -1,0 +1,38 @@
+#include "core/edge/delivery/backlogs.h"
+
+#include "base/check.h"
+
+namespace weir {
+namespace {
+/// A replay starts only while no more than one part in this many of the allowed backlog is unread.
+constexpr std::size_t kShareOfBacklogForReplays = 8;
+}  // namespace
+
+std::size_t Backlogs::limit() const {
+  if (total_bytes_ < settings_.edge_backlog_bytes) return settings_.client_backlog_bytes;
+  return std::min<std::size_t>(settings_.client_backlog_bytes,
+                               settings_.edge_backlog_bytes / sessions_.connections().size());
+}
+
+bool Backlogs::measure(ClientConnection& connection) {
+  ClientConnection::Backlog& backlog = connection.backlog.edit();
+  total_bytes_ -= backlog.bytes;
+  backlog.bytes = network_.backlog(connection.id);
+  total_bytes_ += backlog.bytes;
+  const std::size_t most = limit();
+  if (backlog.bytes > most / kShareOfBacklogForReplays) backlog.backed_up_at = clock_.now;
+  return backlog.bytes > most;
+}
+
+void Backlogs::forget(const ClientConnection& connection) {
+  WEIR_CHECK(total_bytes_ >= connection.backlog().bytes);
+  total_bytes_ -= connection.backlog().bytes;
+}
+
+bool Backlogs::has_room_for_replay(const ClientConnection& connection) const {
+  return network_.backlog(connection.id) <= limit() / kShareOfBacklogForReplays;
+}
+
+bool Backlogs::is_full(const ClientConnection& connection) const { return network_.backlog(connection.id) > limit(); }
+
+}  // namespace weir

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/session_registry.h"
+
+namespace weir {
+
+/// Measures how much each client has left unread, and says when that is too much. The Edge owns it.
+///
+/// Each connection may have `client_backlog_bytes` unread. Once all of them together have `edge_backlog_bytes`, each
+/// may have only an equal share of that.
+class Backlogs {
+ public:
+  Backlogs(const Settings& settings, const TurnClock& clock, const Network& network, const SessionRegistry& sessions)
+      : settings_(settings), clock_(clock), network_(network), sessions_(sessions) {}
+
+  /// Updates the connection's backlog and the total. Returns true if the connection is full.
+  [[nodiscard]] bool measure(ClientConnection& connection);
+  /// Call it before the connection is destroyed.
+  void forget(const ClientConnection& connection);
+
+  /// Whether the client has so little unread that it may be sent a replay.
+  bool has_room_for_replay(const ClientConnection& connection) const;
+  /// Whether the client has more unread than a connection may.
+  bool is_full(const ClientConnection& connection) const;
+  std::size_t total_bytes() const { return total_bytes_; }
+
+ private:
+  std::size_t limit() const;
+
+  const Settings& settings_;
+  const TurnClock& clock_;
+  const Network& network_;
+  const SessionRegistry& sessions_;
+  std::size_t total_bytes_ = 0;  ///< The sum of all connections' last measurements.
+};
+
+}  // namespace weir

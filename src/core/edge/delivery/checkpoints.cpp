@@ -1,0 +1,143 @@
+#include "core/edge/delivery/checkpoints.h"
+
+#include "base/check.h"
+
+namespace weir {
+namespace {
+
+using Kind = CheckpointItem::Kind;
+
+/// With many connections each is checkpointed less often, which only makes a replay after a failover longer.
+constexpr Duration kLeastBetweenRoutineCheckpoints = 3ms;
+/// This many refusals may stay in a session's record until its next change.
+constexpr std::size_t kRefusalsNotWorthACheckpoint = 32;
+
+}  // namespace
+
+Checkpoints::Checkpoints(const Settings& settings, const TurnClock& clock, Network& network, SessionRegistry& sessions,
+                         Dispatcher& dispatcher, LiveOffsets& offsets)
+    : settings_(settings),
+      clock_(clock),
+      network_(network),
+      sessions_(sessions),
+      dispatcher_(dispatcher),
+      offsets_(offsets) {}
+
+void Checkpoints::add(Session& session, Kind kind, OffsetVector offsets) {
+  std::vector<CheckpointItem>& next = session.connection->checkpoints.edit().next;
+  if (next.empty()) to_send_.push_back(session.connection->id);
+  next.push_back({kind, &session, std::move(offsets)});
+}
+
+/// The connections are visited in rotation, at an even pace, because visiting all at once would make one long turn.
+void Checkpoints::add_routine_items() {
+  auto& connections = sessions_.connections();
+  if (connections.empty() || clock_.now < next_routine_) return;
+  const Duration round = settings_.checkpoint;
+  const Duration spacing = std::max<Duration>(round / connections.size(), kLeastBetweenRoutineCheckpoints);
+  next_routine_ = std::max(next_routine_, clock_.now - round);
+  for (auto next = connections.upper_bound(last_routine_); next_routine_ <= clock_.now; ++next) {
+    if (next == connections.end()) next = connections.begin();
+    last_routine_ = next->first;
+    add_routine_items(next->second);
+    next_routine_ += spacing;
+  }
+}
+
+void Checkpoints::add_routine_items(ClientConnection& connection) {
+  // A client that has not confirmed its last routine checkpoint is not sent another. Unconfirmed change batches do not
+  // count, or a client that keeps changing one session's filters would never have the others' offsets stored.
+  const auto has_routine_item = [](const ClientConnection::SentCheckpoint& checkpoint) {
+    return std::ranges::count(checkpoint.items, Kind::routine, &CheckpointItem::kind) > 0;
+  };
+  if (std::ranges::any_of(connection.checkpoints().unconfirmed, has_routine_item)) return;
+  for (const auto& [channel, session] : connection.sessions()) weir::prefetch(session.get());
+  connection.checkpoints.edit().next.reserve(connection.sessions().size());
+  for (const auto& [channel, session] : connection.sessions()) {
+    if (!session->is_active() || session->batch_size()) continue;
+    if (session->group->log().is_congested()) continue;  // While a disk hangs, the offsets would pile up in memory.
+    if (session->was_refused() && session->changes().pending.empty()) ask_if_refusals_were_heard(*session);
+    if (!session->logged()) continue;
+    if (OffsetVector reached = offsets_.reached(*session); is_short_of(*session->logged(), *reached))
+      add(*session, Kind::routine, std::move(reached));
+  }
+}
+
+/// A record keeps a refusal until a later change says that the client has heard it, but there may never be a later
+/// change. The confirmation of a checkpoint that followed the refusals proves the same.
+void Checkpoints::ask_if_refusals_were_heard(Session& session) {
+  session.was_refused.edit() = false;
+  if (session.record().outcomes.refusals.size() <= kRefusalsNotWorthACheckpoint) return;
+  add(session, Kind::routine, nullptr);
+  ClientConnection::CheckpointQueue& queue = session.connection->checkpoints.edit();
+  queue.next.back().answered = session.changes().answered;
+  queue.must_send = true;
+}
+
+void Checkpoints::forget_refusals(Session& session, std::uint64_t heard) {
+  if (session.changes().pending.empty() && session.changes().answered == heard)
+    session.group->write(SessionTable::Took{session.number(), heard, heard});
+  else
+    note_refusal(session);  // There have been later changes, so ask again after those.
+}
+
+void Checkpoints::send(Listener& listener) {
+  for (const ConnectionId id : to_send_) {
+    ClientConnection* connection = sessions_.find(id);
+    if (!connection) continue;
+    ClientConnection::CheckpointQueue& queue = connection->checkpoints.edit();
+    if (dispatcher_.take_unconfirmed(*connection) || queue.must_send) {
+      queue.must_send = false;
+      ++queue.last_number;
+      queue.unconfirmed.push_back({queue.last_number, std::exchange(queue.next, {}), clock_.now});
+      wire::write(network_.output(id), wire::Checkpoint{queue.last_number});
+      continue;
+    }
+    // Nothing has been delivered since the last checkpoint, so its confirmation will do, even if it has already come.
+    for (CheckpointItem& item : queue.next) {
+      if (queue.unconfirmed.empty())
+        act_on(item, listener);
+      else
+        queue.unconfirmed.back().items.push_back(std::move(item));
+    }
+    queue.next.clear();
+  }
+  to_send_.clear();
+}
+
+void Checkpoints::confirm(ConnectionId id, std::uint64_t checkpoint, Listener& listener) {
+  ClientConnection* connection = sessions_.find(id);
+  if (!connection) return;
+  auto& unconfirmed = connection->checkpoints.edit().unconfirmed;
+  for (; !unconfirmed.empty() && unconfirmed.front().number <= checkpoint; unconfirmed.pop_front()) {
+    prefetch(unconfirmed.front().items);
+    for (const CheckpointItem& item : unconfirmed.front().items) act_on(item, listener);
+  }
+}
+
+/// Each loop follows one pointer for all the items, so that the cache misses overlap.
+void Checkpoints::prefetch(const std::vector<CheckpointItem>& items) const {
+  for (const CheckpointItem& item : items) {
+    if (item.kind == Kind::change_batch)
+      item.session->prefetch();
+    else
+      weir::prefetch(item.session.get());
+  }
+  for (const CheckpointItem& item : items)
+    if (item.kind == Kind::change_batch) item.session->prefetch_changes();
+  for (const CheckpointItem& item : items)
+    if (item.kind == Kind::change_batch && item.session->batch_size())
+      dispatcher_.prefetch(item.session->changes().pending.front());
+}
+
+void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
+  Session& session = *item.session;
+  if (!session.number()) return;  // It has ended meanwhile.
+  if (item.kind == Kind::change_batch) return listener.on_batch_confirmed(session, item.offsets);
+  WEIR_CHECK(item.kind == Kind::routine || session.state == Session::State::ending);
+  if (item.offsets && session.logged()) session.group->write_offsets(session, item.offsets);
+  if (item.answered) forget_refusals(session, item.answered);
+  if (item.kind == Kind::close) sessions_.end(session, {Code::closed, "closed"});
+}
+
+}  // namespace weir

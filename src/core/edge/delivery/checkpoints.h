@@ -1,0 +1,56 @@
+#pragma once
+
+#include "core/edge/delivery/dispatcher.h"
+#include "core/edge/delivery/live_offsets.h"
+#include "core/edge/sessions/session_registry.h"
+
+namespace weir {
+
+/// Sends checkpoints to clients, and acts on their confirmations. The Edge owns it.
+///
+/// A checkpoint follows everything that has been written to its connection, so its confirmation proves that the client
+/// has handled all of that. A session's offsets are stored only after such a proof. Each checkpoint carries items,
+/// which say what is to be done for which session, and the items of a connection are acted on in the order of their
+/// adding.
+class Checkpoints {
+ public:
+  /// Takes the confirmed items of the kind `change_batch`.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_batch_confirmed(Session& session, const OffsetVector& offsets) = 0;
+  };
+
+  Checkpoints(const Settings& settings, const TurnClock& clock, Network& network, SessionRegistry& sessions,
+              Dispatcher& dispatcher, LiveOffsets& offsets);
+
+  /// Adds an item to the connection's next checkpoint. The session has been sent all that it is owed up to `offsets`.
+  void add(Session& session, CheckpointItem::Kind kind, OffsetVector offsets);
+  /// Adds routine items for the connections whose turn has come, so that a session resumes near where it stopped.
+  void add_routine_items();
+  /// Says that the session's record has refusals of changes, which can be dropped once the client has heard them.
+  void note_refusal(Session& session) { session.was_refused.edit() = true; }
+  /// Sends a checkpoint on each connection that has new items. Items that need no new proof are acted on at once.
+  void send(Listener& listener);
+  /// The client has confirmed this checkpoint, and with it all earlier ones.
+  void confirm(ConnectionId connection, std::uint64_t checkpoint, Listener& listener);
+
+ private:
+  void add_routine_items(ClientConnection& connection);
+  void ask_if_refusals_were_heard(Session& session);
+  void forget_refusals(Session& session, std::uint64_t heard);
+  void prefetch(const std::vector<CheckpointItem>& items) const;
+  void act_on(const CheckpointItem& item, Listener& listener);
+
+  const Settings& settings_;
+  const TurnClock& clock_;
+  Network& network_;
+  SessionRegistry& sessions_;
+  Dispatcher& dispatcher_;
+  LiveOffsets& offsets_;
+  std::vector<ConnectionId> to_send_;  ///< The connections that have new items.
+  ConnectionId last_routine_{};        ///< The connection that was last given routine items.
+  Instant next_routine_;
+};
+
+}  // namespace weir

@@ -1,0 +1,461 @@
+#include "core/edge/delivery/dispatcher.h"
+
+#include "base/check.h"
+#include "base/prefetch.h"
+
+namespace weir {
+
+using State = Session::State;
+
+namespace {
+/// A client handles nothing of a frame until all of it has come.
+constexpr std::size_t kLongFrameBytes = 32 << 10;
+/// Events are made whole about this many bytes at a time, which stay in the nearest cache.
+constexpr std::size_t kSliceBytes = 12 << 10;
+
+constexpr std::size_t most_recipient_bytes(std::size_t ids) { return (3 + ids) * kMaxVarintBytes; }
+
+/// Adds a session to an event's list of recipients, and ends the list. Returns the end.
+[[gnu::always_inline]] inline char* write_recipient(char* to, wire::Channel channel,
+                                                    std::span<const wire::SubscriptionId> ids) {
+  to = store_varint(store_varint(to, channel), ids.size());
+  for (const wire::SubscriptionId id : ids) to = store_varint(to, zigzag(id));
+  *to = 0;
+  return to + 1;
+}
+}  // namespace
+
+static_assert(kNoVersion == KeyCounts::kNoFilter);
+
+Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
+    : context_(context), network_(network), summary_(summary) {}
+
+Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
+                             Version replaces) {
+  constexpr std::uint32_t kMostWork = (1 << 24) - 1;
+  WEIR_CHECK(cost.bytes <= UINT32_MAX);
+  if (free_.empty()) {
+    free_.push_back(versions_.size());
+    versions_.emplace_back();
+  }
+  const Version version = free_.back();
+  free_.pop_back();
+  versions_[version] = {&session, id, kNone, summary_.add(filter), Phase::announced};
+  versions_[version].work = std::min<Work>(cost.work, kMostWork);
+  versions_[version].bytes = cost.bytes;
+  session.delivery.edit().loaded += this->cost(version);
+  if (session.account) {
+    forms_.add(version, *session.account, form_of(filter.encoded_terms()));
+    keys_.add(version, *session.account, filter, replaces);
+    session.delivery.edit().summary_share += keys_.share(version);
+  }
+  return version;
+}
+
+void Dispatcher::index(Version version, const Filter& filter, Phase phase, Version like) {
+  WEIR_CHECK(versions_[version].phase == Phase::announced && versions_[version].handle == kNone);
+  WEIR_CHECK(like == kNoVersion || versions_[like].handle != kNone);
+  versions_[version].handle =
+      like == kNoVersion ? index_.add(filter, version) : index_.add_beside(versions_[like].handle, filter, version);
+  versions_[version].phase = phase;
+}
+
+void Dispatcher::prefetch_index(std::span<const Version> versions) {
+  boost::container::small_vector<Index::Handle, 64> handles;
+  for (const Version version : versions) handles.push_back(versions_[version].handle);
+  index_.prefetch({handles.data(), handles.size()});
+}
+
+void Dispatcher::retire(Version version) {
+  if (std::exchange(versions_[version].phase, Phase::retired) == Phase::retired) return;
+  versions_[version].session->delivery.edit().loaded -= cost(version);
+  versions_[version].session->delivery.edit().summary_share -= keys_.share(version);
+  if (Account* account = versions_[version].session->account) keys_.remove(version, *account);
+  retired_.push_back(version);
+}
+
+void Dispatcher::withdraw(Version version) {
+  if (const Summary::Member member = std::exchange(versions_[version].member, kNone); member != kNone)
+    summary_.remove(member);
+}
+
+std::vector<wire::SubscriptionId> Dispatcher::accepting(const Session& session, Bytes event) {
+  std::vector<Version> matches;
+  index_.match(event, matches);
+  std::vector<wire::SubscriptionId> ids;
+  for (const Version version : matches) {
+    const Entry& entry = versions_[version];
+    if (entry.session == &session && (entry.phase == Phase::steady || entry.phase == Phase::leaving))
+      ids.push_back(entry.id);
+  }
+  return ids;
+}
+
+void Dispatcher::sort_by_session(const Matches::Tags& matches) {
+  sessions_.clear();
+  if (matches_.size() < matches.size()) matches_.resize(2 * matches.size());
+  for (std::uint32_t match = 0; match < matches.size(); ++match) {
+    const Entry& entry = versions_[matches[match]];
+    if (entry.phase == Phase::retired) continue;
+    Session& session = *entry.session;
+    Session::Matching& matching = session.matching.edit();
+    const bool is_first = matching.last_event != event_;
+    matching.last_event = event_;
+    if (is_first) sessions_.push_back(&session);
+    matches_[match] = {entry.id, is_first ? kNone : matching.first_match, entry.phase,
+                       is_first && entry.phase == Phase::steady};
+    matching.first_match = match;
+  }
+  if (sessions_.size() < 2 || context_.tenants.operator_hash.empty()) return;
+  // The index finds matches in an order that all tenants' filters have shaped, so a client must not be shown that
+  // order. Only sessions that share a connection could show it.
+  const auto is_alone = [](const Session* session) { return session->connection->sessions().size() == 1; };
+  const auto sharing = std::partition(sessions_.begin(), sessions_.end(), is_alone);
+  std::ranges::sort(sharing, sessions_.end(), {}, &Session::channel);
+}
+
+[[gnu::always_inline]] inline bool Dispatcher::collect(const Session& session, Phase excluded, Ids& ids) const {
+  bool all_steady = true;
+  ids.clear();
+  for (std::uint32_t match = session.matching().first_match; match != kNone; match = matches_[match].next) {
+    all_steady &= matches_[match].phase == Phase::steady;
+    if (matches_[match].phase != excluded) ids.push_back(matches_[match].id);
+  }
+  if (ids.size() > 1) std::ranges::sort(ids);
+  return all_steady;
+}
+
+Buffer& Dispatcher::output(ClientConnection& connection) {
+  ClientConnection::Output& output = connection.output.edit();
+  output.has_unconfirmed = true;
+  if (!output.buffer) {
+    output.buffer = &network_.output(connection.id);
+    output.written_at = context_.clock.now;
+    written_.push_back(&connection);
+  }
+  return *output.buffer;
+}
+
+std::int64_t Dispatcher::bytes_per_turn() const { return context_.settings.edge_backlog_bytes / 8; }
+
+/// Once the turn has written all that it should, a connection is still sent events while it has less than an equal
+/// share of as much again. So it is the connections that took the room that fall behind.
+bool Dispatcher::overflows(Session& session, const flow::Event& event) {
+  // An event is written once for all of a connection's sessions, so leaving some of them out would save nothing.
+  if (session.connection->output().last_event == event_) return session.matching().has_overflowed;
+  const Buffer* output = session.connection->output().buffer;
+  const std::size_t bytes = (output ? output->size() : 0) + event.publication.event.size();
+  if (bytes > bytes_per_turn() / (written_.size() + 1)) overflow(session);
+  return session.matching().has_overflowed;
+}
+
+void Dispatcher::overflow(Session& session) {
+  if (session.matching().has_overflowed) return;
+  session.matching.edit().has_overflowed = true;
+  overflowed_.push_back(&session);
+}
+
+std::vector<SessionRef> Dispatcher::take_overflowed() {
+  for (const SessionRef& session : overflowed_) session->matching.edit().has_overflowed = false;
+  return std::exchange(overflowed_, {});
+}
+
+void Dispatcher::begin_frame(ClientConnection& connection) {
+  Buffer& out = output(connection);
+  ClientConnection::Output& state = connection.output.edit();
+  if (state.frame_start == ClientConnection::kNoFrame)
+    open_frames_.push_back(&connection);
+  else
+    wire::end_frame(out, state.frame_start);
+  state.frame_start = wire::begin_frame(out, wire::ClientType::deliveries);
+  state.delta_encoder = {};
+}
+
+[[gnu::always_inline]] inline void Dispatcher::send(Session& session, const flow::Event& event, Chosen ids) {
+  ClientConnection& connection = *session.connection;
+  ClientConnection::Output& output = connection.output.edit();
+  if (room_ < 0 && overflows(session, event)) [[unlikely]]
+    return;
+  const wire::Channel channel = session.channel;
+  const std::size_t recipient_bytes = most_recipient_bytes(ids.size());
+  room_ -= (1 + ids.size()) * kMaxVarintBytes;
+  ++context_.telemetry.counters.deliveries;
+  if (output.last_event == event_) {
+    // The list of sessions has not ended after all, so its last byte is written over.
+    Buffer& out = *output.buffer;
+    out.commit_to(write_recipient(out.room(recipient_bytes) - 1, channel, ids));
+    return;
+  }
+  output.last_event = event_;
+  if (output.frame_start == ClientConnection::kNoFrame || output.buffer->size() - output.frame_start > kLongFrameBytes)
+    begin_frame(connection);
+  room_ -= event.publication.event.size();
+  Buffer& out = *output.buffer;
+  char* const to = out.room(wire::DeltaEncoder::most_bytes(event.publication) + recipient_bytes);
+  out.commit_to(write_recipient(output.delta_encoder.write(to, event.publication, event.dictionary_ids), channel, ids));
+}
+
+Account* Dispatcher::account_of(Version version) const {
+  return versions_[version].phase == Phase::retired ? nullptr : versions_[version].session->account;
+}
+
+/// Replays stop between events well before this, so only a single event can take a tenant beyond it.
+Work Dispatcher::most_work_of_a_replay() const {
+  return std::max<Duration>(2 * context_.settings.matching_per_turn, 160ms) / 1ns;
+}
+
+bool Dispatcher::must_stop() const {
+  if (!is_replaying_) return live_.work.total() > work_limit_;
+  const std::int64_t bytes = replay_.bytes + bytes_per_turn() - room_;
+  return !owes_an_event_ && (replay_.work.total() > work_limit_ || bytes > replay_bytes_limit_);
+}
+
+bool Dispatcher::on_check(std::uint32_t version, Work work, std::size_t event) {
+  Account* const account = account_of(version);
+  MatchingWork& effort = is_replaying_ ? replay_.work : live_.work;
+  effort.add(account, work);
+  if (effort.total() <= work_limit_) return true;
+  if (!owes_an_event_ || event > 0) return false;
+  // One event alone is taking long. It is given up only if that will lead to the filters' removal.
+  const Work work_of_removable = versions_[version].phase == Phase::retired ? effort.total() : effort.part_of(account);
+  return work_of_removable <= most_work_of_a_replay();
+}
+
+/// All sessions share the index, so a replay would otherwise go at the pace of the dearest tenant's filters.
+bool Dispatcher::wants(std::uint32_t version) const {
+  if (versions_[version].phase == Phase::retired) return false;
+  const Session& session = *versions_[version].session;
+  const bool is_served =
+      is_replaying_ ? session.progress().replayed == replaying_.cursor : session.state == State::live;
+  return is_served && !session.matching().has_overflowed;
+}
+
+/// A search is left out if its session would not be sent the event anyway, so a tenant that has fallen behind through
+/// long strings costs the live events no more than short strings would.
+Dispatcher::Verdict Dispatcher::before_long_check(std::uint32_t version, Work extra, std::size_t event) {
+  if (!wants(version)) return Verdict::reject;
+  Session& session = *versions_[version].session;
+  if (is_replaying_ && event == 0) {
+    if (const auto accepts = replaying_.results->find(event_ - replaying_.first_event, version))
+      return *accepts ? Verdict::accept : Verdict::reject;
+  }
+  Effort& effort = is_replaying_ ? replay_ : live_;
+  const Work live_share = context_.settings.matching_per_turn / 1ns / LongSearchShares::kShares;
+  if (effort.long_searches.is_used_up(session.account, is_replaying_ ? replaying_.share : live_share)) {
+    // A replay for one tenant can wait for the next turn. Live events, and a replay that others are in, go on without
+    // it.
+    if (is_replaying_ && !replaying_.is_shared) return Verdict::stop;
+    session.delivery.edit().needs_own_replay = true;
+    overflow(session);
+    return Verdict::reject;
+  }
+  effort.long_searches.add(session.account, extra);
+  return Verdict::run;
+}
+
+/// Matching that is stopped begins again at that event, so only the first of a group need be remembered.
+void Dispatcher::after_long_check(std::uint32_t version, std::size_t event, bool accepts) {
+  if (is_replaying_ && event == 0) replaying_.results->add(event_ - replaying_.first_event, version, accepts);
+}
+
+const Session* Dispatcher::session_at_work() const {
+  if (const auto loading = load_marker_.subject()) return *loading;
+  const auto version = check_marker.subject();
+  return version && versions_[*version].phase != Phase::retired ? versions_[*version].session : nullptr;
+}
+
+/// Events go to the index in groups. It is mostly out of the cache, and this lets the misses overlap.
+template <class Deliver>
+std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver) {
+  MatchingWork& work = is_replaying_ ? replay_.work : live_.work;
+  wants_only_some = is_replaying_;  // Nearly every session wants live events, so there it is not worth asking.
+  while (first < events.size() && !must_stop()) {
+    const std::size_t count = std::min(group_size_, events.size() - first);
+    for (std::size_t at = 0; at < count; ++at) bodies_[at] = events[first + at].publication.event;
+    index_.match(std::span(bodies_).first(count), found_, this);
+    const std::size_t matched = found_.events();
+    group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, bodies_.size());
+    if (matched == 0) break;
+    for (const Version version : found_.all()) weir::prefetch(&versions_[version]);
+    for (const Version version : found_.all()) weir::prefetch(versions_[version].session);
+    for (std::size_t at = 0; at < matched; ++at) {
+      ++event_;
+      ++first;
+      owes_an_event_ = false;
+      const Matches::Tags matches = found_[at];
+      if (matches.empty()) continue;
+      ++events_matched_;
+      work.add_matches(matches.size(), [&](std::size_t index) { return account_of(matches[index]); });
+      sort_by_session(matches);
+      const flow::Event event = events[first - 1];
+      for (Session* session : sessions_) deliver(event, *session);
+      if (must_stop()) return first;
+    }
+  }
+  return first;
+}
+
+void Dispatcher::end_frames() {
+  for (ClientConnection* connection : open_frames_) {
+    ClientConnection::Output& output = connection->output.edit();
+    wire::end_frame(*output.buffer, output.frame_start);
+    output.frame_start = ClientConnection::kNoFrame;
+  }
+  open_frames_.clear();
+}
+
+[[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, const flow::Event& event) {
+  if (session.state != State::live || session.matching().has_overflowed) return;
+  const Match& first = matches_[session.matching().first_match];
+  if (first.is_sole_and_steady && !session.matching().is_holding) [[likely]] {
+    const wire::SubscriptionId id = first.id;
+    return send(session, event, {&id, 1});
+  }
+  if (!collect(session, Phase::leaving, ids_) && !session.matching().is_holding) {
+    // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
+    collect(session, Phase::entering, ids_before_);
+    session.matching.edit().is_holding = ids_ != ids_before_;
+  }
+  if (ids_.empty()) return;
+  if (session.matching().is_holding)
+    hold(session, event);
+  else
+    send(session, event, collected());
+}
+
+void Dispatcher::gather_live(const flow::Batch& batch) {
+  if (batch.events.empty()) return;
+  gathered_.append_fixed(batch.from);
+  encode(gathered_, batch.events);
+}
+
+bool Dispatcher::deliver_live() {
+  const std::uint64_t events = event_, matched = events_matched_;
+  is_replaying_ = owes_an_event_ = false;
+  work_limit_ = context_.settings.matching_per_turn / 1ns;
+  room_ = bytes_per_turn() - live_.bytes;
+  std::size_t arrived = 0;
+  for (Reader in(gathered_.view()); !in.empty(); events_.clear_within_run()) {
+    while (!in.empty() && events_.bytes() < kSliceBytes)
+      events_.add({.from = in.fixed<Offset>(), .events = in.sized_bytes()});
+    arrived += events_.size();
+    dispatch(events_, 0, [&](const flow::Event& event, Session& session) { deliver_live(session, event); });
+  }
+  end_frames();
+  events_.clear();
+  gathered_.clear();
+  live_.bytes = bytes_per_turn() - room_;
+  live_.work.count_events(event_ - events, arrived);
+  context_.telemetry.counters.events_pulled += event_ - events;
+  context_.telemetry.counters.events_wanted += events_matched_ - matched;
+  return event_ - events == arrived;
+}
+
+void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
+  const Work per_turn = context_.settings.matching_per_turn / 1ns;
+  replaying_ = {.is_shared = is_shared, .share = std::max<Work>(per_turn / 8 / replay_groups, 1)};
+  replay_.long_searches.clear();
+  // More than the live events took, so that a replay gains on them.
+  replay_work_limit_ = replay_.work.total() + std::min(per_turn / replay_groups, per_turn / 8 + 2 * live_.work.total());
+  replay_bytes_limit_ = replay_.bytes + bytes_per_turn() / 4 / replay_groups;
+}
+
+std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
+                                         const Offsets& cursor, LongSearchResults& results) {
+  WEIR_CHECK(gathered_.empty());
+  replaying_.cursor = &cursor;
+  replaying_.results = &results;
+  replaying_.first_event = event_ - first;
+  is_replaying_ = owes_an_event_ = true;
+  work_limit_ = replay_work_limit_;
+  room_ = bytes_per_turn();
+  const std::size_t next = dispatch(events, first, [&](const flow::Event& event, Session& session) {
+    if (session.progress().replayed != &cursor || session.matching().has_overflowed ||
+        event.offset <= (*session.progress().sent)[stream])
+      return;
+    collect(session, Phase::leaving, ids_);
+    send(session, event, collected());
+  });
+  end_frames();
+  replay_.bytes += bytes_per_turn() - room_;
+  context_.telemetry.counters.events_replayed += next - first;
+  return next;
+}
+
+/// A replay runs as fast as it can, so its work says nothing of a tenant's rate. Only single events that overran the
+/// turn count against the tenant, and they do even if it is alone, since they could have the broker taken for dead.
+void Dispatcher::charge_tenants() {
+  work_since_clearing_ += live_.work.total() + replay_.work.total();
+  for (const Account* account : live_.work.charge_tenants(context_.clock.now))
+    if (context_.tenants.accounts.has_several_in_use)
+      context_.tenants.shedder.on_overwork(account->name, context_.clock.now);
+  for (const Account* account : replay_.work.take_tenants_beyond(most_work_of_a_replay()))
+    context_.tenants.shedder.on_overwork(account->name, context_.clock.now);
+  live_.bytes = replay_.bytes = 0;
+  live_.long_searches.clear();
+}
+
+void Dispatcher::hold(Session& session, const flow::Event& event) {
+  const Settings& settings = context_.settings;
+  Buffer& out = session.delivery.edit().held;
+  if (out.size() > settings.hold_bytes || held_bytes_ > settings.edge_backlog_bytes) return overflow(session);
+  const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
+  wire::DeltaEncoder::write_alone(out, event.publication);
+  out.commit_to(write_recipient(out.room(most_recipient_bytes(ids_.size())), session.channel, collected()));
+  ++context_.telemetry.counters.deliveries;
+  wire::end_frame(out, start);
+  held_bytes_ += out.size() - start;
+  ++context_.telemetry.counters.deliveries_held;
+}
+
+void Dispatcher::release(Session& session) {
+  WEIR_CHECK(session.batch_size() == 0 && (session.delivery().held.empty() || session.state == State::live));
+  if (!session.delivery().held.empty()) output(*session.connection).append(session.delivery().held.view());
+  discard_held(session);
+}
+
+void Dispatcher::discard_held(Session& session) {
+  WEIR_CHECK(held_bytes_ >= session.delivery().held.size());
+  held_bytes_ -= session.delivery().held.size();
+  session.delivery.edit().held.release();
+  session.matching.edit().is_holding = false;
+}
+
+void Dispatcher::forget(ClientConnection& connection) {
+  if (connection.output().buffer) std::erase(written_, &connection);
+}
+
+/// A change takes several turns, and must not have to wait for a large filter to be cleared away in each of them.
+bool Dispatcher::rests_from_clearing() {
+  constexpr Duration kRest = 20ms;
+  if (std::exchange(has_cleared_a_large_filter_, false)) next_clearing_ = context_.clock.now + kRest;
+  return context_.tenants.accounts.has_several_in_use && context_.tenants.shedder.shed().empty() &&
+         !context_.clock.due(next_clearing_);
+}
+
+void Dispatcher::end_turn() {
+  WEIR_CHECK(open_frames_.empty());
+  for (ClientConnection* connection : written_) connection->output.edit().buffer = nullptr;
+  written_.clear();
+  // Retired filters are still matched until they are cleared away, so clearing gets as much time as matching took.
+  constexpr Work kLeastWork = 2'000'000;
+  const Work matching = std::exchange(work_since_clearing_, 0);
+  if (matching < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
+  constexpr std::size_t kTogether = 16;
+  Work work = 0;
+  for (std::size_t done = 0; !retired_.empty(); retired_.pop_back(), ++done) {
+    if (work > std::max(kLeastWork, matching)) {
+      has_cleared_a_large_filter_ = work > 2 * kLeastWork;
+      return context_.clock.wake_at(context_.clock.now);
+    }
+    if (done % kTogether == 0) prefetch_index(std::span(retired_).last(std::min(kTogether, retired_.size())));
+    const Version version = retired_.back();
+    WEIR_CHECK(versions_[version].phase == Phase::retired);
+    work += forms_.work_to_load(forms_.remove(version), cost(version));
+    withdraw(version);
+    if (versions_[version].handle != kNone) index_.remove(versions_[version].handle);
+    free_.push_back(version);
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,46 @@
+#include "core/edge/delivery/key_counts.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+struct Keys : testing::Test {
+  /// Returns the number of entries that the tenant is then charged for.
+  std::uint64_t add(Account& account, const std::string& selector) {
+    const Filter filter = *Filter::parse(selector);
+    const std::uint64_t foreseen = account.summary_bytes + counts.growth(account, filter);
+    counts.add(next++, account, filter);
+    EXPECT_EQ(account.summary_bytes, foreseen);
+    return account.summary_bytes / KeyCounts::kBytesOfAnEntry;
+  }
+
+  KeyCounts counts;
+  Account acme, rival;
+  std::uint32_t next = 0;
+};
+
+TEST_F(Keys, EachNewValueCountsForEachFormThatNamesIt) {
+  EXPECT_EQ(add(acme, "x IN (1, 2, 3)"), 3u);
+  EXPECT_EQ(add(acme, "x IN (4, 5) AND (a > 1 OR b > 1)"), 7u);
+  EXPECT_EQ(add(acme, "p BETWEEN 1 AND 2 OR p BETWEEN 7 AND 8"), 9u);
+}
+
+TEST_F(Keys, AValueThatManyFiltersShareCountsLittleAndOnlyWithinTheTenant) {
+  for (int n = 1; n < 100; ++n) add(acme, fmt::format("x = 1 AND p > {}", n));
+  EXPECT_EQ(add(acme, "x = 1 AND p > 0"), 20u);
+  EXPECT_EQ(add(rival, "x = 1 AND p > 0"), 1u);
+  for (std::uint32_t number = 0; number < 100; ++number) counts.remove(number, acme);
+  EXPECT_EQ(acme.summary_bytes, 0u);
+  EXPECT_EQ(acme.here.filter_bytes, 0u);
+}
+
+TEST_F(Keys, AModifyFromSharedValuesToNewOnesIsDearer) {
+  for (int n = 0; n < 2000; ++n) add(acme, "x IN (1, 2) AND p > 0");
+  EXPECT_EQ(counts.growth(acme, *Filter::parse("x IN (1, 2) AND p > 5"), 0), 0);
+  EXPECT_EQ(counts.growth(acme, *Filter::parse("x IN (1, 3) AND p > 0"), 0), std::int64_t{KeyCounts::kBytesOfAnEntry});
+}
+
+}  // namespace
+}  // namespace weir

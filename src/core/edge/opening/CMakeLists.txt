@@ -1,0 +1,1 @@
+weir_library(edge_opening USES weir_edge_changes)

@@ -1,0 +1,103 @@
+#include "core/edge/opening/session_opener.h"
+
+#include "base/check.h"
+
+namespace weir {
+
+SessionOpener::SessionOpener(Telemetry& telemetry, Network& network, SessionRegistry& sessions, CrashGuard& crash_guard,
+                             FilterLoader& loader)
+    : telemetry_(telemetry), network_(network), sessions_(sessions), crash_guard_(crash_guard), loader_(loader) {}
+
+void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& open, NameBinding binding) {
+  if (sessions_.find(channel_key)) return;
+  SessionGroup& group = sessions_.groups().at(log);
+  WEIR_CHECK(group.is_accepting());
+  Session& session = sessions_.add(group, channel_key, open.name);
+
+  crash_guard_.log_crash_reports();
+  group.flush();  // This brings the session table up to date.
+  const SessionTable::Session* record = group.session_table().find(open.name);
+  if (open.erase) return erase(session, record, binding);
+  if (record && !may_open(session, *record, open)) return;
+  if (!record && open.resuming) return sessions_.end(session, reason_for_absence(session));
+
+  const SessionTable::Number number = record ? record->number : group.session_table().unused_number();
+  if (Session* holder = group.attached(number)) {
+    displace(*holder, open);
+    group.flush();  // If the holder was being loaded, the record must show that its attempt did not fail.
+  }
+  if (record) crash_guard_.on_load_begun(session, group.session_table().at(number));
+  const std::uint64_t entitlement = session.account ? session.account->tenant.entitlement_version : 0;
+  group.write(SessionTable::Claimed{number, open.name, open.instance, binding.revision, entitlement});
+  if (!record && binding.predates_loss) {
+    group.write(SessionTable::Ended{number, Code::data_lost});
+    sessions_.end(session, end_reason(Code::data_lost));
+    return group.flush();
+  }
+  group.when_saved([this, session = SessionRef(&session), client_has = open.answered, is_resuming = open.resuming] {
+    finish(*session, client_has, is_resuming);
+  });
+  group.flush();
+  group.attach(session, number);
+}
+
+void SessionOpener::erase(Session& session, const SessionTable::Session* record, NameBinding binding) {
+  SessionGroup& group = *session.group;
+  if (Session* holder = record ? group.attached(record->number) : nullptr)
+    sessions_.end(*holder, end_reason(Code::session_deleted));
+  sessions_.erase(group, record, session.name, record ? record->binding : binding.revision);
+  sessions_.end(session, end_reason(Code::session_deleted));
+  group.flush();
+}
+
+bool SessionOpener::may_open(Session& session, const SessionTable::Session& record, const wire::Open& open) {
+  if (record.ended != Code::ok) {
+    sessions_.end(session, end_reason(record.ended));
+    return false;
+  }
+  if (session.account && !check_entitlement(session, record)) return false;
+  if (open.resuming && record.instance != open.instance) {
+    sessions_.end(session, end_reason(Code::fenced));
+    return false;
+  }
+  return crash_guard_.admit(session, record);
+}
+
+/// A session lives under one entitlement. Under another, a replay would bring events that it was never entitled to, or
+/// skip some that it was owed, so it is ended in a way that its owner cannot miss.
+bool SessionOpener::check_entitlement(Session& session, const SessionTable::Session& record) {
+  const std::uint64_t current = session.account->tenant.entitlement_version;
+  if (record.entitlement == current) return true;
+  if (record.entitlement > current) {  // This broker has not heard of the new entitlement yet.
+    sessions_.redirect(session);
+    return false;
+  }
+  SessionGroup& group = *session.group;
+  sessions_.end_permanently(group, record, Code::entitlement_changed);
+  sessions_.end(session, end_reason(Code::entitlement_changed));
+  group.flush();
+  return false;
+}
+
+void SessionOpener::displace(Session& holder, const wire::Open& open) {
+  // If it is the same process on another connection, the old channel is merely stale.
+  if (holder.record().instance == open.instance) return sessions_.redirect(holder);
+  telemetry_.notice("session_fenced", open.name);
+  sessions_.end(holder, end_reason(Code::fenced));
+}
+
+void SessionOpener::finish(Session& session, std::uint64_t client_has, bool is_resuming) {
+  if (session.state != Session::State::opening) return;
+  wire::write(network_.output(session.connection->id),
+              wire::Opened{session.channel, session.group->id(), session.record().outcomes.taken});
+  loader_.start(session, client_has, is_resuming);
+}
+
+/// Explains to a process that is resuming a session why no record of it is left.
+Error SessionOpener::reason_for_absence(const Session& session) const {
+  if (session.group->log().placement().era != 0) return end_reason(Code::data_lost);
+  if (!sessions_.is_temporary(session.name)) return end_reason(Code::session_deleted);
+  return {Code::session_expired, "the temporary session expired, or was deleted, while its process was out of touch"};
+}
+
+}  // namespace weir

@@ -1,0 +1,1 @@
+weir_library(edge_quotas USES weir_edge_delivery)

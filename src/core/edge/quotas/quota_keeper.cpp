@@ -1,0 +1,166 @@
+#include "core/edge/quotas/quota_keeper.h"
+
+namespace weir {
+namespace {
+
+constexpr std::size_t kOrdinarySelectorBytes = 4096;
+
+/// `session` is null if no client has it open.
+Usage usage_of(const SessionTable::Session& record, const Session* session) {
+  const bool is_loaded = session && session->is_loaded();
+  const Cost cost = is_loaded ? session->delivery().loaded : record.cost;
+  return {.sessions = 1,
+          .subscriptions = is_loaded ? session->changes().versions.size() : record.selectors.size(),
+          .filter_bytes = cost.bytes,
+          .filter_work = cost.work};
+}
+
+Error too_many_forms(const Account& account) {
+  return {Code::quota_exceeded, account.name + " may have filters of at most " +
+                                    std::to_string(FormCounts::kMostTerms) +
+                                    " forms at one broker; test fewer different sets of attributes"};
+}
+
+Error too_expensive(Work work) {
+  return {Code::quota_exceeded, "the filter could take an estimated " + std::to_string(work) +
+                                    " nanoseconds for one event, and the limit is " +
+                                    std::to_string(kMostWorkOfAFilter) + "; use fewer tests that cannot be indexed"};
+}
+
+}  // namespace
+
+QuotaKeeper::QuotaKeeper(Context& context, const SessionRegistry& sessions, const Dispatcher& dispatcher,
+                         LoadPacer& load_pacer)
+    : context_(context), sessions_(sessions), dispatcher_(dispatcher), load_pacer_(load_pacer) {}
+
+/// Sessions that are away count too, since they take memory and could all come back.
+void QuotaKeeper::count_usage() {
+  counted_at_ = context_.clock.now;
+  turnover_at_count_ = sessions_.turnover();
+  context_.tenants.accounts.have_news = true;
+  for (auto& [name, account] : context_.tenants.accounts) {
+    account.here.sessions = account.here.subscriptions = account.here.filter_work = 0;
+    account.here.filter_bytes = account.summary_bytes;
+  }
+  for (const auto& [id, group] : sessions_.groups())
+    for (const auto& [number, record] : group.session_table().sessions())
+      if (Account* account = context_.tenants.accounts.owner_of(record.name))
+        account->here += usage_of(record, group.attached(number));
+}
+
+Error QuotaKeeper::check_room(const Account& account, const Resource& resource, std::uint64_t more) {
+  const auto has_room = [&] { return context_.tenants.accounts.has_room(account, resource, more, context_.clock.now); };
+  const bool may_have_fallen = sessions_.turnover() != turnover_at_count_;
+  if (!has_room() && may_have_fallen && counted_at_ < context_.clock.now) count_usage();
+  return has_room() ? Error{} : account.refusal(resource);
+}
+
+/// A session that is away holds only the text of its filters. One that is being loaded counts in full already, so that
+/// lighter tenants are not shed to make room for it.
+void QuotaKeeper::weigh_tenants(LoadShedder::Weights& weights) const {
+  for (const auto& [id, group] : sessions_.groups()) {
+    for (const auto& [number, record] : group.session_table().sessions()) {
+      auto& weight = weights[tenant_of(context_.tenants.accounts.owner_of(record.name))];
+      if (const Session* session = group.attached(number)) {
+        const Session::Delivery& delivery = session->delivery();
+        weight += sizeof(Session) + std::max(delivery.loaded.bytes, record.cost.bytes) + delivery.held.size();
+      } else {
+        weight += record.selectors.text_bytes();
+      }
+    }
+  }
+}
+
+/// Back-pressure cannot be used here, because the confirmation that would free the memory comes on the same connection.
+Error QuotaKeeper::reserve(const Session& session, Change& change) {
+  static const Error kTooMuch{Code::quota_exceeded, "too many bytes of changes are unanswered"};
+  const std::uint64_t most = context_.most_pending_bytes();
+  std::uint64_t& pending = context_.tenants.accounts.pending_bytes_of(session.account);
+  const bool is_only_change = session.changes().pending.empty();
+  // A refused change takes memory too, until it has been answered.
+  if (pending > 2 * most && !is_only_change) return kTooMuch;
+
+  // Whatever its tenant's other sessions do, a session can always make one ordinary change at a time, or unsubscribe.
+  const std::size_t bytes = change.selector.size();
+  const bool is_exempt = bytes == 0 || (is_only_change && bytes <= kOrdinarySelectorBytes);
+  if (!is_exempt && pending + bytes > most) {
+    change.error = kTooMuch;
+    std::string().swap(change.selector);
+  }
+  change.reservation =
+      MemoryReservation(pending, sizeof(Change) + change.selector.size() + change.error.message.size());
+  return {};
+}
+
+/// A modify that raises no cost is allowed whatever the quota, since that is how a tenant gets back within it.
+Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces) {
+  const bool is_new = replaces == kNoVersion;
+  const Cost before = is_new ? Cost{} : dispatcher_.cost(replaces);
+  const std::int64_t in_summaries = session.account ? dispatcher_.keys().growth(*session.account, filter, replaces) : 0;
+  const bool takes_more_bytes = std::int64_t(cost.bytes) + in_summaries > std::int64_t(before.bytes);
+  const bool takes_more_work = cost.work > before.work;
+  if (takes_more_work && cost.work > kMostWorkOfAFilter) return too_expensive(cost.work);
+  if (const auto* shed = context_.tenants.shedder.find(tenant_of(session.account)); shed && takes_more_bytes)
+    return {Code::quota_exceeded, shed->reason()};
+  if (!session.account) return {};
+
+  Account& account = *session.account;
+  context_.tenants.accounts.have_news = true;
+  if (is_new)
+    if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
+  if (account.has_time_quota() && !dispatcher_.forms().has_room(account, filter)) return too_many_forms(account);
+  // A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
+  const bool piles_up = !is_new && dispatcher_.phase(replaces) != Dispatcher::Phase::steady;
+  const bool may_exceed = !piles_up || account.pending_bytes + cost.bytes <= context_.most_pending_bytes();
+  const Error no_room = check_room(account, kFilterBytes, cost.bytes + std::max<std::int64_t>(in_summaries, 0));
+  const bool exceeds = no_room.code != Code::ok;
+  if (exceeds && (takes_more_bytes || !may_exceed)) return no_room;
+  if (takes_more_work)
+    if (Error error = check_room(account, kFilterWork, cost.work); error.code != Code::ok) return error;
+  if (!account.spend_change(context_.clock.now)) {
+    const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
+    return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
+  }
+  if (exceeds && piles_up) change.reservation = MemoryReservation(account.pending_bytes, sizeof(Change) + cost.bytes);
+  account.here += {.subscriptions = is_new, .filter_bytes = cost.bytes, .filter_work = cost.work};
+  return {};
+}
+
+void QuotaKeeper::refund_subscription(const Session& session) {
+  if (!session.account) return;
+  --session.account->here.subscriptions;
+  context_.tenants.accounts.have_news = true;
+}
+
+void QuotaKeeper::refund_version(const Session& session, Version version) {
+  if (!session.account) return;
+  const Cost cost = dispatcher_.cost(version);
+  session.account->here.filter_bytes -= cost.bytes;
+  session.account->here.filter_work -= cost.work;
+  context_.tenants.accounts.have_news = true;
+}
+
+int QuotaKeeper::charge_for_loading(const Session& session, Cost cost) {
+  bytes_loaded_ += cost.bytes;
+  const Work work = dispatcher_.forms().work_to_load(session.account, cost);
+  if (context_.tenants.accounts.has_several_in_use) load_pacer_.charge(session, work, context_.clock.now);
+  return share_of_turn(work);
+}
+
+/// The stored cost is that of the filters plus the session's share of summary entries. KeyCounts has now charged for
+/// those entries directly, so the share is taken off. If the figures do not fit that, they were stored by a broker with
+/// another cost model, and everything is counted afresh.
+void QuotaKeeper::on_loaded(const Session& session) {
+  const Cost stored = session.logged_cost(), loaded = session.delivery().loaded;
+  if (stored.bytes < loaded.bytes || stored.work != loaded.work)
+    count_usage();
+  else if (session.account)
+    session.account->here.filter_bytes -= stored.bytes - loaded.bytes;
+}
+
+/// KeyCounts is about to refund the session's summary entries, so the session's share of them is charged again.
+void QuotaKeeper::on_stopping(const Session& session) {
+  if (session.account) session.account->here.filter_bytes += session.delivery().summary_share;
+}
+
+}  // namespace weir

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "core/edge/delivery/dispatcher.h"
+#include "core/edge/quotas/load_pacer.h"
+#include "core/edge/sessions/session_registry.h"
+
+namespace weir {
+
+/// Keeps each tenant's account of its sessions and filters at this edge, and refuses changes that would exceed a quota.
+/// The Edge owns it.
+///
+/// Changes adjust an account exactly. Sessions that come and go do not, so after those an account may be too high, and
+/// everything is counted afresh before anything is refused.
+class QuotaKeeper {
+ public:
+  QuotaKeeper(Context& context, const SessionRegistry& sessions, const Dispatcher& dispatcher, LoadPacer& load_pacer);
+
+  /// Counts every tenant's sessions and filters here afresh.
+  void count_usage();
+  /// Returns the refusal if the tenant has no room for so much more of the resource.
+  Error check_room(const Account& account, const Resource& resource, std::uint64_t more);
+  /// Adds roughly how many bytes each tenant's sessions hold here.
+  void weigh_tenants(LoadShedder::Weights& weights) const;
+
+  /// Counts a new change against its tenant's limit on pending bytes, and marks it as refused if it does not fit.
+  /// Returns an error if there is no room even for a refusal, in which case the session must be ended.
+  Error reserve(const Session& session, Change& change);
+  /// Charges for the filter of a change, or returns why it is refused. `replaces` is kNoVersion for a new subscription.
+  Error charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces);
+  void refund_subscription(const Session& session);
+  /// A version counts against its tenant until it is retired, since until then it takes memory.
+  void refund_version(const Session& session, Version version);
+
+  /// Charges for the time taken to compile and index a filter. Returns how much of a turn's budget that uses.
+  int charge_for_loading(const Session& session, Cost cost);
+  /// The estimated size of all the filters that have been compiled here so far.
+  std::uint64_t bytes_loaded() const { return bytes_loaded_; }
+  /// The session's stored filters are all loaded, so they count from now on in place of the cost in its record.
+  void on_loaded(const Session& session);
+  /// Call it before the session's versions are retired.
+  void on_stopping(const Session& session);
+
+ private:
+  Context& context_;
+  const SessionRegistry& sessions_;
+  const Dispatcher& dispatcher_;
+  LoadPacer& load_pacer_;
+  Instant counted_at_;
+  std::uint64_t turnover_at_count_ = 0;
+  std::uint64_t bytes_loaded_ = 0;
+};
+
+}  // namespace weir

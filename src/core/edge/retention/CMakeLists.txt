@@ -1,0 +1,1 @@
+weir_library(edge_retention USES weir_edge_delivery)

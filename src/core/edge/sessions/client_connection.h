@@ -1,0 +1,74 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <deque>
+
+#include "core/edge/sessions/session.h"
+#include "protocol/delta_encoding.h"
+
+namespace weir {
+
+class Backlogs;
+class Retention;
+class SessionRegistry;
+
+/// What the client's confirmation of a checkpoint will prove about one session.
+struct CheckpointItem {
+  enum class Kind {
+    routine,       ///< The session's offsets can be stored.
+    change_batch,  ///< Its open change batch can be logged.
+    close,         ///< Its offsets can be stored, and then it can be closed.
+  };
+  Kind kind;
+  SessionRef session;
+  OffsetVector offsets;        ///< The client has handled every event up to here. May be null if `answered` is set.
+  std::uint64_t answered = 0;  ///< If not zero, the client has heard the answers to this many changes.
+};
+
+/// A client's connection to this edge, with the sessions that share it. The SessionRegistry creates it for its first
+/// session and destroys it when the client disconnects. As in Session, each field names the class that may change it.
+struct alignas(64) ClientConnection {
+  static constexpr std::size_t kNoFrame = ~std::size_t{0};
+
+  struct Output {
+    Buffer* buffer = nullptr;            ///< Null unless events have been written to it in this turn.
+    std::uint64_t last_event = 0;        ///< The Dispatcher's number for the last event that was written.
+    std::size_t frame_start = kNoFrame;  ///< Where in `buffer` the frame begins that events are being added to.
+    wire::DeltaEncoder delta_encoder;
+    bool has_unconfirmed = false;  ///< Something has been delivered since the last checkpoint.
+    Instant written_at;
+  };
+  static_assert(sizeof(Output) == 64);
+
+  struct Backlog {
+    std::size_t bytes = 0;                  ///< What the client had left unread when that was last measured.
+    Instant backed_up_at = Instant::min();  ///< When the client last had too much unread to be sent a replay.
+  };
+
+  struct SentCheckpoint {
+    std::uint64_t number;
+    std::vector<CheckpointItem> items;
+    Instant sent_at;
+  };
+  struct CheckpointQueue {
+    std::vector<CheckpointItem> next;  ///< The items for the checkpoint that will be sent in this turn.
+    bool must_send = false;            ///< That checkpoint is needed even if no event has been delivered.
+    std::deque<SentCheckpoint> unconfirmed;
+    /// Each connection has its own numbers. Gaps in shared ones would tell a tenant when others were sent something.
+    std::uint64_t last_number = 0;
+  };
+
+  explicit ClientConnection(ConnectionId id) : id(id) {}
+
+  // The first cache line holds all that a delivery touches.
+  OwnedBy<Dispatcher, Output> output;
+
+  const ConnectionId id;
+  OwnedBy<SessionRegistry, boost::container::flat_map<wire::Channel, SessionRef>> sessions;
+  OwnedBy<Backlogs, Backlog> backlog;
+  OwnedBy<Checkpoints, CheckpointQueue> checkpoints;
+  /// When the broker was last seen not to be reading from the connection.
+  OwnedBy<Retention, Instant> unread_at{Instant::min()};
+};
+
+}  // namespace weir

@@ -1,0 +1,153 @@
+#pragma once
+
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+
+#include "base/step_marker.h"
+#include "base/time.h"
+#include "core/edge/sessions/owned_by.h"
+#include "core/edge/sessions/session_table.h"
+#include "core/tenant/account.h"
+#include "matching/filter/filter.h"
+
+namespace weir {
+
+class CatchUp;
+class ChangePipeline;
+class Checkpoints;
+class CrashGuard;
+class Dispatcher;
+class FilterLoader;
+class SessionGroup;
+struct ClientConnection;
+
+/// One version of one subscription's filter, as the Dispatcher numbers them.
+using Version = std::uint32_t;
+inline constexpr Version kNoVersion = ~0u;
+
+/// A change on its way from the client's request to its acknowledgement.
+struct Change {
+  wire::Op op;
+  wire::SubscriptionId id;
+  std::string selector;
+  Instant arrived;
+  MemoryReservation reservation;  ///< Counts the change against its tenant's limit on pending bytes.
+
+  // The rest is known once the change has been admitted.
+  std::uint64_t fence = 0;  ///< The fence that must pass before it takes effect.
+  Error error;              ///< Set if it is refused.
+  Filter filter;            ///< Kept only until it is in the index.
+  Version adds = kNoVersion, replaces = kNoVersion;
+};
+
+/// A session while a client has it open at this edge. Its durable state is a SessionTable::Session, called its record.
+///
+/// The SessionRegistry creates it and sets the plain fields, of which only `state` ever changes. Every other field
+/// names the one class that may change it. Work queues hold references that keep a session alive after it has ended, so
+/// whoever takes one from a queue must check its state. `connection` and `group` may dangle once it is `gone`.
+struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
+  /// FilterLoader moves a session to `joining`, CatchUp moves it among the next three states, and SessionRegistry can
+  /// end it in any state.
+  enum class State : std::uint8_t {
+    opening,      ///< Its group's log has yet to save that this process has opened it.
+    joining,      ///< Its stored filters are being indexed, or are waiting for a fence to pass.
+    behind,       ///< It is sent nothing until it has a place in a replay group.
+    catching_up,  ///< It is sent a replay, and no live events.
+    live,         ///< It is sent events as they arrive.
+    ending,       ///< It is sent no more events. The client will be told why once the log has been saved.
+    gone,
+  };
+
+  /// What the Dispatcher touches for every event that matches one of the session's filters.
+  struct Matching {
+    std::uint64_t last_event = 0;   ///< The Dispatcher's number for the last such event.
+    std::uint32_t first_match = 0;  ///< The head of the list of the session's matches for that event.
+    bool is_holding = false;        ///< Live events go to `held` until the open change batch is acknowledged.
+    bool has_overflowed = false;    ///< An event for it was dropped, so it is about to fall behind.
+  };
+  /// The rest of the Dispatcher's state.
+  struct Delivery {
+    Cost loaded;                      ///< The cost of all its versions that are not retired.
+    std::uint64_t summary_share = 0;  ///< What those versions count for in summaries. See KeyCounts::share().
+    Buffer held;                      ///< Whole frames of deliveries.
+    /// It fell behind through searching long strings, so until it is live again its tenant shares no replay group.
+    bool needs_own_replay = false;
+  };
+  struct Changes {
+    /// Its subscriptions as they will be when all admitted changes have taken effect.
+    boost::unordered_flat_map<wire::SubscriptionId, Version> versions;
+    std::vector<Change> pending;   ///< The unanswered changes, in the order of their numbers.
+    std::size_t admitted = 0;      ///< How many of the first `pending` have been admitted.
+    std::uint64_t answered = 0;    ///< The number of the last change that has left `pending`.
+    std::uint64_t client_has = 0;  ///< The number of the last change whose answer the client says it has.
+    OffsetVector first_batch_at;   ///< Until `logged` is set, this is where its open change batch takes effect.
+    bool wants_to_close = false;
+    bool is_queued_to_admit = false;
+  };
+  /// A fence that has passed, and the edge's offsets at that time. A session that is behind cannot have been sent any
+  /// event beyond those offsets, except by its replay.
+  struct Barrier {
+    std::uint64_t fence = 0;
+    OffsetVector offsets;
+  };
+  /// How far the session has been sent its events. LiveOffsets::reached() gives the answer for a session in any state.
+  struct Progress {
+    OffsetVector sent;                  ///< All up to here has been sent. It is not updated for each live event.
+    const Offsets* replayed = nullptr;  ///< The cursor of its replay group, while it is catching up.
+    OffsetVector joined;                ///< The edge's summary has covered its filters from here on.
+    Barrier barrier;
+    bool is_ahead_of_sent = false;  ///< The client may also have some events beyond `sent`, up to the barrier.
+    bool is_within_batch =
+        false;  ///< Its replay has sent it part of a batch of events, which `replayed` does not show.
+  };
+
+  // The first cache line holds all that a delivery or a routine checkpoint touches.
+  State state = State::opening;
+  /// Its record may be keeping refusals of changes that the client has already heard.
+  OwnedBy<Checkpoints, bool> was_refused;
+  /// How many of the first pending changes are in the open change batch. Zero if none is open.
+  OwnedBy<ChangePipeline, std::uint16_t> batch_size;
+  wire::Channel channel = 0;
+  /// The number of its record. It is zero unless the session is attached to its group.
+  OwnedBy<SessionGroup, SessionTable::Number> number;
+  ClientConnection* connection = nullptr;
+  SessionGroup* group = nullptr;
+  OwnedBy<Dispatcher, Matching> matching;
+  /// The last offsets written to the group's log. If it opened with no filters, they are null until its first change.
+  OwnedBy<SessionGroup, OffsetVector> logged;
+
+  Account* account = nullptr;  ///< Null in a cluster without security.
+  std::string name;            ///< A copy of the name in its record, which a signal handler cannot read.
+  OwnedBy<ChangePipeline, Changes> changes;
+  /// The fence that was requested when its stored filters had all been indexed. Zero until then.
+  OwnedBy<FilterLoader, std::uint64_t> join_fence;
+  /// The cost of its filters as last written to the group's log.
+  OwnedBy<SessionGroup, Cost> logged_cost;
+  OwnedBy<Dispatcher, Delivery> delivery;
+  OwnedBy<CatchUp, Progress> progress;
+  /// While the log says that the session is being loaded, this is how many attempts had failed before this one.
+  OwnedBy<CrashGuard, std::optional<std::uint32_t>> failed_loads_before;
+
+  bool is_active() const { return state != State::ending && state != State::gone; }
+  bool is_behind() const { return state == State::behind || state == State::catching_up; }
+  bool is_loaded() const { return join_fence() != 0; }
+  /// False if it has had no filter since it was opened, in which case it cannot miss an event.
+  bool may_be_owed_events() const { return logged() || batch_size(); }
+  /// The session must be attached. This is too slow to call for every change, since it brings the table up to date.
+  const SessionTable::Session& record() const;
+  void prefetch() const { weir::prefetch(this, sizeof *this); }
+  void prefetch_changes() const {
+    weir::prefetch(changes().pending.data(), std::min<std::size_t>(changes().pending.size(), 2) * sizeof(Change));
+  }
+  /// Compiles a selector, and restricts it to what the session's tenant is entitled to.
+  Result<Filter> compile(Bytes selector) const {
+    return account ? account->entitlement.confine(selector) : Filter::parse(selector);
+  }
+};
+
+using SessionRef = boost::intrusive_ptr<Session>;
+
+/// Records which session's filter is being compiled, summarised or indexed, so that a crash can be blamed on it.
+using LoadMarker = StepMarker<const Session*>;
+
+}  // namespace weir

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <set>
+
+#include "core/edge/sessions/group_log.h"
+#include "core/edge/sessions/session.h"
+
+namespace weir {
+
+/// A session group that this broker leads. It gathers what the edge writes in a turn into one entry of the group's log,
+/// and knows which of the group's sessions are open. The SessionRegistry owns it.
+///
+/// At most one Session is attached to each record. Callbacks run in the order of their entries, and never run if this
+/// broker stops leading first.
+class SessionGroup {
+ public:
+  using OnChangeBatchesSaved = std::function<void(const std::vector<SessionRef>&)>;
+
+  SessionGroup(std::unique_ptr<GroupLog> log, OnChangeBatchesSaved on_change_batches_saved);
+
+  LogId id() const { return log_->id(); }
+  const GroupLog& log() const { return *log_; }
+  const SessionTable& session_table() const { return session_table_; }
+  /// Whether sessions may be opened here just now.
+  bool is_accepting() const { return log_->can_append() && !log_->is_stranded(); }
+
+  // ---- Writing to the log ----
+
+  /// Adds one of SessionTable's records to the next entry.
+  template <class Note>
+  void write(const Note& note) {
+    wire::write(entry_, note);
+  }
+  /// Writes that the session's client has handled every event up to `offsets`.
+  void write_offsets(Session& session, const OffsetVector& offsets);
+  /// Writes the cost of the session's filters, if that has changed.
+  void write_cost(Session& session, Cost cost);
+  /// Calls `saved` when all that has been written so far is saved. That also proves that this broker still led the
+  /// group after this call.
+  void when_saved(std::function<void()> saved) { callbacks_.push_back(std::move(saved)); }
+  /// Does the same for a change batch that has just been written. The batches of one entry are reported together.
+  void report_when_saved(Session& session) { change_batches_.push_back(&session); }
+  /// Appends what has been written, unless the log is being handed over. The session table shows it from then on.
+  void flush();
+  /// Ends the entry here if it has more than that many bytes. What is written next may then be saved separately.
+  void limit_entry(std::size_t bytes);
+
+  // ---- Open sessions ----
+
+  /// Returns null if no client has that session open.
+  Session* attached(SessionTable::Number number) const;
+  std::size_t attached_count() const { return attached_.size(); }
+  void attach(Session& session, SessionTable::Number number);
+  /// Sets the session's `logged` and `logged_cost` from its record.
+  void restore(Session& session);
+  /// Does nothing if the session is not attached.
+  void detach(Session& session);
+  /// The sessions that have been detached since the last call.
+  std::set<SessionTable::Number> take_departed() { return std::exchange(departed_, {}); }
+
+  // ---- The low watermark ----
+
+  /// No session of this group is, or ever will be, owed an event at or below these offsets. Empty until one is saved.
+  const Offsets& saved_low_watermark() const { return low_watermark_; }
+  /// Makes that the low watermark once all that has been written so far is saved. Until then the next primary could
+  /// resume sessions from older offsets.
+  void save_low_watermark(Offsets low_watermark);
+
+ private:
+  void end_entry();
+
+  const std::unique_ptr<GroupLog> log_;
+  const SessionTable& session_table_;
+  const OnChangeBatchesSaved on_change_batches_saved_;
+  std::map<SessionTable::Number, Session*> attached_;
+  std::set<SessionTable::Number> departed_;
+  Offsets low_watermark_;
+
+  // The entry that is being gathered.
+  Buffer entry_;
+  OffsetVector last_offsets_;  ///< Many sessions reach the same offsets, so an entry states them once for all.
+  std::vector<std::function<void()>> callbacks_;
+  std::vector<SessionRef> change_batches_;
+};
+
+}  // namespace weir

@@ -1,0 +1,169 @@
+#include "core/edge/sessions/session_registry.h"
+
+#include "base/check.h"
+
+namespace weir {
+
+using State = Session::State;
+
+Error end_reason(Code code) {
+  switch (code) {
+    case Code::session_expired:
+      return {code,
+              "the session was away or behind for longer than its time limit, or than the disks had room for, "
+              "and has missed events; delete it to start afresh"};
+    case Code::data_lost:
+      return {code, "both copies of a log that the session needs were lost; delete it to start afresh"};
+    case Code::entitlement_changed:
+      return {code, "the tenant's entitlement has changed since the session was made; delete it to start afresh"};
+    case Code::fenced:
+      return {code, "another process has opened this session"};
+    case Code::session_deleted:
+      return {code, "the session was deleted"};
+    default:
+      return {code, std::string(name_of(code))};
+  }
+}
+
+SessionRegistry::SessionRegistry(Tenancy& tenants, Telemetry& telemetry, Network& network, OnStopping on_stopping,
+                                 OnErased on_erased)
+    : tenants_(tenants),
+      telemetry_(telemetry),
+      network_(network),
+      on_stopping_(std::move(on_stopping)),
+      on_erased_(std::move(on_erased)) {}
+
+void SessionRegistry::add_group(std::unique_ptr<GroupLog> log,
+                                SessionGroup::OnChangeBatchesSaved on_change_batches_saved) {
+  const LogId id = log->id();
+  WEIR_CHECK(!groups_.contains(id));
+  groups_.try_emplace(id, std::move(log), std::move(on_change_batches_saved));
+}
+
+void SessionRegistry::remove_group(LogId group) {
+  redirect_all(groups_.at(group));
+  WEIR_CHECK(groups_.at(group).attached_count() == 0);
+  groups_.erase(group);
+  ++turnover_;
+}
+
+void SessionRegistry::redirect_stranded() {
+  for (const auto& [id, group] : groups_)
+    if (group.log().is_stranded()) redirect_all(group);
+}
+
+void SessionRegistry::redirect_all(const SessionGroup& group) {
+  for (auto& [id, connection] : connections_) {
+    // Go backwards, because redirect() erases from the list.
+    for (std::size_t index = connection.sessions().size(); index-- > 0;) {
+      Session& session = *connection.sessions().nth(index)->second;
+      if (session.group == &group) redirect(session);
+    }
+  }
+}
+
+void SessionRegistry::flush_groups() {
+  for (auto& [id, group] : groups_) group.flush();
+}
+
+ClientConnection* SessionRegistry::find(ConnectionId connection) {
+  const auto found = connections_.find(connection);
+  return found == connections_.end() ? nullptr : &found->second;
+}
+
+const ClientConnection* SessionRegistry::find(ConnectionId connection) const {
+  const auto found = connections_.find(connection);
+  return found == connections_.end() ? nullptr : &found->second;
+}
+
+void SessionRegistry::disconnect(ClientConnection& connection) {
+  while (!connection.sessions().empty()) remove(*connection.sessions().rbegin()->second);
+  const ConnectionId id = connection.id;
+  connections_.erase(id);
+}
+
+Session& SessionRegistry::add(SessionGroup& group, ChannelKey channel_key, std::string_view name) {
+  WEIR_CHECK(!find(channel_key));
+  ClientConnection& connection = connections_.try_emplace(channel_key.connection, channel_key.connection).first->second;
+  const SessionRef session = new Session;
+  session->channel = channel_key.channel;
+  session->connection = &connection;
+  session->group = &group;
+  session->account = tenants_.accounts.owner_of(name);
+  session->name = name;
+  connection.sessions.edit()[channel_key.channel] = session;
+  by_channel_[channel_key] = session.get();
+  ++turnover_;
+  return *session;
+}
+
+bool SessionRegistry::is_temporary(std::string_view name) const {
+  // In a secure cluster the name begins with "TENANT/".
+  const std::size_t own_name = tenants_.operator_hash.empty() ? 0 : name.find('/') + 1;
+  return name.substr(own_name).starts_with(wire::kTemporaryMark);
+}
+
+void SessionRegistry::stop(Session& session) {
+  on_stopping_(session);
+  session.state = State::ending;
+  ++turnover_;
+}
+
+/// The client has to wait for the log, because a deposed primary could be judging by a stale session table.
+void SessionRegistry::end(Session& session, Error why) {
+  WEIR_CHECK(session.state != State::gone && why.code != Code::ok);
+  stop(session);
+  session.group->detach(session);
+  session.group->when_saved([this, session = SessionRef(&session), why = std::move(why)] {
+    if (session->state == State::gone) return;
+    wire::write(network_.output(session->connection->id), wire::Ended{session->channel, why.code, why.message});
+    remove(*session);
+  });
+}
+
+void SessionRegistry::remove(Session& session) {
+  const ChannelKey channel_key{session.connection->id, session.channel};
+  WEIR_CHECK(find(channel_key) == &session);
+  const SessionRef keep_alive = &session;
+  stop(session);
+  session.group->detach(session);
+  session.state = State::gone;
+  by_channel_.erase(channel_key);
+  session.connection->sessions.edit().erase(session.channel);
+}
+
+void SessionRegistry::redirect(Session& session) {
+  wire::write(network_.output(session.connection->id), wire::Redirect{session.channel, session.group->id()});
+  remove(session);
+}
+
+void SessionRegistry::end_permanently(SessionGroup& group, const SessionTable::Session& record, Code code) {
+  WEIR_CHECK(record.ended == Code::ok);
+  telemetry_.notice(name_of(code), record.name);
+  ++turnover_;
+  if (code == Code::session_expired && is_temporary(record.name))
+    erase(group, &record, record.name, record.binding);
+  else
+    group.write(SessionTable::Ended{record.number, code});
+  if (Session* session = group.attached(record.number)) end(*session, end_reason(code));
+}
+
+void SessionRegistry::erase(SessionGroup& group, const SessionTable::Session* record, std::string name,
+                            std::uint64_t binding_revision) {
+  if (record) group.write(SessionTable::Erased{record->number});
+  group.when_saved([this, name = std::move(name), binding_revision] { on_erased_(name, binding_revision); });
+}
+
+void SessionRegistry::release_if_unused(LogId log, const std::string& name, std::uint64_t binding_revision) {
+  const auto found = groups_.find(log);
+  if (found == groups_.end() || !found->second.is_accepting()) return;
+  SessionGroup& group = found->second;
+  if (group.session_table().find(name)) return;
+  // The log must first show that we are not a deposed primary, whose successor might have such a session.
+  group.when_saved([this, &group, name, binding_revision] {
+    if (!group.session_table().find(name)) on_erased_(name, binding_revision);
+  });
+  group.flush();
+}
+
+}  // namespace weir

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "core/cluster/telemetry.h"
+#include "core/cluster/tenancy.h"
+#include "core/edge/sessions/client_connection.h"
+#include "core/edge/sessions/session_group.h"
+
+namespace weir {
+
+/// Holds the session groups that this broker leads, the client connections, and the sessions that are open on them. It
+/// is also the only place where a session ends. The Edge owns it, and every other part of the edge builds on it.
+///
+/// A session is listed here, and on its connection, from add() until it is `gone`.
+class SessionRegistry {
+ public:
+  /// Tells the other parts to drop what they hold for a session. It may be called more than once for the same session.
+  using OnStopping = std::function<void(Session&)>;
+  /// Reports that a session's record has been erased, so that its name binding can be removed.
+  using OnErased = std::function<void(const std::string& name, std::uint64_t binding_revision)>;
+
+  SessionRegistry(Tenancy& tenants, Telemetry& telemetry, Network& network, OnStopping on_stopping, OnErased on_erased);
+
+  // ---- Groups ----
+
+  void add_group(std::unique_ptr<GroupLog> log, SessionGroup::OnChangeBatchesSaved on_change_batches_saved);
+  /// Redirects the group's open sessions, and forgets the group.
+  void remove_group(LogId group);
+  /// Redirects the open sessions of each group that has been without a backup for too long.
+  void redirect_stranded();
+  void flush_groups();
+  std::map<LogId, SessionGroup>& groups() { return groups_; }
+  const std::map<LogId, SessionGroup>& groups() const { return groups_; }
+
+  // ---- Connections ----
+
+  std::map<ConnectionId, ClientConnection>& connections() { return connections_; }
+  const std::map<ConnectionId, ClientConnection>& connections() const { return connections_; }
+  /// Returns null if no session has been opened on that connection.
+  ClientConnection* find(ConnectionId connection);
+  const ClientConnection* find(ConnectionId connection) const;
+  /// Removes all the connection's sessions, and destroys it.
+  void disconnect(ClientConnection& connection);
+
+  // ---- Sessions ----
+
+  /// Creates a session in the state `opening`. The channel must not have one already.
+  Session& add(SessionGroup& group, ChannelKey channel_key, std::string_view name);
+  Session* find(ChannelKey channel_key) const {
+    const auto found = by_channel_.find(channel_key);
+    return found == by_channel_.end() ? nullptr : found->second;
+  }
+  bool is_temporary(std::string_view name) const;
+  /// A number that rises whenever a session or a group comes or goes in a way that may lower a tenant's usage.
+  std::uint64_t turnover() const { return turnover_; }
+
+  // ---- Ending sessions. Only the last three change what is stored. ----
+
+  /// Stops the session's deliveries and drops its pending changes. It stays attached, so its offsets can be stored.
+  void stop(Session& session);
+  /// Stops the session and detaches it. The client is told why once the group's log has been saved.
+  void end(Session& session, Error why);
+  /// Removes the session at once, without a word to the client.
+  void remove(Session& session);
+  /// Removes the session, and tells the client to look for its group's primary and open it again.
+  void redirect(Session& session);
+  /// Records that the session can never be resumed, and ends it if it is open.
+  void end_permanently(SessionGroup& group, const SessionTable::Session& record, Code code);
+  /// Erases the record, if there is one, and reports the name to OnErased once that is saved.
+  void erase(SessionGroup& group, const SessionTable::Session* record, std::string name,
+             std::uint64_t binding_revision);
+  /// Reports the name to OnErased unless the group has a session of that name.
+  void release_if_unused(LogId group, const std::string& name, std::uint64_t binding_revision);
+
+ private:
+  void redirect_all(const SessionGroup& group);
+
+  Tenancy& tenants_;
+  Telemetry& telemetry_;
+  Network& network_;
+  const OnStopping on_stopping_;
+  const OnErased on_erased_;
+  std::map<LogId, SessionGroup> groups_;
+  std::map<ConnectionId, ClientConnection> connections_;
+  boost::unordered_flat_map<ChannelKey, Session*> by_channel_;
+  std::uint64_t turnover_ = 0;
+};
+
+/// What a client is told when its session is ended with that code.
+Error end_reason(Code code);
+
+}  // namespace weir
