@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "tests/support/client_stage.h"
+#include "tests/support/client_harness.h"
 #include "weir/client.h"
 
 namespace weir::client {
@@ -22,16 +22,16 @@ Event sample_event() {
       .set_payload(std::string(32, 'x'));
 }
 
-std::unique_ptr<Stage> stage_with_sessions(wire::Channel sessions, std::uint64_t& sum) {
-  auto stage = std::make_unique<Stage>(ClientOptions{.servers = {"a"}});
+std::unique_ptr<Harness> stage_with_sessions(wire::Channel sessions, std::uint64_t& sum) {
+  auto harness = std::make_unique<Harness>(ClientOptions{.servers = {"a"}});
   for (wire::Channel count = 0; count < sessions; ++count) {
-    stage->core.open_session({.on_event = [&sum](const Delivery& delivery) { sum += delivery.subscriptions[0]; }});
+    harness->core.open_session({.on_event = [&sum](const Delivery& delivery) { sum += delivery.subscriptions[0]; }});
   }
-  stage->turn();
-  stage->say("a", wire::Welcome{.broker = "a", .silence_ms = 700});
-  for (wire::Channel channel = 1; channel <= sessions; ++channel) stage->say("a", wire::Opened{channel});
-  stage->heard("a");
-  return stage;
+  harness->turn();
+  harness->say("a", wire::Welcome{.broker = "a", .silence_ms = 700});
+  for (wire::Channel channel = 1; channel <= sessions; ++channel) harness->say("a", wire::Opened{channel});
+  harness->heard("a");
+  return harness;
 }
 
 /// A `deliveries` frame whose events can be given new numbers, all of one width.
@@ -70,7 +70,7 @@ void deliver(benchmark::State& state) {
   const std::size_t clients = state.range(0), sessions = state.range(1), fan_out = state.range(2);
   const std::size_t events = state.range(3);
   std::uint64_t sum = 0, number = Frame::kFirstNumber, delivered = 0;
-  std::vector<std::unique_ptr<Stage>> stages;
+  std::vector<std::unique_ptr<Harness>> stages;
   while (stages.size() < clients) stages.push_back(stage_with_sessions(sessions, sum));
 
   std::mt19937 random(1);
@@ -78,10 +78,10 @@ void deliver(benchmark::State& state) {
   while (frames.size() < 101) frames.push_back(random_frame(random, sessions, fan_out, events));
 
   for (auto _ : state) {
-    Stage& stage = *stages[random() % clients];
+    Harness& harness = *stages[random() % clients];
     Frame& frame = frames[random() % frames.size()];
     for (const std::size_t at : frame.numbers_at) store_varint(frame.bytes.data() + at, ++number);
-    stage.turn([&] { stage.core.on_frame(ConnectionId{1}, frame.bytes.view()); });
+    harness.turn([&] { harness.core.on_frame(ConnectionId{1}, frame.bytes.view()); });
     delivered += events * fan_out;
   }
   WEIR_CHECK(sum == delivered);
@@ -98,17 +98,17 @@ BENCHMARK(deliver)
 
 void publish(benchmark::State& state) {
   constexpr std::size_t kPerTurn = 50;
-  Stage stage({.servers = {"a"}});
+  Harness harness({.servers = {"a"}});
   std::uint64_t answers = 0;
-  PublisherChannel& feed = stage.core.open_publisher({.on_answer = [&](const PublishAnswer&) { ++answers; }});
-  stage.turn();
-  stage.say("a", wire::Welcome{.broker = "a", .silence_ms = 700}, wire::Opened{1});
+  PublisherChannel& feed = harness.core.open_publisher({.on_answer = [&](const PublishAnswer&) { ++answers; }});
+  harness.turn();
+  harness.say("a", wire::Welcome{.broker = "a", .silence_ms = 700}, wire::Opened{1});
   const Event event = sample_event();
   for (auto _ : state) {
     for (std::size_t count = 0; count < kPerTurn; ++count) feed.publish(event.bytes());
-    stage.turn();
-    stage.output(ConnectionId{1}).clear();
-    stage.say("a", wire::Answered{1, answers + kPerTurn});
+    harness.turn();
+    harness.output(ConnectionId{1}).clear();
+    harness.say("a", wire::Answered{1, answers + kPerTurn});
   }
   state.counters["per_event"] = {double(answers), benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
 }
@@ -124,7 +124,7 @@ void footprint(benchmark::State& state) {
   }
   for (auto _ : state) {
     const std::size_t before = mallinfo2().uordblks;
-    std::vector<std::unique_ptr<Stage>> stages;
+    std::vector<std::unique_ptr<Harness>> stages;
     while (stages.size() < kClients) stages.emplace_back(stage_with_sessions(1, sum))->feed("a", frames.view());
     state.counters["bytes_per_client"] = (mallinfo2().uordblks - before) / kClients;
   }

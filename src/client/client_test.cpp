@@ -10,7 +10,7 @@
 #include <atomic>
 #include <thread>
 
-#include "tests/support/client_stage.h"
+#include "tests/support/client_harness.h"
 
 namespace weir {
 namespace {

@@ -362,6 +362,6 @@ void Core::confirm(Checkpoint checkpoint) {
 
 void Core::pause_reading(bool paused) { parts_->pause_wanted = paused; }
 
-std::size_t Core::repeats_bytes() const { return parts_->inbox.repeats_bytes(); }
+std::size_t Core::dedup_table_bytes() const { return parts_->inbox.dedup_table_bytes(); }
 
 }  // namespace weir::client

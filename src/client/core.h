@@ -47,7 +47,7 @@ class Core {
   void confirm(Checkpoint checkpoint);
   void pause_reading(bool paused);
   /// The memory that is used to drop duplicates, which grows with the number of publishers whose events have arrived.
-  std::size_t repeats_bytes() const;
+  std::size_t dedup_table_bytes() const;
 
  private:
   struct Parts;

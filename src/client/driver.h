@@ -28,11 +28,11 @@ class Driver final : public Reactor::Actor, private Network {
   std::size_t buffered_bytes() const;
   /// The full size of the frames that have begun to arrive.
   std::size_t arriving_bytes() const;
-  std::size_t repeats_bytes() const { return core_.repeats_bytes(); }
+  std::size_t dedup_table_bytes() const { return core_.dedup_table_bytes(); }
   /// `may_read` is called at the start of each turn. It may return false only if it has paused the core's reading.
   void ask_before_reading(std::function<bool()> may_read) { may_read_ = std::move(may_read); }
   /// An empty buffer keeps no more memory than this.
-  void keep_at_most(std::size_t bytes) { kept_bytes_ = bytes; }
+  void set_idle_buffer_limit(std::size_t bytes) { kept_bytes_ = bytes; }
 
  private:
   struct Connection {

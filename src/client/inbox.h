@@ -28,7 +28,7 @@ class Inbox {
 
   /// Takes the body of a `deliveries` frame. Returns false if it is malformed.
   bool deliver(Link& link, Bytes body);
-  std::size_t repeats_bytes() const { return dedup_table_.bytes(); }
+  std::size_t dedup_table_bytes() const { return dedup_table_.bytes(); }
   void prefetch_for_turn() const {
     if (columns_ > 0) prefetch(&listeners_.front(), sizeof(Listener));
   }

@@ -6,7 +6,7 @@
 #include <map>
 #include <random>
 
-#include "tests/support/client_stage.h"
+#include "tests/support/client_harness.h"
 
 namespace weir::client {
 namespace {

@@ -8,7 +8,7 @@ class Pacing : public CoreFixture {
   /// Makes a change, and says whether it was written at once.
   bool change() {
     desk.change(ChangeOp::unsubscribe, ++changes, {});
-    return !stage.heard("a").empty();
+    return !harness.heard("a").empty();
   }
   void make_busy() {
     open_at_a();
@@ -21,22 +21,22 @@ class Pacing : public CoreFixture {
 
 TEST_F(Pacing, ChangesOnABusyLinkWaitAMomentAndGoTogether) {
   make_busy();
-  stage.pass(1ms);
+  harness.pass(1ms);
   EXPECT_FALSE(change());
-  stage.pass(5ms);
-  EXPECT_EQ(stage.heard("a").size(), 2);
+  harness.pass(5ms);
+  EXPECT_EQ(harness.heard("a").size(), 2);
 }
 
 TEST_F(Pacing, AConfirmDoesNotWaitAndTakesThemAlong) {
   make_busy();
-  stage.say("a", wire::Checkpoint{7});
-  EXPECT_EQ(stage.heard("a"), (Lines{fmt::format("change 1 #{0} {0} []", changes), "confirm 7"}));
+  harness.say("a", wire::Checkpoint{7});
+  EXPECT_EQ(harness.heard("a"), (Lines{fmt::format("change 1 #{0} {0} []", changes), "confirm 7"}));
 }
 
 TEST_F(Pacing, NothingWaitsOnceTheLinkIsQuietAgain) {
   make_busy();
   pass(100ms, {"a"});
-  stage.heard("a");
+  harness.heard("a");
   EXPECT_TRUE(change());
 }
 
@@ -44,7 +44,7 @@ TEST_F(Pacing, AnApplicationThatAwaitsEachAnswerNeverWaits) {
   open_at_a();
   for (int count = 0; count < 50; ++count) {
     EXPECT_TRUE(change());
-    stage.say("a", wire::Answered{1, changes});
+    harness.say("a", wire::Answered{1, changes});
   }
 }
 

@@ -18,8 +18,8 @@ class Proxying : public CoreFixture {
 
   /// Plays every broker but "far". Each redirects an Open to "far", and leaves a Forward for the test to answer.
   void redirect_for(Duration time) {
-    for (const Instant end = stage.now + time; stage.now < end; stage.pass(10ms)) {
-      for (std::uint64_t id = 1; id <= stage.dialled.size(); ++id) answer(ConnectionId{id});
+    for (const Instant end = harness.now + time; harness.now < end; harness.pass(10ms)) {
+      for (std::uint64_t id = 1; id <= harness.dialled.size(); ++id) answer(ConnectionId{id});
     }
   }
 
@@ -27,7 +27,7 @@ class Proxying : public CoreFixture {
   void say(ConnectionId id, const Message& message) {
     Buffer frame;
     wire::write(frame, message);
-    stage.turn([&] { stage.core.on_frame(id, frame.view().substr(wire::kLengthBytes)); });
+    harness.turn([&] { harness.core.on_frame(id, frame.view().substr(wire::kLengthBytes)); });
   }
 
   /// Leaves the session open through the first broker that was asked to forward.
@@ -44,7 +44,7 @@ class Proxying : public CoreFixture {
   /// The type of the last frame that has not been looked at, if it is one that these tests care about.
   std::string sent_on(ConnectionId id) {
     std::string last;
-    Bytes frames = stage.dialled[id].sent.view();
+    Bytes frames = harness.dialled[id].sent.view();
     for (Bytes frame; wire::split_frame(frames, frame, -1) == wire::Split::frame;) {
       wire::dispatch<wire::Forward>(frame,
                                     [&](const auto& forward) { last = "forward " + std::string(forward.address); });
@@ -53,15 +53,15 @@ class Proxying : public CoreFixture {
         last_channel_ = open.channel;
       });
     }
-    stage.dialled[id].sent.clear();
+    harness.dialled[id].sent.clear();
     return last;
   }
 
   void send_heartbeats_for(Duration time, ConnectionId proxied, bool is_direct_path_alive) {
     for (; time > 0s; time -= 100ms) {
-      stage.pass(100ms);
+      harness.pass(100ms);
       say(proxied, wire::Heartbeat{});
-      if (is_direct_path_alive) stage.say("far", wire::Heartbeat{});
+      if (is_direct_path_alive) harness.say("far", wire::Heartbeat{});
     }
   }
 
@@ -70,7 +70,7 @@ class Proxying : public CoreFixture {
 
  private:
   void answer(ConnectionId id) {
-    const Stage::Dialled& dialled = stage.dialled[id];
+    const Harness::Dialled& dialled = harness.dialled[id];
     if (dialled.closed || dialled.address == "far" || std::ranges::count(forwards, id)) return;
     const std::string sent = sent_on(id);
     if (sent == "forward far") return forwards.push_back(id);
@@ -87,13 +87,13 @@ TEST_F(Proxying, WaitsASecondAndThenAsksOneBrokerAfterAnother) {
   EXPECT_EQ(forwards.size(), 0u);
   redirect_for(4s);
   std::set<std::string> asked;
-  for (const ConnectionId id : forwards) asked.insert(stage.dialled[id].address);
+  for (const ConnectionId id : forwards) asked.insert(harness.dialled[id].address);
   EXPECT_EQ(asked, (std::set<std::string>{"a", "b", "c"}));
   EXPECT_EQ(forwards.size(), 3u);
 }
 
 TEST_F(Proxying, WaitsLongerForABrokerThatHasAcceptedTheConnection) {
-  stage.round_trip_to_all = 1ms;
+  harness.round_trip_to_all = 1ms;
   session();
   redirect_for(3900ms);
   EXPECT_EQ(forwards.size(), 0u);
@@ -103,14 +103,14 @@ TEST_F(Proxying, WaitsLongerForABrokerThatHasAcceptedTheConnection) {
 
 TEST_F(Proxying, ReplacesTheDirectConnection) {
   open_through_a_proxy();
-  EXPECT_FALSE(stage.connected("far"));
+  EXPECT_FALSE(harness.connected("far"));
 }
 
 TEST_F(Proxying, IsCancelledIfTheDirectConnectionIsAnsweredFirst) {
   session();
   redirect_for(1300ms);
-  stage.say("far", welcome("far"));
-  EXPECT_TRUE(stage.dialled[forwards.at(0)].closed);
+  harness.say("far", welcome("far"));
+  EXPECT_TRUE(harness.dialled[forwards.at(0)].closed);
 }
 
 TEST_F(Proxying, ARefusalToForwardEndsNothing) {
@@ -123,16 +123,16 @@ TEST_F(Proxying, ARefusalToForwardEndsNothing) {
 TEST_F(Proxying, GivesWayToADirectPathOnlyOnceThatHasLasted) {
   const ConnectionId proxied = open_through_a_proxy();
   send_heartbeats_for(3200ms, proxied, false);
-  stage.say("far", welcome("far"));
+  harness.say("far", welcome("far"));
   send_heartbeats_for(2s, proxied, true);
   send_heartbeats_for(1200ms, proxied, false);  // It breaks again.
-  EXPECT_FALSE(stage.dialled[proxied].closed);
+  EXPECT_FALSE(harness.dialled[proxied].closed);
 
-  while (!stage.connected("far")) send_heartbeats_for(100ms, proxied, false);
-  stage.say("far", welcome("far"));
+  while (!harness.connected("far")) send_heartbeats_for(100ms, proxied, false);
+  harness.say("far", welcome("far"));
   send_heartbeats_for(3100ms, proxied, true);
-  EXPECT_TRUE(stage.dialled[proxied].closed);
-  EXPECT_EQ(stage.heard("far"), Lines{"open 1 s resuming"});
+  EXPECT_TRUE(harness.dialled[proxied].closed);
+  EXPECT_EQ(harness.heard("far"), Lines{"open 1 s resuming"});
 }
 
 TEST_F(Proxying, TellsTheApplicationIfNoPathWorks) {
@@ -158,7 +158,7 @@ TEST_F(Proxying, IsNotTriedForABrokerThatAnswersWithARefusal) {
   session();
   for (int round = 0; round < 40; ++round) {
     redirect_for(250ms);
-    if (stage.connected("far")) stage.say("far", wire::Ended{0, Code::unavailable, "the tenant is unloaded"});
+    if (harness.connected("far")) harness.say("far", wire::Ended{0, Code::unavailable, "the tenant is unloaded"});
   }
   EXPECT_EQ(forwards.size(), 0u);
   EXPECT_EQ(unreachable, "");
@@ -170,23 +170,23 @@ class InsideABroker : public Proxying {
 };
 
 TEST_F(InsideABroker, ProxyingTakesOnlyOneConnectionToAnotherBroker) {
-  EXPECT_EQ(stage.dialled[open_through_a_proxy()].address, "b");
-  EXPECT_EQ(stage.dials("a"), 1u);
-  EXPECT_EQ(stage.dials("b") + stage.dials("c"), 1u);
+  EXPECT_EQ(harness.dialled[open_through_a_proxy()].address, "b");
+  EXPECT_EQ(harness.dials("a"), 1u);
+  EXPECT_EQ(harness.dials("b") + harness.dials("c"), 1u);
 }
 
 TEST_F(InsideABroker, OthersAreAskedInTheEndInCaseItIsOutOfDate) {
   session();
   redirect_for(10s);
-  EXPECT_GT(stage.dials("b") + stage.dials("c"), forwards.size());
+  EXPECT_GT(harness.dials("b") + harness.dials("c"), forwards.size());
 }
 
 TEST_F(InsideABroker, OthersAreAskedIfItDoesNotKnow) {
   session();
-  stage.turn();
-  stage.say("a", welcome("a"), wire::Redirect{1, kLog});
+  harness.turn();
+  harness.say("a", welcome("a"), wire::Redirect{1, kLog});
   pass(3s, {"a"});
-  EXPECT_GT(stage.dials("b") + stage.dials("c"), 0u);
+  EXPECT_GT(harness.dials("b") + harness.dials("c"), 0u);
 }
 
 }  // namespace

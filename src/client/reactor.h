@@ -46,7 +46,7 @@ class Reactor {
     virtual void prefetch_for_turn(int /*step*/) const {}
 
     /// The supervisor must last until the actor has been retired, and has finished any turn.
-    void answer_to(Supervisor& supervisor) { supervisor_ = &supervisor; }
+    void set_supervisor(Supervisor& supervisor) { supervisor_ = &supervisor; }
 
     bool operator<(const Actor& other) const { return alarm_ < other.alarm_; }
 

@@ -12,10 +12,10 @@ using Subscribing = CoreFixture;
 TEST_F(Publishing, WaitsForOpenedAndThenSendsOneBatch) {
   auto& feed = publisher();
   for (Tag tag : {1, 2, 3}) feed.publish(event.bytes(), tag);
-  EXPECT_EQ(stage.heard("a"), Lines{"open 1 p"});
-  stage.say("a", welcome("a"), wire::Opened{1, kLog, 0, 100});
-  EXPECT_EQ(stage.heard("a"), Lines{"publish 1 #1-3"});
-  stage.say("a", wire::Refused{1, 2, 2, Code::outside_advertisement}, wire::Answered{1, 3});
+  EXPECT_EQ(harness.heard("a"), Lines{"open 1 p"});
+  harness.say("a", welcome("a"), wire::Opened{1, kLog, 0, 100});
+  EXPECT_EQ(harness.heard("a"), Lines{"publish 1 #1-3"});
+  harness.say("a", wire::Refused{1, 2, 2, Code::outside_advertisement}, wire::Answered{1, 3});
   EXPECT_EQ(told(), (Lines{"1 ok 101", "2 outside_advertisement 0", "3 ok 103"}));
 }
 
@@ -24,7 +24,7 @@ TEST_F(Publishing, SplitsLongRunsIntoFrames) {
   open_at_a();
   event.set_payload(std::string(30'000, 'x'));
   for (int count = 0; count < 5; ++count) feed.publish(event.bytes());
-  EXPECT_EQ(stage.heard("a"), (Lines{"publish 1 #1-2", "publish 1 #3-4", "publish 1 #5-5"}));
+  EXPECT_EQ(harness.heard("a"), (Lines{"publish 1 #1-2", "publish 1 #3-4", "publish 1 #5-5"}));
 }
 
 TEST_F(Publishing, AnswersItsOwnRefusalsInOrderWithoutUsingANumber) {
@@ -34,9 +34,9 @@ TEST_F(Publishing, AnswersItsOwnRefusalsInOrderWithoutUsingANumber) {
   feed.publish(event.bytes(), 2);
   feed.publish(Event().set("x", std::nan("")).bytes(), 3);
   feed.publish(event.bytes(), 4);
-  EXPECT_EQ(stage.heard("a"), Lines{"publish 1 #1-2"});
+  EXPECT_EQ(harness.heard("a"), Lines{"publish 1 #1-2"});
   EXPECT_EQ(told(), Lines{"1 invalid_request 0"});
-  stage.say("a", wire::Answered{1, 2});
+  harness.say("a", wire::Answered{1, 2});
   EXPECT_EQ(told(), (Lines{"2 ok 1", "3 invalid_event 0", "4 ok 2"}));
 }
 
@@ -44,14 +44,14 @@ TEST_F(Publishing, ResendsOnlyWhatTheNextBrokerLacks) {
   auto& feed = publisher();
   open_at_a();
   for (Tag tag : {1, 2, 3, 4}) feed.publish(event.bytes(), tag);
-  stage.turn();
-  stage.say("a", wire::Answered{1, 1});
-  stage.hang_up("a");
+  harness.turn();
+  harness.say("a", wire::Answered{1, 1});
+  harness.hang_up("a");
   feed.publish(event.bytes(), 5);
-  EXPECT_EQ(stage.heard("b"), Lines{"open 1 p resuming after 1"});
-  stage.say("b", welcome("b"), wire::Opened{1, kLog, 2}, wire::Refused{1, 1, 2, Code::disk_full});
-  EXPECT_EQ(stage.heard("b"), (Lines{"publish 1 #3-4 resent", "publish 1 #5-5"}));
-  stage.say("b", wire::Answered{1, 5});
+  EXPECT_EQ(harness.heard("b"), Lines{"open 1 p resuming after 1"});
+  harness.say("b", welcome("b"), wire::Opened{1, kLog, 2}, wire::Refused{1, 1, 2, Code::disk_full});
+  EXPECT_EQ(harness.heard("b"), (Lines{"publish 1 #3-4 resent", "publish 1 #5-5"}));
+  harness.say("b", wire::Answered{1, 5});
   EXPECT_EQ(told(), (Lines{"1 ok 1", "2 disk_full 0", "3 ok 3", "4 ok 4", "5 ok 5"}));
 }
 
@@ -61,8 +61,8 @@ TEST_F(Publishing, TakesNoMoreWhenTheWindowIsFull) {
   EXPECT_EQ(feed.publish(event.bytes()), Queued::yes);
   EXPECT_EQ(feed.publish(event.bytes()), Queued::yes);
   EXPECT_EQ(feed.publish(event.bytes()), Queued::full);
-  stage.turn();
-  stage.say("a", wire::Answered{1, 1});
+  harness.turn();
+  harness.say("a", wire::Answered{1, 1});
   EXPECT_EQ(feed.publish(event.bytes()), Queued::yes);
 }
 
@@ -71,21 +71,21 @@ TEST_F(Publishing, SendsNoMoreThanASlowedBrokerWillKeep) {
   open_at_a();
   const Event megabyte = Event().set_payload(std::string(1 << 20, 'x'));
   for (int n = 0; n < 10; ++n) EXPECT_EQ(feed.publish(megabyte.bytes()), Queued::yes);
-  EXPECT_EQ(stage.heard("a").size(), wire::kPublishWindowBytes >> 20);
-  stage.say("a", wire::Answered{1, 3});
-  EXPECT_EQ(stage.heard("a").size(), 3u);
+  EXPECT_EQ(harness.heard("a").size(), wire::kPublishWindowBytes >> 20);
+  harness.say("a", wire::Answered{1, 3});
+  EXPECT_EQ(harness.heard("a").size(), 3u);
 }
 
 TEST_F(Publishing, GivesNoAnswerWhereTheOutcomeIsUnknown) {
   auto& feed = publisher();
   open_at_a();
   feed.publish(event.bytes());
-  stage.turn();
-  stage.say("a", wire::Ended{1, Code::fenced});
+  harness.turn();
+  harness.say("a", wire::Ended{1, Code::fenced});
   EXPECT_EQ(told(), Lines{"ended fenced with 1 unanswered"});
   EXPECT_EQ(feed.publish(event.bytes()), Queued::ended);
-  stage.pass(10s);
-  EXPECT_EQ(stage.dialled.size(), 1u) << "it must not take its name back";
+  harness.pass(10s);
+  EXPECT_EQ(harness.dialled.size(), 1u) << "it must not take its name back";
 }
 
 TEST_F(Publishing, ClosesOnlyOnceAllIsAnswered) {
@@ -93,24 +93,24 @@ TEST_F(Publishing, ClosesOnlyOnceAllIsAnswered) {
   open_at_a();
   feed.publish(event.bytes());
   feed.close();
-  EXPECT_EQ(stage.heard("a"), Lines{"publish 1 #1-1"});
-  stage.say("a", wire::Answered{1, 1});
-  EXPECT_EQ(stage.heard("a"), Lines{"close 1"});
+  EXPECT_EQ(harness.heard("a"), Lines{"publish 1 #1-1"});
+  harness.say("a", wire::Answered{1, 1});
+  EXPECT_EQ(harness.heard("a"), Lines{"close 1"});
   EXPECT_EQ(told(), (Lines{"0 ok 1", "ended closed with 0 unanswered"}));
 }
 
 TEST_F(Publishing, LeavesABrokerThatAnswersWhatWasNeverSent) {
   publisher();
   open_at_a();
-  stage.say("a", wire::Answered{1, 1});
-  EXPECT_FALSE(stage.connected("a"));
+  harness.say("a", wire::Answered{1, 1});
+  EXPECT_FALSE(harness.connected("a"));
   EXPECT_EQ(told(), Lines{});
 }
 
 TEST_F(Publishing, RefusesAnOverlongNameWithoutAskingAnyone) {
   publisher({.name = std::string(wire::kMaxNameBytes + 1, 'p')});
   EXPECT_EQ(told(), Lines{"ended invalid_name with 0 unanswered"});
-  EXPECT_TRUE(stage.dialled.empty());
+  EXPECT_TRUE(harness.dialled.empty());
 }
 
 TEST_F(Subscribing, AnswersFallExactlyAmongTheEvents) {
@@ -118,12 +118,12 @@ TEST_F(Subscribing, AnswersFallExactlyAmongTheEvents) {
   open_at_a();
   desk.change(ChangeOp::subscribe, -7, "x > 1");
   desk.change(ChangeOp::unsubscribe, -7, "ignored");
-  EXPECT_EQ(stage.heard("a"), (Lines{"change 1 #1 -7 [x > 1]", "change 1 #2 -7 []"}));
+  EXPECT_EQ(harness.heard("a"), (Lines{"change 1 #1 -7 [x > 1]", "change 1 #2 -7 []"}));
   Buffer frames;
   wire::write(frames, wire::Answered{1, 1});
   write_deliveries(frames, {"p", 1, event.bytes()}, {{1, {-7}}});
   wire::write(frames, wire::Answered{1, 2});
-  stage.feed("a", frames.view());
+  harness.feed("a", frames.view());
   EXPECT_EQ(told(), (Lines{"-7 ok", "s gets p:1 for -7", "-7 ok"}));
 }
 
@@ -131,9 +131,9 @@ TEST_F(Subscribing, KeepsWithinTheProtocolsWindow) {
   auto& desk = session();
   open_at_a();
   for (std::uint64_t id = 0; id < wire::kMaxUnansweredChanges + 5; ++id) desk.change(ChangeOp::subscribe, id, "x > 1");
-  EXPECT_EQ(stage.heard("a").size(), wire::kMaxUnansweredChanges);
-  stage.say("a", wire::Answered{1, 3});
-  EXPECT_EQ(stage.heard("a").size(), 3u);
+  EXPECT_EQ(harness.heard("a").size(), wire::kMaxUnansweredChanges);
+  harness.say("a", wire::Answered{1, 3});
+  EXPECT_EQ(harness.heard("a").size(), 3u);
 }
 
 TEST_F(Subscribing, DropsDuplicatesSeparatelyForEachSessionAndPublisher) {
@@ -141,8 +141,8 @@ TEST_F(Subscribing, DropsDuplicatesSeparatelyForEachSessionAndPublisher) {
   session("t");
   open_at_a(2);
   deliver("a", "p", 5, {{1, {1, 2}}});
-  stage.hang_up("a");
-  stage.say("b", welcome("b"), wire::Opened{1, kLog}, wire::Opened{2, kLog});
+  harness.hang_up("a");
+  harness.say("b", welcome("b"), wire::Opened{1, kLog}, wire::Opened{2, kLog});
   deliver("b", "p", 5, {{1, {1, 2}}, {2, {3}}});
   deliver("b", "q", 4, {{1, {1}}});
   deliver("b", "p", 6, {{1, {2}}});
@@ -171,7 +171,7 @@ TEST_F(Subscribing, DropsExactlyTheDuplicatesHoweverFarSessionsLag) {
       }
       write_deliveries(frames, {publisher, number, event.bytes()}, to);
     }
-    stage.feed("a", frames.view());
+    harness.feed("a", frames.view());
     ASSERT_EQ(told(), expected);
   }
 }
@@ -181,48 +181,48 @@ TEST_F(Subscribing, ANewSessionDoesNotInheritWhatAnOldOneHasHad) {
   session("t");
   open_at_a(2);
   deliver("a", "p", 5, {{1, {1}}});
-  stage.core.release(old);
+  harness.core.release(old);
   told();
   session("u");
-  stage.turn();
-  stage.say("a", wire::Opened{3, kLog});
+  harness.turn();
+  harness.say("a", wire::Opened{3, kLog});
   deliver("a", "p", 5, {{1, {1}}, {3, {1}}});
   EXPECT_EQ(told(), Lines{"u gets p:5 for 1"});
 }
 
 TEST_F(Subscribing, NeverConfirmsAnEventThatCameBeforeOpened) {
   session();
-  stage.turn();
-  stage.say("a", welcome("a"));
+  harness.turn();
+  harness.say("a", welcome("a"));
   deliver("a", "p", 1, {{1, {1}}});
-  EXPECT_FALSE(stage.connected("a"));
+  EXPECT_FALSE(harness.connected("a"));
 }
 
 TEST_F(Subscribing, ClosesADroppedSessionBeforeConfirmingAnything) {
   auto& dropped = session("s");
   session("t");
   open_at_a(2);
-  after_event = [&] { stage.core.release(dropped); };
+  after_event = [&] { harness.core.release(dropped); };
   Buffer frames;
   write_deliveries(frames, {"p", 1, event.bytes()}, {{1, {1}}});
   write_deliveries(frames, {"p", 2, event.bytes()}, {{1, {1}}});
   wire::write(frames, wire::Checkpoint{9});
-  stage.feed("a", frames.view());
+  harness.feed("a", frames.view());
   EXPECT_EQ(told(), Lines{"s gets p:1 for 1"});
-  EXPECT_EQ(stage.heard("a"), (Lines{"close 1", "confirm 9"}));
+  EXPECT_EQ(harness.heard("a"), (Lines{"close 1", "confirm 9"}));
 }
 
 TEST_F(Subscribing, GoesOnDeliveringAndConfirmingThroughAGracefulCloseAndAFailover) {
   auto& desk = session();
   open_at_a();
   desk.close();
-  EXPECT_EQ(stage.heard("a"), Lines{"close gracefully 1"});
-  stage.hang_up("a");
-  stage.say("b", welcome("b"), wire::Opened{1, kLog});
+  EXPECT_EQ(harness.heard("a"), Lines{"close gracefully 1"});
+  harness.hang_up("a");
+  harness.say("b", welcome("b"), wire::Opened{1, kLog});
   deliver("b", "p", 1, {{1, {1}}});
-  stage.say("b", wire::Checkpoint{1});
-  EXPECT_EQ(stage.heard("b"), (Lines{"open 1 s resuming", "close gracefully 1", "confirm 1"}));
-  stage.say("b", wire::Ended{1, Code::closed});
+  harness.say("b", wire::Checkpoint{1});
+  EXPECT_EQ(harness.heard("b"), (Lines{"open 1 s resuming", "close gracefully 1", "confirm 1"}));
+  harness.say("b", wire::Ended{1, Code::closed});
   EXPECT_EQ(told(), (Lines{"s gets p:1 for 1", "ended closed with 0 unanswered"}));
 }
 
@@ -230,8 +230,8 @@ TEST_F(Subscribing, AnUnnamedSessionDeletesItselfWhenClosed) {
   auto& desk = session("");
   open_at_a();
   desk.close();
-  EXPECT_EQ(stage.heard("a"), (Lines{"close 1", "open 2 " + desk.name() + " resuming erase"}));
-  stage.say("a", wire::Ended{2, Code::session_deleted});
+  EXPECT_EQ(harness.heard("a"), (Lines{"close 1", "open 2 " + desk.name() + " resuming erase"}));
+  harness.say("a", wire::Ended{2, Code::session_deleted});
   EXPECT_EQ(told(), Lines{"ended closed with 0 unanswered"});
 }
 
@@ -246,14 +246,14 @@ class BufferingApplication : public CoreFixture {
 TEST_F(BufferingApplication, NothingIsConfirmedBeyondWhatItHasFinished) {
   session();
   open_at_a();
-  stage.say("a", wire::Checkpoint{10}, wire::Checkpoint{11});
-  stage.say("a", wire::Checkpoint{12});
-  EXPECT_EQ(stage.heard("a"), Lines{});
+  harness.say("a", wire::Checkpoint{10}, wire::Checkpoint{11});
+  harness.say("a", wire::Checkpoint{12});
+  EXPECT_EQ(harness.heard("a"), Lines{});
   ASSERT_EQ(checkpoints.size(), 2u);
-  stage.core.confirm(checkpoints[0]);
-  EXPECT_EQ(stage.heard("a"), Lines{"confirm 11"});
-  stage.core.confirm(checkpoints[1]);
-  EXPECT_EQ(stage.heard("a"), Lines{"confirm 12"});
+  harness.core.confirm(checkpoints[0]);
+  EXPECT_EQ(harness.heard("a"), Lines{"confirm 11"});
+  harness.core.confirm(checkpoints[1]);
+  EXPECT_EQ(harness.heard("a"), Lines{"confirm 12"});
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "fuzz.h"
-#include "tests/support/client_stage.h"
+#include "tests/support/client_harness.h"
 
 namespace weir::client {
 namespace {
@@ -15,8 +15,8 @@ class Player {
   void play() {
     while (!script_.empty()) step();
     for (Slot& slot : slots_) drop(slot);
-    stage_.pass(10s);
-    for (const auto& [id, connection] : stage_.dialled) WEIR_CHECK(connection.closed);
+    harness_.pass(10s);
+    for (const auto& [id, connection] : harness_.dialled) WEIR_CHECK(connection.closed);
   }
 
  private:
@@ -34,17 +34,17 @@ class Player {
     const std::uint8_t choice = byte();
     const std::string broker(1, static_cast<char>('a' + choice / 8 % 3));
     if (choice % 8 < 2) return act();
-    if (choice % 8 == 2) return stage_.pass(byte() * 10ms);
-    stage_.heard(broker);  // Checks that all the client has sent is well formed.
-    if (!stage_.connected(broker)) return;
-    if (choice % 8 == 3) return stage_.hang_up(broker);
-    if (choice % 8 == 4) return stage_.say(broker, wire::Welcome{broker, 0, 700, {"c"}});
+    if (choice % 8 == 2) return harness_.pass(byte() * 10ms);
+    harness_.heard(broker);  // Checks that all the client has sent is well formed.
+    if (!harness_.connected(broker)) return;
+    if (choice % 8 == 3) return harness_.hang_up(broker);
+    if (choice % 8 == 4) return harness_.say(broker, wire::Welcome{broker, 0, 700, {"c"}});
     if (choice % 8 < 7) return say_something_plausible(broker);
     Buffer frame;
     const std::size_t start = wire::begin_frame(frame, wire::ClientType(raw(wire::ClientType::welcome) + byte() % 11));
     frame.append(script_.bytes(byte() % 32));
     wire::end_frame(frame, start);
-    stage_.feed(broker, frame.view());
+    harness_.feed(broker, frame.view());
   }
 
   /// Random bytes alone seldom get as far as an open channel.
@@ -60,7 +60,7 @@ class Player {
     if (choice % 8 == 5) wire::write(frames, wire::Ended{channel, number % 2 ? Code::closed : Code::session_deleted});
     if (choice % 8 >= 6) write_deliveries(frames, {"p", number, event_.bytes()}, {{channel, {1}}});
     if (choice % 8 == 7) wire::write(frames, wire::Checkpoint{number});
-    stage_.feed(broker, frames.view());
+    harness_.feed(broker, frames.view());
   }
 
   void act() {
@@ -76,9 +76,9 @@ class Player {
       case 1:
         return slot.channel->close();
       case 2:
-        return session ? session->erase() : stage_.core.ask("{}", 1s, [this](auto) { act(); });
+        return session ? session->erase() : harness_.core.ask("{}", 1s, [this](auto) { act(); });
       case 3:
-        return stage_.core.pause_reading(paused_ = !paused_);
+        return harness_.core.pause_reading(paused_ = !paused_);
       case 4:
         return count(slot, slot.channel->refuse({Code::invalid_request}, slot.made));
       default:
@@ -90,7 +90,7 @@ class Player {
   static void count(Slot& slot, Queued queued) { slot.made += queued == Queued::yes; }
 
   void drop(Slot& slot) {
-    if (slot.channel) stage_.core.release(*slot.channel);
+    if (slot.channel) harness_.core.release(*slot.channel);
     slot = {};
   }
 
@@ -109,7 +109,7 @@ class Player {
     return options;
   }
 
-  void open_publisher(Slot& slot) { slot.channel = &stage_.core.open_publisher(checked(PublisherOptions{}, slot)); }
+  void open_publisher(Slot& slot) { slot.channel = &harness_.core.open_publisher(checked(PublisherOptions{}, slot)); }
 
   void open_session(Slot& slot) {
     SessionOptions options{.name = byte() % 2 ? "s" : ""};
@@ -119,14 +119,14 @@ class Player {
       WEIR_CHECK(delivery.event.payload().size() <= delivery.event.bytes().size());
       act();
     };
-    slot.channel = &stage_.core.open_session(checked(std::move(options), slot));
+    slot.channel = &harness_.core.open_session(checked(std::move(options), slot));
   }
 
   Reader script_;
   Event event_ = Event().set("x", 1.5);
   std::array<Slot, 4> slots_;
   bool paused_ = false;
-  Stage stage_{{.servers = {"a", "b"}}};
+  Harness harness_{{.servers = {"a", "b"}}};
 };
 
 }  // namespace

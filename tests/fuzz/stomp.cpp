@@ -6,7 +6,7 @@
 #include "gateway/stomp/conversation.h"
 #include "gateway/stomp/selector.h"
 #include "matching/filter/event.h"
-#include "tests/support/client_stage.h"
+#include "tests/support/client_harness.h"
 
 namespace weir::stomp {
 namespace {
@@ -49,14 +49,14 @@ void check_meaning(const Frame& frame) {
 class SilentCluster final : public Host {
  public:
   struct Client final : Native {
-    Client(ClientOptions options, std::vector<Client*>& all) : stage(std::move(options)), all(all) {
+    Client(ClientOptions options, std::vector<Client*>& all) : harness(std::move(options)), all(all) {
       all.push_back(this);
     }
     ~Client() override { std::erase(all, this); }
     void wake() override {}
-    client::Core& core() override { return stage.core; }
+    client::Core& core() override { return harness.core; }
 
-    client::Stage stage;
+    client::Harness harness;
     std::vector<Client*>& all;
   };
 
@@ -69,9 +69,9 @@ class SilentCluster final : public Host {
   void return_name(std::string) override {}
 
   void turn() {
-    for (Client* client : clients_) client->stage.turn();
+    for (Client* client : clients_) client->harness.turn();
     if (!clients_.empty() && !std::exchange(has_replied_, true))
-      clients_.front()->stage.say("broker:1", wire::Welcome{"a1", 0, 700}, wire::Reply{1, "{}"});
+      clients_.front()->harness.say("broker:1", wire::Welcome{"a1", 0, 700}, wire::Reply{1, "{}"});
   }
 
  private:

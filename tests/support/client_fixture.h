@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "tests/support/client_stage.h"
+#include "tests/support/client_harness.h"
 
 namespace weir::client {
 
@@ -11,7 +11,7 @@ class CoreFixture : public testing::Test {
  protected:
   static constexpr LogId kLog{5};
 
-  explicit CoreFixture(ClientOptions options = {.servers = {"a", "b"}}) : stage(std::move(options)) {}
+  explicit CoreFixture(ClientOptions options = {.servers = {"a", "b"}}) : harness(std::move(options)) {}
 
   static wire::Welcome welcome(Bytes broker, std::vector<Bytes> neighbours = {}) {
     return {.broker = broker, .silence_ms = 700, .neighbours = std::move(neighbours)};
@@ -22,11 +22,11 @@ class CoreFixture : public testing::Test {
       notes_.push_back(fmt::format("{} {} {}", answer.tag, name_of(answer.code), answer.number));
     };
     options.on_ended = note_ending();
-    return stage.core.open_publisher(std::move(options));
+    return harness.core.open_publisher(std::move(options));
   }
 
   SessionChannel& session(std::string name = "s") {
-    return stage.core.open_session({
+    return harness.core.open_session({
         .name = name,
         .on_event =
             [this, name](const Delivery& delivery) {
@@ -44,38 +44,38 @@ class CoreFixture : public testing::Test {
 
   /// Has "a" open the first `channels` channels.
   void open_at_a(wire::Channel channels = 1, std::uint64_t id_base = 0) {
-    stage.turn();
-    stage.say("a", welcome("a"));
+    harness.turn();
+    harness.say("a", welcome("a"));
     for (wire::Channel channel = 1; channel <= channels; ++channel)
-      stage.say("a", wire::Opened{channel, kLog, 0, id_base});
-    stage.heard("a");
+      harness.say("a", wire::Opened{channel, kLog, 0, id_base});
+    harness.heard("a");
   }
 
   void deliver(Bytes broker, Bytes publisher, std::uint64_t number, const std::vector<Recipient>& to) {
     Buffer frames;
     write_deliveries(frames, {publisher, number, event.bytes()}, to);
-    stage.feed(broker, frames.view());
+    harness.feed(broker, frames.view());
   }
 
   /// Lets time pass while these brokers send heartbeats.
   void pass(Duration time, const std::vector<Bytes>& alive) {
     for (; time > 0s; time -= 50ms) {
-      stage.pass(std::min<Duration>(time, 50ms));
+      harness.pass(std::min<Duration>(time, 50ms));
       for (const Bytes broker : alive) {
-        if (stage.connected(broker)) stage.say(broker, wire::Heartbeat{});
+        if (harness.connected(broker)) harness.say(broker, wire::Heartbeat{});
       }
     }
   }
 
   /// Runs a turn, and returns the callbacks that have been made since the last call.
   Lines told() {
-    stage.turn();
+    harness.turn();
     return std::exchange(notes_, {});
   }
 
   Event event = Event().set("x", 1.5);
   std::function<void()> after_event;
-  Stage stage;
+  Harness harness;
 
  private:
   std::function<void(const Ending&)> note_ending() {

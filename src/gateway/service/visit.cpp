@@ -33,7 +33,7 @@ class RealClient final : public stomp::Native {
   client::Core& core() override { return driver_->core(); }
   std::size_t buffered_bytes() const override { return driver_->buffered_bytes(); }
   std::size_t arriving_bytes() const override { return driver_->arriving_bytes(); }
-  std::size_t repeats_bytes() const override { return driver_->repeats_bytes(); }
+  std::size_t dedup_table_bytes() const override { return driver_->dedup_table_bytes(); }
   void ask_before_reading(std::function<bool()> may_read) override { driver_->ask_before_reading(std::move(may_read)); }
 
  private:
@@ -54,7 +54,7 @@ Visit::Visit(Commons& commons, accept::BySource::Id id, accept::Arrival& arrival
       conversation_(*this, now) {
   ++commons_.metrics.connections;
   commons_.strangers.add(source_, id_);
-  answer_to(*this);
+  set_supervisor(*this);
   conversation_.on_received(arrival.bytes, now);
   wake();
 }
@@ -221,8 +221,8 @@ Result<std::unique_ptr<stomp::Native>> Visit::dial(ClientOptions wanted) {
     stalls.note(address, reason, Instant::clock::now());
   };
   std::shared_ptr<client::Driver> driver = client::Driver::make(commons_.reactor, std::move(options));
-  driver->keep_at_most(stomp::kSpareBytes);
-  driver->answer_to(*this);
+  driver->set_idle_buffer_limit(stomp::kSpareBytes);
+  driver->set_supervisor(*this);
   return std::unique_ptr<stomp::Native>(
       std::make_unique<RealClient>(std::move(driver), tenant_->time, native_clients_));
 }

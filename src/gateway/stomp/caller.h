@@ -20,7 +20,7 @@ class Native {
   // These are as in client::Driver.
   virtual std::size_t buffered_bytes() const { return 0; }
   virtual std::size_t arriving_bytes() const { return 0; }
-  virtual std::size_t repeats_bytes() const { return 0; }
+  virtual std::size_t dedup_table_bytes() const { return 0; }
   virtual void ask_before_reading(std::function<bool()> /*may_read*/) {}
 };
 

@@ -100,7 +100,7 @@ Instant Feed::advance(Instant now) {
   work_through_queue();
   if (const auto safe = progress_.take_safe(caller_.line.sent())) native_->core().confirm(*safe);
   pause_if_need_be();
-  repeats_reservation_ = MemoryReservation(caller_.kept_bytes, native_->repeats_bytes());
+  repeats_reservation_ = MemoryReservation(caller_.kept_bytes, native_->dedup_table_bytes());
 
   // A clean close needs everything confirmed. Failing that the session is dropped, and the rest comes again next time.
   const bool is_stuck = progress_.is_incomplete() || (caller_.line.is_closed() && progress_.is_holding_back());

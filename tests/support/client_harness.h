@@ -27,7 +27,7 @@ inline void write_deliveries(Buffer& out, const wire::Publication& publication, 
 
 /// Runs a client's Core for tests, the fuzzer and the benchmark. The caller advances the clock, and plays every broker
 /// on a fake network.
-class Stage final : public Network {
+class Harness final : public Network {
  public:
   struct Dialled {
     std::string address;
@@ -35,7 +35,7 @@ class Stage final : public Network {
     bool closed = false, paused = false;
   };
 
-  explicit Stage(ClientOptions options) : core(std::move(options), *this) {}
+  explicit Harness(ClientOptions options) : core(std::move(options), *this) {}
 
   // ---- Time ----
 
