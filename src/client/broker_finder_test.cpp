@@ -124,7 +124,8 @@ TEST_F(Finding, BacksOffAndTriesOthersWhenNobodyKnows) {
     for (const Bytes broker : {"a", "b"}) {
       const Lines lines = harness.heard(broker);
       if (lines.empty()) continue;
-      if (std::exchange(greeted[broker], harness.dials(broker)) < harness.dials(broker)) harness.say(broker, welcome(broker));
+      if (std::exchange(greeted[broker], harness.dials(broker)) < harness.dials(broker))
+        harness.say(broker, welcome(broker));
       harness.say(broker, wire::Redirect{wire::Channel(std::stoul(lines[0].substr(5))), kLog});
       asked_late[broker] += harness.now > start + 5s;
     }
@@ -230,7 +231,7 @@ class Asking : public CoreFixture {
  protected:
   void ask() {
     harness.core.ask("{}", 2s,
-                   [&](Result<std::string> reply) { replies.push_back(reply ? *reply : reply.error().message); });
+                     [&](Result<std::string> reply) { replies.push_back(reply ? *reply : reply.error().message); });
     harness.turn();
   }
   Lines replies;
