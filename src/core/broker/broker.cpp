@@ -167,7 +167,7 @@ void Broker::ask(std::string_view json, std::function<void(std::string)> reply) 
 }
 
 void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> verdict) {
-  if (parts_->context.tenants.operator_hash.empty()) return verdict(Rights{true, true, true, true});
+  if (!parts_->context.tenants.is_secure()) return verdict(Rights{true, true, true, true});
   if (!parts_->roles) return verdict(kNotEnrolled);
   parts_->roles->front_end.tenants()->check(std::move(credential),
                                             [verdict = std::move(verdict)](Result<Account*> account) {

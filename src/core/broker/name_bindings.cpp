@@ -1,6 +1,6 @@
 #include "core/broker/name_bindings.h"
 
-#include "ports/name_keys.h"
+#include "core/broker/clients/name_binding.h"
 
 namespace weir {
 namespace {
@@ -12,10 +12,6 @@ std::uint32_t era_of(LogId log, const Membership& membership, const directory::L
 }
 
 }  // namespace
-
-std::string key_of(wire::Role role, std::string_view name) {
-  return std::string(role == wire::Role::publisher ? kPublisherKeys : kSessionKeys).append(name);
-}
 
 std::optional<directory::Entries> bindings_in(const Logs& logs, const Membership& membership,
                                               const directory::LocalCopy& known) {

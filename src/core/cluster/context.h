@@ -28,7 +28,7 @@ struct Context {
   }
 
   /// Without security all clients count as one tenant, so that tenant is allowed more.
-  std::uint64_t most_pending_bytes() const { return settings.pending_bytes * (tenants.operator_hash.empty() ? 8 : 1); }
+  std::uint64_t most_pending_bytes() const { return settings.pending_bytes * (tenants.is_secure() ? 1 : 8); }
 };
 
 }  // namespace weir

@@ -20,6 +20,8 @@ struct Tenancy {
   std::function<std::uint64_t()> read_memory;  ///< See BrokerOptions.
   /// Memory that the indexes of relays and primaries have freed but still keep. No tenant is blamed for it.
   std::uint64_t downstream_spare_bytes = 0;
+
+  bool is_secure() const { return !operator_hash.empty(); }
 };
 
 }  // namespace weir

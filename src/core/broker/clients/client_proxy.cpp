@@ -1,4 +1,4 @@
-#include "core/broker/client_proxy.h"
+#include "core/broker/clients/client_proxy.h"
 
 #include "base/check.h"
 #include "protocol/client_messages.h"

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/broker/clients/connections.h"
+#include "core/tenant/directory_limiter.h"
+#include "core/tenant/tenant_registry.h"
+#include "protocol/client_messages.h"
+
+namespace weir {
+
+/// Handles a connection's first frame: it checks the protocol version, the credential and the tenant's quota of
+/// connections, and then admits or rejects the client. It also closes connections whose credential is revoked later.
+///
+/// The FrontEnd owns it. In a cluster without security it admits every client that speaks the protocol.
+class Authenticator {
+ public:
+  /// Returns whether this broker's link to that one has failed, in which case it cannot be a proxy for it.
+  using IsDown = std::function<bool(BrokerId)>;
+
+  Authenticator(Context& context, Network& network, Directory& directory, DirectoryLimiter& limiter,
+                ClientConnections& connections, IsDown is_down);
+
+  /// Both of these may have to ask the directory about the credential. The connection is not read meanwhile.
+  void on(ConnectionId connection, const wire::Hello& hello) { authenticate(connection, hello, kNoBroker); }
+  void on(ConnectionId connection, const wire::Forward& forward);
+
+  /// Returns null in a cluster without security.
+  TenantRegistry* registry() { return registry_ ? &*registry_ : nullptr; }
+
+ private:
+  // In these three, `proxy_target` is kNoBroker for a client that wants this broker itself.
+  void authenticate(ConnectionId connection, const wire::Hello& hello, BrokerId proxy_target);
+  void check_tenant(ConnectionId connection, Account& account, Bytes credential, BrokerId proxy_target);
+  void admit(ConnectionId connection, ClientConnections::Identity identity, Bytes credential, BrokerId proxy_target);
+  void on_tenant_changed(const Account& account, const Tenant& before);
+
+  Context& context_;
+  Network& network_;
+  ClientConnections& connections_;
+  const IsDown is_down_;
+  std::optional<TenantRegistry> registry_;
+};
+
+}  // namespace weir

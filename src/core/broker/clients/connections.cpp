@@ -1,0 +1,105 @@
+#include "core/broker/clients/connections.h"
+
+#include "base/check.h"
+#include "protocol/client_messages.h"
+
+namespace weir {
+
+ClientConnections::ClientConnections(Context& context, Network& network, OnClosed on_closed)
+    : context_(context),
+      network_(network),
+      on_closed_(std::move(on_closed)),
+      proxy_(context, network, [this](ConnectionId caller) { clients_.erase(caller); }),
+      neighbours_(context.cluster.layout.neighbours(context.cluster.self)) {}
+
+ClientConnections::Client& ClientConnections::admit(ConnectionId connection, Identity identity) {
+  // A client without an account may do anything, so a secure cluster must never admit one.
+  WEIR_CHECK(context_.tenants.is_secure() == (identity.account != nullptr));
+  Client& client = clients_.at(connection);
+  WEIR_CHECK(!client.is_admitted);
+  client.identity = std::move(identity);
+  client.is_admitted = true;
+  return client;
+}
+
+void ClientConnections::welcome(ConnectionId connection, Identity identity) {
+  const Client& client = admit(connection, std::move(identity));
+  if (Account* account = client.identity.account) {
+    ++account->here.connections;
+    context_.tenants.accounts.have_news = true;
+  }
+  send_welcome(connection);
+}
+
+/// A proxied connection is not counted here, because the broker at its far end counts it.
+void ClientConnections::start_proxying(ConnectionId connection, Identity identity, BrokerId target, Bytes credential) {
+  const Error error = proxy_.open(connection, target, credential, identity.account);
+  if (error.code != Code::ok) return reject(connection, error);
+  admit(connection, std::move(identity)).is_proxied = true;
+}
+
+void ClientConnections::send_welcome(ConnectionId connection) {
+  const ClusterView& cluster = context_.cluster;
+  const Member& self = cluster.membership[cluster.self];
+  wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.silence / 1ms)};
+  for (const BrokerId neighbour : cluster.layout.neighbours(cluster.self))
+    welcome.neighbours.push_back(cluster.membership[neighbour].client_address);
+  wire::write(network_.output(connection), welcome);
+}
+
+void ClientConnections::on_closed(ConnectionId connection) {
+  if (proxy_.owns(connection)) return proxy_.close(connection);
+  if (const Client* client = find(connection); client && client->identity.account) {
+    Account& account = *client->identity.account;
+    WEIR_CHECK(account.here.connections > 0);
+    --account.here.connections;
+    context_.tenants.accounts.have_news = true;
+  }
+  clients_.erase(connection);
+  on_closed_(connection);
+}
+
+void ClientConnections::close(ConnectionId connection, const Error& why) {
+  wire::write(network_.output(connection), wire::Ended{0, why.code, why.message});
+  on_closed(connection);
+  network_.close(connection);
+}
+
+void ClientConnections::reject(ConnectionId connection, const Error& why) {
+  context_.telemetry.notice("client_turned_away", why.message);
+  close(connection, why);
+}
+
+void ClientConnections::close_for_protocol_error(ConnectionId connection, std::string_view why) {
+  context_.telemetry.notice("client_expelled", why);
+  close(connection, {Code::protocol_error, std::string(why)});
+}
+
+void ClientConnections::announce_new_neighbours() {
+  const ClusterView& cluster = context_.cluster;
+  if (neighbours_revision_ == cluster.membership_revision) return;
+  neighbours_revision_ = cluster.membership_revision;
+  std::vector<BrokerId> neighbours = cluster.layout.neighbours(cluster.self);
+  if (neighbours == neighbours_) return;
+  neighbours_ = std::move(neighbours);
+  for (const auto& [connection, client] : clients_)
+    if (client.is_admitted && !client.is_proxied) send_welcome(connection);
+}
+
+void ClientConnections::send_heartbeats(const std::function<bool(ConnectionId)>& was_recently_written) {
+  for (auto& [connection, client] : clients_) {
+    if (client.skips_heartbeat) {
+      client.skips_heartbeat = false;
+      continue;
+    }
+    if (!client.is_admitted || client.is_proxied || was_recently_written(connection)) continue;
+    client.skips_heartbeat = context_.settings.has_heartbeats_to_spare();
+    if (Buffer& out = network_.output(connection); out.empty()) wire::write(out, wire::Heartbeat{});
+  }
+}
+
+std::size_t ClientConnections::buffered_bytes(ConnectionId connection) const {
+  return network_.backlog(connection) + network_.partial_bytes(connection) + proxy_.onward_bytes(connection);
+}
+
+}  // namespace weir

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "core/broker/clients/client_proxy.h"
+
+namespace weir {
+
+/// The table of this broker's client connections. It knows who is on each, sends the frames that concern a whole
+/// connection (Welcome, Heartbeat, and the Ended that closes it), and keeps each tenant's count of connections.
+///
+/// The FrontEnd owns it, and its other parts close connections only through it. A connection is accepted, then
+/// admitted by welcome() or start_proxying(), and then closed. In a secure cluster every admitted one has an account.
+class ClientConnections {
+ public:
+  /// Who a client has shown itself to be. It is empty in a cluster without security.
+  struct Identity {
+    Account* account = nullptr;
+    std::string credential_hash;
+  };
+  struct Client {
+    Identity identity;  ///< Empty until it is admitted.
+    bool is_admitted = false;
+    /// Its frames are copied to and from another broker. It has no channels here, and gets no frames of our own.
+    bool is_proxied = false;
+    bool skips_heartbeat = false;  ///< At the next call of send_heartbeats().
+  };
+  using Table = boost::unordered_flat_map<ConnectionId, Client>;
+  /// Called when a connection that was not proxied has closed, whichever side closed it.
+  using OnClosed = std::function<void(ConnectionId)>;
+
+  ClientConnections(Context& context, Network& network, OnClosed on_closed);
+
+  void on_accepted(ConnectionId connection) { clients_[connection] = {}; }
+  void on_closed(ConnectionId connection);
+
+  /// Admits a client that this broker will serve itself.
+  void welcome(ConnectionId connection, Identity identity);
+  /// Admits a client that wants to reach `target` through this broker, or rejects it if the proxy has no room.
+  void start_proxying(ConnectionId connection, Identity identity, BrokerId target, Bytes credential);
+
+  /// Tells the client why, and closes the connection. This invalidates iterators and pointers into the table.
+  void close(ConnectionId connection, const Error& why);
+  /// The same, with a notice for operators, for a client whose credential or quota does not allow the connection.
+  void reject(ConnectionId connection, const Error& why);
+  /// The same, with a notice for operators, for a client that has broken the protocol.
+  void close_for_protocol_error(ConnectionId connection, std::string_view why);
+
+  /// Sends Welcome again if this broker's neighbours have changed. A long-lived connection could otherwise outlast
+  /// every broker that its client knows of.
+  void announce_new_neighbours();
+  /// Call it at each housekeeping. A client then hears something at least once in two heartbeat intervals.
+  void send_heartbeats(const std::function<bool(ConnectionId)>& was_recently_written);
+
+  /// Returns null if the connection has closed.
+  const Client* find(ConnectionId connection) const {
+    const auto found = clients_.find(connection);
+    return found == clients_.end() ? nullptr : &found->second;
+  }
+  /// The connection must be open. Returns null in a cluster without security.
+  Account* account_of(ConnectionId connection) const { return clients_.at(connection).identity.account; }
+  const Table& all() const { return clients_; }
+  /// The memory that the connection's unsent output and partly received input take, on both sides if it is proxied.
+  std::size_t buffered_bytes(ConnectionId connection) const;
+
+  ClientProxy& proxy() { return proxy_; }
+  const ClientProxy& proxy() const { return proxy_; }
+
+ private:
+  Client& admit(ConnectionId connection, Identity identity);
+  void send_welcome(ConnectionId connection);
+
+  Context& context_;
+  Network& network_;
+  const OnClosed on_closed_;
+  Table clients_;
+  ClientProxy proxy_;
+  std::vector<BrokerId> neighbours_;       ///< Those that clients were last told of.
+  std::uint64_t neighbours_revision_ = 0;  ///< The revision of the membership that they were last compared with.
+};
+
+}  // namespace weir

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "ports/name_keys.h"
+#include "protocol/client_messages.h"
+
+namespace weir {
+
+/// The directory's record of which log holds a publisher's or a session's name.
+struct NameBinding {
+  LogId log;
+  std::uint32_t era;  ///< Of the log's placement when the name was first used.
+};
+
+/// The key under which the directory stores a name's binding.
+inline std::string key_of(wire::Role role, std::string_view name) {
+  return std::string(role == wire::Role::publisher ? kPublisherKeys : kSessionKeys).append(name);
+}
+
+}  // namespace weir

@@ -1,0 +1,51 @@
+#include "core/broker/clients/name_limits.h"
+
+namespace weir {
+namespace {
+
+const Resource& resource_of(wire::Role role) { return role == wire::Role::publisher ? kPublishers : kSessions; }
+
+}  // namespace
+
+Error NameLimits::check_new_name(Account* account, wire::Role role, LogId log) {
+  const Settings& settings = context_.settings;
+  if (role == wire::Role::subscriber) {
+    if (const auto* shed = context_.tenants.shedder.find(tenant_of(account)))
+      return {shed->stage == LoadShedder::Stage::unloaded ? Code::unavailable : Code::quota_exceeded, shed->reason()};
+    if (counts_.sessions() >= settings.most_sessions)
+      return {Code::quota_exceeded, "this broker has all the sessions that its setting most_sessions allows"};
+  } else if (counts_.publishers_in(log) >= settings.most_publishers) {
+    return {Code::quota_exceeded, "this stream has all the names that the setting most_publishers allows"};
+  }
+  if (!account) return {};
+  if (role == wire::Role::publisher) account->here.publishers = counts_.publishers_of(*account);
+  return counts_.check_quota(*account, resource_of(role));
+}
+
+/// A publisher's binding is never deleted, and is written before its stream learns the name. Counting only the names in
+/// streams would therefore let a tenant fill the directory, so the bindings that this process wrote are counted too.
+Error NameLimits::check_new_binding(Account* account, wire::Role role, LogId log) {
+  if (account && role == wire::Role::publisher) {
+    const std::uint64_t most = account->tenant.quotas.most.publishers;
+    if (most && account->publishers_bound >= most) return account->refusal(kPublishers);
+  }
+  return check_new_name(account, role, log);
+}
+
+bool NameLimits::allow_reopening(Account* account, const wire::Open& open) {
+  if (!account || account->spend_on_reopening(resource_of(open.role), open.advertisement.size(), context_.clock.now))
+    return true;
+  context_.telemetry.notice("reopening_slowed", account->name);
+  return false;
+}
+
+void NameLimits::recount_if_changed() {
+  Accounts& accounts = context_.tenants.accounts;
+  const std::uint64_t fingerprint = counts_.fingerprint(accounts.size());
+  if (fingerprint == fingerprint_at_count_) return;
+  fingerprint_at_count_ = fingerprint;
+  counts_.recount_sessions();
+  for (auto& [name, account] : accounts) account.here.publishers = counts_.publishers_of(account);
+}
+
+}  // namespace weir

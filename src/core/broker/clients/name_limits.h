@@ -1,0 +1,49 @@
+#pragma once
+
+#include "core/cluster/context.h"
+#include "protocol/client_messages.h"
+
+namespace weir {
+
+/// Limits how many sessions and publishers clients may create, and how often they may reopen them. The limits come
+/// from the broker's settings and from the tenant's quotas. The FrontEnd owns it, and the NameResolver consults it.
+///
+/// Wherever it takes an account, null stands for the clients of a cluster without security, who have no quotas.
+class NameLimits {
+ public:
+  /// What it needs to know of the logs that this broker leads.
+  class Counts {
+   public:
+    virtual ~Counts() = default;
+    virtual std::size_t sessions() const = 0;
+    /// Returns zero unless this broker leads the stream.
+    virtual std::size_t publishers_in(LogId stream) const = 0;
+    virtual std::size_t publishers_of(const Account& account) const = 0;
+    /// Returns why the tenant's quota does not allow one more, if it does not.
+    virtual Error check_quota(const Account& account, const Resource& resource) = 0;
+    /// Returns a hash that changes whenever `seed` does, or the sessions, filters or publishers in the logs may have.
+    virtual std::uint64_t fingerprint(std::uint64_t seed) const = 0;
+    /// Counts every tenant's sessions and filters again, into its account.
+    virtual void recount_sessions() = 0;
+  };
+
+  NameLimits(Context& context, Counts& counts) : context_(context), counts_(counts) {}
+
+  /// Returns why a new name may not be added to `log`, if it may not.
+  Error check_new_name(Account* account, wire::Role role, LogId log);
+  /// The same, before the name's binding is written to the directory.
+  Error check_new_binding(Account* account, wire::Role role, LogId log);
+  /// Charges the tenant for opening a name that its log already knows, or returns false if it does that too often.
+  /// Reopening needs no lookup in the directory, but it does add an entry to the log.
+  bool allow_reopening(Account* account, const wire::Open& open);
+
+  /// Brings every account's usage up to date, unless the logs are as they were at the last call.
+  void recount_if_changed();
+
+ private:
+  Context& context_;
+  Counts& counts_;
+  std::uint64_t fingerprint_at_count_ = 0;
+};
+
+}  // namespace weir

@@ -1,0 +1,251 @@
+#include "core/broker/clients/name_resolver.h"
+
+#include "base/check.h"
+#include "core/broker/clients/name_binding.h"
+
+namespace weir {
+namespace {
+
+constexpr std::size_t kMostResolving = 65'536;
+
+bool is_valid_name(std::string_view name) {
+  const auto is_printable = [](char letter) { return letter > ' ' && letter < 0x7f; };
+  return !name.empty() && name.size() <= wire::kMaxNameBytes && std::ranges::all_of(name, is_printable);
+}
+
+/// Checks the tenant's rights, and returns the name under which the cluster keeps its publisher or session.
+Result<std::string> cluster_name(const Account& account, const wire::Open& open) {
+  const Rights& rights = account.tenant.rights;
+  if (open.role == wire::Role::publisher) {
+    if (!rights.publish) return Error{Code::forbidden, account.name + " has no right to publish"};
+    return account.publisher_name(open.name);
+  }
+  // An administrator may delete TENANT/NAME, but not even an administrator may open it.
+  if (open.erase && rights.administer && open.name.find('/') != open.name.npos) return std::string(open.name);
+  if (!rights.subscribe) return Error{Code::forbidden, account.name + " has no right to subscribe"};
+  return account.session_name(open.name);
+}
+
+}  // namespace
+
+wire::Open NameResolver::Request::open() const {
+  wire::Open whole = fields;
+  whole.name = name;
+  whole.advertisement = advertisement;
+  return whole;
+}
+
+/// The estimate allows for the copies that the directory makes.
+std::size_t NameResolver::Request::bytes() const { return 1024 + 2 * advertisement.size(); }
+
+NameResolver::NameResolver(Context& context, Network& network, Placements& placements, DirectoryLimiter& directory,
+                           ClientConnections& connections, NameLimits& limits, Logs& logs)
+    : context_(context),
+      network_(network),
+      placements_(placements),
+      directory_(directory),
+      connections_(connections),
+      limits_(limits),
+      logs_(logs) {}
+
+void NameResolver::open(ConnectionId connection, const wire::Open& open) {
+  const ChannelKey key{connection, open.channel};
+  Channels& channels = channels_[connection];
+  if (open.channel <= channels.last || open.role > wire::Role::subscriber || open.instance == 0 ||
+      (open.erase && open.role == wire::Role::publisher) || channels.resolving.size() >= kMostResolving)
+    return connections_.close_for_protocol_error(connection, "that channel cannot be opened");
+  channels.last = open.channel;
+  if (!is_valid_name(open.name))
+    return refuse(key, {Code::invalid_name, "a name is 1 to 128 printable ASCII characters, without spaces"});
+  const Account* account = connections_.account_of(connection);
+  if (!account) return route(key, open);
+  const auto name = cluster_name(*account, open);
+  if (!name) return refuse(key, name.error());
+  wire::Open renamed = open;
+  renamed.name = *name;
+  route(key, renamed);
+}
+
+bool NameResolver::cancel(ChannelKey key) {
+  const auto channels = channels_.find(key.connection);
+  return channels != channels_.end() && channels->second.resolving.erase(key.channel);
+}
+
+bool NameResolver::is_resolving(ChannelKey key) const {
+  const auto channels = channels_.find(key.connection);
+  return channels != channels_.end() && channels->second.resolving.contains(key.channel);
+}
+
+void NameResolver::unbind(const std::string& name, std::uint64_t revision) {
+  if (revision == 0) return;
+  directory_.erase(context_.tenants.accounts.owner_of(name), key_of(wire::Role::subscriber, name), revision);
+}
+
+bool NameResolver::is_log_for(wire::Role role, LogId log) const {
+  const Membership& membership = context_.cluster.membership;
+  return raw(log) < membership.log_count() && membership.is_stream(log) == (role == wire::Role::publisher);
+}
+
+void NameResolver::route(ChannelKey key, const wire::Open& open) {
+  const LogId log = is_log_for(open.role, open.log) ? open.log : logs_.find(open.role, open.name);
+  if (log != kNoLog && !logs_.leads(log)) return redirect(key, log);
+  if (log != kNoLog && (open.resuming || logs_.knows(log, open.name))) {
+    if (!limits_.allow_reopening(connections_.account_of(key.connection), open)) return redirect(key, log);
+    return open_or_redirect(key, open, log, {});
+  }
+  if (log != kNoLog && open.role == wire::Role::subscriber) channels_.at(key.connection).group = log;
+  // A session has no use for an advertisement, so none is kept in memory while its request waits.
+  const Bytes advertisement = open.role == wire::Role::publisher ? open.advertisement : Bytes();
+  ask_directory({key, open, std::string(open.name), std::string(advertisement)});
+}
+
+/// Returns the log for a new name, or kNoLog for a session if this broker leads no session group.
+LogId NameResolver::choose_log(ConnectionId connection, wire::Role role) {
+  const ClusterView& cluster = context_.cluster;
+  const Account* account = connections_.account_of(connection);
+  // Tenants start at different logs, or all those with a single connection would have the same one.
+  const std::uint32_t start = account ? std::hash<std::string>()(account->name) % 1024 : 0;
+  RoundRobin& next = round_robins_.try_emplace(account, RoundRobin{start, start}).first->second;
+  if (role == wire::Role::publisher) return cluster.layout.stream_for(cluster.self, next.streams++);
+
+  LogId& group = channels_.at(connection).group;
+  if (logs_.leads(group)) return group;
+  // Groups that we lead in another broker's place will move back to it with their sessions, so our own are preferred.
+  std::vector<LogId> own, taken_over;
+  for (const LogId log : logs_.session_groups()) {
+    if (cluster.layout.home_of(log) == cluster.self) {
+      own.push_back(log);
+    } else {
+      taken_over.push_back(log);
+    }
+  }
+  const std::vector<LogId>& choices = own.empty() ? taken_over : own;
+  group = choices.empty() ? kNoLog : choices[next.groups++ % choices.size()];
+  return group;
+}
+
+/// One compare-and-swap both looks the name up and, if it has no binding, binds it. Where no binding may be made, a
+/// read takes its place.
+void NameResolver::ask_directory(Request request) {
+  const ChannelKey key = request.key;
+  Account* const account = connections_.account_of(key.connection);
+  std::uint64_t& pending_bytes = context_.tenants.accounts.pending_bytes_of(account);
+  if (const Error error = directory_.check_backlog(account); error.code != Code::ok) return refuse(key, error);
+  if (pending_bytes > context_.most_pending_bytes()) return redirect(key, kNoLog);
+  const bool is_new_channel = channels_.at(key.connection).resolving.insert(key.channel).second;
+  WEIR_CHECK(is_new_channel);
+  const wire::Role role = request.fields.role;
+  // A deletion only reads. If the name has no binding, there is nothing to delete.
+  const LogId choice = request.fields.erase ? kNoLog : choose_log(key.connection, role);
+  if (!request.fields.erase) request.over_limit = limits_.check_new_binding(account, role, choice);
+  const bool only_reads = choice == kNoLog || request.over_limit.code != Code::ok;
+  const bool is_counted = account && role == wire::Role::publisher && !only_reads;
+  if (is_counted) ++account->publishers_bound;
+  pending_bytes += request.bytes();
+
+  DirectoryLimiter::Operation operation{.key = key_of(role, request.name),
+                                        .is_wanted = [this, key] { return is_resolving(key); }};
+  if (!only_reads) {
+    WEIR_CHECK(is_log_for(role, choice));
+    operation.expected = 0;
+    operation.bytes = encoded(NameBinding{choice, placements_.of(choice).era});
+  }
+  operation.done = [=, this, &pending_bytes, request = std::move(request)](const Directory::Answer& answer) {
+    WEIR_CHECK(pending_bytes >= request.bytes() && (!is_counted || account->publishers_bound > 0));
+    pending_bytes -= request.bytes();
+    if (is_counted && !answer.swapped) --account->publishers_bound;
+    on_binding(request, answer);
+    // If no session was created, nothing else would ever delete the binding. Deleting it is safe, because any other
+    // request that has found it must write it again before using it.
+    const bool is_new_session_binding = answer.swapped && role == wire::Role::subscriber;
+    if (is_new_session_binding && !(logs_.leads(choice) && logs_.knows(choice, request.name)))
+      unbind(request.name, answer.value.revision);
+  };
+  directory_.submit(account, std::move(operation));
+}
+
+void NameResolver::on_binding(const Request& request, const Directory::Answer& answer) {
+  const ChannelKey key = request.key;
+  const bool was_resolving = cancel(key);
+  if (!was_resolving) return;
+  const wire::Open open = request.open();
+  const bool is_unbound = answer.reached && answer.value.bytes.empty();
+  if (is_unbound && request.over_limit.code != Code::ok) return refuse(key, request.over_limit);
+  if (is_unbound && open.erase) return refuse(key, {Code::session_deleted, "the session was deleted"});
+  const auto stored = answer.reached ? decoded<NameBinding>(answer.value.bytes) : std::nullopt;
+  if (!stored || !is_log_for(open.role, stored->log)) return redirect(key, kNoLog);
+  const LogId log = stored->log;
+  const Binding binding{answer.value.revision, stored->era < placements_.of(log).era};
+  if (!logs_.leads(log) || logs_.knows(log, open.name)) return open_or_redirect(key, open, log, binding);
+  if (answer.swapped) return open_new_name(key, open, log, binding);
+  rewrite_binding(request, log, answer.value, binding.predates_loss);
+}
+
+/// The name is bound to a log here that does not know it, and this request did not write the binding. It is written
+/// again for two reasons. It may belong to a deleted session and be about to be deleted itself, and a new revision
+/// makes that deletion fail. And only for a write of our own does the directory ensure that its loss would be noticed.
+void NameResolver::rewrite_binding(const Request& request, LogId log, const Directory::Value& value,
+                                   bool predates_loss) {
+  const ChannelKey key = request.key;
+  channels_.at(key.connection).resolving.insert(key.channel);
+  const auto is_wanted = [this, key] { return is_resolving(key); };
+  const auto done = [=, this](const Directory::Answer& answer) {
+    const bool will_be_deleted = request.fields.erase && is_wanted();
+    on_binding(request, answer);
+    // If no session was created, nothing else would delete the binding now. One that predates the loss of its log must
+    // stay, because it is the only evidence that the session was lost.
+    if (answer.swapped && !will_be_deleted && !predates_loss)
+      logs_.release_if_unused(log, request.name, answer.value.revision);
+  };
+  directory_.submit(connections_.account_of(key.connection),
+                    {key_of(request.fields.role, request.name), value.revision, value.bytes, is_wanted, done});
+}
+
+void NameResolver::open_new_name(ChannelKey key, const wire::Open& open, LogId log, Binding binding) {
+  WEIR_CHECK(logs_.leads(log) && !logs_.knows(log, open.name));
+  // No limit applies to these, because they create no name, or only a record that says that the name's log was lost.
+  if (open.erase || open.resuming || binding.predates_loss) return open_or_redirect(key, open, log, binding);
+  Account* account = connections_.account_of(key.connection);
+  if (const Error error = limits_.check_new_name(account, open.role, log); error.code != Code::ok)
+    return refuse(key, error);
+  if (account && open.role == wire::Role::subscriber) ++account->here.sessions;
+  open_or_redirect(key, open, log, binding);
+}
+
+void NameResolver::open_or_redirect(ChannelKey key, const wire::Open& open, LogId log, Binding binding) {
+  Account* const account = connections_.account_of(key.connection);
+  WEIR_CHECK(is_log_for(open.role, log));
+  // A tenant reaches only its own sessions, except that an administrator may delete any.
+  if (account && open.role == wire::Role::subscriber)
+    WEIR_CHECK(context_.tenants.accounts.owner_of(open.name) == account ||
+               (open.erase && account->tenant.rights.administer));
+  if (account && open.role == wire::Role::publisher) WEIR_CHECK(account->tenant.rights.publish);
+  if (!logs_.is_accepting(log)) return redirect(key, log);
+
+  // A tenant that has been unloaded may still publish and delete sessions, but may not open one.
+  const LoadShedder& shedder = context_.tenants.shedder;
+  if (open.role == wire::Role::subscriber && !open.erase && shedder.is_unloaded(tenant_of(account)))
+    return connections_.close(key.connection, {Code::unavailable, shedder.find(tenant_of(account))->reason()});
+  logs_.open(log, key, open, account, binding);
+}
+
+void NameResolver::refuse(ChannelKey key, const Error& why) {
+  if (why.code == Code::unavailable) return redirect(key, kNoLog);
+  if (why.code == Code::quota_exceeded) context_.telemetry.notice("name_refused", why.message);
+  wire::write(network_.output(key.connection), wire::Ended{key.channel, why.code, why.message});
+}
+
+void NameResolver::redirect(ChannelKey key, LogId log) {
+  const ClusterView& cluster = context_.cluster;
+  Bytes address;
+  if (log != kNoLog) {
+    if (placements_.is_refresh_due(log) && directory_.allow_placement_read(connections_.account_of(key.connection)))
+      placements_.refresh(log);
+    const BrokerId primary = placements_.of(log).primary;
+    if (cluster.membership.has(primary) && primary != cluster.self)
+      address = cluster.membership[primary].client_address;
+  }
+  wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, address});
+}
+
+}  // namespace weir

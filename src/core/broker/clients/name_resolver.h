@@ -1,0 +1,103 @@
+#pragma once
+
+#include "core/broker/clients/connections.h"
+#include "core/broker/clients/name_limits.h"
+#include "core/cluster/placements.h"
+#include "core/tenant/directory_limiter.h"
+#include "protocol/channel_key.h"
+
+namespace weir {
+
+/// Handles Open. It finds the log that holds the name of a publisher or a session, and binds a new name to a log in the
+/// directory. If this broker leads that log, the channel is opened there. Otherwise the client is redirected.
+///
+/// The FrontEnd owns it. The directory is asked only when neither the client nor a log here knows where the name is, so
+/// that known names can be opened while the directory is down. A log never takes a new name unless this broker has just
+/// written that name's binding.
+class NameResolver {
+ public:
+  /// What the directory said of a name's binding. It is empty if the directory was not asked.
+  struct Binding {
+    std::uint64_t revision = 0;
+    bool predates_loss = false;  ///< It was made before the log was restarted from nothing.
+  };
+
+  /// What it needs of the logs that this broker leads.
+  class Logs {
+   public:
+    virtual ~Logs() = default;
+    virtual bool leads(LogId log) const = 0;
+    /// Whether it leads the log, and the log can take channels just now.
+    virtual bool is_accepting(LogId log) const = 0;
+    /// This broker must lead the log.
+    virtual bool knows(LogId log, std::string_view name) const = 0;
+    /// Returns the log that knows the name, or kNoLog.
+    virtual LogId find(wire::Role role, std::string_view name) const = 0;
+    virtual std::vector<LogId> session_groups() const = 0;
+    /// The log must be accepting.
+    virtual void open(LogId log, ChannelKey key, const wire::Open& open, Account* account, Binding binding) = 0;
+    /// Has the binding deleted unless the group has a session of that name.
+    virtual void release_if_unused(LogId group, const std::string& name, std::uint64_t binding_revision) = 0;
+  };
+
+  NameResolver(Context& context, Network& network, Placements& placements, DirectoryLimiter& directory,
+               ClientConnections& connections, NameLimits& limits, Logs& logs);
+
+  /// The connection must have been admitted.
+  void open(ConnectionId connection, const wire::Open& open);
+  /// Gives up an Open that is waiting for the directory. Returns false if there is none.
+  bool cancel(ChannelKey key);
+  void on_closed(ConnectionId connection) { channels_.erase(connection); }
+
+  /// Deletes the binding of a session that has been deleted, unless the binding has been written again since.
+  void unbind(const std::string& name, std::uint64_t revision);
+
+ private:
+  /// The channels of one connection.
+  struct Channels {
+    wire::Channel last = 0;
+    LogId group = kNoLog;               ///< Its new sessions all go to one group, so that they also fail over together.
+    std::set<wire::Channel> resolving;  ///< Those that are waiting for the directory.
+  };
+  /// An Open that is waiting for the directory. It owns its strings, since the frame that they came in has gone.
+  struct Request {
+    ChannelKey key;
+    wire::Open fields;  ///< Its views are no longer valid. Use open().
+    std::string name, advertisement;
+    Error over_limit;  ///< Why no new binding was offered for it, if a limit prevented that.
+
+    wire::Open open() const;
+    std::size_t bytes() const;
+  };
+  /// How far a tenant has got in spreading its new names over the logs. A client is told which log it has, so counters
+  /// that tenants shared would tell each of them how many names the others were opening.
+  struct RoundRobin {
+    std::uint32_t streams = 0, groups = 0;
+  };
+
+  /// From here on, a name is the one that the cluster uses, which in a secure cluster is not the client's own.
+  void route(ChannelKey key, const wire::Open& open);
+  bool is_log_for(wire::Role role, LogId log) const;
+  LogId choose_log(ConnectionId connection, wire::Role role);
+  void ask_directory(Request request);
+  bool is_resolving(ChannelKey key) const;
+  void on_binding(const Request& request, const Directory::Answer& answer);
+  void rewrite_binding(const Request& request, LogId log, const Directory::Value& value, bool predates_loss);
+  void open_new_name(ChannelKey key, const wire::Open& open, LogId log, Binding binding);
+  void open_or_redirect(ChannelKey key, const wire::Open& open, LogId log, Binding binding);
+  /// With kNoLog, or with a log that this broker leads, the client tries again after a pause.
+  void redirect(ChannelKey key, LogId log);
+  void refuse(ChannelKey key, const Error& why);
+
+  Context& context_;
+  Network& network_;
+  Placements& placements_;
+  DirectoryLimiter& directory_;
+  ClientConnections& connections_;
+  NameLimits& limits_;
+  Logs& logs_;
+  boost::unordered_flat_map<ConnectionId, Channels> channels_;  ///< For each open connection that has sent an Open.
+  std::map<const Account*, RoundRobin> round_robins_;
+};
+
+}  // namespace weir

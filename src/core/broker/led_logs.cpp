@@ -1,0 +1,87 @@
+#include "core/broker/led_logs.h"
+
+namespace weir {
+
+bool LedLogs::leads(LogId log) const { return streams_.contains(log) || edge_.groups().contains(log); }
+
+bool LedLogs::is_accepting(LogId log) const {
+  if (streams_.contains(log)) return streams_.at(log).stream_writer.is_accepting();
+  return edge_.groups().contains(log) && edge_.groups().at(log).is_accepting();
+}
+
+bool LedLogs::knows(LogId log, std::string_view name) const {
+  if (streams_.contains(log)) return streams_.at(log).stream_writer.knows(name);
+  return edge_.groups().at(log).session_table().find(name);
+}
+
+LogId LedLogs::find(wire::Role role, std::string_view name) const {
+  const auto search = [&](const auto& led) {
+    for (const auto& entry : led)
+      if (knows(entry.first, name)) return entry.first;
+    return kNoLog;
+  };
+  return role == wire::Role::publisher ? search(streams_) : search(edge_.groups());
+}
+
+std::vector<LogId> LedLogs::session_groups() const {
+  std::vector<LogId> groups;
+  for (const auto& [log, group] : edge_.groups()) groups.push_back(log);
+  return groups;
+}
+
+void LedLogs::open(LogId log, ChannelKey key, const wire::Open& open, Account* account, NameResolver::Binding binding) {
+  if (streams_.contains(log)) {
+    streams_.at(log).stream_writer.open(key, open, account);
+  } else {
+    edge_.open(log, key, open, {binding.revision, binding.predates_loss});
+  }
+}
+
+void LedLogs::release_if_unused(LogId group, const std::string& name, std::uint64_t binding_revision) {
+  edge_.release_if_unused(group, name, binding_revision);
+}
+
+std::size_t LedLogs::sessions() const {
+  std::size_t sessions = 0;
+  for (const auto& [log, group] : edge_.groups()) sessions += group.session_table().sessions().size();
+  return sessions;
+}
+
+std::size_t LedLogs::publishers_in(LogId stream) const {
+  return streams_.contains(stream) ? streams_.at(stream).stream_writer.publisher_table().size() : 0;
+}
+
+std::size_t LedLogs::publishers_of(const Account& account) const {
+  std::size_t publishers = 0;
+  for (const auto& [log, stream] : streams_)
+    publishers += stream.stream_writer.publisher_table().usage_of(account.name).names;
+  return publishers;
+}
+
+Error LedLogs::check_quota(const Account& account, const Resource& resource) {
+  return edge_.check_room(account, resource, 1);
+}
+
+std::uint64_t LedLogs::fingerprint(std::uint64_t seed) const {
+  std::uint64_t hash = seed;
+  for (const auto& [log, group] : edge_.groups()) hash = hash * 31 + raw(log) + group.replica().local_log().head();
+  for (const auto& [log, stream] : streams_)
+    hash = hash * 31 + raw(log) + stream.stream_writer.publisher_table().size();
+  return hash;
+}
+
+void LedLogs::recount_sessions() { edge_.count_usage(); }
+
+std::uint64_t LedLogs::bytes_loaded() const { return edge_.bytes_loaded(); }
+
+/// An index keeps some of the memory of filters and summary entries that have been removed, to reuse it. The journal's
+/// index has a limit of its own, and shedding a tenant would only make it grow.
+std::uint64_t LedLogs::unsheddable_bytes() const {
+  return edge_.dispatcher().spare_bytes() + tenants_.downstream_spare_bytes + journal_.index_bytes();
+}
+
+void LedLogs::weigh_sessions(LoadShedder::Weights& weights) const { edge_.weigh_tenants(weights); }
+
+bool LedLogs::has_sessions(ConnectionId connection) const { return edge_.has_sessions(connection); }
+
+}  // namespace weir
