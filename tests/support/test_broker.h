@@ -40,7 +40,7 @@ struct TestBroker {
   NullPorts null_ports;
   Context context;
   Peers peers{context, null_ports};
-  Placements placements{context, null_ports};
+  Placements placements{context.clock, context.cluster, null_ports};
   FlowTable flows{context, peers, placements};
   Link self;
 };

@@ -25,8 +25,8 @@ std::string text(const json::object& request, std::string_view field) {
   return value && value->is_string() ? std::string(value->get_string()) : "";
 }
 
-json::object describe(const Context& context) {
-  const Membership& membership = context.cluster.membership;
+json::object describe(const ClusterView& cluster) {
+  const Membership& membership = cluster.membership;
   json::array members;
   for (const Member& member : membership.members) {
     members.push_back({{"name", member.name},
@@ -36,9 +36,7 @@ json::object describe(const Context& context) {
                        {"draining", member.draining},
                        {"retired", member.retired}});
   }
-  return {{"revision", context.cluster.membership_revision},
-          {"logs", membership.log_count()},
-          {"members", std::move(members)}};
+  return {{"revision", cluster.membership_revision}, {"logs", membership.log_count()}, {"members", std::move(members)}};
 }
 
 void drain(const json::object& request, MembershipWatcher& membership_watcher, Reply reply) {
@@ -90,7 +88,7 @@ std::string rebuild(const json::object& request, Roles& roles) {
         if (name.is_string()) without.emplace(name.get_string());
     directory.order_rebuild(std::move(without));
   }
-  json::object state = describe(roles.host.context);
+  json::object state = describe(roles.host.context.cluster);
   state["generation"] = directory.generation();
   state["rebuilding"] = directory.rebuild() != nullptr;
   state["trouble"] = directory.trouble();
@@ -157,10 +155,10 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
   if (op == "recover") return recover(request, *roles, std::move(reply));
   if (op != "membership") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
   if (request.contains("cached") && request.at("cached") == true)
-    return reply(json::serialize(describe(roles->host.context)));
+    return reply(json::serialize(describe(roles->host.context.cluster)));
   if (!directory.trouble().empty()) return reply(unavailable({}));
   membership_watcher.refresh([roles, unavailable, reply = std::move(reply)](bool reached) {
-    reply(reached ? json::serialize(describe(roles->host.context)) : unavailable("etcd did not answer"));
+    reply(reached ? json::serialize(describe(roles->host.context.cluster)) : unavailable("etcd did not answer"));
   });
 }
 

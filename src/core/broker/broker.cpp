@@ -28,7 +28,7 @@ struct Broker::Parts {
         directory(context, store, peers, journal, options.self.name, std::move(options.runtime),
                   [this] { return names(); }),
         membership_watcher(context, directory, std::move(options.self), std::move(options.founders)),
-        placements(context, directory),
+        placements(context.clock, context.cluster, directory),
         add_to_report(std::move(options.add_to_report)),
         inspect_directory(std::move(options.inspect_directory)),
         next_housekeeping(now) {}

@@ -56,11 +56,11 @@ json::object judge_summary(const Summary& summary, const Probe& probe) {
   return verdict;
 }
 
-void add_upstream(json::object& hop, const Context& context, const Upstream& upstream, const Probe& probe) {
+void add_upstream(json::object& hop, const ClusterView& cluster, const Upstream& upstream, const Probe& probe) {
   hop["summary"] = judge_summary(upstream.summary(), probe);
   upstream.uplinks().for_each([&](const Uplink& uplink) {
     if (uplink.carries(probe.stream) && uplink.is_attached())
-      hop["parent"] = json::object{{"broker", context.cluster.name_of(uplink.link().peer)}, {"flow", uplink.id()}};
+      hop["parent"] = json::object{{"broker", cluster.name_of(uplink.link().peer)}, {"flow", uplink.id()}};
   });
 }
 
@@ -139,21 +139,21 @@ Result<json::object> explain_at_edge(Roles& roles, const Probe& probe, std::stri
   hop["passes"] = !accepting.empty();
   hop["accepting"] = accepting.size();
   hop["matches"] = std::move(matches);
-  add_upstream(hop, roles.host.context, roles.edge.upstream(), probe);
+  add_upstream(hop, roles.host.context.cluster, roles.edge.upstream(), probe);
   return hop;
 }
 
 Result<json::object> explain_at_parent(Roles& roles, const Probe& probe, std::string_view child_name, flow::Id flow) {
   const EventView event = probe.event;
-  const Context& context = roles.host.context;
-  const BrokerId broker = context.cluster.membership.find(child_name);
+  const ClusterView& cluster = roles.host.context.cluster;
+  const BrokerId broker = cluster.membership.find(child_name);
   for (auto& [tier, relay] : roles.relays) {
     const Child* child = find_child(relay.downstream(), broker, flow);
     if (!child) continue;
     json::object hop{{"role", "relay"},
-                     {"lane", probe.stream % context.cluster.membership.shape.lanes},
+                     {"lane", probe.stream % cluster.membership.shape.lanes},
                      {"passes", relay.downstream().wants(*child, event)}};
-    add_upstream(hop, context, relay.upstream(), probe);
+    add_upstream(hop, cluster, relay.upstream(), probe);
     return hop;
   }
   for (auto& [log, led] : roles.logs.streams()) {

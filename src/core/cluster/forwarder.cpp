@@ -17,19 +17,19 @@ constexpr std::size_t kMostForwarders = 24;
 void Forwarder::open(ConnectionId caller, std::string_view address, Bytes first_frame) {
   const ConnectionId onward = callers_ == Callers::peers ? network_.dial(address) : network_.dial_for_client(address);
   WEIR_CHECK(!owns(caller) && !owns(onward));
-  sides_[caller] = {onward, context_.clock.now, /*is_caller=*/true};
-  sides_[onward] = {caller, context_.clock.now};
+  sides_[caller] = {onward, clock_.now, /*is_caller=*/true};
+  sides_[onward] = {caller, clock_.now};
   on_frame(caller, first_frame);
 }
 
 bool Forwarder::is_backed_up(ConnectionId connection) const {
-  const std::uint64_t most = context_.settings.link_backlog_bytes / 4;
+  const std::uint64_t most = settings_.link_backlog_bytes / 4;
   return network_.backlog(connection) > (callers_ == Callers::peers ? most : std::min(most, kMostClientBacklogBytes));
 }
 
 void Forwarder::on_frame(ConnectionId connection, Bytes frame) {
   Side& side = sides_.at(connection);
-  side.heard_at = context_.clock.now;
+  side.heard_at = clock_.now;
   Buffer& output = network_.output(side.other);
   output.append_fixed(static_cast<std::uint32_t>(frame.size()));
   output.append(frame);
@@ -57,36 +57,33 @@ void Forwarder::work() {
     return true;
   });
   // No event tells us when a backlog has drained, so poll.
-  if (!paused_.empty()) context_.clock.wake_at(context_.clock.now + context_.settings.heartbeat / 32);
-  if (context_.clock.now >= next_idle_check_) close_idle_pairs();
+  if (!paused_.empty()) clock_.wake_at(clock_.now + settings_.heartbeat / 32);
+  if (clock_.now >= next_idle_check_) close_idle_pairs();
 }
 
 void Forwarder::close_idle_pairs() {
-  next_idle_check_ = context_.clock.now + kBetweenIdleChecks;
+  next_idle_check_ = clock_.now + kBetweenIdleChecks;
   std::vector<ConnectionId> idle;
   for (const auto& [connection, side] : sides_) {
     const Instant heard_at = std::max(side.heard_at, sides_.at(side.other).heard_at);
-    if (side.is_caller && context_.clock.now - heard_at > kMostIdleTime + context_.settings.silence)
-      idle.push_back(connection);
+    if (side.is_caller && clock_.now - heard_at > kMostIdleTime + settings_.silence) idle.push_back(connection);
   }
   for (const ConnectionId connection : idle) on_closed(connection);
 }
 
-std::vector<BrokerId> possible_forwarders(const Context& context, BrokerId peer) {
+std::vector<BrokerId> possible_forwarders(const ClusterView& cluster, BrokerId peer) {
   std::vector<BrokerId> list;
   const auto add = [&](BrokerId broker) {
-    const bool is_third =
-        broker != context.cluster.self && broker != peer && !context.cluster.membership[broker].retired;
+    const bool is_third = broker != cluster.self && broker != peer && !cluster.membership[broker].retired;
     if (is_third && list.size() < kMostForwarders && !std::ranges::count(list, broker)) list.push_back(broker);
   };
-  const std::vector<BrokerId> ours = context.cluster.layout.neighbours(context.cluster.self),
-                              theirs = context.cluster.layout.neighbours(peer);
+  const std::vector<BrokerId> ours = cluster.layout.neighbours(cluster.self), theirs = cluster.layout.neighbours(peer);
   for (std::size_t rank = 0; rank < std::max(ours.size(), theirs.size()); ++rank) {
     if (rank < ours.size()) add(ours[rank]);
     if (rank < theirs.size()) add(theirs[rank]);
   }
   // A small cluster may have nobody else but a broker that is draining, which is nobody's neighbour.
-  for (std::uint32_t id = 0; id < context.cluster.membership.members.size(); ++id) add(BrokerId{id});
+  for (std::uint32_t id = 0; id < cluster.membership.members.size(); ++id) add(BrokerId{id});
   return list;
 }
 

@@ -4,7 +4,9 @@
 #include <map>
 #include <set>
 
-#include "core/cluster/context.h"
+#include "core/cluster/cluster_view.h"
+#include "core/cluster/settings.h"
+#include "core/cluster/turn_clock.h"
 #include "ports/network.h"
 
 namespace weir {
@@ -21,8 +23,9 @@ class Forwarder {
   /// Tells the owner of a pair that has been closed, for whatever reason.
   using OnClosed = std::function<void(ConnectionId caller)>;
 
-  Forwarder(Context& context, Network& network, Callers callers = Callers::peers, OnClosed on_closed = {})
-      : context_(context), network_(network), callers_(callers), on_closed_(std::move(on_closed)) {}
+  Forwarder(const Settings& settings, TurnClock& clock, Network& network, Callers callers = Callers::peers,
+            OnClosed on_closed = {})
+      : settings_(settings), clock_(clock), network_(network), callers_(callers), on_closed_(std::move(on_closed)) {}
 
   /// Takes on `caller`, dials `address`, and sends `first_frame` there.
   void open(ConnectionId caller, std::string_view address, Bytes first_frame);
@@ -45,7 +48,8 @@ class Forwarder {
   bool is_backed_up(ConnectionId connection) const;
   void close_idle_pairs();
 
-  Context& context_;
+  const Settings& settings_;
+  TurnClock& clock_;
   Network& network_;
   const Callers callers_;
   const OnClosed on_closed_;
@@ -56,6 +60,6 @@ class Forwarder {
 
 /// The brokers that this one may ask to forward to `peer`, best first. They are in turn near this broker and near the
 /// peer, so that the path gets hardly longer, and so that it does not matter at which end the fault lies.
-std::vector<BrokerId> possible_forwarders(const Context& context, BrokerId peer);
+std::vector<BrokerId> possible_forwarders(const ClusterView& cluster, BrokerId peer);
 
 }  // namespace weir

@@ -14,7 +14,7 @@ constexpr ConnectionId kCaller{1}, kOnward{2};
 class Forwarding : public testing::Test, protected Network {
  protected:
   Forwarding() {
-    context.settings.link_backlog_bytes = 400;
+    settings.link_backlog_bytes = 400;
     forwarder.open(kCaller, "far:1", "hi");
   }
 
@@ -27,8 +27,9 @@ class Forwarding : public testing::Test, protected Network {
   std::map<ConnectionId, Buffer> unsent;
   std::map<ConnectionId, bool> paused;
   std::set<ConnectionId> closed;
-  Context context;
-  Forwarder forwarder{context, *this};
+  Settings settings;
+  TurnClock clock;
+  Forwarder forwarder{settings, clock, *this};
 };
 
 TEST_F(Forwarding, CopiesFramesBothWays) {
@@ -54,25 +55,25 @@ TEST_F(Forwarding, ClosesBothSidesWhenOneCloses) {
 }
 
 TEST_F(Forwarding, ClosesBothSidesWhenNeitherHasSpokenForLong) {
-  context.clock.now += 10s;
+  clock.now += 10s;
   forwarder.on_frame(kOnward, "still here");
-  context.clock.now += 10s;
+  clock.now += 10s;
   forwarder.work();
   EXPECT_THAT(closed, ElementsAre());
-  context.clock.now += 10s;
+  clock.now += 10s;
   forwarder.work();
   EXPECT_THAT(closed, ElementsAre(kCaller, kOnward));
 }
 
 TEST(PossibleForwarders, AreNearEachEndInTurnAndThenAnyThatHasNotRetired) {
-  Context context;
-  context.cluster.self = BrokerId{0};
-  context.cluster.membership.shape = {.sites = 2, .streams = 2};
-  for (const std::uint32_t site : {0, 0, 0, 1, 1, 1}) context.cluster.membership.members.push_back({.site = site});
-  context.cluster.membership.members[1].draining = true;
-  context.cluster.membership.members[5].retired = true;
-  context.cluster.layout = Layout(context.cluster.membership, 40);
-  EXPECT_THAT(possible_forwarders(context, BrokerId{3}), ElementsAre(BrokerId{2}, BrokerId{4}, BrokerId{1}));
+  ClusterView cluster;
+  cluster.self = BrokerId{0};
+  cluster.membership.shape = {.sites = 2, .streams = 2};
+  for (const std::uint32_t site : {0, 0, 0, 1, 1, 1}) cluster.membership.members.push_back({.site = site});
+  cluster.membership.members[1].draining = true;
+  cluster.membership.members[5].retired = true;
+  cluster.layout = Layout(cluster.membership, 40);
+  EXPECT_THAT(possible_forwarders(cluster, BrokerId{3}), ElementsAre(BrokerId{2}, BrokerId{4}, BrokerId{1}));
 }
 
 }  // namespace

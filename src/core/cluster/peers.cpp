@@ -176,7 +176,7 @@ void Peers::cut(Link link, std::string_view why) {
 
 /// Each call tries the next broker, since one that is asked may be dead, or unable to reach the peer either.
 BrokerId Peers::next_forwarder(BrokerId peer) {
-  std::vector<BrokerId> choices = possible_forwarders(context_, peer);
+  std::vector<BrokerId> choices = possible_forwarders(context_.cluster, peer);
   std::erase_if(choices, [this](BrokerId broker) { return is_down(broker); });
   return choices.empty() ? kNoBroker : choices[detours_[raw(peer)].failures % choices.size()];
 }

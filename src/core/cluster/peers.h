@@ -183,7 +183,7 @@ class Peers {
   const std::uint64_t incarnation_;
   std::vector<Slot> slots_, detours_;  ///< By peer. The two are always the same size.
   boost::unordered_flat_map<ConnectionId, Path> connections_;
-  Forwarder forwarder_{context_, network_};
+  Forwarder forwarder_{context_.settings, context_.clock, network_};
   Buffer loopback_, discarded_;
   std::size_t frames_since_housekeeping_ = 0;  ///< Other than heartbeats.
   Instant next_verdict_ =

@@ -40,16 +40,16 @@ void Placements::learn(LogId log, const Directory::Value& value) {
 
 void Placements::refresh(LogId log) {
   Known& known = known_[log];
-  if (known.reading || !context_.clock.due(known.next_read)) return;
-  if (context_.clock.now - known.next_read > kMostSpacing) known.spacing = {};
+  if (known.reading || !clock_.due(known.next_read)) return;
+  if (clock_.now - known.next_read > kMostSpacing) known.spacing = {};
   known.reading = true;
-  directory_.get(key_of(log), [this, log, &known, began = context_.clock.now](const Directory::Answer& answer) {
+  directory_.get(key_of(log), [this, log, &known, began = clock_.now](const Directory::Answer& answer) {
     known.reading = false;
     known.spacing = std::clamp(known.spacing * 5 / 4, kLeastSpacing, kMostSpacing);
-    known.next_read = context_.clock.now + known.spacing;
+    known.next_read = clock_.now + known.spacing;
     if (!answer.reached) return void(unanswered_.insert(log));
     known.read_at = began;
-    known.read_took = context_.clock.now - began;
+    known.read_took = clock_.now - began;
     learn(log, answer.value);
   });
 }
@@ -63,11 +63,11 @@ void Placements::read(LogId log, std::function<void(bool)> done) {
 
 void Placements::propose(LogId log, const Placement& next) {
   Known& known = known_[log];
-  if (known.swapping || !context_.clock.due(known.next_swap)) return;
+  if (known.swapping || !clock_.due(known.next_swap)) return;
   known.swapping = true;
   directory_.swap(key_of(log), next.revision, encoded(next), [this, log, &known](const Directory::Answer& answer) {
     known.swapping = false;
-    known.next_swap = context_.clock.now + 2 * kLeastSpacing;
+    known.next_swap = clock_.now + 2 * kLeastSpacing;
     if (answer.reached) learn(log, answer.value);
   });
 }

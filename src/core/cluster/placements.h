@@ -5,7 +5,8 @@
 #include <utility>
 
 #include "base/offset.h"
-#include "core/cluster/context.h"
+#include "core/cluster/cluster_view.h"
+#include "core/cluster/turn_clock.h"
 #include "ports/directory.h"
 
 namespace weir {
@@ -29,7 +30,8 @@ struct Placement {
 /// peers.
 class Placements {
  public:
-  Placements(Context& context, Directory& directory) : context_(context), directory_(directory) {}
+  Placements(TurnClock& clock, const ClusterView& cluster, Directory& directory)
+      : clock_(clock), cluster_(cluster), directory_(directory) {}
 
   /// Where the directory keeps the log's placement.
   static std::string key_of(const Membership& membership, LogId log);
@@ -42,7 +44,7 @@ class Placements {
   /// Reads the placement again soon. Call it as often as you like: reads are spaced out while nothing changes.
   void refresh(LogId log);
   /// Whether refresh() would read it now.
-  bool is_refresh_due(LogId log) { return !known_[log].reading && known_[log].next_read <= context_.clock.now; }
+  bool is_refresh_due(LogId log) { return !known_[log].reading && known_[log].next_read <= clock_.now; }
   /// The logs whose refresh has failed since the last call. Their holders may know more than we do.
   std::set<LogId> take_unanswered() { return std::exchange(unanswered_, {}); }
   /// Reads it now, and says whether the directory answered.
@@ -65,10 +67,11 @@ class Placements {
     bool reading = false, swapping = false;
   };
 
-  std::string key_of(LogId log) const { return key_of(context_.cluster.membership, log); }
+  std::string key_of(LogId log) const { return key_of(cluster_.membership, log); }
   void learn(LogId log, const Directory::Value& value);
 
-  Context& context_;
+  TurnClock& clock_;
+  const ClusterView& cluster_;
   Directory& directory_;
   std::map<LogId, Known> known_;
   std::set<LogId> unanswered_;

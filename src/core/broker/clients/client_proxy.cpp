@@ -9,7 +9,8 @@ ClientProxy::ClientProxy(Context& context, Network& network, Forwarder::OnClosed
     : context_(context),
       network_(network),
       on_closed_(std::move(on_closed)),
-      forwarder_(context, network, Forwarder::Callers::clients, std::bind_front(&ClientProxy::forget, this)) {}
+      forwarder_(context.settings, context.clock, network, Forwarder::Callers::clients,
+                 std::bind_front(&ClientProxy::forget, this)) {}
 
 BrokerId ClientProxy::broker_at(std::string_view address) const {
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/cluster/context.h"
 #include "core/cluster/forwarder.h"
 #include "core/tenant/account.h"
 
