@@ -64,7 +64,7 @@ Error LedLogs::check_quota(const Account& account, const Resource& resource) {
 
 std::uint64_t LedLogs::fingerprint(std::uint64_t seed) const {
   std::uint64_t hash = seed;
-  for (const auto& [log, group] : edge_.groups()) hash = hash * 31 + raw(log) + group.replica().local_log().head();
+  for (const auto& [log, group] : edge_.groups()) hash = hash * 31 + raw(log) + group.log().head();
   for (const auto& [log, stream] : streams_)
     hash = hash * 31 + raw(log) + stream.stream_writer.publisher_table().size();
   return hash;
