@@ -11,13 +11,6 @@ namespace weir {
 
 using namespace replication;
 
-namespace {
-/// When every disk is full or slow, the search for a better one must not link every broker to every other.
-constexpr std::size_t kMostPassedOver = 6;
-/// Nor must the search for another machine, when there is none.
-constexpr std::size_t kMostWarmOnOurMachine = 2;
-}  // namespace
-
 Replica::Replica(Host& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine,
                  std::function<void(bool)> on_leading)
     : context_(host.context),
@@ -31,14 +24,26 @@ Replica::Replica(Host& host, LogId id, std::unique_ptr<LocalLog> found, std::uni
 void Replica::work() {
   if (latest_known_.revision > placement_.revision) adopt(latest_known_);
   copy_.work();
-  for (Replicator* follower : {backup_.get(), learner_.get()})
-    if (follower) follower->work();
-  if (proposal_) placements_.propose(id(), *proposal_);
-  leading_ ? lead() : stand_by();
+  for (Replicator* paired : {backup(), learners_replicator()})
+    if (paired) paired->work();
+  if (proposal_) placements_.propose(id(), proposal_->placement);
+  if (is_leading())
+    lead();
+  else
+    stand_by();
   if (learner_ && !proposal_ && context_.clock.housekeeping) replace_slow_learner();
   if (learner_ && !proposal_) advance_learner();
-  if (context_.clock.housekeeping && placement_.names(context_.cluster.self)) keep_links_warm();
+  if (context_.clock.housekeeping && placement_.names(context_.cluster.self)) selector_.keep_links_warm();
   if (context_.clock.housekeeping) check_invariants();
+}
+
+bool Replica::is_trusted() const {
+  if (const auto* following = std::get_if<Following>(&state_)) return following->is_trusted;
+  return is<TakingOver>() || is<Leading>();
+}
+
+std::optional<std::uint32_t> Replica::forced_era() const {
+  return is<TakingOver>() ? std::get<TakingOver>(state_).forced_era : std::nullopt;
 }
 
 /// What must hold between one turn and the next, whatever part this broker has.
@@ -46,52 +51,19 @@ void Replica::check_invariants() const {
   const LocalLog& local_log = copy_.local_log();
   WEIR_CHECK(local_log.trimmed() <= local_log.saved());
   WEIR_CHECK(local_log.start() <= local_log.head());
-  // We are a source or a follower, and never both.
-  WEIR_CHECK(!follower_ || (!leading_ && !learner_ && !proposal_));
-  WEIR_CHECK(!learner_counts_ || learner_);
-  WEIR_CHECK(!proposal_ || proposal_->revision == placement_.revision);
-  WEIR_CHECK(!evacuation_ || (backup_ && (evacuation_->from == context_.cluster.self) == !learner_));
-  if (!leading_) {
-    WEIR_CHECK(!backup_ && !handing_over_);
-    WEIR_CHECK(unsaved_.empty() && unsaved_bytes_ == 0);
-    return;
-  }
-  WEIR_CHECK(trusted_ && placement_.primary == context_.cluster.self);
+  WEIR_CHECK(!is<Founding>() || placement_.revision == 0);
+  WEIR_CHECK(!is<Waiting>() || placement_.revision != 0);
+  if (is<Following>() || is<Waiting>()) WEIR_CHECK(!learner_ && !proposal_);
+  WEIR_CHECK(!learner_ || learner_->replicator);
+  WEIR_CHECK(!proposal_ || proposal_->placement.revision == placement_.revision);
+  if (!is_leading()) return;
+  WEIR_CHECK(placement_.primary == context_.cluster.self);
   WEIR_CHECK(local_log.is_complete());
   WEIR_CHECK(epoch_of(local_log.head()) == placement_.epoch);
-  WEIR_CHECK(!backup_ || backup_->link().peer == placement_.backup);
-  WEIR_CHECK(!handing_over_ || backup_);
-  WEIR_CHECK(unsaved_.empty() == (unsaved_bytes_ == 0));
-  WEIR_CHECK(unsaved_.empty() ? local_log.saved() == local_log.head() : unsaved_.back().offset == local_log.head());
-}
-
-/// A stand-in is no use in a hurry unless its link is already up.
-void Replica::keep_links_warm() {
-  peers_.reach(placement_.partner_of(context_.cluster.self));
-  std::size_t wanted = 3, passed_over = 0, on_our_machine = 0;
-  for (const BrokerId holder : holders()) {
-    if (shares_our_machine(holder) && on_our_machine == kMostWarmOnOurMachine) continue;
-    peers_.reach(holder);
-    if (peers_.is_down(holder)) continue;
-    if (shares_our_machine(holder)) {  // The log may move there, but it would be a stand-in only as a last resort.
-      ++on_our_machine;
-      continue;
-    }
-    if (is_last_resort(holder) ? ++passed_over > kMostPassedOver : --wanted == 0) return;
-  }
-}
-
-const std::vector<BrokerId>& Replica::holders() {
-  if (std::exchange(holders_revision_, context_.cluster.membership_revision) == context_.cluster.membership_revision)
-    return holders_;
-  holders_ = context_.cluster.layout.holders(id());
-  // The layout's list is short, and all on it may be dead.
-  const std::size_t listed = holders_.size();
-  for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id)
-    if (const BrokerId broker{id}; !context_.cluster.membership[broker].draining &&
-                                   !std::count(holders_.begin(), holders_.begin() + listed, broker))
-      holders_.push_back(broker);
-  return holders_;
+  WEIR_CHECK(!backup() || backup()->link().peer == placement_.backup);
+  WEIR_CHECK(!leading().handover || backup());
+  WEIR_CHECK(!leading().evacuation || (backup() && (leading().evacuation->from == context_.cluster.self) == !learner_));
+  leading().commits.check_invariants();
 }
 
 void Replica::hear(const Placement& placement) {
@@ -102,111 +74,81 @@ void Replica::hear(const Placement& placement) {
 void Replica::adopt(const Placement& next) {
   WEIR_CHECK(next.revision > placement_.revision);
   const BrokerId self = context_.cluster.self;
-  const bool is_our_proposal = proposal_ && proposal_->replication_id == next.replication_id &&
-                               proposal_->epoch == next.epoch && proposal_->primary == next.primary &&
-                               proposal_->backup == next.backup;
+  const bool is_our_proposal = proposal_ && proposal_->placement.replication_id == next.replication_id &&
+                               proposal_->placement.epoch == next.epoch &&
+                               proposal_->placement.primary == next.primary &&
+                               proposal_->placement.backup == next.backup;
   const auto proposal_token = proposal_tokens_.find(next.partner_of(self));
   const bool can_lead =
       local_log().is_complete() && next.epoch > epoch_of(std::max(local_log().head(), local_log().saved()));
   const bool we_were_recruited = proposal_token != proposal_tokens_.end() &&
                                  proposal_token->second == next.replication_id && next.primary != next.backup &&
                                  (next.backup == self || (next.primary == self && can_lead));
+  const bool trusted = is_our_proposal || we_were_recruited;
   placement_ = next;
   proposal_.reset();
-  forced_era_.reset();
-  trusted_ = is_party_ = is_our_proposal || we_were_recruited;
-  partner_restarted_ = false;
+  is_party_ = trusted;
   since_ = context_.clock.now;
-  next_invite_ = next_offer_ = {};
+  next_invite_ = {};
   source_lock_ = {};
 
-  if (backup_) std::exchange(backup_, nullptr)->part(placement_);
+  if (backup()) backup()->part(placement_);
+  std::unique_ptr<Replicator> new_backup;
   if (is_our_proposal && next.primary == self) {
-    WEIR_CHECK(learner_ && learner_->link().peer == next.backup);
-    backup_ = std::move(learner_);
-    peers_.send(backup_->link(), News{id(), placement_});
+    WEIR_CHECK(learner_ && learner() == next.backup);
+    new_backup = std::move(learner_->replicator);
+    learner_.reset();
+    peers_.send(new_backup->link(), News{id(), placement_});
   }
   dismiss_learner();
-  if (follower_ && (!trusted_ || next.primary != follower_->link().peer)) {
-    peers_.send(follower_->link(), Part{id(), follower_->replication_id(), placement_});
-    follower_.reset();
+  if (!trusted || next.primary == self) proposal_tokens_.clear();
+
+  if (auto* following = std::get_if<Following>(&state_)) {
+    const Link source = following->follower.link();
+    if (trusted && next.primary == source.peer) {
+      following->is_trusted = true;
+      return;
+    }
+    peers_.send(source, Part{id(), following->follower.replication_id(), placement_});
   }
-  if (!trusted_ || next.primary == self) proposal_tokens_.clear();
-  if (!trusted_ || next.primary != self) return stop_leading();
-  start_epoch();
+  if (!trusted || next.primary != self) return step_back(trusted);
   // If the log was handed over to us, our backup was its primary, and has its history whatever state its disk is in.
-  if (!is_our_proposal) backup_was_complete_ = true;
+  start_epoch(std::move(new_backup), /*backup_was_complete=*/!is_our_proposal);
 }
 
-void Replica::enlist(BrokerId candidate) {
+/// Enters the state for a new placement under which we neither lead nor have a source.
+void Replica::step_back(bool trusted) {
+  const bool was_leading = is_leading();
+  if (trusted)
+    enter<TakingOver>(Cause::new_placement);
+  else
+    enter<Waiting>(Cause::new_placement);
+  if (!was_leading) return;
+  notice(trusted ? "handed_over" : "deposed");
+  on_leading_(false);
+}
+
+/// Does nothing if there is no link.
+void Replica::enlist(Link link) {
   // Only a broker that holds every committed entry may pass its copy on, or else the founder of a new log.
-  WEIR_CHECK(trusted_ || placement_.revision == 0);
-  WEIR_CHECK(!learner_ && !proposal_ && !follower_);
-  const Link link = peers_.reach(candidate);
+  WEIR_CHECK(is<Leading>() || is<TakingOver>() || is<Founding>());
+  WEIR_CHECK(!learner_ && !proposal_);
   if (!link) return;
   placements_.expect_change();
-  learner_ = std::make_unique<Replicator>(copy_, link, placement_, forced_era_.has_value());
+  learner_ = Learner{std::make_unique<Replicator>(copy_, link, placement_, forced_era().has_value())};
   // Only the first try, or two brokers that keep taking one learner from each other would never have read in time.
   if (enlisted_at_ < since_) enlisted_at_ = context_.clock.now;
 }
 
-bool Replica::is_last_resort(BrokerId broker) const {
-  return peers_.is_full(broker) || !peers_.disk_of(broker).is_healthy();
-}
-
 void Replica::enlist_stand_in() {
-  if (!context_.clock.due(next_invite_)) return;
-  std::vector<BrokerId> elsewhere, on_our_machine;
-  for (const BrokerId holder : holders())
-    if (holder != context_.cluster.self) (shares_our_machine(holder) ? on_our_machine : elsewhere).push_back(holder);
-  enlist_first_of(elsewhere);
-  // With both copies on one machine the log can at least go on. It parts them again as soon as it can.
-  if (!learner_ && (!can_reach_a_machine_besides(context_.cluster.self) ||
-                    context_.clock.due(since_ + 2 * context_.settings.silence)))
-    enlist_first_of(on_our_machine);
-  // A draining broker is on nobody's list, but is better than no partner at all.
-  const auto is_down = [this](BrokerId holder) { return holder == context_.cluster.self || peers_.is_down(holder); };
-  if (!std::ranges::all_of(holders(), is_down) && !context_.clock.due(since_ + context_.settings.heartbeat)) return;
-  for (std::uint32_t id = 0; id < context_.cluster.membership.members.size() && !learner_; ++id)
-    if (const BrokerId broker{id}; broker != context_.cluster.self && context_.cluster.membership[broker].draining &&
-                                   !context_.cluster.membership[broker].retired)
-      enlist(broker);
-}
-
-/// Enlists nobody if none is up, or if it is better to wait a moment for one that is being dialled.
-void Replica::enlist_first_of(const std::vector<BrokerId>& candidates) {
-  std::vector<BrokerId> passed_over;
-  for (const BrokerId holder : candidates) {
-    if (is_last_resort(holder)) {
-      passed_over.push_back(holder);
-      if (passed_over.size() < kMostPassedOver) continue;
-      break;
-    }
-    enlist(holder);
-    // In a hurry take whoever is up, but do not go far afield just because a nearer link is still being dialled.
-    if (learner_ || (!peers_.is_down(holder) && !context_.clock.due(since_ + context_.settings.heartbeat))) return;
-  }
-  // A disk that was slow a while ago is better than a full one, which at least answers, and that than a slow one.
-  const auto drawback = [this](BrokerId broker) {
-    const DiskHealth disk = peers_.disk_of(broker);
-    return std::pair(disk.is_slow() ? 1 + std::uint64_t{disk.latency_ms} : 0, peers_.is_full(broker));
-  };
-  if (!passed_over.empty()) enlist(std::ranges::min(passed_over, {}, drawback));
-}
-
-/// Whether some broker that may hold the log, and is not on that one's machine, is up or has yet to be found down.
-bool Replica::can_reach_a_machine_besides(BrokerId broker) {
-  return std::ranges::any_of(holders(), [&](BrokerId holder) {
-    if (holder == broker || context_.cluster.layout.share_a_machine(broker, holder)) return false;
-    return holder == context_.cluster.self || peers_.reach(holder) || !peers_.is_down(holder);
-  });
+  if (context_.clock.due(next_invite_)) enlist(selector_.choose_stand_in(since_));
 }
 
 /// This also ends any attempt to leave a slow disk.
 void Replica::dismiss_learner() {
-  if (learner_) std::exchange(learner_, nullptr)->part(placement_);
-  learner_counts_ = false;
-  evacuation_.reset();
+  if (learner_) learner_->replicator->part(placement_);
+  learner_.reset();
+  if (is_leading()) leading().evacuation.reset();
 }
 
 /// A proposal cannot be taken back, and restricts us until it is decided. So none is made to a silent directory.
@@ -227,59 +169,77 @@ bool Replica::is_learner_leaving() {
       placement_.names(broker))
     return false;
   if (context_.cluster.membership[broker].retired) return true;
-  return backup_ && !evacuation_ && std::ranges::count(holders(), broker) == 0;
+  return backup() && !is_evacuating() && std::ranges::count(selector_.holders(), broker) == 0;
+}
+
+/// Gives up a learner whose disk has turned out to be slow, unless it is the best that we can get.
+void Replica::replace_slow_learner() {
+  const BrokerId broker = learner();
+  if (is_evacuating() || peers_.disk_of(broker).is_healthy()) return;
+  if (backup()) {
+    // This is a planned move, which can wait. Only a drain is worth going on with.
+    if (!selector_.is_draining_a_holder() || selector_.is_worth_leaving(broker, context_.cluster.self))
+      dismiss_learner();
+  } else if (const BrokerId faster = selector_.find_faster_than(broker, kNoBroker); faster != kNoBroker) {
+    dismiss_learner();
+    enlist(faster);
+  }
 }
 
 void Replica::advance_learner() {
-  const bool may_be_full = !backup_ || evacuation_ || is_draining_a_holder();
-  if (learner_->is_gone() || is_learner_leaving() || (learner_->progress().disk_nearly_full && !may_be_full)) {
+  const bool may_be_full = !backup() || is_evacuating() || selector_.is_draining_a_holder();
+  if (learner_->replicator->is_gone() || is_learner_leaving() ||
+      (learner_->replicator->progress().disk_nearly_full && !may_be_full)) {
     next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
     return dismiss_learner();
   }
-  const Progress& progress = learner_->progress();
+  const Progress& progress = learner_->replicator->progress();
   // While there is a working backup, it is not given up for anything less than a complete copy.
-  bool is_ready = backup_ ? progress.complete : learner_->is_in_step();
-  if (evacuation_) is_ready = may_evacuate_to(*learner_);
-  const bool counted = std::exchange(learner_counts_, directory_is_answering() && is_ready);
+  bool is_ready = backup() ? progress.complete : learner_->replicator->is_in_step();
+  if (is_evacuating()) is_ready = may_evacuate_to(*learner_->replicator);
+  const bool counted = learner_->counts;
+  learner_->counts = directory_is_answering() && is_ready;
   // Nor for a broker that may have died while we waited for the directory, so it is asked once more.
-  if (leading_ && learner_counts_ && !counted) learner_->probe(learner_round_ = confirm());
-  if (backup_ && progress.round < learner_round_) return;
-  if (!learner_counts_ || progress.head < (leading_ ? committed_ : local_log().head())) return;
+  if (is_leading() && learner_->counts && !counted) {
+    learner_->round = confirm();
+    learner_->replicator->probe(learner_->round);
+  }
+  if (backup() && progress.round < learner_->round) return;
+  if (!learner_->counts || progress.head < (is_leading() ? committed() : local_log().head())) return;
   // The holder that leaves may be the only one with the log on disk, and a power cut would then leave us nothing.
-  if (!leading_ && (copy_.flushed() < local_log().head() || !copy_.is_complete_on_disk())) return;
+  if (!is_leading() && (copy_.flushed() < local_log().head() || !copy_.is_complete_on_disk())) return;
   if (placement_.revision == 0) {
     // The first placement vouches for a first entry, so that two empty disks can never pass for a new log.
     if (std::min(progress.flushed, copy_.flushed()) < local_log().head()) return;
     local_log().note_saved(local_log().head());
   }
-  propose(context_.cluster.self, *learner_);
+  propose(context_.cluster.self, *learner_->replicator);
 }
 
 void Replica::propose(BrokerId primary, const Replicator& partner) {
   const BrokerId self = context_.cluster.self, other = partner.link().peer;
-  WEIR_CHECK(trusted_ || placement_.revision == 0);
+  WEIR_CHECK(is<Leading>() || is<TakingOver>() || is<Founding>());
   WEIR_CHECK(!proposal_ && local_log().is_complete());
   WEIR_CHECK(primary == self || primary == other);
   // The partner has all that has been committed, and from now on nothing commits without it.
-  WEIR_CHECK(partner.is_in_step() && (!leading_ || partner.progress().head >= committed_));
-  WEIR_CHECK(&partner == backup_.get() || learner_counts_);
+  WEIR_CHECK(partner.is_in_step() && (!is_leading() || partner.progress().head >= committed()));
+  WEIR_CHECK(&partner == backup() || (learner_ && learner_->counts));
   Placement next = placement_;
   next.epoch = std::max(placement_.epoch, epoch_of(local_log().head())) + 1;
   next.primary = primary;
   next.backup = primary == self ? other : self;
   next.replication_id = partner.proposal_token();
   next.saved = local_log().saved();
-  next.era = forced_era_.value_or(placement_.era);
+  next.era = forced_era().value_or(placement_.era);
   // The holder that is leaving is the best source of history besides us, unless it never got a complete copy itself.
   const BrokerId leaving = placement_.partner_of(self);
-  if (leaving != other && (!leading_ || backup_was_complete_)) next.former = leaving;
-  proposal_ = next;
-  proposed_process_ = peers_.incarnation_of(other);
+  if (leaving != other && (!is_leading() || leading().backup_was_complete)) next.former = leaving;
+  proposal_ = Proposal{next, peers_.incarnation_of(other)};
   placements_.propose(id(), next);
 }
 
-Replicator* Replica::follower(Link link, ReplicationId replication_id) {
-  for (Replicator* candidate : {backup_.get(), learner_.get()})
+Replicator* Replica::replicator(Link link, ReplicationId replication_id) {
+  for (Replicator* candidate : {backup(), learners_replicator()})
     if (candidate && candidate->is(link, replication_id)) return candidate;
   return nullptr;
 }
@@ -287,18 +247,18 @@ Replicator* Replica::follower(Link link, ReplicationId replication_id) {
 void Replica::on(Link from, const Accept& accept) {
   // A new process cannot know whether the last one deposed us, or asked to with a swap that is still on its way. It
   // counts as a learner, so that nothing commits until a swap of our own has ruled both out.
-  if (backup_ && backup_->is(from, accept.replication_id) && !accept.is_party) {
-    if (proposal_) return backup_->part(placement_);
+  if (backup() && backup()->is(from, accept.replication_id) && !accept.is_party) {
+    if (proposal_) return backup()->part(placement_);
     dismiss_learner();
-    learner_ = std::move(backup_);
-    partner_restarted_ = true;
+    learner_ = Learner{std::move(leading().backup)};
+    leading().backup_restarted = true;
   }
-  if (Replicator* paired = follower(from, accept.replication_id)) return paired->on(accept);
+  if (Replicator* paired = replicator(from, accept.replication_id)) return paired->on(accept);
   peers_.send(from, Part{id(), accept.replication_id, placement_});
 }
 
 void Replica::on(Link from, const Progress& progress) {
-  Replicator* paired = follower(from, progress.replication_id);
+  Replicator* paired = replicator(from, progress.replication_id);
   if (!paired) return peers_.send(from, Part{id(), progress.replication_id, placement_});
   if (progress.flushed > progress.head || progress.head > local_log().head() || progress.round > round_)
     return peers_.cut(from, "it claimed to have what we never sent");
@@ -306,13 +266,13 @@ void Replica::on(Link from, const Progress& progress) {
 }
 
 void Replica::on(Link from, const SnapshotAck& ack) {
-  if (Replicator* paired = follower(from, ack.replication_id)) return paired->on(ack);
+  if (Replicator* paired = replicator(from, ack.replication_id)) return paired->on(ack);
   peers_.send(from, Part{id(), ack.replication_id, placement_});
 }
 
 void Replica::on(Link from, const Part& part) {
-  if (Replicator* paired = follower(from, part.replication_id)) paired->on(part);
-  if (follower_ && follower_->is(from, part.replication_id)) follower_->on(part);
+  if (Replicator* paired = replicator(from, part.replication_id)) paired->on(part);
+  if (follower() && follower()->is(from, part.replication_id)) follower()->on(part);
 }
 
 void Replica::on(Link from, const News& news) {
@@ -321,17 +281,17 @@ void Replica::on(Link from, const News& news) {
 
 Replica::Standing Replica::standing() const {
   const BrokerId self = context_.cluster.self;
-  Standing standing{"spare", "keeping a copy", kNoBroker, local_log().is_complete() && trusted_, false};
-  if (follower_) standing.state = "being recruited";
+  Standing standing{"spare", "keeping a copy", kNoBroker, local_log().is_complete() && is_trusted(), false};
+  if (follower()) standing.state = "being recruited";
   if (!placement_.names(self)) return standing;
   standing.role = placement_.primary == self ? "primary" : "backup";
   standing.partner = placement_.partner_of(self);
-  if (leading_) {
-    standing.settled = backup_ && !backup_->is_gone() && backup_->progress().complete && !learner_counts_ &&
-                       !proposal_ && !handing_over_;
-    standing.state = standing.settled ? "leading" : backup_ ? "waiting for the backup's copy" : "looking for a backup";
-  } else if (follower_) {
-    standing.settled = trusted_ && follower_->is_settled() && !follower_->is_gone();
+  if (is_leading()) {
+    standing.settled = backup() && !backup()->is_gone() && backup()->progress().complete &&
+                       !(learner_ && learner_->counts) && !proposal_ && !leading().handover;
+    standing.state = standing.settled ? "leading" : backup() ? "waiting for the backup's copy" : "looking for a backup";
+  } else if (follower()) {
+    standing.settled = is_trusted() && follower()->is_settled() && !follower()->is_gone();
     standing.state = standing.settled ? "following" : "catching up";
   } else {
     standing.state = standing.complete ? "taking over" : "waiting for the other copy";

@@ -2,9 +2,10 @@
 
 #include <optional>
 
+#include "base/check.h"
 #include "core/log/backfill.h"
-#include "core/log/follower.h"
-#include "core/log/replicator.h"
+#include "core/log/move_planner.h"
+#include "core/log/replica_state.h"
 #include "core/log/source_lock.h"
 #include "weir/error.h"
 
@@ -29,15 +30,16 @@ class Replica {
   LocalLog& local_log() const { return copy_.local_log(); }
   StateMachine& machine() const { return copy_.machine(); }
   const Placement& placement() const { return placement_; }
+  const replica_state::Any& state() const { return state_; }
+  bool is_leading() const { return is<Leading>(); }
+  bool is_trusted() const;
 
   // ---- For the primary's roles ----
 
   /// False while the log is being handed over.
-  bool can_append() const { return leading_ && !handing_over_; }
+  bool can_append() const { return is_leading() && !leading().handover; }
   /// Whether so much is unsaved that writers should be held back.
-  bool is_congested() const {
-    return unsaved_bytes_ > context_.settings.unsaved_bytes && unsaved_.size() >= kEntriesAlwaysAllowed;
-  }
+  bool is_congested() const { return is_leading() && leading().commits.is_congested(); }
   /// Whether we have been without a partner for so long that clients are better off asking elsewhere.
   bool is_stranded() const;
   bool is_disk_nearly_full() const;
@@ -45,11 +47,11 @@ class Replica {
   Shortage shortage() const;
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
   void append(Bytes body, std::function<void()> saved = {});
-  Offset committed() const { return committed_; }
+  Offset committed() const { return leading().commits.committed(); }
   /// Begins a round of asking the backup whether we still lead. When confirmed() has reached the number returned,
   /// committed() is beyond every entry that any primary acknowledged before this call.
   std::uint64_t confirm() { return ++round_; }
-  std::uint64_t confirmed() const { return confirmed_; }
+  std::uint64_t confirmed() const { return leading().commits.confirmed(); }
   void trim(Offset offset) { local_log().trim(std::min(offset, local_log().saved())); }
 
   // ---- For the broker ----
@@ -72,11 +74,11 @@ class Replica {
   };
   Standing standing() const;
   /// The broker that we are preparing to become a holder, if any.
-  BrokerId learner() const { return learner_ ? learner_->link().peer : kNoBroker; }
+  BrokerId learner() const { return learner_ ? learner_->replicator->link().peer : kNoBroker; }
   /// As the primary: the bytes that a copy needs, if one ought to move and no broker that we can reach has so many.
   std::optional<std::uint64_t> room_that_nobody_has();
 
-  // ---- For the health check (replica_goals.cpp) ----
+  // ---- For the health check ----
 
   /// A primary has reached it once all that it held then is saved, and its backup has answered it since.
   struct Goal {
@@ -84,93 +86,94 @@ class Replica {
     Offset head;
     std::uint64_t round;
   };
-  bool is_leading() const { return leading_; }
   Goal set_goal();
   bool has_reached(const Goal& goal) const;
   /// Ends the sentence "writes are waiting for...".
   std::string obstacle_to(const Goal& goal) const;
 
  private:
-  /// So many entries may be unsaved however large they are, or a log would save only one in each round trip.
-  static constexpr std::size_t kEntriesAlwaysAllowed = 8;
+  using Founding = replica_state::Founding;
+  using Waiting = replica_state::Waiting;
+  using TakingOver = replica_state::TakingOver;
+  using Following = replica_state::Following;
+  using Leading = replica_state::Leading;
+  using Cause = replica_state::Cause;
 
-  struct Unsaved {
-    Offset offset;
-    std::size_t bytes;
-    std::function<void()> saved;
+  /// A broker that we are bringing up to date, so that we can propose it as the backup.
+  struct Learner {
+    std::unique_ptr<Replicator> replicator;
+    bool counts = false;      ///< Commits wait for it too, since it is about to be proposed.
+    std::uint64_t round = 0;  ///< The probe that it must answer before it may replace a working backup.
   };
-  /// The primary's attempt to move its own role, or its backup's, off a slow disk.
-  struct Evacuation {
-    BrokerId from, to;
-    Offset test_entry;  ///< Appended when the attempt began. `to` shows that its disk works by flushing it.
-    Instant began;
-  };
-
-  /// What a broker must have to spare, for a copy to move there.
-  struct RoomNeeded {
-    std::uint64_t least;  ///< If the copy has to move, and no broker has more.
-    std::uint64_t ample;  ///< If the move only suits the layout.
+  /// A placement that has been sent to the directory, and so may be in force already.
+  struct Proposal {
+    Placement placement;
+    std::uint64_t partners_incarnation;  ///< Identifies the process that was in step when we proposed it.
   };
 
+  template <class State>
+  bool is() const {
+    return std::holds_alternative<State>(state_);
+  }
+  /// This is the only way in which the state changes. References into the old state are no longer good afterwards.
+  template <class State, class... Arguments>
+  State& enter(Cause cause, Arguments&&... arguments) {
+    WEIR_CHECK(replica_state::may_enter<State>(state_, cause));
+    return state_.emplace<State>(std::forward<Arguments>(arguments)...);
+  }
+  Leading& leading() {
+    WEIR_CHECK(is_leading());
+    return std::get<Leading>(state_);
+  }
+  const Leading& leading() const {
+    WEIR_CHECK(is_leading());
+    return std::get<Leading>(state_);
+  }
+  /// Null unless we lead and are paired with the backup.
+  Replicator* backup() const { return is_leading() ? leading().backup.get() : nullptr; }
+  Replicator* learners_replicator() const { return learner_ ? learner_->replicator.get() : nullptr; }
+  /// Null unless we are Following.
+  Follower* follower() { return is<Following>() ? &std::get<Following>(state_).follower : nullptr; }
+  const Follower* follower() const { return is<Following>() ? &std::get<Following>(state_).follower : nullptr; }
+  bool is_evacuating() const { return is_leading() && leading().evacuation; }
+  std::optional<std::uint32_t> forced_era() const;
   void check_invariants() const;
 
   // Changes of placement (replica.cpp).
   void hear(const Placement& placement);
   void adopt(const Placement& next);
-  void enlist(BrokerId candidate);
+  void step_back(bool trusted);
+  void enlist(BrokerId candidate) { enlist(peers_.reach(candidate)); }
+  void enlist(Link link);
   void enlist_stand_in();
-  void enlist_first_of(const std::vector<BrokerId>& candidates);
-  bool shares_our_machine(BrokerId broker) const {
-    return context_.cluster.layout.share_a_machine(context_.cluster.self, broker);
-  }
-  bool can_reach_a_machine_besides(BrokerId broker);
-  bool is_last_resort(BrokerId broker) const;
   void dismiss_learner();
   bool is_learner_leaving();
+  void replace_slow_learner();
   void advance_learner();
   void propose(BrokerId primary, const Replicator& partner);
   bool directory_is_answering();
-  void keep_links_warm();
-  const std::vector<BrokerId>& holders();
-  Replicator* follower(Link link, replication::ReplicationId replication_id);
+  Replicator* replicator(Link link, replication::ReplicationId replication_id);
   void notice(std::string_view what, std::string_view detail = {}) const;
 
-  // As the primary (replica_primary.cpp).
-  void start_epoch();
-  void stop_leading();
+  // While Leading (replica_primary.cpp).
+  void start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_complete);
   void lead();
   void keep_backup();
   void keep_proposed_learner();
-  Offset durable_enough(const replication::Progress& partners) const;
   void commit();
-  void acknowledge();
-
-  // Planned moves (replica_moves.cpp).
   void rebalance();
-  BrokerId first_on_another_machine(const std::vector<BrokerId>& brokers) const;
-  replication::Intent intent_if_leading();
-  void begin_handing_over();
-  void make_way_for(const std::vector<BrokerId>& best);
-  RoomNeeded room_needed() const;
-  std::vector<BrokerId> best_holders();
-  bool is_draining_a_holder() const;
-  bool is_fit_to_lead(BrokerId backup) const;
   void hand_over();
-
-  // Disks that hang or crawl (replica_disks.cpp).
-  bool is_worth_leaving(BrokerId holder, BrokerId candidate) const;
-  BrokerId find_faster_than(BrokerId slow);
-  BrokerId first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates);
   void leave_slow_disk();
   void begin_evacuation();
   bool may_evacuate_to(const Replicator& successor);
-  void replace_slow_learner();
 
-  // As anything else (replica_standby.cpp).
+  // In the other states (replica_standby.cpp).
   void stand_by();
-  void take_over();
+  void on_source_lost();
+  void follow(Following& following);
+  void take_over(const TakingOver& taking_over);
   void found_log();
-  void offer();
+  void offer(Waiting& waiting);
   bool follows_another_than(BrokerId source) const;
   bool may_accept(Link from, const replication::Invite& invite) const;
 
@@ -188,7 +191,7 @@ class Replica {
   /// What only a source sends.
   template <class Message>
   void on(Link from, const Message& message) {
-    if (follower_ && follower_->is(from, message.replication_id)) return follower_->on(message);
+    if (follower() && follower()->is(from, message.replication_id)) return follower()->on(message);
     peers_.send(from, replication::Part{id(), message.replication_id, placement_});
   }
 
@@ -201,35 +204,24 @@ class Replica {
   const std::function<void(bool)> on_leading_;
 
   Placement placement_;
-  std::optional<Placement> proposal_;  ///< Sent to the directory, and so possibly in force already.
-  bool trusted_ = false, leading_ = false;
   bool is_party_ = false;  ///< This process, and not an earlier one on this broker, entered into the placement.
   Instant since_;          ///< When the placement, or our pairing under it, last changed.
-  std::vector<BrokerId> holders_;
-  std::uint64_t holders_revision_ = 0;
+  HolderSelector selector_{copy_, placement_};
+  MovePlanner planner_{copy_, placement_, selector_};
+  replica_state::Any state_;
 
-  std::unique_ptr<Replicator> backup_, learner_;
-  std::uint64_t proposed_process_ = 0;  ///< The incarnation of the partner that the proposal names.
-  bool learner_counts_ = false;         ///< Commits wait for the learner too, since it is about to be proposed.
-  bool handing_over_ = false, backup_was_complete_ = false;
-  Instant next_invite_, enlisted_at_, partnered_at_, resume_at_;
-  Instant next_making_way_;  ///< Until then we do not again hand over just to make way for a broker on our machine.
-  int times_made_way_ = 0;   ///< Each time doubles that wait, up to a limit.
-  Offset epoch_start_ = 0, committed_ = 0;
-  std::uint64_t round_ = 0, confirmed_ = 0, learner_round_ = 0;
-  std::deque<Unsaved> unsaved_;
-  std::size_t unsaved_bytes_ = 0;
-  std::size_t acknowledged_early_ = 0;  ///< How many at the front of `unsaved_`, with `acknowledge_before_flush`.
-  std::optional<Evacuation> evacuation_;
+  // A change of placement that we are making. Only Founding, TakingOver and Leading make one.
+  std::optional<Learner> learner_;
+  std::optional<Proposal> proposal_;
+  Instant next_invite_, enlisted_at_;
+  std::uint64_t round_ =
+      0;  ///< The latest round of probes. It never restarts, so no old answer can pass for a new one.
 
-  std::optional<Follower> follower_;
+  // What we remember of the sources that we have followed.
   SourceLock source_lock_;
   /// By source, the pairing that it may have proposed. It may die just afterwards, and the other holder learner us
   /// before we hear. They are void once our copy has lacked a committed entry.
   std::map<BrokerId, replication::ReplicationId> proposal_tokens_;
-  bool partner_restarted_ = false;
-  std::optional<std::uint32_t> forced_era_;
-  Instant next_offer_;
 };
 
 }  // namespace weir

@@ -1,4 +1,4 @@
-// A replica while it leads: appending, committing, and keeping a backup.
+// A replica while it leads: appending, committing, keeping a backup, and moving the log.
 
 #include "base/check.h"
 #include "core/log/replica.h"
@@ -7,28 +7,22 @@ namespace weir {
 
 using namespace replication;
 
-void Replica::start_epoch() {
-  WEIR_CHECK(trusted_ && !follower_ && local_log().is_complete());
+void Replica::start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_complete) {
+  WEIR_CHECK(local_log().is_complete());
   WEIR_CHECK(placement_.epoch > epoch_of(local_log().head()));  // So no offset is ever used twice.
-  const bool was_leading = std::exchange(leading_, true);
-  handing_over_ = backup_was_complete_ = false;
-  partnered_at_ = context_.clock.now;
-  if (!was_leading) committed_ = local_log().saved();
+  const bool was_leading = is_leading();
+  Leading& state = was_leading ? leading() : enter<Leading>(Cause::new_placement, copy_);
+  state.backup = std::move(backup);
+  state.partnered_at = context_.clock.now;
+  state.backup_was_complete = backup_was_complete;
+  state.backup_restarted = false;
+  state.handover.reset();
   // An inherited tail may hold acknowledged entries. It is known to be committed once an entry of our own is.
   append({});
-  epoch_start_ = local_log().head();
+  state.commits.begin_epoch(local_log().head());
   const std::string_view what = was_leading ? "backup_replaced" : placement_.epoch == 1 ? "log_founded" : "took_over";
   notice(what, "the backup is " + context_.cluster.name_of(placement_.backup));
   if (!was_leading) on_leading_(true);
-}
-
-void Replica::stop_leading() {
-  if (!std::exchange(leading_, false)) return;
-  notice(trusted_ ? "handed_over" : "deposed");
-  handing_over_ = false;
-  unsaved_.clear();
-  unsaved_bytes_ = acknowledged_early_ = 0;
-  on_leading_(false);
 }
 
 void Replica::append(Bytes body, std::function<void()> saved) {
@@ -37,25 +31,26 @@ void Replica::append(Bytes body, std::function<void()> saved) {
   WEIR_CHECK(epoch_of(offset) == placement_.epoch && count_of(offset) != 0);  // Neither part has overflowed.
   copy_.append(offset, body);
   if (context_.cluster.membership.is_stream(id())) copy_.host().journal.hurry();
-  for (Replicator* follower : {backup_.get(), learner_.get()})
-    if (follower) follower->send(previous, offset, body);
-  unsaved_.push_back({offset, body.size() + sizeof(Unsaved), std::move(saved)});
-  unsaved_bytes_ += unsaved_.back().bytes;
+  for (Replicator* paired : {backup(), learners_replicator()})
+    if (paired) paired->send(previous, offset, body);
+  leading().commits.on_appended(offset, body.size(), std::move(saved));
 }
 
 bool Replica::is_stranded() const {
+  if (!is_leading()) return true;
   // With a learner in step only the directory is missing, and that is often just an election.
   const Settings& settings = context_.settings;
-  const Duration patience = learner_ && learner_->is_in_step() ? 4 * settings.silence : 2 * settings.heartbeat;
-  return !backup_ && context_.clock.now - partnered_at_ > patience;
+  const Duration patience =
+      learner_ && learner_->replicator->is_in_step() ? 4 * settings.silence : 2 * settings.heartbeat;
+  return !backup() && context_.clock.now - leading().partnered_at > patience;
 }
 
 bool Replica::is_disk_nearly_full() const {
-  return copy_.host().journal.is_nearly_full() || (backup_ && backup_->progress().disk_nearly_full);
+  return copy_.host().journal.is_nearly_full() || (backup() && backup()->progress().disk_nearly_full);
 }
 
 Shortage Replica::shortage() const {
-  Shortage shortage = worse_of(copy_.shortage(), backup_ ? backup_->progress().shortage : Shortage{});
+  Shortage shortage = worse_of(copy_.shortage(), backup() ? backup()->progress().shortage : Shortage{});
   // The log is moving off the full disk, which will make room at no session's cost.
   if (learner_ && is_disk_nearly_full()) shortage.trim_now = 0;
   return shortage;
@@ -63,40 +58,45 @@ Shortage Replica::shortage() const {
 
 void Replica::lead() {
   keep_backup();
-  if (proposal_ && learner_ && backup_) keep_proposed_learner();
+  if (proposal_ && learner_ && backup()) keep_proposed_learner();
   commit();
-  if (learner_) learner_->probe(round_);
-  if (!backup_) return;
-  backup_->probe(round_);
-  const bool only_backup_is_missing = backup_->progress().head < durable_enough({});
-  if (only_backup_is_missing && context_.cluster.membership.is_stream(id())) peers_.expedite(backup_->link());
+  if (learner_) learner_->replicator->probe(round_);
+  if (!backup()) return;
+  backup()->probe(round_);
+  const bool only_backup_is_missing = backup()->progress().head < leading().commits.durable_enough({});
+  if (only_backup_is_missing && context_.cluster.membership.is_stream(id())) peers_.expedite(backup()->link());
   if (!proposal_) leave_slow_disk();
-  if (handing_over_) return hand_over();
-  if (context_.clock.housekeeping && !learner_ && !evacuation_ && !proposal_ && backup_->progress().complete)
+  if (leading().handover) return hand_over();
+  if (context_.clock.housekeeping && !learner_ && !leading().evacuation && !proposal_ && backup()->progress().complete)
     rebalance();
 }
 
 void Replica::keep_backup() {
-  if (backup_ && backup_->is_gone()) {
-    if (peers_.is_alive(backup_->link())) next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
-    backup_.reset();
-    evacuation_.reset();
-    since_ = partnered_at_ = context_.clock.now;
+  if (backup() && backup()->is_gone()) {
+    if (peers_.is_alive(backup()->link())) next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
+    leading().backup.reset();
+    leading().evacuation.reset();
+    since_ = context_.clock.now;
+    leading().partnered_at = context_.clock.now;
   }
-  if (backup_) {
-    backup_was_complete_ |= backup_->progress().complete;
+  if (backup()) {
+    leading().backup_was_complete |= backup()->progress().complete;
     return;
   }
-  handing_over_ = false;
+  leading().handover.reset();
   if (const Link link = peers_.reach(placement_.backup)) {
     // The same process, back on a new link, needs no new epoch, and so no directory.
-    if ((learner_ && learner_->link().peer == link.peer) || !context_.clock.due(next_invite_)) return;
+    if ((learner_ && learner() == link.peer) || !context_.clock.due(next_invite_)) return;
     // A new process is only one learner among others, so its slow disk must not displace the one chosen in its place.
-    if (learner_ && partner_restarted_ && peers_.disk_of(link.peer).is_slow()) return;
+    if (learner_ && leading().backup_restarted && peers_.disk_of(link.peer).is_slow()) return;
     // Meanwhile it may have recruited our learner, and set it back. What that one told us before no longer holds.
-    proposal_&& learner_ ? learner_->part(placement_) : dismiss_learner();
-    const ReplicationId proposal_token = proposal_ && proposal_->names(link.peer) ? proposal_->replication_id : 0;
-    backup_ = std::make_unique<Replicator>(copy_, link, placement_, false, proposal_token);
+    if (proposal_ && learner_)
+      learner_->replicator->part(placement_);
+    else
+      dismiss_learner();
+    const ReplicationId proposal_token =
+        proposal_ && proposal_->placement.names(link.peer) ? proposal_->placement.replication_id : 0;
+    leading().backup = std::make_unique<Replicator>(copy_, link, placement_, false, proposal_token);
   } else if (!learner_ && !proposal_ && !peers_.is_being_recalled(placement_.backup)) {
     placements_.refresh(id());  // Perhaps it is we who were given up.
     enlist_stand_in();
@@ -106,63 +106,123 @@ void Replica::keep_backup() {
 /// Nothing commits without a learner that has been proposed, and the directory may be away for long. The same process
 /// is paired with again: had it acted on the proposal, it would know better than to accept. A new one might not.
 void Replica::keep_proposed_learner() {
-  if (!learner_->is_gone() || !backup_->is_in_step()) return;
-  const Link link = peers_.reach(learner_->link().peer);
-  if (!link || peers_.incarnation_of(link.peer) != proposed_process_ || !context_.clock.due(next_invite_)) return;
+  if (!learner_->replicator->is_gone() || !backup()->is_in_step()) return;
+  const Link link = peers_.reach(learner());
+  if (!link || peers_.incarnation_of(link.peer) != proposal_->partners_incarnation || !context_.clock.due(next_invite_))
+    return;
   next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
-  learner_ = std::make_unique<Replicator>(copy_, link, placement_, false, proposal_->replication_id);
+  learner_->replicator =
+      std::make_unique<Replicator>(copy_, link, placement_, false, proposal_->placement.replication_id);
   notice("learner_invited_again", context_.cluster.name_of(link.peer));
 }
 
-/// An event that was delivered and then lost with both holders would be published again, out of order for a subscriber
-/// that has since restarted and widened its filter. One disk is enough to prevent that, so the quicker decides.
-Offset Replica::durable_enough(const Progress& partners) const {
-  const Settings& settings = context_.settings;
-  if (settings.acknowledge_before_flush || settings.flushes_before_delivery == 0) return local_log().head();
-  if (settings.flushes_before_delivery == 2) return std::min(copy_.flushed(), partners.flushed);
-  return std::max(copy_.flushed(), partners.complete ? partners.flushed : 0);
-}
-
 void Replica::commit() {
-  const PlantedBugs& planted = context_.settings.planted;
-  Progress all = backup_ ? backup_->progress() : Progress{};
-  if (learner_counts_) {
-    const Progress theirs = learner_->is_gone() ? Progress{} : learner_->progress();
+  Progress all = backup() ? backup()->progress() : Progress{};
+  if (learner_ && learner_->counts) {
+    const Progress theirs = learner_->replicator->is_gone() ? Progress{} : learner_->replicator->progress();
     all.head = std::min(all.head, theirs.head);
     all.flushed = std::min(all.flushed, theirs.flushed);
     all.round = std::min(all.round, theirs.round);
     all.complete &= theirs.complete;
   }
-  if (planted.acknowledge_with_one_copy) all.head = all.flushed = local_log().head();
-  if (planted.answer_fence_without_backup) confirmed_ = round_;
-
-  // Only an entry of this epoch commits by being held twice. It takes the earlier ones with it.
-  if (const Offset held = std::min(all.head, durable_enough(all)); held >= epoch_start_) {
-    committed_ = std::max(committed_, held);
-    confirmed_ = std::max(confirmed_, all.round);
-  }
-  const Offset flushed = std::min({all.flushed, copy_.flushed(), committed_});
-  if (flushed >= epoch_start_) local_log().note_saved(flushed);
-
-  WEIR_CHECK(local_log().saved() <= committed_ && committed_ <= local_log().head());
-  WEIR_CHECK(confirmed_ <= round_);
-  acknowledge();
+  leading().commits.advance(all, round_);
 }
 
-/// An entry counts as unsaved until it is on both disks, even if it was acknowledged sooner, and nothing is
-/// acknowledged early while there is too much of that. This is what holds writers back, and so bounds memory, while a
-/// disk hangs.
-void Replica::acknowledge() {
-  const bool is_early = context_.settings.acknowledge_before_flush && !is_congested();
-  const Offset acknowledged = is_early ? committed_ : local_log().saved();
-  while (acknowledged_early_ < unsaved_.size() && unsaved_[acknowledged_early_].offset <= acknowledged) {
-    const std::function<void()> saved = std::exchange(unsaved_[acknowledged_early_++].saved, {});
-    if (saved) saved();
+// ---- Planned moves ----
+
+/// Takes one step toward the best placement. There are two complete copies throughout.
+void Replica::rebalance() {
+  using Kind = MovePlanner::Step::Kind;
+  if (context_.clock.now - since_ < 2 * context_.settings.heartbeat || context_.clock.now < next_invite_) return;
+  const MovePlanner::Step step = planner_.next_step(backup()->progress().intent);
+  if (step.kind == Kind::stay) return;
+  if (step.kind == Kind::add_learner) return enlist(step.learner);
+  if (!planner_.is_backup_ready_to_lead() || !directory_is_answering()) return;
+  leading().handover.emplace();
+  if (step.kind == Kind::make_way) planner_.on_making_way();
+}
+
+void Replica::hand_over() {
+  if (!proposal_ && backup()->progress().complete && backup()->progress().head == local_log().head()) {
+    propose(placement_.backup, *backup());
+    leading().handover->resume_at = context_.clock.now + context_.settings.heartbeat;
   }
-  for (; acknowledged_early_ > 0 && unsaved_.front().offset <= local_log().saved(); --acknowledged_early_) {
-    unsaved_bytes_ -= unsaved_.front().bytes;
-    unsaved_.pop_front();
+  // Writers wait only so that the move is clean, which is not worth waiting out an outage of the directory. Whichever
+  // way the swap went, what commits is on the same two brokers.
+  if (proposal_ && context_.clock.due(leading().handover->resume_at)) leading().handover.reset();
+}
+
+std::optional<std::uint64_t> Replica::room_that_nobody_has() {
+  if (!backup() || learner_) return std::nullopt;
+  return planner_.room_that_nobody_has();
+}
+
+// ---- Leaving a disk that hangs or crawls ----
+//
+// A slow backup is replaced as a dead one is, by a learner that need only hold the log's tail. A slow primary first
+// hands the log over to its backup, which then replaces it in that way. Both are the ordinary changes of placement, and
+// neither needs anything of the slow disk. Nothing is given up until the broker that takes its place has shown that it
+// can flush, so a stall of every disk at once moves nothing.
+
+/// As the primary, with a backup, and with no proposal undecided.
+void Replica::leave_slow_disk() {
+  if (leading().evacuation && !selector_.is_worth_leaving(leading().evacuation->from, leading().evacuation->to))
+    dismiss_learner();
+  // A planned handover would wait for ever for a backup whose disk has hung.
+  if (leading().handover && !leading().evacuation && !planner_.is_fit_to_lead(placement_.backup))
+    leading().handover.reset();
+  if (leading().handover) return;
+  if (!leading().evacuation && context_.clock.housekeeping) begin_evacuation();
+  if (leading().evacuation && leading().evacuation->from == context_.cluster.self && may_evacuate_to(*backup()))
+    leading().handover.emplace();
+}
+
+void Replica::begin_evacuation() {
+  BrokerId from = context_.cluster.self, to = placement_.backup;
+  if (backup()->progress().complete && selector_.is_worth_leaving(from, to)) {
+    dismiss_learner();
+  } else {
+    from = placement_.backup;
+    to = selector_.find_faster_than(from, /*except=*/placement_.backup);
+    if (to == kNoBroker || context_.clock.now < next_invite_) return;
+    // The log may have been on its way there already.
+    if (learner_ && learner() != to) dismiss_learner();
+    if (!learner_) enlist(to);
   }
+  append({});
+  leading().evacuation = Leading::Evacuation{from, to, local_log().head(), context_.clock.now};
+}
+
+bool Replica::may_evacuate_to(const Replicator& successor) {
+  // When a stall of all disks ends, one broker's heartbeat says so before another's does. So between two disks that
+  // have both been slow, the difference must outlast a round of heartbeats.
+  const bool is_confirmed = peers_.disk_of(leading().evacuation->to).is_healthy() ||
+                            context_.clock.due(leading().evacuation->began + 3 * context_.settings.heartbeat);
+  return directory_is_answering() && is_confirmed && successor.progress().flushed >= leading().evacuation->test_entry;
+}
+
+// ---- Showing a health check that the log makes progress ----
+
+Replica::Goal Replica::set_goal() {
+  WEIR_CHECK(is_leading());
+  return {placement_.epoch, local_log().head(), confirm()};
+}
+
+bool Replica::has_reached(const Goal& goal) const {
+  return can_append() && confirmed() >= goal.round && local_log().saved() >= goal.head;
+}
+
+std::string Replica::obstacle_to(const Goal& goal) const {
+  if (is_leading() && leading().handover) return "a handover to the backup";
+  if (copy_.flushed() < goal.head) return "its own disk";
+  if (!backup()) return "a backup to replace " + context_.cluster.name_of(placement_.backup);
+  for (const Replicator* follower : {backup(), learner_ && learner_->counts ? learners_replicator() : nullptr}) {
+    if (!follower) continue;
+    const std::string name = context_.cluster.name_of(follower->link().peer);
+    if (follower->is_gone() || follower->progress().round < goal.round) return "an answer from the backup " + name;
+    if (follower->progress().flushed < goal.head) return "the disk of the backup " + name;
+  }
+  return "a change of holders to be settled in etcd";
 }
 
 }  // namespace weir

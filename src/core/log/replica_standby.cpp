@@ -16,46 +16,57 @@ constexpr Offset kFirstEntry = offset_at(0, 1);
 
 void Replica::stand_by() {
   const BrokerId self = context_.cluster.self;
-  if (follower_ && follower_->is_gone()) {
-    follower_.reset();
-    since_ = context_.clock.now;
-    next_offer_ = {};
-  }
-  const bool is_member = placement_.names(self);
-  if (follower_ || is_member)
-    backfill_.work({follower_ ? follower_->link().peer : placement_.partner_of(self), placement_.former});
+  if (follower() && follower()->is_gone()) on_source_lost();
+  if (follower() || placement_.names(self))
+    backfill_.work({follower() ? follower()->link().peer : placement_.partner_of(self), placement_.former});
+  if (auto* following = std::get_if<Following>(&state_)) return follow(*following);
 
-  if (follower_) {
-    if (context_.clock.housekeeping) peers_.reach(follower_->link().peer);
-    if (context_.clock.housekeeping) follower_->set_intent(intent_if_leading());
-    follower_->work();
-    if (!follower_->is_in_step()) return;
-    proposal_tokens_[follower_->link().peer] = follower_->proposal_token();
-    trusted_ |= is_member;  // Its source is then our partner, or an operator's choice.
-    return;
-  }
   // Nobody is telling us what happens to the log, so we must ask.
   if (placements_.read_at(id()) < std::max(since_, context_.clock.now - context_.settings.silence))
     placements_.refresh(id());
   if (proposal_) return;
-  if (trusted_) return take_over();
-  placement_.revision == 0 ? found_log() : offer();
+  if (const auto* taking_over = std::get_if<TakingOver>(&state_)) return take_over(*taking_over);
+  if (auto* waiting = std::get_if<Waiting>(&state_)) return offer(*waiting);
+  found_log();
 }
 
-void Replica::take_over() {
-  WEIR_CHECK(trusted_ && !follower_ && !proposal_);
+void Replica::on_source_lost() {
+  since_ = context_.clock.now;
+  if (is_trusted())
+    enter<TakingOver>(Cause::source_lost);
+  else if (placement_.revision == 0)
+    enter<Founding>(Cause::source_lost);
+  else
+    enter<Waiting>(Cause::source_lost);
+}
+
+void Replica::follow(Following& following) {
+  Follower& follower = following.follower;
+  if (context_.clock.housekeeping) {
+    peers_.reach(follower.link().peer);
+    follower.set_intent(planner_.intent_if_leading());
+  }
+  follower.work();
+  if (!follower.is_in_step()) return;
+  proposal_tokens_[follower.link().peer] = follower.proposal_token();
+  // Its source is then our partner, or an operator's choice.
+  if (placement_.names(context_.cluster.self)) following.is_trusted = true;
+}
+
+void Replica::take_over(const TakingOver& taking_over) {
+  WEIR_CHECK(!proposal_);
   // Our snapshot may replace the partner's copy, which must not be the only complete one on a disk. The takeover could
   // not be proposed before this flush anyway.
   if (learner_ || !copy_.is_complete_on_disk()) return;
   // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
   const BrokerId partner = placement_.partner_of(context_.cluster.self);
-  const bool partner_may_lead = placement_.names(context_.cluster.self) && !partner_restarted_ && !forced_era_ &&
-                                (peers_.reach(partner) || peers_.is_being_recalled(partner));
+  const bool partner_may_lead = placement_.names(context_.cluster.self) && !taking_over.partner_restarted &&
+                                !taking_over.forced_era && (peers_.reach(partner) || peers_.is_being_recalled(partner));
   if (!partner_may_lead || context_.clock.due(since_ + context_.settings.silence)) enlist_stand_in();
 }
 
 void Replica::found_log() {
-  const auto& choices = holders();
+  const auto& choices = selector_.holders();
   const auto rank = std::ranges::find(choices, context_.cluster.self) - choices.begin();
   // A copy with real entries and no placement means that the directory was lost, which is for an operator to judge.
   const bool is_new = placements_.read_at(id()) != Instant{} && local_log().head() <= kFirstEntry;
@@ -63,7 +74,7 @@ void Replica::found_log() {
   const auto founders = std::span(choices).first(std::min<std::size_t>(choices.size(), kPossibleFounders));
   const auto is_faster = [this](BrokerId founder) {
     return peers_.disk_of(context_.cluster.self).is_slow() && peers_.reach(founder) &&
-           is_worth_leaving(context_.cluster.self, founder);
+           selector_.is_worth_leaving(context_.cluster.self, founder);
   };
   if (std::ranges::any_of(founders, is_faster)) return dismiss_learner();
   if (learner_ || !is_new || !context_.clock.due(std::max(next_invite_, since_ + rank * context_.settings.settle)))
@@ -76,14 +87,13 @@ void Replica::found_log() {
   enlist_stand_in();
 }
 
-void Replica::offer() {
-  WEIR_CHECK(!trusted_ && placement_.revision != 0);
+void Replica::offer(Waiting& waiting) {
   const bool is_member = placement_.names(context_.cluster.self);
   const BrokerId judge = is_member ? placement_.partner_of(context_.cluster.self) : placement_.primary;
   if (!is_member && local_log().head() == 0) return;
   const Link link = peers_.reach_by_any_path(judge);
-  if (!link || context_.clock.now < next_offer_) return;
-  next_offer_ = context_.clock.now + context_.settings.heartbeat;
+  if (!link || context_.clock.now < waiting.next_offer) return;
+  waiting.next_offer = context_.clock.now + context_.settings.heartbeat;
   // With its holes filled this copy might be the better one, so it is not offered before that has been tried.
   if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(judge))
     return peers_.send(link, News{id(), placement_});
@@ -94,12 +104,12 @@ void Replica::on(Link from, const Offer& theirs) {
   const BrokerId self = context_.cluster.self;
   if (theirs.placement.revision < placement_.revision) return peers_.send(from, News{id(), placement_});
   if (!placement_.names(from.peer)) {
-    if (leading_ && standing().settled) peers_.send(from, Release{id(), placement_});
+    if (is_leading() && standing().settled) peers_.send(from, Release{id(), placement_});
     return;
   }
-  if (leading_ || follower_ || !placement_.names(self)) return;
-  partner_restarted_ = true;
-  if (trusted_ || !local_log().is_complete()) return;
+  if (is_leading() || follower() || !placement_.names(self)) return;
+  if (auto* taking_over = std::get_if<TakingOver>(&state_)) taking_over->partner_restarted = true;
+  if (is_trusted() || !local_log().is_complete()) return;
 
   // Both restarted. Whatever was acknowledged reached both disks, and at most one of them can have let us down, so the
   // copy that goes further has it all. Each side works this out for itself.
@@ -107,26 +117,25 @@ void Replica::on(Link from, const Offer& theirs) {
                             (local_log().head() == theirs.head && placement_.primary == self);
   const bool has_all_saved = local_log().head() >= std::max({placement_.saved, theirs.saved, local_log().saved()});
   if (!goes_further || !has_all_saved) return;
-  trusted_ = true;
+  enter<TakingOver>(Cause::best_copy).partner_restarted = true;
   notice("recovered_from_disk");
 }
 
 void Replica::on(Link, const Release& release) {
-  const bool is_spare = !placement_.names(context_.cluster.self) && !follower_ && !trusted_;
+  const bool is_spare = !placement_.names(context_.cluster.self) && !follower() && !is_trusted();
   // The sender may have been deposed, with us as the new backup, and neither of us know it yet.
   if (!is_spare || release.placement.revision != placement_.revision || epoch_of(local_log().head()) > placement_.epoch)
     return;
-  WEIR_CHECK(!leading_);
   copy_.discard();
   proposal_tokens_.clear();  // Should such a placement turn up after all, an empty copy must not be trusted.
 }
 
 bool Replica::follows_another_than(BrokerId source) const {
-  return follower_ && !follower_->is_gone() && follower_->link().peer != source;
+  return follower() && !follower()->is_gone() && follower()->link().peer != source;
 }
 
 bool Replica::may_accept(Link from, const Invite& invite) const {
-  if (invite.placement.revision < placement_.revision || leading_ || proposal_) return false;
+  if (invite.placement.revision < placement_.revision || is_leading() || proposal_) return false;
   if (invite.forced) return true;
   // While the disk hangs, whatever we take on stays in memory. A log's own holders hold back what they send.
   const Journal& journal = copy_.host().journal;
@@ -142,7 +151,7 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
   // When two invite each other at once, one must not give way, or both would, and again each time they retried.
   const bool we_go_first =
       placement_.revision ? placement_.primary == context_.cluster.self : context_.cluster.self < from.peer;
-  if (learner_ && learner_->link().peer == from.peer && we_go_first) return false;
+  if (learner_ && learner() == from.peer && we_go_first) return false;
   if (placement_.revision == 0) return local_log().head() <= kFirstEntry;
   return placement_.names(from.peer);
 }
@@ -151,34 +160,33 @@ void Replica::on(Link from, const Invite& invite) {
   if (!may_accept(from, invite)) return peers_.send(from, Part{id(), invite.replication_id, placement_});
   dismiss_learner();
   if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.clock.now, context_.settings.heartbeat);
-  if (follower_) peers_.send(follower_->link(), Part{id(), follower_->replication_id(), placement_});
-  if (std::exchange(forced_era_, std::nullopt)) trusted_ = false;
+  if (follower()) peers_.send(follower()->link(), Part{id(), follower()->replication_id(), placement_});
   if (invite.forced) proposal_tokens_.clear();
-  partner_restarted_ = false;
-  follower_.emplace(copy_, from, invite, is_party_);
+  // Trust that rests only on an operator's order ends when we give way to another source.
+  const bool trusted = is_trusted() && !forced_era();
+  enter<Following>(Cause::invited, copy_, from, invite, is_party_, trusted);
 }
 
 void Replica::on(Link from, const Begin& begin) {
-  if (!follower_ || !follower_->is(from, begin.replication_id)) return;
-  if (!follower_->expects(begin)) return peers_.cut(from, "it began a pairing out of turn");
+  if (!follower() || !follower()->is(from, begin.replication_id)) return;
+  if (!follower()->expects(begin)) return peers_.cut(from, "it began a pairing out of turn");
   if (begin.from_snapshot) {
-    trusted_ = false;
+    std::get<Following>(state_).is_trusted = false;
     if (begin.head > kFirstEntry) notice("snapshot_installed");
   }
-  follower_->on(begin);
-  if (begin.from_snapshot && !follower_->is_in_step()) proposal_tokens_.clear();
+  follower()->on(begin);
+  if (begin.from_snapshot && !follower()->is_in_step()) proposal_tokens_.clear();
 }
 
 Error Replica::force(bool empty) {
   hear(placements_.of(id()));
-  if (leading_ || follower_ || proposal_ || (trusted_ && local_log().is_complete()))
+  if (is_leading() || follower() || proposal_ || (is_trusted() && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
   if (!empty && (!local_log().is_complete() ||
                  local_log().head() < std::max({placement_.saved, local_log().saved(), kFirstEntry})))
     return {Code::data_lost, "this broker's copy is missing saved entries; try the other holder, or start it empty"};
-  forced_era_ = placement_.era + empty;
+  enter<TakingOver>(Cause::forced).forced_era = placement_.era + empty;
   proposal_tokens_.clear();
-  trusted_ = true;
   if (empty) {
     // Beginning above everything that ever was makes every cursor into the old log fall in the trimmed part.
     const Offset fresh = offset_at(std::max(placement_.epoch, epoch_of(local_log().head())) + 1, 0);
@@ -191,8 +199,7 @@ Error Replica::force(bool empty) {
 }
 
 bool Replica::is_finished() const {
-  const bool is_spare = placement_.revision != 0 && !placement_.names(context_.cluster.self) && !follower_ && !trusted_;
-  return is_spare && local_log().head() == 0;
+  return is<Waiting>() && !placement_.names(context_.cluster.self) && local_log().head() == 0;
 }
 
 }  // namespace weir

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "core/log/copy.h"
+#include "core/log/messages.h"
+
+namespace weir {
+
+/// Works out how much of a primary's log is committed and saved, and acknowledges entries to their writers. A Replica
+/// has one for as long as it leads, through any number of epochs. Entries that are still unacknowledged when it is
+/// destroyed are never acknowledged.
+///
+/// It keeps saved <= committed <= head, and none of the three ever goes back.
+class CommitTracker {
+ public:
+  explicit CommitTracker(Copy& copy)
+      : settings_(copy.host().context.settings), copy_(copy), committed_(copy.local_log().saved()) {}
+
+  /// Call it for each entry that the primary appends. `saved` is called once the entry may be acknowledged.
+  void on_appended(Offset offset, std::size_t bytes, std::function<void()> saved);
+  /// Nothing more commits until the followers hold this entry, which is the first of a new epoch.
+  void begin_epoch(Offset first_entry) { epoch_start_ = first_entry; }
+  /// `followers` is the least progress of all that could be the backup. `round` is the latest that the primary began.
+  void advance(replication::Progress followers, std::uint64_t round);
+
+  Offset committed() const { return committed_; }
+  /// The latest round of probes that the followers have answered.
+  std::uint64_t confirmed() const { return confirmed_; }
+  /// Whether so much is unsaved that writers should be held back.
+  bool is_congested() const {
+    return unsaved_bytes_ > settings_.unsaved_bytes && unsaved_.size() >= kEntriesAlwaysAllowed;
+  }
+  /// The last entry that is on as many disks as a commit needs.
+  Offset durable_enough(const replication::Progress& partners) const;
+  void check_invariants() const;
+
+ private:
+  /// So many entries may be unsaved however large they are, or a log would save only one in each round trip.
+  static constexpr std::size_t kEntriesAlwaysAllowed = 8;
+
+  struct Unsaved {
+    Offset offset;
+    std::size_t bytes;
+    std::function<void()> saved;
+  };
+
+  LocalLog& local_log() const { return copy_.local_log(); }
+  void acknowledge();
+
+  const Settings& settings_;
+  Copy& copy_;
+  Offset epoch_start_ = 0, committed_;
+  std::uint64_t confirmed_ = 0;
+  std::deque<Unsaved> unsaved_;
+  std::size_t unsaved_bytes_ = 0;
+  std::size_t acknowledged_early_ = 0;  ///< How many at the front of `unsaved_`, with `acknowledge_before_flush`.
+};
+
+}  // namespace weir

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <vector>
+
+#include "core/log/copy.h"
+
+namespace weir {
+
+/// Chooses the broker that takes a holder's place when that holder has died or its disk is slow. A Replica owns it.
+///
+/// It only gives advice, so no choice that it makes can lose data. Asking about a broker may dial that broker, and so
+/// most methods are not const.
+class HolderSelector {
+ public:
+  /// `placement` is the Replica's own, and must outlive this object.
+  HolderSelector(const Copy& copy, const Placement& placement)
+      : context_(copy.host().context), peers_(copy.host().peers), log_(copy.id()), placement_(placement) {}
+
+  /// Every broker that is not draining, in the order in which the log prefers them.
+  const std::vector<BrokerId>& holders();
+  /// Keeps links open to the partner and to the first few brokers that could replace it.
+  void keep_links_warm();
+
+  /// Returns a link to the best broker to replace a partner that has been missing since `since`. There is none if no
+  /// broker is up, or if a better one may be in a moment. The longer the partner is missing, the less we insist on.
+  Link choose_stand_in(Instant since);
+  /// Returns the best broker other than `except` to take the place of `slow`, or kNoBroker if none would do much
+  /// better.
+  BrokerId find_faster_than(BrokerId slow, BrokerId except);
+
+  bool shares_our_machine(BrokerId broker) const {
+    return context_.cluster.layout.share_a_machine(context_.cluster.self, broker);
+  }
+  /// Whether some broker that may hold the log, and is not on that one's machine, is up or has yet to be found down.
+  bool can_reach_a_machine_besides(BrokerId broker);
+  /// Whether that broker's disk is full, or is or has lately been slow.
+  bool is_last_resort(BrokerId broker) const;
+  /// Whether the holder's disk is slow, and the candidate's is much faster.
+  bool is_worth_leaving(BrokerId holder, BrokerId candidate) const;
+  /// Whether the primary or the backup has been told to drain.
+  bool is_draining_a_holder() const;
+
+ private:
+  Link first_stand_in(const std::vector<BrokerId>& candidates, Instant since);
+  BrokerId first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates);
+
+  Context& context_;
+  Peers& peers_;
+  const LogId log_;
+  const Placement& placement_;
+  std::vector<BrokerId> holders_;
+  std::uint64_t holders_revision_ = 0;  ///< The revision of the membership that `holders_` was worked out from.
+};
+
+}  // namespace weir

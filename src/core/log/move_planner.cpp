@@ -1,0 +1,146 @@
+#include "core/log/move_planner.h"
+
+#include <algorithm>
+
+namespace weir {
+
+using replication::Intent;
+
+MovePlanner::Step MovePlanner::next_step(Intent backups_intent) {
+  const std::vector<BrokerId> best = best_holders();
+  if (best.empty()) return {};
+  const bool is_together = selector_.shares_our_machine(placement_.backup);
+  // A broken link may keep us, but not our backup, from the only broker on another machine.
+  const bool only_backup_can_part = is_together && backups_intent == Intent::part_copies &&
+                                    !selector_.can_reach_a_machine_besides(context_.cluster.self);
+  // Parting the copies comes before any other step.
+  if (const BrokerId elsewhere = first_on_another_machine(best); is_together && elsewhere != kNoBroker)
+    return {Step::Kind::add_learner, elsewhere};
+  if (best[0] == placement_.backup || only_backup_can_part) return {Step::Kind::hand_over};
+  if (selector_.shares_our_machine(best[0]) && !is_together &&
+      selector_.can_reach_a_machine_besides(context_.cluster.self))
+    return make_way_for(best, backups_intent);
+  const BrokerId newcomer = best[0] == context_.cluster.self ? best.back() : best[0];
+  return placement_.names(newcomer) ? Step{} : Step{Step::Kind::add_learner, newcomer};
+}
+
+BrokerId MovePlanner::first_on_another_machine(const std::vector<BrokerId>& brokers) const {
+  const auto found = std::ranges::find_if(brokers, [this](BrokerId broker) {
+    return broker != context_.cluster.self && !selector_.shares_our_machine(broker);
+  });
+  return found == brokers.end() ? kNoBroker : *found;
+}
+
+Intent MovePlanner::intent_if_leading() {
+  if (placement_.backup != context_.cluster.self) return Intent::none;
+  const std::vector<BrokerId> best = best_holders();
+  if (selector_.shares_our_machine(placement_.primary))
+    return first_on_another_machine(best) != kNoBroker ? Intent::part_copies : Intent::none;
+  return !best.empty() && best[0] != placement_.primary ? Intent::keep_log : Intent::none;
+}
+
+bool MovePlanner::is_backup_ready_to_lead() const {
+  // A full primary may know of room that we do not, and would hand the log straight back.
+  const BrokerId backup = placement_.backup;
+  const bool has_room = !peers_.is_full(backup) || selector_.is_draining_a_holder();
+  return has_room && is_fit_to_lead(backup) && peers_.is_steady(backup);
+}
+
+/// The best primary is on our machine, so it must not become our backup. We hand the log to the best backup instead,
+/// which then takes it on in our place.
+MovePlanner::Step MovePlanner::make_way_for(const std::vector<BrokerId>& best, Intent backups_intent) const {
+  if (best.size() < 2 || best[1] == context_.cluster.self || selector_.shares_our_machine(best[1])) return {};
+  if (best[1] != placement_.backup) return {Step::Kind::add_learner, best[1]};
+  // A backup that cannot reach that broker, or finds too little room there, would hand the log back unless we are full.
+  // It may still do so if things change meanwhile, and we must not then pass the log to and fro without rest.
+  const bool is_agreed = backups_intent == Intent::keep_log;
+  if ((!is_agreed || context_.clock.now < next_making_way_) && !selector_.is_draining_a_holder()) return {};
+  return {Step::Kind::make_way};
+}
+
+void MovePlanner::on_making_way() {
+  // Every handover interrupts the log's clients and adds entries to be trimmed, so each wait is twice the last.
+  constexpr int kMostDoublings = 5;
+  next_making_way_ = context_.clock.now + 10 * context_.settings.settle * (1 << times_made_way_);
+  times_made_way_ = std::min(times_made_way_ + 1, kMostDoublings);
+}
+
+MovePlanner::RoomNeeded MovePlanner::room_needed() const {
+  const std::uint64_t bytes = copy_.local_log().bytes();
+  // A new holder without room for the traffic that comes with the log would soon be full, and pass the log on. Only
+  // parting the copies is worth that.
+  if (selector_.shares_our_machine(placement_.partner_of(context_.cluster.self)))
+    return {.least = bytes, .ample = 2 * bytes};
+  // A broker that the log has left has room again for that very reason, so it takes more than that to get it back. Our
+  // other logs may be going there too, and absent sessions would not last long on a broker that is all but full.
+  const Journal& journal = copy_.host().journal;
+  return {.least = bytes + journal.recent_growth_of(copy_.id()), .ample = 2 * bytes + journal.recent_growth()};
+}
+
+std::optional<std::uint64_t> MovePlanner::room_that_nobody_has() {
+  const bool is_together = selector_.shares_our_machine(placement_.backup);
+  if (!is_together && !peers_.is_full(context_.cluster.self) && !peers_.is_full(placement_.backup)) return std::nullopt;
+  const std::uint64_t needed = room_needed().least;
+  bool has_a_candidate = false;
+  for (const BrokerId holder : selector_.holders()) {
+    if (placement_.names(holder) || !peers_.is_steady(holder) || (is_together && selector_.shares_our_machine(holder)))
+      continue;
+    if (peers_.spare_bytes(holder) > needed) return std::nullopt;
+    has_a_candidate = true;
+  }
+  return has_a_candidate ? std::optional(needed) : std::nullopt;
+}
+
+std::vector<BrokerId> MovePlanner::best_holders() {
+  const BrokerId partner = placement_.partner_of(context_.cluster.self);
+  bool may_share = false;
+  const auto first_two = [&](auto is_fit) {
+    std::vector<BrokerId> best;
+    for (const BrokerId holder : selector_.holders()) {
+      if (best.size() == 2) break;
+      if (!best.empty() && !may_share && context_.cluster.layout.share_a_machine(best[0], holder)) continue;
+      if ((placement_.names(holder) || peers_.is_steady(holder)) && is_fit(holder)) best.push_back(holder);
+    }
+    return best;
+  };
+  const auto is_healthy = [this](BrokerId holder) { return peers_.disk_of(holder).is_healthy(); };
+  std::optional<RoomNeeded> needed;  // Working it out takes time, and a log that is at home never has to.
+  const auto has_room_for = [&](BrokerId holder, bool is_ample) {
+    if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
+    if (selector_.is_last_resort(holder)) return false;
+    if (!needed) needed = room_needed();
+    return peers_.spare_bytes(holder) > (is_ample ? needed->ample : needed->least);
+  };
+  const auto has_ample_room = [&](BrokerId holder) { return has_room_for(holder, /*is_ample=*/true); };
+  const auto has_room = [&](BrokerId holder) { return has_room_for(holder, /*is_ample=*/false); };
+  const auto choose = [&] {
+    if (auto best = first_two(has_ample_room); best.size() == 2) return best;
+    // The present holders will not do, so the log takes any place where it fits.
+    if (auto best = first_two(has_room); best.size() == 2) return best;
+    // One full disk refuses as many publishes as two, so a move would be for nothing, unless it parts the copies.
+    if (!selector_.is_draining_a_holder()) {
+      return first_two([&](BrokerId holder) {
+        return placement_.names(holder) ||
+               (selector_.shares_our_machine(partner) ? has_room(holder) : has_ample_room(holder));
+      });
+    }
+    // A drain must go somewhere: to healthy disks if there are any, or else to any that are not far worse than ours.
+    auto best = first_two([&](BrokerId holder) { return placement_.names(holder) || is_healthy(holder); });
+    if (best.size() == 2) return best;
+    return first_two([&](BrokerId holder) { return !selector_.is_worth_leaving(holder, context_.cluster.self); });
+  };
+  const std::vector<BrokerId> apart = choose();
+  if (apart.size() != 1) return apart;
+  // Refusing publishes loses nothing, so a full disk is no reason to bring the copies together. An order to drain is,
+  // if no other machine is left.
+  may_share = selector_.shares_our_machine(partner) ||
+              (selector_.is_draining_a_holder() && !selector_.can_reach_a_machine_besides(apart[0]));
+  return may_share ? choose() : apart;
+}
+
+bool MovePlanner::is_fit_to_lead(BrokerId backup) const {
+  return peers_.disk_of(backup).is_healthy() ||
+         (selector_.is_draining_a_holder() && !selector_.is_worth_leaving(backup, context_.cluster.self));
+}
+
+}  // namespace weir
