@@ -7,7 +7,7 @@
 namespace weir {
 namespace {
 
-/// A client that has been turned away for long leaves up to 8 s between its attempts (client/finder.cpp).
+/// A client that has been turned away for long leaves up to 8 s between its attempts (client/broker_finder.cpp).
 constexpr Duration kTimeToReturn = 10s;
 /// A session that has been at fault for fewer rounds counts as keeping up, and is not ended to make room.
 constexpr int kRoundsToFallBehind = 10;
