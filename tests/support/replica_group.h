@@ -49,10 +49,17 @@ class ReplicaGroup {
       auto found = std::make_unique<LocalLog>(journal_, kLog);
       journal_.load([&](const Record& record, Location location) { found->restore(record, location); });
       found->end_restoring();
-      replica.emplace(host_, kLog, std::move(found), std::make_unique<Text>(),
+      replica.emplace(host_, kLog, std::move(found), group.make_machine_(),
                       [this](bool is_leading) { leadership.push_back(is_leading); });
       note_state();
     }
+
+    // These are for tests of the roles that sit on top of a replica.
+    Context& context() { return context_; }
+    Peers& peers() { return peers_; }
+    Directory& directory() { return *this; }
+    MemoryDisk& disk() { return disk_; }
+    std::function<void()> work = [] {};  ///< Called in each turn, after the replica has worked.
 
     const std::string& text() const { return static_cast<const Text&>(replica->machine()).text; }
 
@@ -129,6 +136,7 @@ class ReplicaGroup {
 
       peers_.work();
       replica->work();
+      work();
       journal_.work();
       note_state();
     }
@@ -162,7 +170,9 @@ class ReplicaGroup {
     std::optional<Replica> replica;  ///< It is last because it refers to the members above.
   };
 
-  ReplicaGroup() {
+  using MakeMachine = std::function<std::unique_ptr<StateMachine>()>;
+  explicit ReplicaGroup(MakeMachine make_machine = [] { return std::make_unique<Text>(); })
+      : make_machine_(std::move(make_machine)) {
     membership_.shape = {.sites = 1, .streams = 1};
     for (std::uint32_t id = 0; id < kBrokers; ++id)
       membership_.members.push_back({.name = std::to_string(id), .peer_address = std::to_string(id)});
@@ -210,6 +220,7 @@ class ReplicaGroup {
     cluster.membership_revision = membership_revision_;
   }
 
+  const MakeMachine make_machine_;
   Instant now_{1h};
   Membership membership_;
   std::uint64_t membership_revision_ = 1, starts_ = 0, connections_ = 0;

@@ -20,8 +20,8 @@ class StreamSenderTest : public testing::Test, protected TestPrimary {
   static constexpr flow::Id kFlow = 100;
 
   StreamSenderTest() {
-    sender.emplace(primary.context, *primary.peers, membership_watcher, replica);
-    work = [this] {
+    sender.emplace(primary.context(), primary.peers(), membership_watcher, replica);
+    primary.work = [this] {
       if (sender) sender->work();
     };
   }
@@ -66,7 +66,7 @@ class StreamSenderTest : public testing::Test, protected TestPrimary {
   std::vector<std::uint64_t> received(Duration time = 50ms) {
     run_for(time);
     Buffer frames;
-    primary.peers->take_loopback(frames);
+    primary.peers().take_loopback(frames);
     read_all<flow::Batch, flow::Advertisement, flow::Dismiss>(frames, [this](const auto& message) { on(message); });
     std::vector<std::uint64_t> numbers;
     for (std::size_t index = 0; index < events.size(); ++index) numbers.push_back(events[index].publication.number);
@@ -87,18 +87,19 @@ class StreamSenderTest : public testing::Test, protected TestPrimary {
 
   /// Reports the offset as the low watermark of all the session groups but the last `silent`.
   void report_low_watermarks(Offset offset, std::uint32_t silent = 0) {
-    const Membership& membership = primary.context.cluster.membership;
+    const Membership& membership = primary.context().cluster.membership;
     flow::LowWatermarks message{kFlow};
     for (std::uint32_t group = membership.shape.streams; group < membership.log_count() - silent; ++group)
-      message.low_watermarks.push_back({LogId{group}, raw(kStream), offset, offset});
+      message.low_watermarks.push_back({LogId{group}, raw(ReplicaGroup::kLog), offset, offset});
     send(message);
   }
 
   Offset head() { return replica.local_log().head(); }
 
   Replica& replica = *primary.replica;
-  const Link link = primary.peers->self();
-  MembershipWatcher membership_watcher{primary.context, directory, primary.context.cluster.membership.members[0], {}};
+  const Link link = primary.peers().self();
+  MembershipWatcher membership_watcher{
+      primary.context(), primary.directory(), primary.context().cluster.membership.members[0], {}};
   std::optional<StreamSender> sender;
 
   // What the child has been told.
@@ -131,20 +132,20 @@ TEST_F(StreamSenderTest, AFlowResumesAfterItsCursor) {
 
 TEST_F(StreamSenderTest, SendsNothingUntilItIsCommitted) {
   attach(head());
-  backup.is_frozen = true;
+  backup.is_paused = true;
   append({1});
   EXPECT_THAT(received(), IsEmpty());
-  backup.is_frozen = false;
+  backup.is_paused = false;
   EXPECT_THAT(received(), ElementsAre(1));
 }
 
 TEST_F(StreamSenderTest, AnswersAFenceOnlyOnceTheBackupHasConfirmedThatItIsStillThePrimary) {
   attach(head());
-  backup.is_frozen = true;
+  backup.is_paused = true;
   send(flow::Fence{kFlow, 1});
   received();
   EXPECT_EQ(marker, 0u);
-  backup.is_frozen = false;
+  backup.is_paused = false;
   received();
   EXPECT_EQ(marker, 1u);
 }
@@ -183,7 +184,7 @@ TEST_F(StreamSenderTest, APausedFlowWaitsInTheLogAndSoDoesItsFence) {
 
 TEST_F(StreamSenderTest, AReplayIsLimitedByItsCreditAndEndsAtItsRange) {
   static_assert(flow::kReplayWindow == 8);
-  primary.context.settings.chunk_bytes = 1;  // Each log entry makes one batch.
+  primary.context().settings.chunk_bytes = 1;  // Each log entry makes one batch.
   const Offset from = head();
   append({1, 2, 3, 4, 5, 6, 7, 8, 9, 10});
   attach(from, head());
@@ -211,7 +212,7 @@ TEST_F(StreamSenderTest, TrimsOnlyOnceEverySessionGroupHasReportedItsLowWatermar
 TEST_F(StreamSenderTest, DoesNotTrimWhileAChildKnowsOfABrokerThatItDoesNot) {
   attach(head());
   append({1});
-  send(flow::Fence{.flow = kFlow, .number = 1, .membership_size = 3});
+  send(flow::Fence{.flow = kFlow, .number = 1, .membership_size = ReplicaGroup::kBrokers + 1});
   report_low_watermarks(head());
   run_for(1s);
   EXPECT_EQ(replica.local_log().trimmed(), 0u);

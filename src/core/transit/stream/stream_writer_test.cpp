@@ -12,8 +12,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr ChannelKey kFirst{ConnectionId{TestPrimary::kFirstClient}, 1};
-constexpr ChannelKey kSecond{ConnectionId{TestPrimary::kFirstClient + 1}, 1};
+constexpr ChannelKey kFirst{ConnectionId{1}, 1};
+constexpr ChannelKey kSecond{ConnectionId{2}, 1};
 
 Event reading(std::int64_t celsius) { return Event().set("celsius", celsius); }
 
@@ -25,11 +25,23 @@ std::string describe(const wire::Refused& refused) {
 std::string describe(const wire::Ended& ended) { return fmt::format("ended {}", name_of(ended.code)); }
 std::string describe(const wire::Redirect&) { return "redirected"; }
 
+/// The connections to the publishers, whose output the tests read.
+struct Clients : Network {
+  ConnectionId dial(std::string_view) override { return {}; }
+  Buffer& output(ConnectionId connection) override { return outputs[connection]; }
+  std::size_t backlog(ConnectionId) const override { return 0; }
+  void pause_input(ConnectionId connection, bool paused) override { is_paused[connection] = paused; }
+  void close(ConnectionId) override {}
+
+  std::map<ConnectionId, Buffer> outputs;
+  std::map<ConnectionId, bool> is_paused;
+};
+
 class StreamWriterTest : public testing::Test, protected TestPrimary {
  protected:
   StreamWriterTest() {
-    writer.emplace(primary.context, primary, *primary.replica);
-    work = [this] {
+    writer.emplace(primary.context(), clients, *primary.replica);
+    primary.work = [this] {
       if (writer) writer->work();
     };
   }
@@ -39,7 +51,7 @@ class StreamWriterTest : public testing::Test, protected TestPrimary {
     run_for(50ms);
     std::vector<std::string> replies;
     read_all<wire::Opened, wire::Answered, wire::Refused, wire::Ended, wire::Redirect>(
-        primary.output(key.connection), [&](const auto& reply) { replies.push_back(describe(reply)); });
+        clients.output(key.connection), [&](const auto& reply) { replies.push_back(describe(reply)); });
     return replies;
   }
 
@@ -68,17 +80,18 @@ class StreamWriterTest : public testing::Test, protected TestPrimary {
     return numbers;
   }
 
+  Clients clients;
   std::optional<StreamWriter> writer;
 };
 
 TEST_F(StreamWriterTest, AnswersOnlyOnceEventsAreOnBothDisks) {
   ASSERT_THAT(open(kFirst, {.instance = 1}), ElementsAre("opened after 0"));
   std::uint64_t request = 0;
-  for (Node* node : {&primary, &backup}) {
-    node->is_disk_stalled = true;
+  for (ReplicaGroup::Process* holder : {&primary, &backup}) {
+    holder->does_disk_hang = true;
     publish(kFirst, ++request, {reading(1)});
     EXPECT_THAT(replies_to(kFirst), IsEmpty());
-    node->is_disk_stalled = false;
+    holder->does_disk_hang = false;
     EXPECT_THAT(replies_to(kFirst), ElementsAre(fmt::format("answered {}", request)));
   }
 }
@@ -103,12 +116,12 @@ TEST_F(StreamWriterTest, RefusesOnlyTheEventsThatAreOutsideTheAdvertisement) {
 TEST_F(StreamWriterTest, RefusesEventsWhileEitherDiskIsFull) {
   open(kFirst, {.instance = 1});
   std::uint64_t request = 0;
-  for (Node* node : {&primary, &backup}) {
-    node->is_disk_full = true;
+  for (ReplicaGroup::Process* holder : {&primary, &backup}) {
+    holder->disk().is_full = true;
     run_for(500ms);
     publish(kFirst, ++request, {reading(1)});
     EXPECT_THAT(replies_to(kFirst), ElementsAre(fmt::format("refused {0}-{0} disk_full", request)));
-    node->is_disk_full = false;
+    holder->disk().is_full = false;
   }
   EXPECT_THAT(logged(), IsEmpty());
 }
@@ -135,9 +148,9 @@ TEST_F(StreamWriterTest, ANewProcessFencesOutTheOldOneAndDoesNotReuseItsIds) {
 }
 
 TEST_F(StreamWriterTest, DoesNotReportDataLossUntilItHasProvedThatItIsStillThePrimary) {
-  backup.is_frozen = true;
+  backup.is_paused = true;
   EXPECT_THAT(open(kFirst, {.instance = 1, .resuming = true}), IsEmpty());
-  backup.is_frozen = false;
+  backup.is_paused = false;
   EXPECT_THAT(replies_to(kFirst), ElementsAre("ended data_lost"));
 }
 
@@ -151,17 +164,17 @@ TEST_F(StreamWriterTest, EndsAPublisherThatSkipsARequest) {
 TEST_F(StreamWriterTest, QueuesEventsWhileTheLogIsCongestedAndTakesThemAllBeforeClosing) {
   constexpr std::uint64_t kEvents = 20;
   open(kFirst, {.instance = 1});
-  primary.context.settings.unsaved_bytes = 1;
-  backup.is_disk_stalled = true;
+  primary.context().settings.unsaved_bytes = 1;
+  backup.does_disk_hang = true;
   for (std::uint64_t request = 1; request <= kEvents; ++request) {
     publish(kFirst, request, {reading(1)});
     run_for(1ms);
   }
   writer->close(kFirst, {.graceful = true});
   EXPECT_LT(logged().size(), kEvents);
-  EXPECT_FALSE(primary.is_input_paused[kFirst.connection]);
+  EXPECT_FALSE(clients.is_paused[kFirst.connection]);
 
-  backup.is_disk_stalled = false;
+  backup.does_disk_hang = false;
   const std::vector<std::string> replies = replies_to(kFirst);
   ASSERT_GE(replies.size(), 2u);
   EXPECT_THAT(std::vector(replies.end() - 2, replies.end()), ElementsAre("answered 20", "ended closed"));
@@ -170,14 +183,14 @@ TEST_F(StreamWriterTest, QueuesEventsWhileTheLogIsCongestedAndTakesThemAllBefore
 
 TEST_F(StreamWriterTest, StopsReadingAConnectionThatIgnoresItsWindowUntilItsQueueDrains) {
   open(kFirst, {.instance = 1});
-  primary.context.settings.unsaved_bytes = 1;
-  backup.is_disk_stalled = true;
+  primary.context().settings.unsaved_bytes = 1;
+  backup.does_disk_hang = true;
   const Event large = Event().set_payload(std::string(1 << 20, 'x'));
   for (std::uint64_t request = 1; request <= 20; ++request) publish(kFirst, request, {large});
-  EXPECT_TRUE(primary.is_input_paused[kFirst.connection]);
-  backup.is_disk_stalled = false;
+  EXPECT_TRUE(clients.is_paused[kFirst.connection]);
+  backup.does_disk_hang = false;
   run_for(100ms);
-  EXPECT_FALSE(primary.is_input_paused[kFirst.connection]);
+  EXPECT_FALSE(clients.is_paused[kFirst.connection]);
   EXPECT_EQ(logged().size(), 20u);
 }
 
