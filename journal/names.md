@@ -53,3 +53,42 @@ The names of the pacing rules and of the index's special cases were left alone, 
 | Command | `weir firm` (still accepted) | `weir tenant` |
 | Setting | `floor_tick` | `watermark_interval` |
 | Setting | `recording_bytes` | `catch_up_buffer_bytes` |
+| Setting | `silence` | `heartbeat_timeout` |
+| Setting | `settle` | `failback_delay` |
+| Setting | `courier_writes` | `socket_writer_writes` |
+| Setting | `most_sessions` | `max_sessions` |
+| Setting | `most_publishers` | `max_publishers` |
+| Notice | `client_expelled` | `client_dropped` |
+| Notice | `client_turned_away` | `client_refused` |
+| Notice | `detour_made` | `link_proxied` |
+| Notice | `landmark_reached` | `barrier_reached` |
+| Notice | `lane_borrowed` | `lane_taken_over` |
+| Notice | `matching_cut_short` | `matching_budget_exceeded` |
+| Notice | `peer_recalled` | `peer_redialled` |
+| Notice | `publisher_held_back` | `publisher_back_pressured` |
+| Notice | `reopening_slowed` | `reopening_throttled` |
+| Notice | `room_made` | `session_ended_for_room` |
+| Notice | `stomp_client_turned_away` | `stomp_client_refused` |
+| Notice | `stomp_connection_cut` | `stomp_connection_dropped` |
+| Notice | `window_opened_behind` | `change_applied_in_catch_up` |
+| Report key | `cut_for_memory` | `dropped_for_memory` |
+| Report key | `detours` | `proxied_links` |
+| Report key | `dropped_for_garbage` | `dropped_for_bad_input` |
+| Report key | `dropped_for_silence` | `dropped_for_timeout` |
+| Report key | `forwarded_clients` | `proxied_clients` |
+| Report key | `newcomers` | `pending_connections` |
+| Report key | `newcomers_evicted` | `pending_connections_evicted` |
+| Report key | `news` | `recent_notices` |
+| Report key | `publishers_slowed` | `publishers_throttled` |
+| Report key | `settled` | `in_sync` |
+| Report key | `shell` | `runtime` |
+| Report key | `turned_away` | `refused` |
+| Metric | `weir_connections_turned_away_total` | `weir_connections_refused_total` |
+| Metric | `weir_detours` | `weir_proxied_links` |
+| Metric | `weir_forwarded_clients` | `weir_proxied_clients` |
+| Metric | `weir_log_settled` | `weir_log_in_sync` |
+| Metric | `weir_newcomers` | `weir_pending_connections` |
+| Metric | `weir_newcomers_evicted_total` | `weir_pending_connections_evicted_total` |
+| Metric | `weir_publishers_slowed_total` | `weir_publishers_throttled_total` |
+| Metric | `weir_stomp_cut_for_memory_total` | `weir_stomp_dropped_for_memory_total` |
+| Metric | `weir_stomp_turned_away_total` | `weir_stomp_connections_refused_total` |

@@ -103,7 +103,7 @@ void BrokerWatch::take_report(Broker& broker, const std::string& text_of_report,
     const double rise = broker.counters[name].observe(number(counter.value()), first);
     if (name == "events_pulled" || name == "events_wanted" || name.ends_with("summary_updates")) moment[name] += rise;
   }
-  const json::value& shell = member(report, "shell");
+  const json::value& shell = member(report, "runtime");
   moment["allocated_mb"] += number(member(shell, "allocated_bytes")) / (1 << 20);
   moment["loop_page_faults"] += broker.page_faults.observe(number(member(shell, "loop_page_faults")), first);
   for (const json::value& fields : elements(member(report, "links"))) {

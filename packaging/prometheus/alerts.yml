@@ -9,7 +9,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} does not answer"}
 
       - alert: WeirLogHasOneCopy
-        expr: min by (log) (weir_log_settled{role!="spare"}) == 0
+        expr: min by (log) (weir_log_in_sync{role!="spare"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.log }} would not survive another crash"}

@@ -4,9 +4,9 @@ tests:
   - name: a failover that heals is quiet, and one that does not is loud
     interval: 30s
     input_series:
-      - {series: 'weir_log_settled{log="stream-0",role="primary"}', values: 1 0 1 1 1 1 1}
-      - {series: 'weir_log_settled{log="stream-0",role="spare"}', values: 0x6}
-      - {series: 'weir_log_settled{log="stream-1",role="primary"}', values: 1 0x5}
+      - {series: 'weir_log_in_sync{log="stream-0",role="primary"}', values: 1 0 1 1 1 1 1}
+      - {series: 'weir_log_in_sync{log="stream-0",role="spare"}', values: 0x6}
+      - {series: 'weir_log_in_sync{log="stream-1",role="primary"}', values: 1 0x5}
     alert_rule_test:
       - eval_time: 3m
         alertname: WeirLogHasOneCopy

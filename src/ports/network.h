@@ -11,8 +11,9 @@ namespace weir {
 /// Every default time-out must work across a path this long.
 inline constexpr Duration kLongestRoundTrip = 1s;
 
-/// How long a healthy connection may be quiet, if `silence` is the limit on a short path. TCP may deliver nothing for a
-/// round trip while its window grows, and for two when it has lost a packet. Half of `silence` is left for that anyway.
+/// How long a healthy connection may be quiet, if `heartbeat_timeout` is the limit on a short path. TCP may deliver
+/// nothing for a round trip while its window grows, and for two when it has lost a packet. Half of `heartbeat_timeout`
+/// is left for that anyway.
 inline Duration allowed_silence(Duration silence, Duration round_trip) {
   return std::max(silence, silence / 2 + 2 * round_trip);
 }

@@ -66,33 +66,34 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                          json::object& report) {
   const Durations& turns = loop.turns();
   const net::TcpNetwork::Counters& counters = loop.network().counters();
-  report["shell"] = json::object{{"processor_us", os::processor_time().count()},
-                                 {"resident_bytes", os::resident_bytes()},
-                                 {"allocated_bytes", os::allocated_bytes()},
-                                 {"loop_page_faults", os::page_faults_of_this_thread()},
-                                 {"turns", turns.count},
-                                 {"busy_us", turns.total / 1us},
-                                 {"turn_p50_us", turns.bound(0.5) / 1us},
-                                 {"turn_p99_us", turns.bound(0.99) / 1us},
-                                 {"turn_max_us", turns.longest / 1us},
-                                 {"connections", loop.network().connections()},
-                                 {"reads", counters.reads},
-                                 {"writes", counters.writes},
-                                 {"bytes_read", counters.bytes_read},
-                                 {"bytes_written", counters.bytes_written},
-                                 {"accepted", counters.accepted},
-                                 {"turned_away", counters.turned_away},
-                                 {"accept_failures", acceptor.accept_failures.load()},
-                                 {"newcomers", acceptor.waiting.load()},
-                                 {"newcomers_evicted", acceptor.evicted.load()},
-                                 {"tls_failures", counters.tls_failures + acceptor.tls_failures},
-                                 {"dropped_for_garbage", counters.dropped_for_garbage + acceptor.dropped_for_garbage},
-                                 {"dropped_for_silence", acceptor.dropped_for_silence.load()}};
+  report["runtime"] =
+      json::object{{"processor_us", os::processor_time().count()},
+                   {"resident_bytes", os::resident_bytes()},
+                   {"allocated_bytes", os::allocated_bytes()},
+                   {"loop_page_faults", os::page_faults_of_this_thread()},
+                   {"turns", turns.count},
+                   {"busy_us", turns.total / 1us},
+                   {"turn_p50_us", turns.bound(0.5) / 1us},
+                   {"turn_p99_us", turns.bound(0.99) / 1us},
+                   {"turn_max_us", turns.longest / 1us},
+                   {"connections", loop.network().connections()},
+                   {"reads", counters.reads},
+                   {"writes", counters.writes},
+                   {"bytes_read", counters.bytes_read},
+                   {"bytes_written", counters.bytes_written},
+                   {"accepted", counters.accepted},
+                   {"refused", counters.turned_away},
+                   {"accept_failures", acceptor.accept_failures.load()},
+                   {"pending_connections", acceptor.waiting.load()},
+                   {"pending_connections_evicted", acceptor.evicted.load()},
+                   {"tls_failures", counters.tls_failures + acceptor.tls_failures},
+                   {"dropped_for_bad_input", counters.dropped_for_garbage + acceptor.dropped_for_garbage},
+                   {"dropped_for_timeout", acceptor.dropped_for_silence.load()}};
   report["stomp"] =
       json::object{{"connections", stomp.connections.load()},     {"accepted", stomp.accepted.load()},
-                   {"turned_away", stomp.turned_away.load()},     {"events_taken", stomp.events_taken.load()},
+                   {"refused", stomp.turned_away.load()},         {"events_taken", stomp.events_taken.load()},
                    {"messages_sent", stomp.messages_sent.load()}, {"errors_sent", stomp.errors_sent.load()},
-                   {"held_bytes", stomp.held_bytes.load()},       {"cut_for_memory", stomp.cut_for_memory.load()}};
+                   {"held_bytes", stomp.held_bytes.load()},       {"dropped_for_memory", stomp.cut_for_memory.load()}};
   if (json::value* problems = report.if_contains("problems")) {
     for (const std::string& problem : stomp.stalls.problems(Instant::clock::now()))
       problems->as_array().emplace_back(problem);

@@ -144,13 +144,14 @@ gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Op
           .most_bytes = memory_for_stomp(config.tuning)};
 }
 
-/// Peers take a broker for dead `silence` after its last heartbeat, so a stall has to be reported well before that.
+/// Peers take a broker for dead `heartbeat_timeout` after its last heartbeat, so a stall has to be reported well before
+/// that.
 CrashReporter::Options reporter_options(const Tuning& tuning, const net::TcpNetwork::Options& network,
                                         const Broker& broker) {
   return {.suspect = [&broker] { return broker.suspect(); },
           .progress = [&broker] { return broker.filter_progress(); },
-          .hang = std::max<Duration>(tuning.silence, 500ms),
-          .stall = tuning.silence / 8,
+          .hang = std::max<Duration>(tuning.heartbeat_timeout, 500ms),
+          .stall = tuning.heartbeat_timeout / 8,
           .source = network.source,
           .tls = network.tls.as_caller};
 }

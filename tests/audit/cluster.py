@@ -262,7 +262,7 @@ class Cluster:
         return self.await_status(lambda status: status["exit"] == 0, "weir status to exit 0")
 
     def await_calm(self):
-        """Until no role has moved for longer than the setting `settle`."""
+        """Until no role has moved for longer than the setting `failback_delay`."""
         places = None
         while places != (places := holders(status := self.await_health())):
             time.sleep(3.5)

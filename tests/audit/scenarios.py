@@ -302,7 +302,7 @@ def publishing_quota_through_faults(cluster, crowd, dice):
     for feed in feeds:
         feed.busy, feed.extra = False, 3000
     slowing = lambda status: [b["name"] for b in status["brokers"]
-                              if b["up"] and b["report"]["counters"]["publishers_slowed"]]
+                              if b["up"] and b["report"]["counters"]["publishers_throttled"]]
     dead, paused = dice.sample(slowing(cluster.await_status(lambda now: len(slowing(now)) > 1, "both to be slowed")), 2)
     linger(dice, 0, 2)
     cluster.kill(dead)

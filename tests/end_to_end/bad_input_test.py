@@ -34,7 +34,7 @@ class BadInput(WeirTest):
     def test_a_bad_configuration_is_refused_with_its_place(self):
         self.assert_refused(weir("broker", "--config", self.folder / "absent"), "invalid_config", "absent")
         self.assert_refused(self.run_broker("colour = 'red'"), "invalid_config", "broker.toml:5", "'colour'")
-        self.assert_refused(self.run_broker("[settings]\nsilence = 'long'"), "invalid_config", "broker.toml:6")
+        self.assert_refused(self.run_broker("[settings]\nheartbeat_timeout = 'long'"), "invalid_config", "broker.toml:6")
         self.assert_refused(weir("up", "--dir", self.folder, "--set", "slience=1s"), "invalid_config", "'slience'")
         self.assert_refused(weir("up", "--dir", self.folder, "--etcd", "/nowhere"), "invalid_config", "/nowhere")
 

@@ -215,7 +215,7 @@ class Operating(Case):
         questions = []
         roles = {primary: {"role": "primary", "partner": backup}, backup: {"role": "backup", "partner": primary}}
         for name, member in self.members.items():
-            logs = [roles[name] | {"log": "x", "epoch": 1, "complete": True, "settled": True}] if name in roles else []
+            logs = [roles[name] | {"log": "x", "epoch": 1, "complete": True, "in_sync": True}] if name in roles else []
             questions.append(member.reply({"broker": name, "ready": True, "logs": logs}, number))
         return questions
 

@@ -92,7 +92,7 @@ class ClientLink(SecureTest):
             return json.load(reply)
 
     def forwarded(self):
-        return sum(self.report(name)["gauges"].get("forwarded_clients", 0) for name in self.brokers)
+        return sum(self.report(name)["gauges"].get("proxied_clients", 0) for name in self.brokers)
 
     def status(self):
         result = weir("status", "--json", "--server", self.brokers["a1"]["client"])
@@ -230,7 +230,7 @@ class ClientLink(SecureTest):
             publisher.request("SEND", {"destination": "/topic/n", "n": 1})
             self.assertEqual(subscriber.expect("MESSAGE")["n"], "1")
             self.await_health()
-            self.assertIn("forwards connections for clients that cannot reach b1", str(self.status()[1]["warnings"]))
+            self.assertIn("proxies connections for clients that cannot reach b1", str(self.status()[1]["warnings"]))
 
         # The brokers' own links are all sound, and so is the operator's, but no broker can call b1 as a client.
         with BrokenLink("127.9.9.8", "127.9.9.9", also=[(broker["host"], b1["client"]) for broker in self.brokers.values()]):

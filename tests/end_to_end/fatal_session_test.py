@@ -56,7 +56,7 @@ class Bugs(Cluster):
         self.bug = {"LD_PRELOAD": str(library), "FATAL_FILTER_SWITCH": str(self.switch),
                     "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
         with mock.patch.dict(os.environ, self.bug):
-            self.up("--secure", "--brokers", 4, "--sites", 1, "--set", "settle=1s", *options)
+            self.up("--secure", "--brokers", 4, "--sites", 1, "--set", "failback_delay=1s", *options)
         self.trust(self.folder / "cluster")
         self.server = self.brokers["a1"]["client"]
         self.addCleanup(self.kill_brokers)
@@ -131,7 +131,7 @@ class Bugs(Cluster):
         self.assertEqual(self.session(self.acme, "fatal").events(1), events)
 
     def test_an_abort_that_another_process_sends_is_put_down_to_nobody(self):
-        self.up_with_bug("--set", "silence=60s")
+        self.up_with_bug("--set", "heartbeat_timeout=60s")
         fatal, _ = self.neighbours()
         self.switch.touch()
         print(json.dumps({"op": "subscribe", "id": 1, "filter": "s LIKE '%fatal:load:slow%'"}),
@@ -169,7 +169,7 @@ class Memory(Cluster):
                     pass
 
     def test_a_session_that_outgrew_one_broker_is_left_unloaded_by_the_next(self):
-        self.up_secure(4, 1, "--set", "memory_limit=64GiB", "--set", "settle=1s")
+        self.up_secure(4, 1, "--set", "memory_limit=64GiB", "--set", "failback_delay=1s")
         fatal, innocent = self.neighbours()
         self.tenant("set", "acme", "--max-filter-work", 0, "--max-filter-bytes", 0)
         # Only the first broker does not know what it may have.

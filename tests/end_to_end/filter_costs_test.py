@@ -64,10 +64,10 @@ class Quotas(LoadTest):
             home = next_status(subscriber, "connected")["broker"]
             self.assert_all_acknowledged(subscribe_all(subscriber, [f"q = {n}" for n in range(subscriptions)]))
             self.tenant("set", tenant, "--max-filter-bytes", 1000)
-            before = self.report(home)["shell"]["processor_us"]
+            before = self.report(home)["runtime"]["processor_us"]
             answers = change_all(subscriber, [("modify", subscriptions, f"q = '{'x' * 150}'")] * 8000)
             self.assertEqual({answer.get("code") for answer in answers}, {"quota_exceeded"})
-            return (self.report(home)["shell"]["processor_us"] - before) / 1e6
+            return (self.report(home)["runtime"]["processor_us"] - before) / 1e6
 
         small = processor_seconds("small", 120)
         self.assertLess(processor_seconds("large", 120_000), 10 * max(small, 0.1))  # It has 1,000 times as many.
@@ -96,7 +96,7 @@ class Turns(LoadTest):
 
     def test_events_that_a_turn_has_no_time_to_match_are_caught_up_on(self):
         self.flood("matching_per_turn=1ms")
-        self.assertTrue(self.notices("matching_cut_short"))
+        self.assertTrue(self.notices("matching_budget_exceeded"))
 
 
 if __name__ == "__main__":

@@ -109,7 +109,7 @@ class Floods(SecureTest):
             stranger.socket.close()
         metrics = self.https(self.a1["http"], "/metrics", f"Bearer {self.operator}")[1]
         self.assertRegex(metrics, rf"(?m)^weir_stomp_errors_total\S* {count}$")
-        self.assertLess((self.plan / "logs" / "a1.log").read_text().count("client_turned_away"), count / 2)
+        self.assertLess((self.plan / "logs" / "a1.log").read_text().count("client_refused"), count / 2)
 
 
 if __name__ == "__main__":

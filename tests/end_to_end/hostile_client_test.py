@@ -133,22 +133,22 @@ class Limits(RawClient):
         self.assertEqual(self.next(OPENED, ENDED)[0], OPENED)
 
     def test_a_full_broker_takes_no_new_sessions_but_resumes_old_ones(self):
-        self.up_and_greet("most_sessions=1")
+        self.up_and_greet("max_sessions=1")
         stop(self.subscribe("a1", "old", "n > 0").process)
-        self.assertIn("most_sessions", self.resume("a1", "new").next()["message"])
+        self.assertIn("max_sessions", self.resume("a1", "new").next()["message"])
         self.assertEqual(self.ties(), 1)
         self.publish("a1", [{"n": 1}])
         self.assertEqual(self.resume("a1", "old").events(1), [{"n": 1}])
 
     def test_a_full_stream_takes_no_new_names(self):
-        self.up_and_greet("most_publishers=1")
+        self.up_and_greet("max_publishers=1")
         self.publish("a1", [{"n": 1}], name="old")
         for broker in self.brokers.values():
-            self.assertIn("most_publishers", weir("pub", "-s", broker["client"], stdin='{"n": 1}\n').stderr)
+            self.assertIn("max_publishers", weir("pub", "-s", broker["client"], stdin='{"n": 1}\n').stderr)
         self.publish("a1", [{"n": 2}], name="old")
 
     def test_names_that_are_asked_for_and_abandoned_are_not_kept(self):
-        self.up_and_greet("silence=10s")
+        self.up_and_greet("heartbeat_timeout=10s")
         self.wire.sendall(b"".join(opening(n, SUBSCRIBER, b"s%d" % n) + frame(CLOSE, n, 0) for n in range(1, 50)))
         self.open(50, SUBSCRIBER, b"kept")
         wait_until(lambda: self.ties() == 1, "the names to go")
@@ -182,7 +182,7 @@ class HostileTenant(RawClient, SecureTest):
 class HostileClient(RawClient):
     def setUp(self):
         super().setUp()
-        self.up_and_greet("silence=10s")  # Nobody is to be failed over.
+        self.up_and_greet("heartbeat_timeout=10s")  # Nobody is to be failed over.
         self.bystander = self.subscribe("a1", "bystander", "n > 0")
         self.publish("a1", [{"n": 1}])
 

@@ -35,7 +35,7 @@ class Placement(HostsTest):
         """For each log that is settled, the hosts of its two copies."""
         return {log["log"]: {broker["client"].split(":")[0], self.brokers[log["partner"]]["host"]}
                 for broker in self.status(via)[1]["brokers"] for log in (broker["report"] or {}).get("logs", [])
-                if log["role"] == "primary" and log["settled"]}
+                if log["role"] == "primary" and log["in_sync"]}
 
     def test_one_of_three_hosts_of_four_brokers_is_lost_with_its_disks(self):
         # A test has only twenty ports, so the brokers of a host have theirs closer together than usual.

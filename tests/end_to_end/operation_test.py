@@ -57,7 +57,7 @@ class Up(WeirTest):
         address = self.brokers["a1"]["http"]
         self.assertEqual(http_get(address, "/readyz")[0], 200)
         self.assertEqual(http_get(address, "/nothing")[0], 404)
-        self.assertGreater(json.loads(http_get(address, "/status")[1])["shell"]["bytes_read"], 0)
+        self.assertGreater(json.loads(http_get(address, "/status")[1])["runtime"]["bytes_read"], 0)
 
 
 class DataFolders(WeirTest):

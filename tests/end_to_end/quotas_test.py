@@ -58,7 +58,7 @@ class Quotas(TenantTest):
             lines.write('{"from": "acme"}\n')
         reports = lambda: [self.https(broker["http"], "/metrics", f"Bearer {self.operator}")[1]
                            for broker in self.brokers.values()]
-        slowed = lambda: sum(map(int, re.findall(r"^weir_publishers_slowed_total\S* (\d+)", "".join(reports()), re.M)))
+        slowed = lambda: sum(map(int, re.findall(r"^weir_publishers_throttled_total\S* (\d+)", "".join(reports()), re.M)))
         wait_until(lambda: slowed() >= 2, "its second connection to be slowed")
         self.publish("a1", [{"from": "house"}])
         self.assertEqual(subscriber.events(1), [{"from": "house"}])

@@ -92,7 +92,7 @@ class Room(RetentionTest):
         backup = self.stream_at("a1")["partner"]
         self.kill(backup)
         self.brokers.pop(backup)
-        wait_until(lambda: self.stream_at("a1")["settled"] and self.stream_at("a1")["partner"] in self.brokers,
+        wait_until(lambda: self.stream_at("a1")["in_sync"] and self.stream_at("a1")["partner"] in self.brokers,
                    "a new backup to fetch the history")
         missed += self.publish_until_warned("oldest")
         while not self.expired():

@@ -57,7 +57,7 @@ class Strangers(PlanningTest):
             stranger.sendall((1 << 20).to_bytes(4, "little"))
             self.assertEqual(stranger.recv(100), b"")
         status = self.https(self.brokers["a1"]["http"], "/status", f"Bearer {self.operator}")[1]
-        self.assertEqual(json.loads(status)["shell"]["dropped_for_garbage"], 1)
+        self.assertEqual(json.loads(status)["runtime"]["dropped_for_bad_input"], 1)
 
     def test_websockets_need_tls_and_a_credential_too(self):
         address = self.brokers["a1"]["stomp"]
@@ -114,7 +114,7 @@ class Strangers(PlanningTest):
             plain.sendall(b"\1\0\0\0\0")
             self.assertEqual(plain.recv(100), b"")
         status = self.https(self.brokers["a1"]["http"], "/status", f"Bearer {self.operator}")[1]
-        self.assertEqual(json.loads(status)["shell"]["tls_failures"], 3)
+        self.assertEqual(json.loads(status)["runtime"]["tls_failures"], 3)
 
     def test_etcd_needs_a_certificate_of_this_cluster_and_holds_no_secret(self):
         acme = self.tenant("add", "acme")

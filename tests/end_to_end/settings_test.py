@@ -8,7 +8,7 @@ from harness import WeirTest, stop, weir
 SIZES = ["segment_bytes", "cache_bytes", "unsaved_bytes", "chunk_bytes", "link_backlog_bytes", "client_backlog_bytes",
          "edge_backlog_bytes", "hold_bytes", "catch_up_buffer_bytes", "replay_cache_bytes", "pending_bytes"]
 PACES = ["edge_tick", "relay_tick", "relay_pace", "flush_tick", "events_first", "turn_pace_us", "client_pace_us",
-         "courier_writes", "strain_percent", "flushes_before_delivery", "relay_fanout", "checkpoint", "watermark_interval"]
+         "socket_writer_writes", "strain_percent", "flushes_before_delivery", "relay_fanout", "checkpoint", "watermark_interval"]
 LEAST, MOST = 0, 1
 
 
@@ -43,7 +43,7 @@ class Settings(WeirTest):
         self.assert_survives_a_restart({name: self.range_of(name)[LEAST] for name in SIZES + PACES})
 
     def test_the_greatest_values_work(self):
-        names = SIZES + PACES + ["heartbeat", "silence", "slow_disk", "most_sessions", "most_publishers"]
+        names = SIZES + PACES + ["heartbeat", "heartbeat_timeout", "slow_disk", "max_sessions", "max_publishers"]
         self.assert_survives_a_restart({name: self.range_of(name)[MOST] for name in names})
 
 

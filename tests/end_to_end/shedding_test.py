@@ -50,7 +50,7 @@ class Shedding(LoadTest):
         self.assertTrue(0 < self.report("a1")["gauges"]["memory_limit_bytes"] < machine / 2)
 
     def test_a_tenant_whose_filters_only_look_selective_is_unloaded_and_loses_nothing(self):
-        self.up_secure(2, 1, "--set", "settle=8s")
+        self.up_secure(2, 1, "--set", "failback_delay=8s")
         sly = self.tenant("add", "sly")
         modest, dear = self.listen(sly, "modest", "n >= 0"), self.session(sly, "dear")
         self.assert_all_acknowledged(subscribe_all(dear, [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 5001)]))
@@ -67,7 +67,7 @@ class Shedding(LoadTest):
 
     def test_long_strings_from_another_tenant_only_slow_the_tenant_that_searches_them(self):
         # Under ThreadSanitizer a turn can take a second, and a client that reconnects begins its event again.
-        self.up_secure(2, 1, "--set", "silence=10s")
+        self.up_secure(2, 1, "--set", "heartbeat_timeout=10s")
         searcher = self.session(self.tenant("add", "searcher"), "s")
         selectors = [f"n > -{n} AND s LIKE '%a_{n % 100}z%'" for n in range(1, 2001)]
         self.assert_all_acknowledged(subscribe_all(searcher, selectors))
@@ -110,7 +110,7 @@ class Shedding(LoadTest):
 class Quarantine(LoadTest):
     def setUp(self):
         super().setUp()
-        self.up_secure(3, 1, "--set", "quarantine=10s", "--set", "settle=1s")
+        self.up_secure(3, 1, "--set", "quarantine=10s", "--set", "failback_delay=1s")
         self.acme = self.tenant("add", "acme")
         self.await_health()
 

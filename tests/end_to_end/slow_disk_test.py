@@ -21,7 +21,7 @@ class SlowDisk(WeirTest):
         preloaded = {"LD_PRELOAD": str(library), "SLOW_DISK_FOLDER": str(self.folder),
                      "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
         with mock.patch.dict(os.environ, preloaded):
-            self.up("--brokers", 3, "--sites", 1, "--streams", 1, "--set", "settle=1s")
+            self.up("--brokers", 3, "--sites", 1, "--streams", 1, "--set", "failback_delay=1s")
         self.await_health()
         wait_until(lambda: self.roles_of("a1").get("stream-0") == "primary", "a1 to lead the stream")
 

@@ -143,7 +143,7 @@ class Stalls(StatusTest):
         self.assertEqual(self.metric("b1", "weir_problems"), 0)
 
     def test_the_others_say_what_a_frozen_broker_holds_up(self):
-        self.up("--brokers", 3, "--set", "silence=10min")  # So it is never given up.
+        self.up("--brokers", 3, "--set", "heartbeat_timeout=10min")  # So it is never given up.
         self.await_health()
         os.kill(self.brokers["b1"]["pid"], signal.SIGSTOP)
         status = self.status()

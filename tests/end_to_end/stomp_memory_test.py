@@ -58,7 +58,7 @@ class StompMemory(SecureTest):
             received = threads.map(lambda reader: [reader.next().get("n") for _ in range(3)], readers)
             self.publish_large(3, MIB)
             self.assertEqual(list(received), [["0", "1", "2"]] * len(readers))
-        self.assertEqual(self.report()["stomp"]["cut_for_memory"], 0)
+        self.assertEqual(self.report()["stomp"]["dropped_for_memory"], 0)
 
     def test_connections_that_do_not_read_are_added_up_and_a_durable_one_loses_nothing(self):
         durable = {"id": 1, "destination": "/topic/big", "ack": "client", "activemq.subscriptionName": "s"}
@@ -70,9 +70,9 @@ class StompMemory(SecureTest):
         self.publish_large(20, 500_000)
         self.assertEqual([bystander.next().get("n") for _ in range(20)], [str(n) for n in range(20)])
 
-        wait_until(lambda: self.report()["stomp"].get("cut_for_memory"), "connections to be cut")
+        wait_until(lambda: self.report()["stomp"].get("dropped_for_memory"), "connections to be cut")
         self.assertLess(self.report()["stomp"]["held_bytes"], 32 * MIB)
-        self.assertIn("stomp_connection_cut greedy", (self.plan / "logs" / "a1.log").read_text())
+        self.assertIn("stomp_connection_dropped greedy", (self.plan / "logs" / "a1.log").read_text())
         for caller in stalled:
             caller.socket.close()
         for n in 0, 29:
@@ -85,7 +85,7 @@ class StompMemory(SecureTest):
         for caller in callers:
             caller.socket.sendall(b"SEND\ndestination:/topic/t\n\n" + b"x" * 100_000)
         self.assert_served(self.honest)
-        wait_until(lambda: self.report()["stomp"].get("cut_for_memory"), "connections to be cut")
+        wait_until(lambda: self.report()["stomp"].get("dropped_for_memory"), "connections to be cut")
         replies = []
         for caller in callers:
             caller.socket.sendall(b"\0")

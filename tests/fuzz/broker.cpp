@@ -57,7 +57,7 @@ void fuzz(Bytes input) {
   World world(1);
   ClusterPlan plan{.brokers_in_site = {3}, .shape = {.groups_per_broker = 1}};
   plan.settings.heartbeat = plan.settings.watermark_interval = 50ms;
-  plan.settings.settle = 100ms;
+  plan.settings.failback_delay = 100ms;
   plan.settings.chunk_bytes = 128;
   Cluster cluster(world, plan);
 

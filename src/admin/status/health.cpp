@@ -77,7 +77,7 @@ std::string flaw_in(const Claim& claim, const Claim& other) {
   const std::string state = copy.state.empty() ? "" : " (" + copy.state + ")";
   if (copy.partner != other.broker->name) return fmt::format("{} does not name {} as partner", who, other.broker->name);
   if (!copy.complete) return who + " has an incomplete copy" + state;
-  if (!copy.settled) return who + " has not settled" + state;
+  if (!copy.settled) return who + " is not in sync" + state;
   return {};
 }
 
@@ -111,7 +111,7 @@ void add_broken_links(const BrokerHealth& broker, Health& health) {
     if (!peer || !peer->up || number(peer->report, "uptime_ms") < kTimeToLinkMs) continue;
     const std::string via = text(entry, "via"), harm = text(entry, "harm");
     std::string sentence = fmt::format("{}: its link to {} is broken", broker.name, peer->name);
-    if (!via.empty()) sentence += fmt::format(", and {} forwards between them", via);
+    if (!via.empty()) sentence += fmt::format(", and {} proxies between them", via);
     const auto about = flag(entry, "only_a_risk") ? Problem::About::risk : Problem::About::finding;
     if (harm.empty())
       health.warnings.push_back(sentence);
@@ -140,7 +140,7 @@ void BrokerHealth::take_report(const Result<json::value>& reply) {
   ready = flag(report, "ready");
   for (const json::value& copy : list(report, "logs")) {
     copies.push_back({text(copy, "log"), text(copy, "role"), text(copy, "partner"), text(copy, "state"),
-                      number(copy, "epoch"), flag(copy, "complete"), flag(copy, "settled"),
+                      number(copy, "epoch"), flag(copy, "complete"), flag(copy, "in_sync"),
                       number(copy, "entries_kept"), text(copy, "learner")});
   }
 }

@@ -16,7 +16,7 @@ class Judging : public testing::Test {
  protected:
   static json::object copy(const char* role, int epoch, const char* partner) {
     return {{"log", "stream-0"},  {"role", role},     {"epoch", epoch},
-            {"partner", partner}, {"complete", true}, {"settled", true}};
+            {"partner", partner}, {"complete", true}, {"in_sync", true}};
   }
   static json::object report(const char* broker, json::array logs) {
     return {{"broker", broker}, {"ready", true}, {"logs", std::move(logs)}};
@@ -52,7 +52,7 @@ TEST_F(Judging, ABrokenLinkIsAWarningUnlessItDoesHarm) {
   reports["c"]["uptime_ms"] = 60'000;
   reports["a"]["unreachable"] = json::parse(R"([{"peer": "c", "via": "b", "harm": ""}])");
   EXPECT_TRUE(judged().healthy());
-  EXPECT_THAT(judged().warnings, testing::ElementsAre("a: its link to c is broken, and b forwards between them"));
+  EXPECT_THAT(judged().warnings, testing::ElementsAre("a: its link to c is broken, and b proxies between them"));
   reports["a"]["unreachable"] = json::parse(R"([{"peer": "c", "via": "", "harm": "events wait"}])");
   EXPECT_EQ(first_problem(), "a: its link to c is broken; events wait");
 }
@@ -81,9 +81,9 @@ TEST_F(Judging, EvenAnIdleBrokerMustBeUpReadyAndItself) {
 
 TEST_F(Judging, EachCopyMustBeCompleteAndSettled) {
   for (const char* broker : {"a", "b"}) {
-    for (const char* field : {"complete", "settled"}) {
+    for (const auto& [field, words] : {std::pair("complete", "incomplete"), std::pair("in_sync", "not in sync")}) {
       field_of_copy(broker, field) = false;
-      EXPECT_THAT(first_problem(), HasSubstr(field));
+      EXPECT_THAT(first_problem(), HasSubstr(words));
       field_of_copy(broker, field) = true;
     }
   }

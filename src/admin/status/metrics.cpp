@@ -21,7 +21,7 @@ struct Plain {
 constexpr Plain kPlain[] = {
     {"counters", "events_published", "events_published_total", "Events taken from publishers."},
     {"counters", "events_refused", "events_refused_total", "Events refused, such as malformed ones."},
-    {"counters", "publishers_slowed", "publishers_slowed_total", "Times that a publisher waited for its tenant's rate."},
+    {"counters", "publishers_throttled", "publishers_throttled_total", "Times that a publisher waited for its tenant's rate."},
     {"counters", "events_forwarded", "events_forwarded_total", "Events sent down a flow by a stream or relay here."},
     {"counters", "events_withheld", "events_withheld_total", "Events that a summary kept off a flow."},
     {"counters", "events_pulled", "events_pulled_total", "Events that arrived at this edge."},
@@ -58,8 +58,8 @@ constexpr Plain kPlain[] = {
     {"gauges", "etcd_generation", "etcd_generation", "How many times the brokers have rebuilt etcd's contents."},
     {"gauges", "etcd_rebuilding", "etcd_rebuilding", "1 while this broker waits for etcd's contents to be rebuilt."},
     {"gauges", "peer_links", "peer_links", "Connections to other brokers."},
-    {"gauges", "forwarded_clients", "forwarded_clients", "Connections passed on to a broker that their client cannot reach."},
-    {"gauges", "detours", "detours", "Links to other brokers that a third forwards, because the direct one is broken."},
+    {"gauges", "proxied_clients", "proxied_clients", "Connections passed on to a broker that their client cannot reach."},
+    {"gauges", "proxied_links", "proxied_links", "Links to other brokers that a third forwards, because the direct one is broken."},
     {"gauges", "journal_segments", "journal_segments", "Files of the journal on disk."},
     {"gauges", "disk_nearly_full", "disk_nearly_full", "1 while publishes are refused for lack of disk."},
     {"gauges", "disk_slow", "disk_slow", "1 while this broker's disk hangs or crawls."},
@@ -68,24 +68,24 @@ constexpr Plain kPlain[] = {
     {"gauges", "disk_unflushed_bytes", "disk_unflushed_bytes", "Bytes held in memory until the disk has flushed them."},
     {"gauges", "retention_used_percent", "retention_used_ratio", "Share in use of the room for events. At 1, sessions are ended.", 100},
     {"gauges", "sessions_at_risk", "sessions_at_risk", "Sessions here that hold back a stream that is short of room."},
-    {"shell", "processor_us", "processor_seconds_total", "Processor time of the whole process.", 1e6},
-    {"shell", "resident_bytes", "resident_bytes", "Memory in use."},
-    {"shell", "allocated_bytes", "allocated_bytes", "The part of it that holds data, and is not spare."},
-    {"shell", "loop_page_faults", "loop_page_faults_total", "Page faults on the event loop, each of which stalls it."},
-    {"shell", "busy_us", "loop_busy_seconds_total", "Time that the event loop spent working.", 1e6},
-    {"shell", "turns", "loop_turns_total", "Turns of the event loop."},
-    {"shell", "bytes_read", "read_bytes_total", "Bytes read from clients and brokers."},
-    {"shell", "bytes_written", "written_bytes_total", "Bytes written to clients and brokers."},
-    {"shell", "accepted", "connections_accepted_total", "Connections accepted."},
-    {"shell", "turned_away", "connections_turned_away_total", "Connections refused because there were too many."},
-    {"shell", "tls_failures", "tls_failures_total", "Clients' and brokers' connections on which TLS failed."},
-    {"shell", "newcomers", "newcomers", "Connections, to any port, that have not yet sent their first message."},
-    {"shell", "newcomers_evicted", "newcomers_evicted_total", "Those of them that were closed to make room."},
+    {"runtime", "processor_us", "processor_seconds_total", "Processor time of the whole process.", 1e6},
+    {"runtime", "resident_bytes", "resident_bytes", "Memory in use."},
+    {"runtime", "allocated_bytes", "allocated_bytes", "The part of it that holds data, and is not spare."},
+    {"runtime", "loop_page_faults", "loop_page_faults_total", "Page faults on the event loop, each of which stalls it."},
+    {"runtime", "busy_us", "loop_busy_seconds_total", "Time that the event loop spent working.", 1e6},
+    {"runtime", "turns", "loop_turns_total", "Turns of the event loop."},
+    {"runtime", "bytes_read", "read_bytes_total", "Bytes read from clients and brokers."},
+    {"runtime", "bytes_written", "written_bytes_total", "Bytes written to clients and brokers."},
+    {"runtime", "accepted", "connections_accepted_total", "Connections accepted."},
+    {"runtime", "refused", "connections_refused_total", "Connections refused because there were too many."},
+    {"runtime", "tls_failures", "tls_failures_total", "Clients' and brokers' connections on which TLS failed."},
+    {"runtime", "pending_connections", "pending_connections", "Connections, to any port, that have not yet sent their first message."},
+    {"runtime", "pending_connections_evicted", "pending_connections_evicted_total", "Those of them that were closed to make room."},
     {"stomp", "connections", "stomp_connections", "Connections to the STOMP port, WebSockets included."},
     {"stomp", "accepted", "stomp_connections_accepted_total", "Connections accepted on the STOMP port."},
-    {"stomp", "turned_away", "stomp_turned_away_total", "STOMP clients refused for lack of open files or memory."},
+    {"stomp", "refused", "stomp_connections_refused_total", "STOMP clients refused for lack of open files or memory."},
     {"stomp", "held_bytes", "stomp_held_bytes", "Memory that counts toward stomp_bytes."},
-    {"stomp", "cut_for_memory", "stomp_cut_for_memory_total", "STOMP connections closed for holding too much."},
+    {"stomp", "dropped_for_memory", "stomp_dropped_for_memory_total", "STOMP connections closed for holding too much."},
     {"stomp", "events_taken", "stomp_sends_total", "SEND frames passed on to the cluster."},
     {"stomp", "messages_sent", "stomp_messages_total", "MESSAGE frames written."},
     {"stomp", "errors_sent", "stomp_errors_total", "STOMP connections that ended with an ERROR frame."},
@@ -100,9 +100,13 @@ constexpr std::pair<std::string_view, std::string_view> kTimings[] = {
 // clang-format on
 
 /// Written even at zero, since Prometheus sees no increase in a series' first sample, and alerts rest on these.
-constexpr std::string_view kAlarmingNotices[] = {
-    "took_over", "peer_down",           "session_fell_behind",  "session_expired",
-    "data_lost", "publisher_held_back", "stored_filter_invalid"};
+constexpr std::string_view kAlarmingNotices[] = {"took_over",
+                                                 "peer_down",
+                                                 "session_fell_behind",
+                                                 "session_expired",
+                                                 "data_lost",
+                                                 "publisher_back_pressured",
+                                                 "stored_filter_invalid"};
 
 class Exposition {
  public:
@@ -142,7 +146,7 @@ void write_logs(Exposition& out, const json::array& logs) {
     for (const json::value& log : logs)
       out.sample(value_of(log), fmt::format("{{log={},role={}}}", quoted(text(log, "log")), quoted(text(log, "role"))));
   };
-  family("log_settled", "1 if this copy and its partner are in step.", [](auto& log) { return flag(log, "settled"); });
+  family("log_in_sync", "1 if this copy and its partner are in step.", [](auto& log) { return flag(log, "in_sync"); });
   family("log_epoch", "Rises whenever the log changes hands.", [](auto& log) { return number(log, "epoch"); });
   family("log_entries", "Entries that cannot be trimmed yet.", [](auto& log) { return number(log, "entries_kept"); });
 }

@@ -94,11 +94,11 @@ Figures figures_of(const std::vector<const BrokerHealth*>& brokers, const std::v
   Figures figures;
   for (const BrokerHealth* broker : brokers) {
     for (const auto& [figure, key] : kGauges) figures.*figure += number(field(broker->report, "gauges"), key);
-    figures.memory_bytes += number(field(broker->report, "shell"), "resident_bytes");
+    figures.memory_bytes += number(field(broker->report, "runtime"), "resident_bytes");
   }
   for (const Span& span : spans) {
     for (const auto& [figure, key] : kRates) figures.*figure += span.rate("counters", key);
-    figures.cores += span.rate("shell", "processor_us") / 1e6;
+    figures.cores += span.rate("runtime", "processor_us") / 1e6;
   }
   for (const auto& [latency, timing] : kTimings) {
     Durations timed;
@@ -118,7 +118,7 @@ BrokerPulse pulse_of(const BrokerHealth& broker, const std::optional<Span>& span
   pulse.relays = number(field(broker.report, "gauges"), "relays");
   for (const json::value& session : list(broker.report, "slowest"))
     pulse.lag_ms = std::max(pulse.lag_ms, number(session, "lag_ms"));
-  if (span) pulse.busy = span->rate("shell", "busy_us") / 1e6;
+  if (span) pulse.busy = span->rate("runtime", "busy_us") / 1e6;
   pulse.figures = figures_of({&broker}, span ? std::vector{*span} : std::vector<Span>());
   return pulse;
 }
@@ -164,7 +164,7 @@ std::vector<StreamPulse> streams_of(const Health& health) {
 void add_sessions_and_news(Pulse& pulse, const BrokerHealth& broker) {
   for (const json::value& slow : list(broker.report, "slowest"))
     pulse.slowest.push_back({text(slow, "session"), broker.name, text(slow, "state"), number(slow, "lag_ms")});
-  for (const json::value& item : list(broker.report, "news")) {
+  for (const json::value& item : list(broker.report, "recent_notices")) {
     if (text(item, "what") == "log_founded") continue;  // Every broker has several at its first start.
     pulse.news.push_back(
         {broker.name, text(item, "what"), text(item, "detail"), number(item, "number"), number(item, "age_ms")});

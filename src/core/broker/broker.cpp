@@ -17,7 +17,7 @@ struct Broker::Parts {
       : context{.settings = options.settings,
                 .clock = {.started = now, .now = now},
                 .tenants = {.operator_hash = std::move(options.operator_hash),
-                            .settle = options.settings.settle,
+                            .failback_delay = options.settings.failback_delay,
                             .least_share_to_shed = options.least_share_to_shed,
                             .read_memory = std::move(options.read_memory)},
                 .telemetry = {.clock = context.clock, .listener = std::move(options.notice)},

@@ -24,7 +24,7 @@ json::array logs_of(Roles& roles) {
                     {"partner", context.cluster.name_of(standing.partner)},
                     {"learner", context.cluster.name_of(replica->learner())},
                     {"complete", standing.complete},
-                    {"settled", standing.settled},
+                    {"in_sync", standing.settled},
                     {"state", standing.state},
                     {"head", local_log.head()},
                     {"trimmed", local_log.trimmed()},
@@ -63,7 +63,7 @@ json::object counters_of(const Context& context) {
   const Counters& counters = context.telemetry.counters;
   json::object all{{"events_published", counters.events_published},
                    {"events_refused", counters.events_refused},
-                   {"publishers_slowed", counters.publishers_slowed},
+                   {"publishers_throttled", counters.publishers_throttled},
                    {"events_forwarded", counters.events_forwarded},
                    {"events_withheld", counters.events_withheld},
                    {"events_pulled", counters.events_pulled},
@@ -113,7 +113,7 @@ json::object gauges_of(Roles& roles) {
           {"edge_summary_entries", roles.edge.upstream().summary().entries()},
           {"relays", roles.relays.size()},
           {"client_connections", roles.front_end.connections()},
-          {"forwarded_clients", roles.front_end.proxy().connections()},
+          {"proxied_clients", roles.front_end.proxy().connections()},
           {"lookups_waiting", roles.front_end.lookups_waiting()},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"catch_up_buffer_bytes", roles.edge.recorded_bytes()},
@@ -125,7 +125,7 @@ json::object gauges_of(Roles& roles) {
           {"etcd_rebuilding", roles.directory.rebuild() ? 1 : 0},
           {"directory_copy_bytes", roles.directory.local_copy().snapshot_bytes()},
           {"peer_links", roles.host.peers.count()},
-          {"detours", roles.host.peers.detours()},
+          {"proxied_links", roles.host.peers.detours()},
           {"journal_segments", roles.host.journal.segment_count()},
           {"disk_slow", roles.host.journal.disk_health().is_slow() ? 1 : 0},
           {"disk_recovering", roles.host.journal.disk_health().state == DiskHealth::State::recovering ? 1 : 0},
@@ -214,7 +214,7 @@ json::array unreachable_of(Roles& roles) {
     std::string harm;
     const bool holds_up_work = is_needed && via == kNoBroker;
     if (holds_up_work)
-      harm = "no other broker forwards for it, so what needs that broker waits";
+      harm = "no other broker proxies for it, so what needs that broker waits";
     else if (holds_a_log && peers.linked_peers() < 2)
       harm = "it reaches too few other brokers to replace a log's partner";
     list.push_back({{"peer", context.cluster.name_of(peer)},
@@ -288,7 +288,7 @@ Findings findings_of(Roles& roles) {
     findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
                                 "% of its room in memory; more disk will not help, but raising log_index_bytes will");
   for (const auto& [target, count] : roles.front_end.proxy().by_target())
-    findings.warnings.push_back(fmt::format("it forwards connections for clients that cannot reach {}: {} in all",
+    findings.warnings.push_back(fmt::format("it proxies connections for clients that cannot reach {}: {} in all",
                                             roles.host.context.cluster.name_of(target), count));
   roles.edge.retention().add_to(findings);
   add_shedding(findings, roles);
@@ -338,7 +338,7 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"gauges", gauges_of(roles)},
           {"timings", timings_of(context.telemetry.timings)},
           {"notices", notices_of(context.telemetry.notices)},
-          {"news", news_of(context)},
+          {"recent_notices", news_of(context)},
           {"slowest", slowest_of(roles.edge)}};
 }
 

@@ -17,7 +17,7 @@ struct Context {
   Settings settings;
   TurnClock clock;
   ClusterView cluster;
-  Tenancy tenants{.settle = settings.settle};
+  Tenancy tenants{.failback_delay = settings.failback_delay};
   Telemetry telemetry{.clock = clock};
   std::mt19937_64 random;
 

@@ -66,7 +66,8 @@ void Forwarder::close_idle_pairs() {
   std::vector<ConnectionId> idle;
   for (const auto& [connection, side] : sides_) {
     const Instant heard_at = std::max(side.heard_at, sides_.at(side.other).heard_at);
-    if (side.is_caller && clock_.now - heard_at > kMostIdleTime + settings_.silence) idle.push_back(connection);
+    if (side.is_caller && clock_.now - heard_at > kMostIdleTime + settings_.heartbeat_timeout)
+      idle.push_back(connection);
   }
   for (const ConnectionId connection : idle) on_closed(connection);
 }

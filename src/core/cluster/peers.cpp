@@ -76,7 +76,7 @@ Link Peers::reach_by_any_path(BrokerId peer) {
   if (raw(detour.established) && (!link || detour.since < direct.since)) return reach(Path{peer, true});
   // Most failures are of the peer itself, and by the end of this wait its roles have moved.
   if (link || direct.troubled_since == kNever ||
-      !context_.clock.due(direct.troubled_since + context_.settings.silence / 2))
+      !context_.clock.due(direct.troubled_since + context_.settings.heartbeat_timeout / 2))
     return link;
   return reach(Path{peer, true});
 }
@@ -90,9 +90,9 @@ std::vector<Peers::Unreachable> Peers::unreachable() const {
   std::vector<Unreachable> list;
   for (std::uint32_t id = 0; id < slots_.size(); ++id) {
     const Slot &direct = slots_[id], &detour = detours_[id];
-    if (!direct.down || context_.clock.now - direct.troubled_since < context_.settings.silence) continue;
+    if (!direct.down || context_.clock.now - direct.troubled_since < context_.settings.heartbeat_timeout) continue;
     if (context_.clock.now - direct.wanted_at > kLinger / 2) continue;
-    const bool is_needed = context_.clock.now - detour.wanted_at < context_.settings.silence;
+    const bool is_needed = context_.clock.now - detour.wanted_at < context_.settings.heartbeat_timeout;
     list.push_back({BrokerId{id}, is_needed, raw(detour.established) ? detour.via : kNoBroker});
   }
   return list;
@@ -111,14 +111,14 @@ bool Peers::is_down(BrokerId peer) const { return raw(peer) < slots_.size() && s
 
 bool Peers::is_silent(BrokerId peer) const {
   return peer != context_.cluster.self && raw(peer) < slots_.size() &&
-         context_.clock.now - slots_[raw(peer)].heard_at >= context_.settings.silence;
+         context_.clock.now - slots_[raw(peer)].heard_at >= context_.settings.heartbeat_timeout;
 }
 
 bool Peers::is_steady(BrokerId peer) const {
   if (peer == context_.cluster.self) return true;
   if (raw(peer) >= slots_.size()) return false;
   const Slot& state = slots_[raw(peer)];
-  return raw(state.established) && context_.clock.now - state.since >= context_.settings.settle;
+  return raw(state.established) && context_.clock.now - state.since >= context_.settings.failback_delay;
 }
 
 bool Peers::is_full(BrokerId peer) const {
@@ -129,7 +129,7 @@ bool Peers::is_full(BrokerId peer) const {
 
 void Peers::note_spare_bytes(Slot& state, std::uint64_t bytes) {
   state.spare_bytes = bytes;
-  if (bytes == 0) state.full_until = context_.clock.now + context_.settings.settle;
+  if (bytes == 0) state.full_until = context_.clock.now + context_.settings.failback_delay;
 }
 
 Duration Peers::round_trip(Link link) const {
@@ -309,7 +309,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
   connections_[connection] = path;
   if (path.is_detour)
     context_.telemetry.notice(
-        "detour_made", context_.cluster.name_of(path.peer) + " through " + context_.cluster.name_of(greeting.via));
+        "link_proxied", context_.cluster.name_of(path.peer) + " through " + context_.cluster.name_of(greeting.via));
   else if (state.down)
     context_.telemetry.notice("peer_up", context_.cluster.name_of(path.peer));
   state = {.established = connection,
@@ -347,7 +347,8 @@ void Peers::on_closed(ConnectionId connection) {
   if (peer == kNoBroker || context_.clock.now >= suspect_until_ || slot(peer).established != connection)
     return fail(connection, "connection closed");
   // If it is dead after all, the call is refused at once.
-  context_.telemetry.notice("peer_recalled", context_.cluster.name_of(peer) + " hung up while this broker was held up");
+  context_.telemetry.notice("peer_redialled",
+                            context_.cluster.name_of(peer) + " hung up while this broker was held up");
   hang_up(connection);
   slot(peer).recalled = true;
   dial(Path{peer});
@@ -362,8 +363,8 @@ void Peers::fail(ConnectionId connection, std::string_view why) {
   if (was_established && !path.is_detour && context_.clock.now - state.wanted_at <= kLinger / 2)
     context_.telemetry.notice("peer_down", context_.cluster.name_of(path.peer) + ": " + std::string(why));
   // When two brokers call each other at once, one call is turned down. That is no failure while the other is open.
-  const bool may_have_crossed =
-      !state.down && !state.calls.empty() && context_.clock.now - state.calls.back().began < context_.settings.silence;
+  const bool may_have_crossed = !state.down && !state.calls.empty() &&
+                                context_.clock.now - state.calls.back().began < context_.settings.heartbeat_timeout;
   if (was_established || (!may_have_crossed && !raw(state.established) && (was_dialling || state.recalled)))
     note_failure(state);
 }
@@ -399,7 +400,7 @@ void Peers::hear(Slot& state) {
 
 void Peers::excuse(Duration lateness) {
   const bool was_stall = lateness > context_.settings.heartbeat;
-  if (was_stall) suspect_until_ = context_.clock.now + context_.settings.silence;
+  if (was_stall) suspect_until_ = context_.clock.now + context_.settings.heartbeat_timeout;
   const auto excuse_path = [&](Slot& state) {
     state.dialled_at = std::min(state.dialled_at + lateness, context_.clock.now);
     state.excused += lateness;
@@ -426,11 +427,11 @@ void Peers::work() {
 void Peers::tend_calls(Path path, Slot& state) {
   const Instant now = context_.clock.now;
   WEIR_CHECK(!raw(state.dialling) || std::ranges::count(state.calls, state.dialling, &Call::connection) == 1);
-  if (raw(state.dialling) && now - state.dialled_at > context_.settings.silence) {
+  if (raw(state.dialling) && now - state.dialled_at > context_.settings.heartbeat_timeout) {
     state.dialling = {};
     note_failure(state);
   }
-  const Duration patience = std::max(kCallPatience * (path.is_detour ? 2 : 1), context_.settings.silence);
+  const Duration patience = std::max(kCallPatience * (path.is_detour ? 2 : 1), context_.settings.heartbeat_timeout);
   while (!state.calls.empty() && state.calls[0].connection != state.dialling && now - state.calls[0].began > patience)
     fail(state.calls[0].connection, "no answer");
 }
@@ -447,11 +448,11 @@ void Peers::tend(Path path, Slot& state) {
     return;
   }
   WEIR_CHECK(!state.down && !state.recalled && !raw(state.dialling));
-  if (now - state.since >= context_.settings.settle) state.troubled_since = kNever;
+  if (now - state.since >= context_.settings.failback_delay) state.troubled_since = kNever;
   const std::size_t partial_bytes = network_.partial_bytes(state.established);
   if (std::exchange(state.partial_bytes, partial_bytes) < partial_bytes) hear(state);
   const Instant verdict =
-      state.heard_at + state.excused + allowed_silence(context_.settings.silence, state.round_trip.least());
+      state.heard_at + state.excused + allowed_silence(context_.settings.heartbeat_timeout, state.round_trip.least());
   if (now >= verdict) return fail(state.established, "silent");
   next_verdict_ = std::min(next_verdict_, verdict);
   if (now - std::max(state.wanted_at, state.wanted_by_peer_at) > kLinger) return hang_up(state.established);

@@ -27,8 +27,8 @@ struct Link {
 /// The links to other brokers: made on demand, one for each pair, watched by heartbeats, and closed when unused.
 /// A broker also has a link to itself, so that no role needs to care where another runs.
 ///
-/// A call may take seconds on a long path, yet a dead peer must be known for one within `silence`. So a call that has
-/// gone unanswered for that long marks its peer as down, but stays open while newer calls are made. Of all the
+/// A call may take seconds on a long path, yet a dead peer must be known for one within `heartbeat_timeout`. So a call
+/// that has gone unanswered for that long marks its peer as down, but stays open while newer calls are made. Of all the
 /// connections between two brokers, the one with the lower id chooses which becomes their link.
 ///
 /// A pair may have a second link, a detour, which a third broker forwards while the direct one is broken.
@@ -45,7 +45,8 @@ class Peers {
   void keep(Link link);
   /// Whether the last link, or the last attempt at one, failed. A peer that is being dialled anew is neither.
   bool is_down(BrokerId peer) const;
-  /// Whether nothing has been heard from it for `silence`. One that was killed is known to be down long before that.
+  /// Whether nothing has been heard from it for `heartbeat_timeout`. One that was killed is known to be down long
+  /// before that.
   bool is_silent(BrokerId peer) const;
   /// Whether it hung up while we were held up ourselves, which says nothing against it, and is being dialled again.
   bool is_being_recalled(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].recalled; }

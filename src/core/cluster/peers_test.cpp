@@ -51,7 +51,7 @@ class Detour : public testing::Test {
   void SetUp() override {
     caller.peers.reach_by_any_path(kTarget);
     caller.peers.on_closed(caller.latest_call);
-    caller.context.clock.now += caller.context.settings.silence;
+    caller.context.clock.now += caller.context.settings.heartbeat_timeout;
     caller.peers.reach_by_any_path(kTarget);
     ASSERT_EQ(caller.dialled.back(), "one");
     middle.accept_from(caller);

@@ -25,16 +25,16 @@ inline constexpr Duration kNoTimeLimit = Duration::max();
 /// Each needs a line with its range in tools/deploy/tuning.cpp, which does not compile without it.
 struct Settings {
   Duration heartbeat = 150ms;
-  Duration silence = 700ms;          ///< A peer that says nothing for this long is taken for dead.
-  Duration settle = 3s;              ///< A peer must be up this long before roles move back to it.
-  Duration slow_disk = 200ms;        ///< A disk whose reads or flushes keep taking longer than this loses its logs.
-  Duration edge_tick = 2ms;          ///< Least time between a busy edge's rounds of deliveries.
-  Duration relay_tick = 1500us;      ///< Least time between a relay's fences.
-  Duration relay_pace = 1500us;      ///< Least time between a relay's rounds of its children, if it has many.
-  Duration flush_tick = 2ms;         ///< Least time between flushes of the disk.
-  Duration events_first = 150ms;     ///< How long changes and housekeeping may wait while a broker is short of time.
-  Duration checkpoint = 250ms;       ///< Least time between a connection's routine checkpoints.
-  Duration watermark_interval = 1s;  ///< How often session groups tell the streams what may be trimmed.
+  Duration heartbeat_timeout = 700ms;  ///< A peer that says nothing for this long is taken for dead.
+  Duration failback_delay = 3s;        ///< A peer must be up this long before roles move back to it.
+  Duration slow_disk = 200ms;          ///< A disk whose reads or flushes keep taking longer than this loses its logs.
+  Duration edge_tick = 2ms;            ///< Least time between a busy edge's rounds of deliveries.
+  Duration relay_tick = 1500us;        ///< Least time between a relay's fences.
+  Duration relay_pace = 1500us;        ///< Least time between a relay's rounds of its children, if it has many.
+  Duration flush_tick = 2ms;           ///< Least time between flushes of the disk.
+  Duration events_first = 150ms;       ///< How long changes and housekeeping may wait while a broker is short of time.
+  Duration checkpoint = 250ms;         ///< Least time between a connection's routine checkpoints.
+  Duration watermark_interval = 1s;    ///< How often session groups tell the streams what may be trimmed.
 
   Duration session_limit = kNoTimeLimit;    ///< A session away or behind for longer, by its own fault, is ended.
   Duration temporary_session_limit = 5min;  ///< The same, for a session whose name starts with `~`.
@@ -62,9 +62,9 @@ struct Settings {
   std::uint64_t replay_cache_bytes = 128 << 20;     ///< Of the logs, kept by a relay while its children replay them.
   std::uint64_t disk_reserve_bytes = 256 << 20;     ///< With less free, publishes are refused.
 
-  std::uint64_t pending_bytes = 256 << 20;    ///< Of one tenant's unanswered requests. Beyond it they are refused.
-  std::uint32_t most_sessions = 200'000;      ///< A broker that has this many takes no new ones.
-  std::uint32_t most_publishers = 1'000'000;  ///< A stream that knows this many names takes no new ones.
+  std::uint64_t pending_bytes = 256 << 20;   ///< Of one tenant's unanswered requests. Beyond it they are refused.
+  std::uint32_t max_sessions = 200'000;      ///< A broker that has this many takes no new ones.
+  std::uint32_t max_publishers = 1'000'000;  ///< A stream that knows this many names takes no new ones.
 
   /// Near this, the heaviest tenant is shed. Zero is no limit, which the server replaces by a share of the machine's.
   std::uint64_t memory_limit = 0;
@@ -76,7 +76,7 @@ struct Settings {
   PlantedBugs planted;
 
   /// Whether there is room to leave out every other heartbeat.
-  bool has_heartbeats_to_spare() const { return silence > 4 * heartbeat; }
+  bool has_heartbeats_to_spare() const { return heartbeat_timeout > 4 * heartbeat; }
 };
 
 }  // namespace weir

@@ -13,12 +13,12 @@ namespace weir {
 struct Counters {
   std::uint64_t events_published = 0;
   std::uint64_t events_refused = 0;
-  std::uint64_t publishers_slowed = 0;  ///< Each time that a connection is made to wait for its tenant's rate.
-  std::uint64_t events_forwarded = 0;   ///< By streams and relays here, once for each child that was sent one.
-  std::uint64_t bytes_rewritten = 0;    ///< Copied out of sparse segments of the journal.
-  std::uint64_t events_withheld = 0;    ///< Once for each child whose summary spared it one.
-  std::uint64_t events_pulled = 0;      ///< Arrived at this edge.
-  std::uint64_t events_wanted = 0;      ///< Of those, the ones that some filter here accepted.
+  std::uint64_t publishers_throttled = 0;  ///< Each time that a connection is made to wait for its tenant's rate.
+  std::uint64_t events_forwarded = 0;      ///< By streams and relays here, once for each child that was sent one.
+  std::uint64_t bytes_rewritten = 0;       ///< Copied out of sparse segments of the journal.
+  std::uint64_t events_withheld = 0;       ///< Once for each child whose summary spared it one.
+  std::uint64_t events_pulled = 0;         ///< Arrived at this edge.
+  std::uint64_t events_wanted = 0;         ///< Of those, the ones that some filter here accepted.
   std::uint64_t events_replayed = 0;
   std::uint64_t replay_events_scanned = 0;  ///< Read again by streams and relays here. A shared reading counts once.
   std::uint64_t replay_events_sent = 0;     ///< Of those, once for each child that was sent one.

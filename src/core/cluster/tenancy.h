@@ -13,10 +13,10 @@ namespace weir {
 struct Tenancy {
   std::string operator_hash;  ///< Empty in a cluster without security.
   Accounts accounts;
-  Duration settle{};  ///< The setting of that name.
+  Duration failback_delay{};  ///< The setting of that name.
   double least_share_to_shed = LoadShedder::kLeastShare;
   /// Without security there is no other tenant to blame, so no least share applies.
-  LoadShedder shedder{settle, operator_hash.empty() ? 0 : least_share_to_shed};
+  LoadShedder shedder{failback_delay, operator_hash.empty() ? 0 : least_share_to_shed};
   std::function<std::uint64_t()> read_memory;  ///< See BrokerOptions.
   /// Memory that the indexes of relays and primaries have freed but still keep. No tenant is blamed for it.
   std::uint64_t downstream_spare_bytes = 0;

@@ -146,7 +146,7 @@ void Guard::start_watch(const Watch& watch) {
     // Every broker hears of this change, and they must not all poll the witnesses. So the others wait to hear that the
     // writer or a witness has confirmed it. Whoever cannot wait reads the key itself.
     const bool can_wait = state_ == State::in_use && !witnesses_.includes(context_.cluster.self);
-    const Instant deadline = context_.clock.now + (can_wait ? context_.settings.silence : Duration{});
+    const Instant deadline = context_.clock.now + (can_wait ? context_.settings.heartbeat_timeout : Duration{});
     unfetched_.try_emplace(key, Unfetched{store_revision_of(watched, revision).value_or(0), deadline});
     context_.clock.wake_at(context_.clock.now);
   });

@@ -41,7 +41,7 @@ class PeerPoll {
   void ask(const Witnesses& witnesses);
   bool has_enough_replies(const Witnesses& witnesses) const;
   /// Whether it has taken so long that an operator should be told.
-  bool is_overdue() const { return context_.clock.now - began_ >= context_.settings.settle; }
+  bool is_overdue() const { return context_.clock.now - began_ >= context_.settings.failback_delay; }
   bool has_replied(BrokerId broker) const;
 
   /// Returns false if the frame is not part of a poll.

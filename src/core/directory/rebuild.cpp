@@ -125,7 +125,7 @@ void Rebuild::finish_own_part() {
   // A broker that restarts without this record believes that it was left out, and forgets what it knew. If its disk
   // hangs, that is still better than holding up every failover in the cluster.
   local_.set_contributed_to(attempt.generation);
-  attempt.disk_deadline = std::min(attempt.disk_deadline, context_.clock.now + context_.settings.settle);
+  attempt.disk_deadline = std::min(attempt.disk_deadline, context_.clock.now + context_.settings.failback_delay);
   if (!local_.is_contribution_on_disk() && context_.clock.now < attempt.disk_deadline) return;
   next_look_ = {};
   swap(done_key(attempt.generation, name_), 0, "done", [this](const Store::Answer&) { attempt_->is_done = true; });

@@ -77,7 +77,7 @@ bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& cho
   const Membership& membership = context_.cluster.membership;
   const Tolerance tolerance = tolerance_of(membership, choice);
   if (tolerance >= tolerance_of(membership, current)) return true;
-  if (context_.clock.now - lost_since_ < context_.settings.settle) return false;
+  if (context_.clock.now - lost_since_ < context_.settings.failback_delay) return false;
   // Two of three are no better off on their own than with a third that may yet return.
   const bool has_retired =
       std::ranges::any_of(current.members(), [&](BrokerId one) { return membership[one].retired; });

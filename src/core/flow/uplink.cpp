@@ -94,7 +94,7 @@ void StreamUplink::send_summary_slice() {
   const Summary::EntryId first = sync_->next;
   // A new flow usually follows a failure, when both ends are busy with replays. The rest of a large summary waits for a
   // while, so that those go first.
-  if (first > 0 && flows_.context.clock.now - attached_at_ < flows_.context.settings.silence) return;
+  if (first > 0 && flows_.context.clock.now - attached_at_ < flows_.context.settings.heartbeat_timeout) return;
   sync_->next += flows_.context.settings.chunk_bytes / 128 + 1;
   const bool has_more = summary_.inspect(first, sync_->next, std::bind_front(&StreamUplink::send_entry, this));
   flush();

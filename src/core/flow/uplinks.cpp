@@ -99,7 +99,7 @@ bool Uplinks::assign_sublane(std::uint32_t sublane, std::vector<const RelayUplin
   WEIR_CHECK(next != nullptr);  // A sublane is never taken from a relay without being given to another.
   if (current) current->release_sublanes(flow::SublaneSet{1} << sublane);
   if (summary_.members() > 0)
-    flows_.context.telemetry.notice(next->sublanes() && !current ? "lane_borrowed" : "relay_changed",
+    flows_.context.telemetry.notice(next->sublanes() && !current ? "lane_taken_over" : "relay_changed",
                                     flows_.context.cluster.name_of(next->link().peer));
   next->add_sublanes(flow::SublaneSet{1} << sublane);
   return true;

@@ -22,7 +22,7 @@ void Backfill::work(std::array<BrokerId, 2> holders) {
   for (const BrokerId holder : holders) {
     const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
     const bool just_refused =
-        was_refused_by(holder) && host.context.clock.now - refusal->at < host.context.settings.silence;
+        was_refused_by(holder) && host.context.clock.now - refusal->at < host.context.settings.heartbeat_timeout;
     if (holder == host.context.cluster.self || just_refused || !(asked_ = host.peers.reach_by_any_path(holder)))
       continue;
     WEIR_CHECK(local_log.trimmed() < local_log.start());

@@ -48,7 +48,7 @@ Link HolderSelector::choose_stand_in(Instant since) {
   Link link = first_stand_in(elsewhere, since);
   // With both copies on one machine the log can at least go on. It parts them again as soon as it can.
   if (!link && (!can_reach_a_machine_besides(context_.cluster.self) ||
-                context_.clock.due(since + 2 * context_.settings.silence)))
+                context_.clock.due(since + 2 * context_.settings.heartbeat_timeout)))
     link = first_stand_in(on_our_machine, since);
   // A draining broker is on nobody's list, but is better than no partner at all.
   const auto is_down = [this](BrokerId holder) { return holder == context_.cluster.self || peers_.is_down(holder); };

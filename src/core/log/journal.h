@@ -41,7 +41,7 @@ class Journal {
   using Mark = std::uint64_t;
 
   Journal(Context& context, Disk& disk)
-      : context_(context), disk_(disk), monitor_(context.settings.slow_disk, context.settings.settle) {}
+      : context_(context), disk_(disk), monitor_(context.settings.slow_disk, context.settings.failback_delay) {}
 
   /// Call once, first. Passes every intact record, oldest first. Damage hides the rest of its segment.
   void load(const std::function<void(const Record&, Location)>& found);

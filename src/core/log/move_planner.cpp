@@ -61,7 +61,7 @@ MovePlanner::Step MovePlanner::make_way_for(const std::vector<BrokerId>& best, I
 void MovePlanner::on_making_way() {
   // Every handover interrupts the log's clients and adds entries to be trimmed, so each wait is twice the last.
   constexpr int kMostDoublings = 5;
-  next_making_way_ = context_.clock.now + 10 * context_.settings.settle * (1 << times_made_way_);
+  next_making_way_ = context_.clock.now + 10 * context_.settings.failback_delay * (1 << times_made_way_);
   times_made_way_ = std::min(times_made_way_ + 1, kMostDoublings);
 }
 

@@ -155,7 +155,7 @@ void Replica::dismiss_learner() {
 bool Replica::directory_is_answering() {
   const Instant read_at = placements_.read_at(id());
   const bool is_since_change = read_at >= std::max(since_, enlisted_at_);
-  const Duration age = context_.clock.now - read_at, lifetime = 4 * context_.settings.silence;
+  const Duration age = context_.clock.now - read_at, lifetime = 4 * context_.settings.heartbeat_timeout;
   // The next read begins early, so that the answer stays yes for as long as a far learner or a far directory takes.
   if (!is_since_change || age > lifetime / 2) placements_.refresh(id());
   return is_since_change && age <= lifetime + 2 * std::min(placements_.read_took(id()), kLongestRoundTrip);
@@ -282,7 +282,7 @@ void Replica::on(Link from, const News& news) {
 Replica::Standing Replica::standing() const {
   const BrokerId self = context_.cluster.self;
   Standing standing{"spare", "keeping a copy", kNoBroker, local_log().is_complete() && is_trusted(), false};
-  if (follower()) standing.state = "being recruited";
+  if (follower()) standing.state = "catching up as a learner";
   if (!placement_.names(self)) return standing;
   standing.role = placement_.primary == self ? "primary" : "backup";
   standing.partner = placement_.partner_of(self);

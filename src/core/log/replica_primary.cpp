@@ -41,7 +41,7 @@ bool Replica::is_stranded() const {
   // With a learner in step only the directory is missing, and that is often just an election.
   const Settings& settings = context_.settings;
   const Duration patience =
-      learner_ && learner_->replicator->is_in_step() ? 4 * settings.silence : 2 * settings.heartbeat;
+      learner_ && learner_->replicator->is_in_step() ? 4 * settings.heartbeat_timeout : 2 * settings.heartbeat;
   return !backup() && context_.clock.now - leading().partnered_at > patience;
 }
 

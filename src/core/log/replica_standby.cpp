@@ -22,7 +22,7 @@ void Replica::stand_by() {
   if (auto* following = std::get_if<Following>(&state_)) return follow(*following);
 
   // Nobody is telling us what happens to the log, so we must ask.
-  if (placements_.read_at(id()) < std::max(since_, context_.clock.now - context_.settings.silence))
+  if (placements_.read_at(id()) < std::max(since_, context_.clock.now - context_.settings.heartbeat_timeout))
     placements_.refresh(id());
   if (proposal_) return;
   if (const auto* taking_over = std::get_if<TakingOver>(&state_)) return take_over(*taking_over);
@@ -62,7 +62,7 @@ void Replica::take_over(const TakingOver& taking_over) {
   const BrokerId partner = placement_.partner_of(context_.cluster.self);
   const bool partner_may_lead = placement_.names(context_.cluster.self) && !taking_over.partner_restarted &&
                                 !taking_over.forced_era && (peers_.reach(partner) || peers_.is_being_recalled(partner));
-  if (!partner_may_lead || context_.clock.due(since_ + context_.settings.silence)) enlist_stand_in();
+  if (!partner_may_lead || context_.clock.due(since_ + context_.settings.heartbeat_timeout)) enlist_stand_in();
 }
 
 void Replica::found_log() {
@@ -77,12 +77,13 @@ void Replica::found_log() {
            selector_.is_worth_leaving(context_.cluster.self, founder);
   };
   if (std::ranges::any_of(founders, is_faster)) return dismiss_learner();
-  if (learner_ || !is_new || !context_.clock.due(std::max(next_invite_, since_ + rank * context_.settings.settle)))
+  if (learner_ || !is_new ||
+      !context_.clock.due(std::max(next_invite_, since_ + rank * context_.settings.failback_delay)))
     return;
   if (!local_log().is_complete()) copy_.discard();  // Another founder got half-way through recruiting us.
   if (local_log().head() == 0) copy_.append(kFirstEntry, {});
   // Brokers start at slightly different times. Waiting for the right backup saves moving it later.
-  if (rank == 0 && choices.size() > 1 && context_.clock.now < since_ + context_.settings.settle)
+  if (rank == 0 && choices.size() > 1 && context_.clock.now < since_ + context_.settings.failback_delay)
     return enlist(choices[1]);
   enlist_stand_in();
 }

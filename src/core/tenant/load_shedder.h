@@ -45,8 +45,8 @@ class LoadShedder {
     bool is_over_limit() const { return limit != 0 && used > limit; }
   };
 
-  /// Freed memory takes about `settle` to show in the readings. That is also the first pause. `least_share` is that
-  /// part of the limit.
+  /// Freed memory takes about `failback_delay` to show in the readings. That is also the first pause. `least_share` is
+  /// that part of the limit.
   LoadShedder(Duration settle, double least_share) : settle_(settle), least_share_(least_share) {}
 
   /// `weights` has roughly how many bytes each tenant holds here. It may be empty unless the reading is near the limit.

@@ -163,7 +163,7 @@ void Visit::on_verdict(const Error& verdict) {
   const Error outcome = verdict.code == Code::ok ? join_tenant() : verdict;
   if (outcome.code != Code::ok) {
     if (const auto line = commons_.refusal_lines.pass(outcome.message, Instant::clock::now()))
-      os::log("stomp_client_turned_away", *line);
+      os::log("stomp_client_refused", *line);
   }
   std::exchange(on_verdict_, nullptr)(outcome);
 }
@@ -209,7 +209,7 @@ void Visit::shed(const Error& why) {
   ++commons_.metrics.cut_for_memory;
   const std::string whose = tenant_->name.empty() ? "" : tenant_->name + ": ";
   if (const auto line = commons_.shed_lines.pass(whose + why.message, Instant::clock::now()))
-    os::log("stomp_connection_cut", *line);
+    os::log("stomp_connection_dropped", *line);
 }
 
 Result<std::unique_ptr<stomp::Native>> Visit::dial(ClientOptions wanted) {

@@ -67,8 +67,8 @@ TEST_F(BrokerFile, SettingsHaveUnitsAndTheCommandLinePrevails) {
 
 TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesAndNoFurther) {
   // Each of these leaves the most room for the settings that depend on it.
-  const Overrides roomy{{"heartbeat", "1ms"},    {"silence", "10min"},  {"turn_pace_us", "0"},
-                        {"client_pace_us", "0"}, {"checkpoint", "1ms"}, {"segment_bytes", "1KiB"}};
+  const Overrides roomy{{"heartbeat", "1ms"},    {"heartbeat_timeout", "10min"}, {"turn_pace_us", "0"},
+                        {"client_pace_us", "0"}, {"checkpoint", "1ms"},          {"segment_bytes", "1KiB"}};
   const auto complaint_of = [&](std::string_view name, const std::string& value) {
     Overrides overrides = roomy;
     overrides[std::string(name)] = value;
@@ -92,8 +92,10 @@ TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesA
 }
 
 TEST_F(BrokerFile, SettingsThatContradictEachOtherAreRefused) {
-  EXPECT_THAT(complaint(kLeast + "[settings]\nsilence = '300ms'\nturn_pace_us = 100000"), HasSubstr("'turn_pace_us'"));
-  EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat = '5ms'\nsilence = '20ms'"), HasSubstr("'client_pace_us'"));
+  EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat_timeout = '300ms'\nturn_pace_us = 100000"),
+              HasSubstr("'turn_pace_us'"));
+  EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat = '5ms'\nheartbeat_timeout = '20ms'"),
+              HasSubstr("'client_pace_us'"));
   EXPECT_THAT(complaint(kLeast + "settings.session_limit = '100ms'"), HasSubstr("twice 'checkpoint'"));
   EXPECT_EQ(complaint(kLeast + "settings.session_limit = 'none'"), "accepted");
   EXPECT_THAT(complaint(kLeast + "settings.retention_bytes = '1MiB'"), HasSubstr("eight times 'segment_bytes'"));
@@ -125,9 +127,10 @@ TEST_F(BrokerFile, EachMistakeIsNamedWithItsPlace) {
   EXPECT_THAT(complaint(kLeast + "founders = 'absent.toml'"), HasSubstr("cannot open"));
   EXPECT_THAT(complaint(kLeast + "founders.brokers = [{name = 'a'}]"), HasSubstr("at least two"));
   EXPECT_THAT(complaint(kLeast + "founders.brokers = [{name = 'a'}, {name = 'a'}]"), HasSubstr("two brokers"));
-  EXPECT_THAT(complaint(kLeast + "settings.silence = 700"), HasSubstr("b.toml:4: 'silence' must be a time"));
-  EXPECT_THAT(complaint(kLeast + "settings.silence = 'nanms'"), HasSubstr("must be a time"));
-  EXPECT_THAT(complaint(kLeast + "settings.silence = '100ms'"), HasSubstr("twice 'heartbeat'"));
+  EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = 700"),
+              HasSubstr("b.toml:4: 'heartbeat_timeout' must be a time"));
+  EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = 'nanms'"), HasSubstr("must be a time"));
+  EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = '100ms'"), HasSubstr("twice 'heartbeat'"));
   EXPECT_THAT(complaint(kLeast + "settings.summary_policy = 'best'"), HasSubstr("merged, exact, flood"));
   EXPECT_THAT(complaint(kLeast + "settings.planted = true"), HasSubstr("'planted' is not a setting"));
 }

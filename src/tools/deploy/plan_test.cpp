@@ -16,7 +16,7 @@ Result<Inventory> inventory_of(const std::string& text) { return read_inventory(
 
 std::string three_sites(const std::string& west) {
   return "site = [{name = 'east', brokers = ['10.1.0.{1..3}']}, {name = 'west', brokers = [" + west +
-         "]}, {name = 'c', brokers = ['10.3.0.1', '10.3.0.1']}]\nsettings.silence = '2s'";
+         "]}, {name = 'c', brokers = ['10.3.0.1', '10.3.0.1']}]\nsettings.heartbeat_timeout = '2s'";
 }
 
 TEST(Plan, EachBrokerReadsItsPlaceAndHasItsOwnSitesEtcdFirst) {
@@ -29,7 +29,7 @@ TEST(Plan, EachBrokerReadsItsPlaceAndHasItsOwnSitesEtcdFirst) {
   EXPECT_EQ(west->listen_host, "0.0.0.0");
   EXPECT_EQ(west->etcd, (std::vector<os::Address>{{"rack09.example", 7404}, {"10.1.0.1", 7404}, {"10.3.0.1", 7404}}));
   EXPECT_EQ(west->founders.members.size(), 7);
-  EXPECT_EQ(west->tuning.silence, 2s);
+  EXPECT_EQ(west->tuning.heartbeat_timeout, 2s);
   EXPECT_EQ(read_broker_file(folder / "hosts/10.3.0.1/brokers/c2.toml")->broker.address.text(), "10.3.0.1:7410");
 }
 

@@ -59,9 +59,9 @@ constexpr std::uint64_t kLargestChunk = wire::kMaxPeerFrameBytes / 16;
 constexpr Setting kSettings[] = {
     // An idle link is closed after 5 s, unless a heartbeat says that it is wanted. Idle brokers skip every other one.
     {"heartbeat", Time(&Tuning::heartbeat, 1ms, 1s)},
-    {"silence", Time(&Tuning::silence, 2ms, 10min)},
+    {"heartbeat_timeout", Time(&Tuning::heartbeat_timeout, 2ms, 10min)},
     // With none, a broker that keeps failing would be given logs back each time, at once.
-    {"settle", Time(&Tuning::settle, 10ms, 1h)},
+    {"failback_delay", Time(&Tuning::failback_delay, 10ms, 1h)},
     {"slow_disk", Time(&Tuning::slow_disk, 10ms, 1h)},
     // Every event or change waits for some of these, and under load for up to 4.5 times as long.
     {"edge_tick", Time(&Tuning::edge_tick, 0s, 1s)},
@@ -101,13 +101,13 @@ constexpr Setting kSettings[] = {
     {"heavy_session_bytes", Size(&Tuning::heavy_session_bytes, kKiB, kMostMemory)},
     {"quarantine", Time(&Tuning::quarantine, 0s, 10'000h)},
     {"crash_quarantine", TimeLimit{Time(&Tuning::crash_quarantine, 0s, 10'000h)}},
-    {"most_sessions", Count(&Tuning::most_sessions, 1, 1'000'000'000)},
-    {"most_publishers", Count(&Tuning::most_publishers, 1, 1'000'000'000)},
+    {"max_sessions", Count(&Tuning::max_sessions, 1, 1'000'000'000)},
+    {"max_publishers", Count(&Tuning::max_publishers, 1, 1'000'000'000)},
     {"stomp_bytes", Size(&Tuning::stomp_bytes, 32 * kMiB, kMostMemory)},
     // From 100 on, a broker is never short of time.
     {"strain_percent", Count(&Tuning::strain_percent, 1, 1000)},
     {"flush_on_thread", Flag{&Tuning::flush_on_thread}},
-    {"courier_writes", Count(&Tuning::socket_writer_writes, 1, 1'000'000)},
+    {"socket_writer_writes", Count(&Tuning::socket_writer_writes, 1, 1'000'000)},
     {"client_pace_us", Count(&Tuning::client_pace_us, 0, 100'000)},
     {"turn_pace_us", Count(&Tuning::turn_pace_us, 0, 100'000)},
 };
@@ -118,13 +118,14 @@ static_assert(std::size(kSettings) + 1 ==
 
 /// What is wrong with settings that are each within their range.
 Complaint check_together(const Tuning& tuning) {
-  if (tuning.silence < 2 * tuning.heartbeat)
-    return "'silence' must be at least twice 'heartbeat', or healthy brokers will seem dead";
+  if (tuning.heartbeat_timeout < 2 * tuning.heartbeat)
+    return "'heartbeat_timeout' must be at least twice 'heartbeat', or healthy brokers will seem dead";
   // Heartbeats wait for the next turn, which under load may be three times as far off.
-  if (4us * tuning.turn_pace_us > tuning.silence)
-    return "'silence' must be at least four times 'turn_pace_us', or busy brokers will seem dead";
-  if (4us * tuning.client_pace_us > tuning.silence)
-    return "'silence' must be at least four times 'client_pace_us', or busy brokers will seem dead to their clients";
+  if (4us * tuning.turn_pace_us > tuning.heartbeat_timeout)
+    return "'heartbeat_timeout' must be at least four times 'turn_pace_us', or busy brokers will seem dead";
+  if (4us * tuning.client_pace_us > tuning.heartbeat_timeout)
+    return "'heartbeat_timeout' must be at least four times 'client_pace_us', or busy brokers will seem dead to their "
+           "clients";
   // A session that keeps up shows that only at each checkpoint.
   if (tuning.session_limit < 2 * tuning.checkpoint)
     return "'session_limit' must be at least twice 'checkpoint', or healthy sessions will seem to be behind";

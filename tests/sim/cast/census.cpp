@@ -20,7 +20,7 @@ void Census::add(const std::string& broker, std::string_view report) {
     const auto text = [&](std::string_view key) { return json::value_to<std::string>(log.at(key)); };
     const auto number = [&](std::string_view key) { return log.at(key).to_number<std::uint64_t>(); };
     logs[text("log")].push_back({broker, text("role"), text("partner"), number("epoch"), log.at("complete").as_bool(),
-                                 log.at("settled").as_bool(), number("entries_kept"), number("snapshot_bytes"),
+                                 log.at("in_sync").as_bool(), number("entries_kept"), number("snapshot_bytes"),
                                  number("head"), number("trimmed")});
     if (!text("learner").empty()) learners.insert(text("learner"));
   }

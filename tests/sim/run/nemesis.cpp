@@ -34,7 +34,7 @@ void Nemesis::storm(bool crashes) {
   storming_ = true;
   crashes_ = crashes;
   ambushes_ = random_.one_of({0, 1, 3});
-  const Duration silence = cluster_.plan().settings.silence;
+  const Duration silence = cluster_.plan().settings.heartbeat_timeout;
   for (auto strikes = random_.scaled(1, 20); strikes > 0; --strikes) {
     strike(random_.pick(kinds_));
     world_.run_for(random_.scaled(silence / 30, 2 * silence));
@@ -57,7 +57,7 @@ void Nemesis::split_brain() {
     for (const Workload::Seat& seat : workload_.seats()) std::erase(misled, seat.host), std::erase(others, seat.host);
   world_.note("nemesis", "keeps {} and {} others from {}", primary->broker, misled.size() - 1, primary->partner);
   cluster_.cut(misled, others);
-  const Duration silence = cluster_.plan().settings.silence;
+  const Duration silence = cluster_.plan().settings.heartbeat_timeout;
   Machine& usurper = cluster_.machine(primary->partner);
   const bool restarts = random_.percent(50) && !cluster_.plan().settings.acknowledge_before_flush;
   if (restarts && random_.percent(50)) cluster_.etcd().waylay_swaps(usurper.host());
@@ -165,7 +165,7 @@ void Nemesis::strike(const Kind& kind) {
 }
 
 void Nemesis::undo_later(Undo undo) {
-  const Duration silence = cluster_.plan().settings.silence;
+  const Duration silence = cluster_.plan().settings.heartbeat_timeout;
   undo_after(random_.percent(60) ? random_.scaled(silence, 8 * silence) : random_.scaled(1ms, silence),
              std::move(undo));
 }
@@ -295,7 +295,7 @@ Nemesis::Undo Nemesis::cut_anyhow() {
 
 /// Many stalls, each too short to be taken for a failure, so that messages on different links overtake each other.
 Nemesis::Undo Nemesis::stall_links() {
-  const Duration silence = cluster_.plan().settings.silence;
+  const Duration silence = cluster_.plan().settings.heartbeat_timeout;
   for (auto stalls = random_.scaled(2, 60); stalls > 0; --stalls) {
     const Host &from = random_.pick(cluster_.fabric().hosts()), &to = random_.pick(cluster_.fabric().hosts());
     world_.after(random_.between(0ns, 2 * silence), [&, this, lasts = random_.scaled(1ms, silence / 4)] {
@@ -322,7 +322,7 @@ Nemesis::Undo Nemesis::reset_connections() {
 
 Nemesis::Undo Nemesis::delay_host() {
   Host& host = random_.percent(75) ? victim().host() : *seat().host;
-  host.lag = random_.scaled(10ms, cluster_.plan().settings.silence);
+  host.lag = random_.scaled(10ms, cluster_.plan().settings.heartbeat_timeout);
   return [&host] { host.lag = {}; };
 }
 

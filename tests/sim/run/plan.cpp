@@ -27,8 +27,8 @@ Shape draw_shape(Random& random, std::uint32_t sites) {
 Settings draw_settings(Random& random) {
   Settings settings;
   settings.heartbeat = random.between(60ms, Duration(150ms));
-  settings.silence = settings.heartbeat * random.between(3, 5);
-  settings.settle = random.scaled(200ms, 1500ms);
+  settings.heartbeat_timeout = settings.heartbeat * random.between(3, 5);
+  settings.failback_delay = random.scaled(200ms, 1500ms);
   settings.slow_disk = random.scaled(20ms, 200ms);
   settings.edge_tick = random.scaled(100us, 20ms);
   settings.relay_tick = random.scaled(100us, 10ms);
@@ -115,9 +115,10 @@ std::string describe(const ClusterPlan& plan) {
       "link {}, client {}, edge {}, hold {}, "
       "window {}",
       fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
-      s.summary_policy, s.relay_fanout, seconds(s.silence), seconds(s.settle), seconds(s.session_limit), s.when_full,
-      s.retention_bytes, s.log_index_bytes, s.segment_bytes, s.cache_bytes, s.unsaved_bytes, s.chunk_bytes,
-      s.link_backlog_bytes, s.client_backlog_bytes, s.edge_backlog_bytes, s.hold_bytes, plan.network.window_bytes);
+      s.summary_policy, s.relay_fanout, seconds(s.heartbeat_timeout), seconds(s.failback_delay),
+      seconds(s.session_limit), s.when_full, s.retention_bytes, s.log_index_bytes, s.segment_bytes, s.cache_bytes,
+      s.unsaved_bytes, s.chunk_bytes, s.link_backlog_bytes, s.client_backlog_bytes, s.edge_backlog_bytes, s.hold_bytes,
+      plan.network.window_bytes);
 }
 
 }  // namespace weir::sim

@@ -19,7 +19,7 @@ class Run {
       : world_(world),
         random_(world.random().fork()),
         cluster_(world, std::move(plan)),
-        silence_(cluster_.plan().settings.silence),
+        silence_(cluster_.plan().settings.heartbeat_timeout),
         workload_(cluster_),
         nemesis_(cluster_, workload_) {}
 
@@ -137,7 +137,7 @@ class Run {
       return cluster_.census().totals["disk_nearly_full"] ? "a broker stays full" : "";
     };
     if (has_little_room(cluster_.plan()) && await("status", still_full))
-      world_.run_for(cluster_.plan().settings.settle + silence_);
+      world_.run_for(cluster_.plan().settings.failback_delay + silence_);
     await("status", [this] {
       const bool has_lost_a_broker = cluster_.has_lost_a_broker();
       std::string passing;
@@ -381,7 +381,7 @@ class Run {
     Etcd& etcd = cluster_.etcd();
     const auto take_a_turn = [this] {
       if (random_.percent(30)) workload_.add_names();
-      world_.run_for(random_.between(silence_, 6 * silence_) + cluster_.plan().settings.settle);
+      world_.run_for(random_.between(silence_, 6 * silence_) + cluster_.plan().settings.failback_delay);
     };
     cluster_.cut(first, second);
     cluster_.cut(second, {&etcd.host()});

@@ -99,7 +99,7 @@ TEST_F(CatchingUp, AReaderThatCanNeverCatchUpCanStillChangeItsFilters) {
   const auto& change = slow.modify(0, topic_is("blue"));
   outpace(
       slow, feed, [&] { return change.answered != kNotYet; }, [&] { feed.publish({"blue"}); });
-  EXPECT_EQ(count("window_opened_behind"), 1);
+  EXPECT_EQ(count("change_applied_in_catch_up"), 1);
   until_received(slow, feed.publish({"blue"}));
 }
 
@@ -156,7 +156,7 @@ TEST_F(CatchingUp, TheWindowsOfACrowdThatIsBehindAreOpenedOverSeveralTurns) {
 
   std::map<std::uint64_t, int> opened_in_turn;
   cluster->on_notice = [&](Machine& machine, std::string_view what) {
-    if (what == "window_opened_behind") ++opened_in_turn[machine.process().turns()];
+    if (what == "change_applied_in_catch_up") ++opened_in_turn[machine.process().turns()];
   };
   outpace(slow, feed, [&] { return std::ranges::none_of(crowd, &Subscriber::unanswered); });
   cluster->on_notice = nullptr;
@@ -270,7 +270,7 @@ TEST_F(CatchingUp, ACrowdIsWaitedForHoweverSlowlyItJoins) {
   Subscriber& last_again = successor(last);
   release_all();
   cut_between_sites();
-  pass(3 * plan.settings.silence);
+  pass(3 * plan.settings.heartbeat_timeout);
   EXPECT_EQ(count("catch_up_started"), 0);
 
   release_all();

@@ -41,7 +41,7 @@ TEST_F(Failover, ALostRelaysLaneIsSharedBetweenTwoOthers) {
   const auto publish_on_every_stream = [&] {
     for (Publisher* feed : feeds) until_received(desk, feed->publish({"red"}));
   };
-  pass(2 * plan.settings.settle);
+  pass(2 * plan.settings.failback_delay);
   publish_on_every_stream();
 
   kill_for_good(broker("a14"));
@@ -54,11 +54,11 @@ TEST_F(Failover, AnFailoverTargetHasItsSessionsReplayedByThePrimaryAndSparesTheR
   begin();
   Publisher& feed = publisher();
   Subscriber& desk = large_desk("b5");
-  pass(2 * plan.settings.settle);
+  pass(2 * plan.settings.failback_delay);
 
   edge().crash(Crash::power_cut);
   edge().gone = true;
-  until_received(desk, publish_for(plan.settings.silence, feed));
+  until_received(desk, publish_for(plan.settings.heartbeat_timeout, feed));
   EXPECT_EQ(count("replay_bytes_fetched"), 0);
   EXPECT_GT(count("replay_events_sent"), 50);
   EXPECT_LT(count("replay_events_sent"), 100) << "nothing should have been sent before the summary was in";

@@ -78,14 +78,14 @@ TEST_F(AHeavyTenant, IsToldToTryAgainIfItAsksForANewSessionWhileItIsUnloaded) {
 TEST_F(AHeavyTenant, MayHaveAllTheTimeIfItIsAlone) {
   subscribe_to_patterns(2000);
   publish_many("acme");
-  EXPECT_GT(notices["matching_cut_short"], 0);
+  EXPECT_GT(notices["matching_budget_exceeded"], 0);
   EXPECT_EQ(notices["tenant_unloaded"], 0);
 }
 
 TEST_F(AHeavyTenant, IsNotChargedForLongStringsThatItsFiltersDoNotSearch) {
   subscribe_to_patterns(2000);
   publish_long("rival", "body");
-  EXPECT_EQ(notices["matching_cut_short"], 0);
+  EXPECT_EQ(notices["matching_budget_exceeded"], 0);
   EXPECT_EQ(notices["tenant_unloaded"], 0);
 }
 
@@ -95,7 +95,7 @@ TEST_F(AHeavyTenant, FallsBehindAloneIfAnotherSendsLongStringsForItsFiltersToSea
   bystander.subscribe("s LIKE '%a%'");
   publish_long("rival", "s");
   EXPECT_EQ(notices["tenant_unloaded"], 0);
-  EXPECT_EQ(notices["matching_cut_short"], 0);
+  EXPECT_EQ(notices["matching_budget_exceeded"], 0);
   EXPECT_EQ(notices["output_overflowed"], 1);
   secure.until([&] { return notices["caught_up"] == 1; }, "the tenant to catch up");
 }

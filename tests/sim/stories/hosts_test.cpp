@@ -168,7 +168,7 @@ TEST_F(SharedHosts, TheOnlyOtherHostMayBeDrainedWithAWarning) {
 class MakingWay : public Story {
  protected:
   void SetUp() override {
-    plan.settings.settle = 250ms;
+    plan.settings.failback_delay = 250ms;
     plan.brokers_in_site = {2, 3};
     plan.brokers_on_host = {{2}, {1}};
     plan.shape = {.sites = 2, .streams = 1, .lanes = 1, .groups_per_broker = 1};

@@ -76,17 +76,17 @@ TEST_P(AnyLink, CostsAFewSecondsOnceAndNothingMovesWhileItStaysBroken) {
       SCOPED_TRACE(one->name() + " to " + other->name());
       break_link(*one, *other, how);
       ASSERT_LT(time_to_serve_everyone(), 3s);
-      pass(2 * plan.settings.settle);
+      pass(2 * plan.settings.failback_delay);
       until_whole();
 
-      const std::uint64_t epochs = sum_of_epochs(), detours = count("detour_made");
+      const std::uint64_t epochs = sum_of_epochs(), detours = count("link_proxied");
       pass(6s);
       ASSERT_LT(time_to_serve_everyone(), 200ms);
       ASSERT_EQ(sum_of_epochs(), epochs);
-      ASSERT_EQ(count("detour_made"), detours);
+      ASSERT_EQ(count("link_proxied"), detours);
 
       release_all();
-      pass(2 * plan.settings.settle);
+      pass(2 * plan.settings.failback_delay);
       until_whole();
     }
 }
@@ -180,7 +180,7 @@ TEST_P(ClientLink, CostsAFewSecondsOutlivesItsForwarderAndIsLeftWhenItIsBack) {
   EXPECT_LT(time_to_serve_everyone(), 3s);
   pass(20s);
   EXPECT_LT(time_to_serve_everyone(), 400ms);  // The subscriber's forwarder is in the other site.
-  EXPECT_EQ(count("forwarded_clients"), 2);
+  EXPECT_EQ(count("proxied_clients"), 2);
 
   ASSERT_THAT(cluster->ask(stand_in(), R"({"op":"report"})"), testing::HasSubstr("clients that cannot reach a1"));
   stand_in().crash(Crash::power_cut);
@@ -190,7 +190,7 @@ TEST_P(ClientLink, CostsAFewSecondsOutlivesItsForwarderAndIsLeftWhenItIsBack) {
   keep_busy(*feeds[0], *desks[0]);
   release_all();
   cluster->fabric().stop_refusing();
-  EXPECT_TRUE(world.run_until([&] { return count("forwarded_clients") == 0; }, 20s, 100ms));
+  EXPECT_TRUE(world.run_until([&] { return count("proxied_clients") == 0; }, 20s, 100ms));
 }
 
 TEST_P(ClientLink, IsPassedRoundForAClientThatIsASecondAway) {
@@ -255,7 +255,7 @@ TEST_F(Links, ASlowOneKeepsItsClientThoughEachFrameTakesLongerThanTheSilence) {
 TEST_P(LongPath, LinksOnceAndStaysLinkedThroughBursts) {
   begin_far_apart();
   start_clients();
-  pass(2 * plan.settings.settle);
+  pass(2 * plan.settings.failback_delay);
   const std::uint64_t failures = count("peer_down");
   for (int i = 0; i < 3000; ++i) feeds[0]->publish({.topic = "red", .payload_bytes = 1000});
   time_to_serve_everyone();
@@ -446,14 +446,14 @@ TEST_P(LongPath, ServesAClientThatIsFarFromEveryBroker) {
 TEST_P(LongPath, DoesNotSlowFailoverAtTheNearEnd) {
   begin_far_apart();
   Publisher& feed = publisher();
-  pass(2 * plan.settings.settle);
+  pass(2 * plan.settings.failback_delay);
   until_whole();
   Machine& leader = holder(kStream, "primary");
   leader.crash(Crash::power_cut);
   leader.gone = true;
   const Duration began = world.now();
   acknowledged(feed.publish({"red"}));
-  EXPECT_LT(world.now() - began, plan.settings.silence + 400ms);
+  EXPECT_LT(world.now() - began, plan.settings.heartbeat_timeout + 400ms);
 }
 
 TEST_P(LongPath, LetsTheFarEndFailOverAndGoRoundABrokenLink) {
@@ -478,7 +478,7 @@ TEST_F(Links, ALogPassesOverAStandInThatIsSilentWithoutWaitingForItsCallsToEnd) 
   }
   const Duration began = world.now();
   acknowledged(feed.publish({"red"}));
-  EXPECT_LT(world.now() - began, plan.settings.silence + 400ms);
+  EXPECT_LT(world.now() - began, plan.settings.heartbeat_timeout + 400ms);
 }
 
 }  // namespace

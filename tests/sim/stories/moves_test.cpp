@@ -89,7 +89,7 @@ TEST_F(Move, NeedsNoOperatorWhenItsPrimaryDiesAndTheSwapLandsLate) {
 }
 
 TEST_F(Move, DoesNotGiveUpABackupForALearnerThatDiedWhileEtcdWasAway) {
-  plan.settings.silence = 3s;
+  plan.settings.heartbeat_timeout = 3s;
   owe(5);
   cluster->etcd().set_down(true);
   pass(15s);
@@ -220,8 +220,8 @@ TEST_F(Move, IsNotMadeByABackupWhoseOlderEntriesAreOnlyInMemory) {
 
 TEST_F(Move, DoesNotTrustACopyThatADeposedPrimaryHasReleased) {
   plan.settings.heartbeat = 1s;
-  plan.settings.silence = 10s;
-  plan.settings.settle = 500ms;
+  plan.settings.heartbeat_timeout = 10s;
+  plan.settings.failback_delay = 500ms;
   owe(5);
   backup().crash();
   until_backup(stand_in(), /*complete=*/true);

@@ -42,7 +42,7 @@ TEST_P(AnyRole, ReturnsWithAnyDamageToItsDiskAndCatchesUp) {
     victim.crash();
     victim.drive().damage(damage);
     victim.start();
-    pass(plan.settings.settle * 2);
+    pass(plan.settings.failback_delay * 2);
     until_whole();
   }
   // Only what it caught up on can now pay the absent session's debts.
@@ -265,7 +265,7 @@ TEST_F(Operation, ARollingRestartIsInvisibleAndEachBrokerGetsItsShareAgain) {
     machine->start();
     until_whole();
   }
-  pass(plan.settings.settle * 4);
+  pass(plan.settings.failback_delay * 4);
   const Census after = cluster->census();
   for (Machine* machine : cluster->machines())
     EXPECT_EQ(after.roles_of(machine->name()), before.roles_of(machine->name())) << machine->name();

@@ -73,7 +73,7 @@ TEST_F(PowerCut, CannotStrikeWhileTheOnlyCopyOnADiskIsBeingReplaced) {
   acknowledged(feed.publish({"red"}));
   stand_in().drive().hang_writes(true);
   kill_for_good(backup());
-  pass(4 * plan.settings.silence);
+  pass(4 * plan.settings.heartbeat_timeout);
   ASSERT_EQ(holder(kStream, "backup").name(), stand_in().name());
 
   // The primary gets an entry that the backup lacks, so that it can follow the backup only from a snapshot.
@@ -86,7 +86,7 @@ TEST_F(PowerCut, CannotStrikeWhileTheOnlyCopyOnADiskIsBeingReplaced) {
   reset_link(stand_in(), primary());
   release_all();
   primary().start();
-  pass(4 * plan.settings.silence);
+  pass(4 * plan.settings.heartbeat_timeout);
   ASSERT_EQ(holder(kStream, "primary").name(), primary().name());
   EXPECT_EQ(cluster->census().find(kStream, "primary")->head, head);
 

@@ -91,7 +91,7 @@ TEST_F(Retention, SparesAClientWhosePathSuddenlyBecomesLong) {
   constexpr Duration kRoundTrip = 500ms;
   plan.settings.session_limit = 7 * kRoundTrip / 2;
   plan.settings.watermark_interval = 100ms;
-  plan.settings.silence = 300ms;
+  plan.settings.heartbeat_timeout = 300ms;
   plan.network.handshakes = 1;
   begin();
   Subscriber& desk = reader("desk");

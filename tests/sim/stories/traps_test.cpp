@@ -395,7 +395,7 @@ TEST_F(Trap, ARefusedChangeIsRememberedWhenItsAnswerIsLost) {
     acknowledged(subscribe);
     release_all();
     serving.start();
-    pass(plan.settings.settle * 2);
+    pass(plan.settings.failback_delay * 2);
     until_whole();
   }
 }

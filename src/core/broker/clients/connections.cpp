@@ -41,7 +41,7 @@ void ClientConnections::start_proxying(ConnectionId connection, Identity identit
 void ClientConnections::send_welcome(ConnectionId connection) {
   const ClusterView& cluster = context_.cluster;
   const Member& self = cluster.membership[cluster.self];
-  wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.silence / 1ms)};
+  wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.heartbeat_timeout / 1ms)};
   for (const BrokerId neighbour : cluster.layout.neighbours(cluster.self))
     welcome.neighbours.push_back(cluster.membership[neighbour].client_address);
   wire::write(network_.output(connection), welcome);
@@ -66,12 +66,12 @@ void ClientConnections::close(ConnectionId connection, const Error& why) {
 }
 
 void ClientConnections::reject(ConnectionId connection, const Error& why) {
-  context_.telemetry.notice("client_turned_away", why.message);
+  context_.telemetry.notice("client_refused", why.message);
   close(connection, why);
 }
 
 void ClientConnections::close_for_protocol_error(ConnectionId connection, std::string_view why) {
-  context_.telemetry.notice("client_expelled", why);
+  context_.telemetry.notice("client_dropped", why);
   close(connection, {Code::protocol_error, std::string(why)});
 }
 

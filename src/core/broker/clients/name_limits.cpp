@@ -12,10 +12,10 @@ Error NameLimits::check_new_name(Account* account, wire::Role role, LogId log) {
   if (role == wire::Role::subscriber) {
     if (const auto* shed = context_.tenants.shedder.find(tenant_of(account)))
       return {shed->stage == LoadShedder::Stage::unloaded ? Code::unavailable : Code::quota_exceeded, shed->reason()};
-    if (counts_.sessions() >= settings.most_sessions)
-      return {Code::quota_exceeded, "this broker has all the sessions that its setting most_sessions allows"};
-  } else if (counts_.publishers_in(log) >= settings.most_publishers) {
-    return {Code::quota_exceeded, "this stream has all the names that the setting most_publishers allows"};
+    if (counts_.sessions() >= settings.max_sessions)
+      return {Code::quota_exceeded, "this broker has all the sessions that its setting max_sessions allows"};
+  } else if (counts_.publishers_in(log) >= settings.max_publishers) {
+    return {Code::quota_exceeded, "this stream has all the names that the setting max_publishers allows"};
   }
   if (!account) return {};
   if (role == wire::Role::publisher) account->here.publishers = counts_.publishers_of(*account);
@@ -35,7 +35,7 @@ Error NameLimits::check_new_binding(Account* account, wire::Role role, LogId log
 bool NameLimits::allow_reopening(Account* account, const wire::Open& open) {
   if (!account || account->spend_on_reopening(resource_of(open.role), open.advertisement.size(), context_.clock.now))
     return true;
-  context_.telemetry.notice("reopening_slowed", account->name);
+  context_.telemetry.notice("reopening_throttled", account->name);
   return false;
 }
 

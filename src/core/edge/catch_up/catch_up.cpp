@@ -114,7 +114,7 @@ void CatchUp::after_live_delivery(bool is_complete) {
         has_any = true;
       }
     }
-    if (has_any) telemetry.notice("matching_cut_short");
+    if (has_any) telemetry.notice("matching_budget_exceeded");
   }
   delivered_ = offsets_.current();
 }
@@ -182,7 +182,7 @@ OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   if (barrier.fence < fence || !awaits_barrier(session)) return nullptr;
   OffsetVector reached = offsets_.reached(session);
   if (is_short_of(*reached, *barrier.offsets)) return nullptr;
-  if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("landmark_reached", session.record().name);
+  if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("barrier_reached", session.record().name);
   progress.is_ahead_of_sent = false;
   return reached;
 }
@@ -317,7 +317,7 @@ bool CatchUp::is_orphan(const Session& session) const {
 /// failover targets want it, so relays would fetch the whole feed with nobody to share it.
 bool CatchUp::is_lone(const ReplayGroup& replay_group, const Offsets& now) const {
   const Context& context = flows_.context;
-  return context.clock.now - context.clock.started > context.settings.settle &&
+  return context.clock.now - context.clock.started > context.settings.failback_delay &&
          std::ranges::all_of(replay_group.members, [&](const SessionRef& member) { return is_orphan(*member); }) &&
          replay_group.filters() <= kMostLoneFilters && is_behind_by(kLeastLoneEntries, replay_group.cursor, now);
 }
@@ -446,7 +446,8 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
   }
   if (!resume(replay_group)) return is_empty();
   // A stream that is out of reach must not hold up the others.
-  const bool is_stalled = flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings.silence;
+  const bool is_stalled =
+      flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings.heartbeat_timeout;
   if (is_stalled) replay_group.barrier = nullptr;
   // More than has just come in, so that it gains however long the edge's turns are.
   std::ptrdiff_t budget = flows_.context.settings.chunk_bytes + 2 * newly_recorded_bytes_;

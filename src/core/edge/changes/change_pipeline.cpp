@@ -278,7 +278,7 @@ void ChangePipeline::open_batch_behind(Session& session, int& budget) {
   if (!at || !changes.admitted) return;
   catch_up_.fall_behind(session, at);
   open_batch(session, session.progress().barrier.fence, at, budget);
-  context_.telemetry.notice("window_opened_behind", session.record().name);
+  context_.telemetry.notice("change_applied_in_catch_up", session.record().name);
 }
 
 void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget) {

@@ -104,13 +104,14 @@ void FilterLoader::finish_joining() {
 
 /// One replay costs about as much for many sessions as for a few, so sessions that arrive together should share one.
 /// After an outage their fences pass over several seconds. The batch therefore takes in every session that starts
-/// joining within `silence` of the first, and ends when the last of those has joined, or has taken far too long.
+/// joining within `heartbeat_timeout` of the first, and ends when the last of those has joined, or has taken far too
+/// long.
 void FilterLoader::update_join_batch() {
   const Duration age = context_.clock.now - join_batch_->since;
   const auto& last_queue = to_load_.empty() ? awaiting_fence_ : to_load_;
-  if (age < context_.settings.silence) join_batch_->last = last_queue.empty() ? nullptr : last_queue.back();
+  if (age < context_.settings.heartbeat_timeout) join_batch_->last = last_queue.empty() ? nullptr : last_queue.back();
   const bool is_complete = !join_batch_->last || join_batch_->last->state != State::joining;
-  if (is_complete || age > 4 * context_.settings.settle) join_batch_.reset();
+  if (is_complete || age > 4 * context_.settings.failback_delay) join_batch_.reset();
 }
 
 }  // namespace weir

@@ -57,7 +57,8 @@ void Retention::work() {
   const OffsetVector edge = offsets_.current();
   const Settings& settings = context_.settings;
   // Clients give up on a broker that has been silent for so long.
-  const bool was_stalled = context_.clock.now - std::exchange(last_work_, context_.clock.now) > settings.silence;
+  const bool was_stalled =
+      context_.clock.now - std::exchange(last_work_, context_.clock.now) > settings.heartbeat_timeout;
   // Without security all clients are shed together, so none is to blame. A tenant that is shed by name is to blame, or
   // it could hold the disks for ever.
   const bool are_all_shed = context_.tenants.shedder.is_unloaded(tenant_of(nullptr));
@@ -80,7 +81,8 @@ void Retention::review(SessionGroup& group, Watch& watch, const OffsetVector& ed
   if (!group.is_accepting()) return;
   const Settings& settings = context_.settings;
   group.flush();  // So that the session table is up to date.
-  watch.is_disrupted |= context_.clock.now - watch.began > 2 * settings.watermark_interval + 6 * settings.silence;
+  watch.is_disrupted |=
+      context_.clock.now - watch.began > 2 * settings.watermark_interval + 6 * settings.heartbeat_timeout;
   if (upstream_.passed() >= watch.fence && group.log().saved() >= watch.head) {
     end_round(group, watch, edge);
     group.flush();
@@ -149,7 +151,7 @@ bool Retention::is_waiting_for_client(const Session& session, const Watch& watch
   if (session.is_behind() && session.batch_size() && connection.unread_at() < watch.began) return true;
   // While we were not reading the connection, its confirmation may have been waiting in it.
   const Instant since = std::max(connection.checkpoints().unconfirmed.front().sent_at, connection.unread_at());
-  return context_.clock.now - since >= context_.settings.watermark_interval + context_.settings.silence;
+  return context_.clock.now - since >= context_.settings.watermark_interval + context_.settings.heartbeat_timeout;
 }
 
 /// A new process may need the directory to find its session. That is checked only when the session's end may be near.
@@ -158,7 +160,7 @@ bool Retention::is_name_out_of_reach(const SessionGroup& group, const Watch& wat
   const Duration used = std::max(standing.timer.away(), standing.timer.behind());
   if (used + kTimeToReturn < limit && shortages_.empty()) return false;
   placements_.refresh(group.id());
-  return placements_.read_at(group.id()) < watch.began - context_.settings.settle;
+  return placements_.read_at(group.id()) < watch.began - context_.settings.failback_delay;
 }
 
 Duration Retention::time_limit_of(const SessionTable::Session& record) const {
@@ -180,7 +182,7 @@ bool Retention::make_room(SessionGroup& group, const SessionTable::Session& reco
     if (stream >= held.size()) continue;
     if (may_end && held[stream] < notice.shortage.trim_now && context_.settings.when_full == "end-sessions") {
       context_.telemetry.notice(
-          "room_made",
+          "session_ended_for_room",
           fmt::format("on {} by ending {}", context_.cluster.membership.name_of(LogId{stream}), record.name));
       sessions_.end_permanently(group, record, Code::session_expired);
       return true;

@@ -62,9 +62,10 @@ ReplayCache::Chunk* ReplayCache::fetch(Offset cursor, Offset until) {
 
 void ReplayCache::trim(std::size_t most_bytes) {
   const Context& context = flows_.context;
-  fetches_.remove_if([&](const Fetch& fetch) { return context.clock.now - fetch.used_at > context.settings.settle; });
+  fetches_.remove_if(
+      [&](const Fetch& fetch) { return context.clock.now - fetch.used_at > context.settings.failback_delay; });
   // Chunks are kept this long because, after an outage, children ask for the same range over many seconds.
-  const Instant stale = context.clock.now - 10 * context.settings.settle;
+  const Instant stale = context.clock.now - 10 * context.settings.failback_delay;
   std::vector<const Chunk*> by_use;
   for (const auto& [from, chunk] : chunks_) by_use.push_back(&chunk);
   std::ranges::stable_sort(by_use, std::greater<>{}, &Chunk::used_at);

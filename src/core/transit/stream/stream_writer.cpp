@@ -191,9 +191,9 @@ bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
 void StreamWriter::enqueue(ChannelKey key, const Channel& channel, const wire::Publish& publish, bool is_over_rate) {
   if (!queue_.has_frames(key)) {
     if (is_over_rate)
-      ++context_.telemetry.counters.publishers_slowed;
+      ++context_.telemetry.counters.publishers_throttled;
     else
-      context_.telemetry.notice("publisher_held_back");
+      context_.telemetry.notice("publisher_back_pressured");
   }
   queue_.push(key, channel.account, publish);
   const PublishQueue::Pressure pressure = queue_.pressure(key);
@@ -227,7 +227,7 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   if (Account* account = channel.account; account && account->tenant.quotas.limits_publishing()) {
     account->spend_on_publishing(std::max<std::size_t>(publish.count(), 1), publish.events.size(), context_.clock.now);
     context_.tenants.accounts.have_news = true;
-    context_.telemetry.counters.publishers_slowed += account->publishing.solvent_at() > context_.clock.now;
+    context_.telemetry.counters.publishers_throttled += account->publishing.solvent_at() > context_.clock.now;
   }
   if (channel.awaits_room) return;
   if (publish.first != channel.taken + 1 || publish.answered > channel.answered) return end(key, kOutOfSequence);

@@ -28,7 +28,7 @@ class StreamWriter {
   /// How many publishers have resent events that can be neither accepted nor refused until the disks have free space.
   std::size_t publishers_awaiting_room() const;
   /// Whether the log has had too much unsaved for longer than any flood of events could cause on healthy disks.
-  bool is_stalled() const { return context_.clock.now - uncongested_at_ > context_.settings.silence; }
+  bool is_stalled() const { return context_.clock.now - uncongested_at_ > context_.settings.heartbeat_timeout; }
   /// The channels whose connections are not being read, because too many of their events are waiting.
   const std::set<ChannelKey>& paused_channels() const { return paused_; }
 
