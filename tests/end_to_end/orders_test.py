@@ -12,7 +12,7 @@ from pathlib import Path
 from harness import PATIENCE, WEIR, wait_until, weir
 from secure_harness import SecureTest
 
-sys.path.append(str(Path(__file__).with_name("audit")))
+sys.path.append(str(Path(__file__).resolve().parents[1] / "audit"))
 import wire
 
 

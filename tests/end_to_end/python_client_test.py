@@ -9,7 +9,7 @@ from pathlib import Path
 from harness import WEIR
 
 TESTS = Path(__file__).resolve().parent
-PACKAGE = TESTS.parent / "clients" / "python"
+PACKAGE = TESTS.parents[1] / "clients" / "python"
 SCRATCH = Path(WEIR).parent / "python"  # Kept between runs, so that only what has changed is compiled again.
 PYTHON = SCRATCH / "venv" / "bin" / "python"
 
