@@ -188,3 +188,9 @@ for as long as a link was broken, although its backup had room (`MakingWay.Takes
 - Appending 200 bytes to one of eight logs, on a disk that does nothing, took 1,320 instructions before and 1,324 after. The second figure includes
   an unrelated saving in `Chain::append`.
 - Cleaning was not run at full load or on a large disk.
+
+## A test that was wrong
+
+The end-to-end test of fetched history failed in 13 of 36 runs on a busy machine, because the younger session was ended as well as the oldest. The
+brokers were right. The test went on publishing until it saw the first session ended, and by then the younger session's own 2.4 MB were more than the budget, which
+fast growth had narrowed to half of the 4 MiB. It now stops publishing once the room is used up, with the same assertions, and passed 48 runs of 48.

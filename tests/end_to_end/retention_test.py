@@ -95,9 +95,12 @@ class Room(RetentionTest):
         wait_until(lambda: self.stream_at("a1")["settled"] and self.stream_at("a1")["partner"] in self.brokers,
                    "a new backup to fetch the history")
         missed += self.publish_until_warned("oldest")
+        # Publishing stops once the room is used up. If it went on, the younger session's own events could outgrow the
+        # room, and it would be right to end that session too.
         while not self.expired():
-            self.publish("a1", BATCH)
-            missed += len(BATCH)
+            if self.metric("weir_retention_used_ratio") < 1:
+                self.publish("a1", BATCH)
+                missed += len(BATCH)
             self.await_round()
         for _ in range(30):
             self.await_round()
