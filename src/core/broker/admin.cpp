@@ -83,17 +83,18 @@ std::uint64_t number(const json::object& request, std::string_view field) {
 /// Without "replace" it only reports. With it, it has that generation of etcd's contents replaced, if it has not been.
 std::string rebuild(const json::object& request, Roles& roles) {
   directory::Guard& directory = roles.directory;
+  bool is_refused = false;
   if (request.contains("replace") && number(request, "replace") == directory.generation()) {
     std::set<std::string> without;
     if (const json::value* names = request.if_contains("without"); names && names->is_array())
       for (const json::value& name : names->get_array())
         if (name.is_string()) without.emplace(name.get_string());
-    directory.order_rebuild(std::move(without));
+    is_refused = !directory.order_rebuild(std::move(without));
   }
   json::object state = describe(roles.host.context);
   state["generation"] = directory.generation();
   state["rebuilding"] = directory.rebuild() != nullptr;
-  state["trouble"] = directory.trouble();
+  state["trouble"] = is_refused ? "this broker has not saved the membership yet, so ask another" : directory.trouble();
   return json::serialize(state);
 }
 

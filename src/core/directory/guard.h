@@ -64,8 +64,8 @@ class Guard final : public Directory, private Rebuild::Owner {
   /// Null unless the directory is being rebuilt.
   const Rebuild* rebuild() const { return rebuild_.get(); }
   /// Rebuilds the directory even if nothing is known to be wrong with it, and retires those brokers if they are not
-  /// done when all others are.
-  void order_rebuild(std::set<std::string> without);
+  /// done when all others are. Returns false if this broker may not begin a rebuild yet.
+  bool order_rebuild(std::set<std::string> without);
   /// Why the directory cannot be used although etcd answers. Empty if there is no such reason.
   std::string trouble() const;
   /// Why the witnesses can bear less than they should. Empty if they can, and at all brokers but the one in charge.

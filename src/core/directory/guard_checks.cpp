@@ -131,9 +131,11 @@ void Guard::begin_rebuilding() {
   enter(State::rebuilding);
 }
 
-void Guard::order_rebuild(std::set<std::string> without) {
-  begin_rebuilding();
+bool Guard::order_rebuild(std::set<std::string> without) {
+  // A rebuild can end only if some broker has a membership to write, and in a new cluster there may be none that has.
+  if (local_.is_any_membership_on_disk()) begin_rebuilding();
   if (rebuild_) rebuild_->go_without(std::move(without));
+  return rebuild_ != nullptr;
 }
 
 void Guard::on_foreign_root() {

@@ -86,9 +86,12 @@ void Guard::read_membership_if_it_lacks_a_witness() {
 
 /// A replacement takes two writes. The first names both sets, and the second drops the old set once the first has been
 /// confirmed. So if etcd goes back to a root that names only the old set, a check by that set still notices.
+/// Until the second write, the old set has had a part in every poll, so it is always safe to go back to it.
 void Guard::keep_witnesses() {
   if (!witnesses_.former.empty()) {
     if (confirmed_ >= root_revision_) return swap_witnesses({.current = witnesses_.current});
+    if (std::exchange(is_review_due_, false) && keeper_.should_abandon_replacement(witnesses_))
+      return swap_witnesses({.current = witnesses_.former});
     if (wanted_ < root_revision_ && root_revision_ <= required().revision) want_confirmed(root_revision_);
   } else if (std::exchange(is_review_due_, false)) {
     if (const auto replacement = keeper_.find_replacement(witnesses_.current))

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "core/cluster/membership.h"
 
 namespace weir::directory {
 namespace {
@@ -65,7 +66,12 @@ bool LocalCopy::remember(const std::string& key, const Directory::Value& value) 
   if (!is_new && kept->second.revision >= value.revision) return false;
   kept->second = value;
   write({.header = header_, .entries = {{key, value}}});
+  if (is_new && key == Membership::kKey) first_membership_mark_ = journal_.written();
   return true;
+}
+
+bool LocalCopy::is_any_membership_on_disk() const {
+  return values_.contains(Membership::kKey) && is_on_disk(first_membership_mark_);
 }
 
 void LocalCopy::forget_values() {

@@ -47,6 +47,8 @@ class LocalCopy {
   /// Keeps the value unless one at least as new is here already. Returns whether it did.
   bool remember(const std::string& key, const Directory::Value& value);
   void forget_values();
+  /// Whether a restart would find a membership here, even if not the newest.
+  bool is_any_membership_on_disk() const;
 
   /// Writes the whole copy again if that lets the journal drop enough to pay for it.
   void compact(std::uint64_t segment_bytes);
@@ -63,7 +65,7 @@ class LocalCopy {
   Values values_;
   std::vector<Location> records_;  ///< The last snapshot, if any, and the updates since.
   std::size_t snapshot_bytes_ = 0;
-  Journal::Mark contribution_mark_ = 0, newest_write_mark_ = 0;
+  Journal::Mark contribution_mark_ = 0, newest_write_mark_ = 0, first_membership_mark_ = 0;
 };
 
 }  // namespace weir::directory

@@ -72,6 +72,11 @@ std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& curr
   return choice;
 }
 
+bool WitnessKeeper::should_abandon_replacement(const Witnesses& witnesses) {
+  return !witnesses.current.can_confirm([this](BrokerId broker) { return !is_lost(broker); }) &&
+         witnesses.former.can_confirm([this](BrokerId broker) { return is_fit(broker); });
+}
+
 /// A lost witness may soon be back. Without it the set may bear less, and another broker may then be the one to die.
 bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& choice) {
   const Membership& membership = context_.cluster.membership;

@@ -22,6 +22,9 @@ class WitnessKeeper {
   bool is_in_charge(const Witnesses& witnesses);
   /// For the broker in charge: a set without the witnesses that are lost, or a better one, if there is any.
   std::optional<WitnessSet> find_replacement(const WitnessSet& current);
+  /// For the broker in charge, during a replacement: whether too many of the new set have been lost for it to finish,
+  /// although the former set could go on alone.
+  bool should_abandon_replacement(const Witnesses& witnesses);
 
  private:
   bool has_slow_disk(BrokerId broker) const;

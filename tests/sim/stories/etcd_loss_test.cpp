@@ -1,5 +1,7 @@
 // etcd goes back in time. The brokers must notice before they act on it, and then rebuild it.
 
+#include "base/codec.h"
+#include "core/directory/keys.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -438,6 +440,42 @@ TEST_F(EtcdLoss, TheSiteWithMostOfTheBrokersMayBeLostJustAsEtcdIsInterrupted) {
   pass(5s);
   kill_for_good(holder("stream-1", "primary"));
   acknowledged(publisher("feed", "b3").publish({"red"}));
+}
+
+/// Found by the simulator. A new set that could never confirm stayed in the root, so no failover could finish.
+TEST_F(EtcdLoss, NewWitnessesThatDieBeforeTheyTakeOverAreDroppedAgain) {
+  plan.brokers_in_site = {8};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  const auto witnesses = [&] {
+    return decoded<directory::Root>(etcd().keys().at(directory::Root::kKey).bytes).value().witnesses;
+  };
+  // The witnesses are a1 to a5, and a6 is about to take the place of a5.
+  isolate(broker("a5"));
+  ASSERT_TRUE(world.run_until([&] { return !witnesses().former.empty(); }, 10s, 10us));
+  // That leaves three of the old five, but only two of the new.
+  for (const char* name : {"a2", "a4", "a6"}) kill_for_good(broker(name));
+  release_all();
+  until([&] { return cluster->why_witnesses_are_unsettled().empty(); }, "living witnesses");
+  acknowledged(publisher("feed", "a1").publish({"red"}));
+}
+
+/// Found by the simulator. A new cluster lost power, and then began a rebuild in which nobody had a membership.
+TEST_F(EtcdLoss, ARebuildCannotBeOrderedUntilADiskHasTheMembership) {
+  cluster.emplace(world, plan);
+  for (Machine* machine : cluster->machines()) machine->drive().hang_writes(true);
+  pass(1s);
+  for (Machine* machine : cluster->machines()) {
+    lose_unflushed(*machine);
+    machine->drive().hang_writes(false);
+  }
+  primary().start();
+  pass(1s);
+  EXPECT_THAT(cluster->ask(primary(), R"({"op":"rebuild","replace":0})"), HasSubstr("has not saved the membership"));
+  pass(1s);
+  for (Machine* machine : cluster->machines())
+    if (!machine->up()) machine->start();
+  until_whole();
 }
 
 TEST_F(EtcdLoss, ToBeforeTheWitnessesWereReplacedIsNoticedByThoseWhoKnowOnlyTheOldOnes) {
