@@ -127,9 +127,23 @@ bool Peers::is_full(BrokerId peer) const {
   return raw(state.established) && (state.spare_bytes == 0 || context_.clock.now < state.full_until);
 }
 
+bool Peers::may_fill_again(BrokerId peer) const {
+  return raw(peer) < slots_.size() && context_.clock.now < slots_[raw(peer)].may_fill_until;
+}
+
 void Peers::note_spare_bytes(Slot& state, std::uint64_t bytes) {
   state.spare_bytes = bytes;
-  if (bytes == 0) state.full_until = context_.clock.now + context_.settings.settle;
+  if (bytes > 0) return;
+  constexpr int kMostDoublings = 6;
+  const Instant now = context_.clock.now;
+  const Duration settle = context_.settings.settle;
+  if (now >= state.may_fill_until) {
+    const bool is_soon =
+        state.may_fill_until != Instant{} && now - state.may_fill_until < settle * (1 << kMostDoublings);
+    state.times_filled_again = is_soon ? std::min(state.times_filled_again + 1, kMostDoublings) : 0;
+  }
+  state.full_until = now + settle;
+  state.may_fill_until = now + settle * (1 << state.times_filled_again);
 }
 
 Duration Peers::round_trip(Link link) const {

@@ -80,6 +80,9 @@ class Peers {
   std::uint64_t spare_bytes(BrokerId peer) const { return slots_[raw(peer)].spare_bytes; }
   /// Whether it is linked, and has lately had nothing to spare.
   bool is_full(BrokerId peer) const;
+  /// Whether it has had room for too short a time to be sent logs that need not move. That time is `settle` at first,
+  /// and doubles whenever it is full again soon afterwards.
+  bool may_fill_again(BrokerId peer) const;
   /// Says how our disk is doing. Heartbeats pass that on.
   void set_disk_health(DiskHealth health) { slot(context_.cluster.self).disk = health; }
   /// As it last told us. Nothing is known against the disk of a broker that is not linked.
@@ -145,7 +148,8 @@ class Peers {
     Duration excused{};  ///< Of the time since it was heard.
     bool given_fresh_start = false;
     std::uint64_t spare_bytes = 0;
-    Instant full_until;
+    Instant full_until, may_fill_until;
+    int times_filled_again = 0;
     DiskHealth disk;
     std::size_t partial_bytes = 0;
     int failures = 0;

@@ -149,6 +149,7 @@ class Replica {
   void rebalance();
   BrokerId first_on_another_machine(const std::vector<BrokerId>& brokers) const;
   replication::Intent intent_if_leading();
+  bool would_soon_be_handed_back() const;
   void begin_handing_over();
   void make_way_for(const std::vector<BrokerId>& best);
   RoomNeeded room_needed() const;

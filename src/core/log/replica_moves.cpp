@@ -17,7 +17,7 @@ void Replica::rebalance() {
   if (const BrokerId elsewhere = first_on_another_machine(best); is_together && elsewhere != kNoBroker) {
     enlist(elsewhere);  // Parting the copies comes before any other step.
   } else if (best[0] == placement_.backup || only_backup_can_part) {
-    begin_handing_over();
+    if (only_backup_can_part || !would_soon_be_handed_back()) begin_handing_over();
   } else if (shares_our_machine(best[0]) && !shares_our_machine(placement_.backup) &&
              can_reach_a_machine_besides(context_.cluster.self)) {
     make_way_for(best);
@@ -41,6 +41,11 @@ replication::Intent Replica::intent_if_leading() {
   if (shares_our_machine(placement_.primary))
     return first_on_another_machine(best) != kNoBroker ? Intent::part_copies : Intent::none;
   return !best.empty() && best[0] != placement_.primary ? Intent::keep_log : Intent::none;
+}
+
+/// Whether the backup keeps filling up, while nothing but the layout asks us to hand the log to it.
+bool Replica::would_soon_be_handed_back() const {
+  return peers_.may_fill_again(placement_.backup) && !peers_.is_full(context_.cluster.self) && !is_draining_a_holder();
 }
 
 void Replica::begin_handing_over() {
@@ -108,7 +113,7 @@ std::vector<BrokerId> Replica::best_holders() {
   std::optional<RoomNeeded> needed;  // Working it out takes time, and a log that is at home never has to.
   const auto has_room_for = [&](BrokerId holder, bool is_ample) {
     if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
-    if (is_last_resort(holder)) return false;
+    if (is_last_resort(holder) || (is_ample && peers_.may_fill_again(holder))) return false;
     if (!needed) needed = room_needed();
     return peers_.spare_bytes(holder) > (is_ample ? needed->ample : needed->least);
   };

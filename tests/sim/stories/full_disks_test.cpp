@@ -162,6 +162,25 @@ TEST_F(FullDisk, IsLeftByAQuietLogThoughABusyOneBesideItFitsNowhere) {
   primary().drive().set_full(false);
 }
 
+/// Found by the simulator. The logs left and came back each time, so they were never at rest.
+TEST_F(FullDisk, ThatKeepsFillingUpWaitsLongerEachTimeForItsLogs) {
+  begin();
+  cluster->history().disk_was_full = true;
+  const auto fill_briefly = [&](int times) {
+    for (; times > 0; --times) {
+      primary().drive().set_full(true);
+      pass(3s);
+      primary().drive().set_full(false);
+      pass(3 * plan.settings.settle);
+    }
+  };
+  fill_briefly(3);
+  const std::uint64_t before = epoch();
+  fill_briefly(5);
+  EXPECT_EQ(epoch(), before);
+  until([&] { return cluster->census().roles_of(primary().name()) > 0; }, "the logs to return");
+}
+
 TEST_F(FullDisk, DoesNotPassLogsRoundAmongBrokersThatEachFillInSeconds) {
   plan.settings.segment_bytes = 4 << 10;
   plan.settings.retention_bytes = 64 << 10;
