@@ -91,14 +91,13 @@ bool Workload::has_trouble(const Desk& desk) {
            (fabric.is_refused(host, machine->host()) && desk.subscriber->broker().empty());
   };
   // A long path counts only if it leads to its own broker, or it is looking for one, and only against a time limit of
-  // a few round trips, which no client could keep. Making room has such a limit too, and asks more: the client must
-  // not only find its broker again within it, but also be sent what it missed and confirm that.
-  constexpr int kRoundTripsToReturn = 3, kRoundTripsToCatchUp = 5;
+  // a few round trips, which no client could keep: it must find its broker again within the limit, be sent what it
+  // missed, and confirm that. Making room has such a limit too.
+  constexpr int kRoundTripsToCatchUp = 5;
+  const Duration limit = std::min(cluster_.plan().settings.session_limit, least_lag_to_make_room(cluster_.plan()));
   const auto is_far_from = [&, broker = desk.subscriber->broker()](Machine* machine) {
     const Duration round_trip = 2 * Fabric::distance(host, machine->host());
-    const bool is_too_far = cluster_.plan().settings.session_limit < kRoundTripsToReturn * round_trip ||
-                            least_lag_to_make_room(cluster_.plan()) < kRoundTripsToCatchUp * round_trip;
-    return is_too_far && (broker.empty() || broker == machine->name());
+    return limit < kRoundTripsToCatchUp * round_trip && (broker.empty() || broker == machine->name());
   };
   return host.lag > 0s || std::ranges::any_of(cluster_.machines(), is_cut_from) ||
          std::ranges::any_of(cluster_.machines(), is_far_from);
