@@ -87,7 +87,7 @@ class TestPrimary {
     std::uint64_t flush_requested = 0;
 
     Context context;
-    Placements placements{context, pair.directory};
+    Placements placements{context.clock, context.cluster, pair.directory};
     Journal journal{context, *this};
     std::optional<Peers> peers;
     std::optional<Host> host;
