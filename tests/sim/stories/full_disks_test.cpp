@@ -171,7 +171,7 @@ TEST_F(FullDisk, ThatKeepsFillingUpWaitsLongerEachTimeForItsLogs) {
       primary().drive().set_full(true);
       pass(3s);
       primary().drive().set_full(false);
-      pass(3 * plan.settings.settle);
+      pass(3 * plan.settings.failback_delay);
     }
   };
   fill_briefly(3);
