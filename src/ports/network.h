@@ -11,11 +11,15 @@ namespace weir {
 /// Every default time-out must work across a path this long.
 inline constexpr Duration kLongestRoundTrip = 1s;
 
-/// How long a healthy connection may be quiet, if `silence` is the limit on a short path. TCP may deliver nothing for a
-/// round trip while its window grows, and for two when it has lost a packet. Half of `silence` is left for that anyway.
+/// How long a healthy connection may be quiet, if `heartbeat_timeout` is the limit on a short path. TCP may deliver
+/// nothing for a round trip while its window grows, and for two when it has lost a packet. Half of `heartbeat_timeout`
+/// is left for that anyway.
 inline Duration allowed_silence(Duration silence, Duration round_trip) {
   return std::max(silence, silence / 2 + 2 * round_trip);
 }
+
+/// Whether a connection carries the traffic of another broker or of a client.
+enum class Port { peer, client };
 
 /// Ordered byte streams, as the protocol sees them. No method calls back into the protocol.
 class Network {

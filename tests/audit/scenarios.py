@@ -211,7 +211,7 @@ def crowded_edge(cluster, crowd, dice):
     throng = [crowd.add(Subscriber, name, edge, standing=filters.EVERYTHING) for name in names]
     crowd.await_progress(throng)
     crowd.record.note("crowded", connections=sum(client.broker == edge for client in throng))
-    wait_until(lambda: "weir-courier" in cluster.threads(edge), f"{edge} to start its courier")
+    wait_until(lambda: "weir-writer" in cluster.threads(edge), f"{edge} to start its socket writer")
     slow, doomed = throng[:4], throng[4:7]
     for client in slow:
         client.send(signal.SIGSTOP)
@@ -302,7 +302,7 @@ def publishing_quota_through_faults(cluster, crowd, dice):
     for feed in feeds:
         feed.busy, feed.extra = False, 3000
     slowing = lambda status: [b["name"] for b in status["brokers"]
-                              if b["up"] and b["report"]["counters"]["publishers_slowed"]]
+                              if b["up"] and b["report"]["counters"]["publishers_throttled"]]
     dead, paused = dice.sample(slowing(cluster.await_status(lambda now: len(slowing(now)) > 1, "both to be slowed")), 2)
     linger(dice, 0, 2)
     cluster.kill(dead)

@@ -72,12 +72,17 @@ std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& curr
   return choice;
 }
 
+bool WitnessKeeper::should_abandon_replacement(const Witnesses& witnesses) {
+  return !witnesses.current.can_confirm([this](BrokerId broker) { return !is_lost(broker); }) &&
+         witnesses.former.can_confirm([this](BrokerId broker) { return is_fit(broker); });
+}
+
 /// A lost witness may soon be back. Without it the set may bear less, and another broker may then be the one to die.
 bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& choice) {
   const Membership& membership = context_.cluster.membership;
   const Tolerance tolerance = tolerance_of(membership, choice);
   if (tolerance >= tolerance_of(membership, current)) return true;
-  if (context_.clock.now - lost_since_ < context_.settings.settle) return false;
+  if (context_.clock.now - lost_since_ < context_.settings.failback_delay) return false;
   // Two of three are no better off on their own than with a third that may yet return.
   const bool has_retired =
       std::ranges::any_of(current.members(), [&](BrokerId one) { return membership[one].retired; });

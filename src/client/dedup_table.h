@@ -1,0 +1,86 @@
+#pragma once
+
+#include <bit>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/prefetch.h"
+
+namespace weir::client {
+
+/// The highest event number that each session has had from each publisher, by which duplicates are recognised. It has a
+/// row for each publisher and a column for each session. The Inbox owns it.
+///
+/// Rows are found through a hand-written hash table, because a library's cannot prefetch a key.
+class DedupTable {
+ public:
+  /// A publisher's name in a fixed size. It is exact for names of up to 16 bytes, and a hash for longer ones.
+  struct Key {
+    std::uint64_t head, tail;
+    std::uint32_t size;
+
+    static Key of(Bytes name);
+    std::size_t hash() const { return (head * 0xbf58476d1ce4e5b9 + std::rotl(tail, 24)) * 0x9e3779b97f4a7c15 >> 40; }
+  };
+
+  void prefetch_row(const Key& key) const { prefetch(slots_.data() + (key.hash() & mask_)); }
+  /// Adds a row if need be.
+  std::uint32_t row_of(const Key& key, Bytes publisher) {
+    for (std::size_t at = key.hash();; ++at) {
+      const Slot& slot = slots_[at & mask_];
+      if (slot.head == key.head && slot.tail == key.tail && slot.size == key.size &&
+          (key.size <= kLongestExact || long_names_[slot.row] == publisher))
+        return slot.row;
+      if (slot.size == 0) return add_row(key, publisher);
+    }
+  }
+
+  /// Makes sure that there are at least that many columns.
+  void widen(std::size_t columns) {
+    if (columns > width_) lay_out(columns + columns / 8);
+  }
+  /// Valid until a row or a column is added.
+  std::uint64_t* cells(std::uint32_t row) { return cells_.data() + row * width_; }
+
+  void clear_column(std::uint32_t column);
+  void clear() { *this = {}; }
+
+  /// Roughly the memory that it takes.
+  std::size_t bytes() const {
+    constexpr std::size_t kBytesOfALongName = 96;
+    return slots_.size() * sizeof(Slot) + cells_.size() * sizeof(std::uint64_t) +
+           long_names_.size() * kBytesOfALongName;
+  }
+
+ private:
+  static constexpr std::size_t kLongestExact = 16, kLeastSlots = 16;
+
+  struct Slot {
+    std::uint64_t head = 0, tail = 0;
+    std::uint32_t size = 0, row = 0;  ///< A size of zero marks a free slot, since no name is empty.
+  };
+
+  std::uint32_t add_row(const Key& key, Bytes publisher);
+  void place(const Slot& slot);
+  void lay_out(std::size_t width);
+
+  std::vector<Slot> slots_ = std::vector<Slot>(1);
+  std::vector<std::uint64_t> cells_;
+  std::size_t mask_ = 0, width_ = 0;
+  std::uint32_t rows_ = 0;
+  std::vector<std::string> long_names_;  ///< By row, up to the last row that has a long name.
+};
+
+inline DedupTable::Key DedupTable::Key::of(Bytes name) {
+  const char *const first = name.data(), *const end = first + name.size();
+  const auto size = static_cast<std::uint32_t>(name.size());
+  if (size > kLongestExact) return {std::hash<Bytes>()(name), 0, size};
+  if (size >= 8) return {load<std::uint64_t>(first), load<std::uint64_t>(end - 8), size};
+  if (size >= 4) return {load<std::uint32_t>(first), load<std::uint32_t>(end - 4), size};
+  std::uint64_t head = 0;
+  for (const char character : name) head = head << 8 | static_cast<std::uint8_t>(character);
+  return {head, 0, size};
+}
+
+}  // namespace weir::client

@@ -1,0 +1,68 @@
+#include "core/broker/clients/client_proxy.h"
+
+#include "base/check.h"
+#include "protocol/client_messages.h"
+
+namespace weir {
+
+ClientProxy::ClientProxy(Context& context, Network& network, Forwarder::OnClosed on_closed)
+    : context_(context),
+      network_(network),
+      on_closed_(std::move(on_closed)),
+      forwarder_(context.settings, context.clock, network, Forwarder::Callers::clients,
+                 std::bind_front(&ClientProxy::forget, this)) {}
+
+BrokerId ClientProxy::broker_at(std::string_view address) const {
+  for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id) {
+    const Member& member = context_.cluster.membership[BrokerId{id}];
+    if (member.client_address == address && !member.retired && BrokerId{id} != context_.cluster.self)
+      return BrokerId{id};
+  }
+  return kNoBroker;
+}
+
+/// A tenant may take no more than it leaves free, so there is always room for the next.
+bool ClientProxy::has_room(const Account* account, const TenantUse& tenant) const {
+  const std::size_t free = kMostConnections - callers_.size();
+  if (!account) return free > 0;
+  const std::uint64_t quota = account->tenant.quotas.most.connections;
+  return tenant.connections < free && (quota == 0 || tenant.connections < quota);
+}
+
+Error ClientProxy::open(ConnectionId caller, BrokerId target, Bytes credential, const Account* account) {
+  WEIR_CHECK(context_.cluster.membership.has(target) && target != context_.cluster.self);
+  TenantUse& tenant = tenants_[account];
+  if (!has_room(account, tenant))
+    return {Code::unavailable, "it forwards as many of the tenant's connections as it may"};
+  if (tenant.opening.solvent_at() > context_.clock.now)
+    return {Code::unavailable, "the tenant asks too often for connections to be forwarded"};
+  tenant.opening.owe(Meter::price_of(1, kOpensPerSecond), context_.clock.now);
+  ++tenant.connections;
+  callers_.emplace(caller, Caller{&tenant, target});
+
+  Buffer hello;
+  wire::write(hello, wire::Hello{.credential = credential});
+  forwarder_.open(caller, context_.cluster.membership[target].client_address, hello.view().substr(wire::kLengthBytes));
+  return {};
+}
+
+void ClientProxy::forget(ConnectionId caller) {
+  const auto entry = callers_.extract(caller);
+  WEIR_CHECK(entry && entry.mapped().tenant->connections > 0);
+  --entry.mapped().tenant->connections;
+  on_closed_(caller);
+}
+
+std::size_t ClientProxy::onward_bytes(ConnectionId caller) const {
+  if (!owns(caller)) return 0;
+  const ConnectionId onward = forwarder_.other_side(caller);
+  return network_.backlog(onward) + network_.partial_bytes(onward);
+}
+
+std::map<BrokerId, std::size_t> ClientProxy::by_target() const {
+  std::map<BrokerId, std::size_t> counts;
+  for (const auto& [connection, caller] : callers_) ++counts[caller.target];
+  return counts;
+}
+
+}  // namespace weir
