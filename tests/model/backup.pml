@@ -1,6 +1,6 @@
 /* Replacing a backup, or a primary: one log, three brokers and etcd.
  *
- * Whoever holds a trusted copy may recruit another broker and propose the pair, at any moment, since anyone may be
+ * Whoever holds a trusted copy may learner another broker and propose the pair, at any moment, since anyone may be
  * wrongly given up. A swap lands at any later time, even after its proposer has died. Brokers learn of placements late,
  * primaries learn late that a pairing has broken, and a broker may restart with an empty disk. The claim is that whoever
  * is trusted under the latest placement has every entry that was ever acknowledged.
@@ -38,10 +38,10 @@ typedef Broker {
   bool trusted;
   bool proposing;   /* It does not know how its swap went. */
   byte source;      /* Whom it follows. */
-  byte title[3];    /* For each source, the placement under which that one recruited it. */
+  byte title[3];    /* For each source, the placement under which that one learnered it. */
   /* What it believes of those that follow it. */
   bool paired;
-  byte recruit, backup_has, recruit_has
+  byte learner, backup_has, learner_has
 };
 Broker broker[3];
 
@@ -54,7 +54,7 @@ Broker broker[3];
 
 inline check() { assert(is_sound(0) && is_sound(1) && is_sound(2)) }
 
-inline forget_followers() { me.paired = false; me.backup_has = 0; me.recruit = NOBODY; me.recruit_has = 0 }
+inline forget_followers() { me.paired = false; me.backup_has = 0; me.learner = NOBODY; me.learner_has = 0 }
 inline forget_titles() { me.title[0] = 0; me.title[1] = 0; me.title[2] = 0 }
 
 inline learn(next) {
@@ -83,7 +83,7 @@ inline bring_into_step(b) {
   broker[b].copy = me.copy;
   broker[b].title[_pid] = me.knows;
   broker[b].trusted = names(me.knows, b);
-  if :: !broker[b].proposing -> broker[b].recruit = NOBODY; broker[b].recruit_has = 0 :: else fi;
+  if :: !broker[b].proposing -> broker[b].learner = NOBODY; broker[b].learner_has = 0 :: else fi;
   check()
 }
 
@@ -92,29 +92,29 @@ inline bring_into_step(b) {
 #else
 #define may_return(b) broker[b].is_party
 #endif
-#define may_recruit (me.trusted && !me.proposing && me.source == NOBODY && latest <= SWAPS)
-#define may_enlist(b) (may_recruit && accepts(b) && !(me.paired && b == my_backup))
+#define may_learner (me.trusted && !me.proposing && me.source == NOBODY && latest <= SWAPS)
+#define may_enlist(b) (may_learner && accepts(b) && !(me.paired && b == my_backup))
 
-inline enlist(b) { me.recruit = b; bring_into_step(b); me.recruit_has = me.copy }
+inline enlist(b) { me.learner = b; bring_into_step(b); me.learner_has = me.copy }
 
 /* ---- Committing ---- */
 
-#ifdef COMMIT_WITHOUT_RECRUIT
+#ifdef COMMIT_WITHOUT_LEARNER
 #define held_by_all me.backup_has
 #else
-#define held_by_all (me.proposing -> me.backup_has & me.recruit_has : me.backup_has)
+#define held_by_all (me.proposing -> me.backup_has & me.learner_has : me.backup_has)
 #endif
 #define follows(b) (b != NOBODY && broker[b].source == _pid)
 #ifdef PROPOSE_BEFORE_IN_STEP
 #define is_in_step true
 #else
-#define is_in_step ((me.backup_has & ~me.recruit_has) == 0 && (me.paired || me.recruit_has == me.copy))
+#define is_in_step ((me.backup_has & ~me.learner_has) == 0 && (me.paired || me.learner_has == me.copy))
 #endif
 
 active [3] proctype process() {
   d_step {
     primary[1] = 0; backup[1] = 1;
-    me.knows = 1; me.source = NOBODY; me.recruit = NOBODY;
+    me.knows = 1; me.source = NOBODY; me.learner = NOBODY;
     me.trusted = _pid < 2; me.is_party = _pid < 2
   }
   broker[0].knows && broker[1].knows && broker[2].knows;
@@ -122,25 +122,25 @@ end:
   do
   :: d_step { leads(_pid) && written < ENTRIES -> me.copy = me.copy | 1 << written; written++ }
   :: d_step { me.paired && follows(my_backup) -> broker[my_backup].copy = me.copy; me.backup_has = me.copy }
-  :: d_step { follows(me.recruit) -> broker[me.recruit].copy = me.copy; me.recruit_has = me.copy }
+  :: d_step { follows(me.learner) -> broker[me.learner].copy = me.copy; me.learner_has = me.copy }
   :: d_step { (held_by_all & ~acknowledged) != 0 -> acknowledged = acknowledged | held_by_all; check() }
 
   /* A pairing breaks, and each side finds out in its own time. */
   :: d_step { me.source != NOBODY -> me.source = NOBODY }
   :: d_step { me.paired -> me.paired = false; me.backup_has = 0 }
 
-  /* The same process, on a new link, is taken back without etcd. It may have set the recruit back meanwhile. */
+  /* The same process, on a new link, is taken back without etcd. It may have set the learner back meanwhile. */
   :: d_step { leads(_pid) && !me.paired && accepts(my_backup) && may_return(my_backup) ->
-#ifndef KEEP_RECRUIT_WHEN_BACKUP_RETURNS
-       me.recruit = NOBODY; me.recruit_has = 0;
+#ifndef KEEP_LEARNER_WHEN_BACKUP_RETURNS
+       me.learner = NOBODY; me.learner_has = 0;
 #endif
        me.paired = true; bring_into_step(my_backup); me.backup_has = me.copy }
 
   :: d_step { may_enlist(0) -> enlist(0) }
   :: d_step { may_enlist(1) -> enlist(1) }
   :: d_step { may_enlist(2) -> enlist(2) }
-  :: d_step { may_recruit && me.recruit != NOBODY && is_in_step && swap[_pid].replaces == 0 ->
-       me.proposing = true; swap[_pid].replaces = me.knows; swap[_pid].partner = me.recruit }
+  :: d_step { may_learner && me.learner != NOBODY && is_in_step && swap[_pid].replaces == 0 ->
+       me.proposing = true; swap[_pid].replaces = me.knows; swap[_pid].partner = me.learner }
   :: d_step { swap[_pid].replaces != 0 ->
        if
        :: swap[_pid].replaces == latest && latest <= SWAPS -> latest++; primary[latest] = _pid; backup[latest] = swap[_pid].partner

@@ -6,7 +6,7 @@
  * none the wiser; the relay may crash; and the edge may lose its link to it. The claim is that every event that is owed
  * arrives, once and in order, and before the acknowledgement of any change sent after the event was acknowledged.
  *
- * Each `#ifdef` is a shortcut that tests/model/check expects to break the claim. window.pml takes the swap itself apart. */
+ * Each `#ifdef` is a shortcut that tests/model/check expects to break the claim. change.pml takes the swap itself apart. */
 
 #ifndef EVENTS
 #define EVENTS 2
@@ -29,7 +29,7 @@ mtype = { batch, marker };
 /* Upward: a summary, and the fence that follows it (0 for none). */
 chan edge_up = [2] of { byte, byte };
 chan relay_up = [2] of { byte, byte };
-/* Downward: "position p holds this event (0: none that you wanted)", or "this fence is answered at position p". */
+/* Downward: "offset p holds this event (0: none that you wanted)", or "this fence is answered at offset p". */
 chan primary_down = [2] of { mtype, byte, byte };
 chan relay_down = [2] of { mtype, byte, byte };
 
@@ -175,7 +175,7 @@ end:
 }
 
 active proctype relay() {
-  byte position, payload;
+  byte offset, payload;
 end:
   do
   :: d_step { nempty(edge_up) ->
@@ -190,31 +190,31 @@ end:
        relay_up ! relay_summary, upward_fence;
 #endif
        must_fence = false }
-  :: d_step { nfull(relay_down) && primary_down ? [batch, position, payload] ->
-       primary_down ? batch, position, payload;
+  :: d_step { nfull(relay_down) && primary_down ? [batch, offset, payload] ->
+       primary_down ? batch, offset, payload;
 #ifdef SERVE_BEFORE_FENCE
        serving = serving || child_fence != 0;
 #endif
        if
-       :: serving -> relay_down ! batch, position, (payload != 0 && accepts(relay_summary, payload) -> payload : 0)
+       :: serving -> relay_down ! batch, offset, (payload != 0 && accepts(relay_summary, payload) -> payload : 0)
        :: else
        fi;
-       position = 0; payload = 0 }
-  :: d_step { nfull(relay_down) && primary_down ? [marker, position, payload] ->
-       primary_down ? marker, position, payload;
+       offset = 0; payload = 0 }
+  :: d_step { nfull(relay_down) && primary_down ? [marker, offset, payload] ->
+       primary_down ? marker, offset, payload;
 #ifdef JOIN_FENCE_IN_FLIGHT
        payload = child_fence; fence_in_flight = false;
 #endif
        if
        :: child_fence != 0 && payload == child_fence ->
-          relay_down ! marker, position, payload; child_fence = 0; serving = true
+          relay_down ! marker, offset, payload; child_fence = 0; serving = true
 #ifndef KEEP_QUIET_AFTER_REATTACHING
        /* Otherwise what was committed while the relay had no parent would go unnoticed until the next event. */
-       :: serving && (child_fence == 0 || payload != child_fence) -> relay_down ! marker, position, OTHER
+       :: serving && (child_fence == 0 || payload != child_fence) -> relay_down ! marker, offset, OTHER
 #endif
        :: else
        fi;
-       position = 0; payload = 0 }
+       offset = 0; payload = 0 }
   /* In the end the directory tells it of the takeover. */
   :: d_step { taken_over && parent == 0 -> relay_attaches(1) }
   od
@@ -222,7 +222,7 @@ end:
 
 active proctype edge() {
   mtype kind;
-  byte position, payload, event;
+  byte offset, payload, event;
   d_step { edge_attaches(); skip }
 end:
   do
@@ -242,20 +242,20 @@ end:
        :: else -> edge_fence++; must_tell = true
        fi }
   :: d_step { nfull(edge_up) && must_tell -> edge_up ! edge_summary, edge_fence; must_tell = false }
-  :: d_step { nempty(relay_down) && kind == 0 -> relay_down ? kind, position, payload }
+  :: d_step { nempty(relay_down) && kind == 0 -> relay_down ? kind, offset, payload }
   /* A gap is fetched from a primary, whose committed entries are right even if it has been deposed. */
-#define gap (kind == batch && cursor + 1 < position || kind == marker && cursor < position)
+#define gap (kind == batch && cursor + 1 < offset || kind == marker && cursor < offset)
   :: d_step { gap && copy[0].committed > cursor -> event = copy[0].entry[cursor + 1]; deliver(event); event = 0 }
   :: d_step { gap && copy[1].committed > cursor -> event = copy[1].entry[cursor + 1]; deliver(event); event = 0 }
   :: d_step { kind == batch && !gap ->
-       if :: position == cursor + 1 -> deliver(payload) :: else fi;
-       kind = 0; position = 0; payload = 0 }
+       if :: offset == cursor + 1 -> deliver(payload) :: else fi;
+       kind = 0; offset = 0; payload = 0 }
   :: d_step { kind == marker && !gap ->
        if
        :: changing && payload == edge_fence -> swap(); must_tell = true  /* Only now does the summary narrow. */
        :: else
        fi;
-       kind = 0; position = 0; payload = 0 }
+       kind = 0; offset = 0; payload = 0 }
   od
 }
 

@@ -1,4 +1,4 @@
-"""Every relative link in the repository's Markdown files leads to a tracked file, and to a heading that exists."""
+"""The links, source files and tests that the documents name all exist."""
 
 import posixpath
 import re
@@ -15,6 +15,9 @@ INLINE_CODE = re.compile(r"`[^`\n]*`")
 HEADING = re.compile(r"^#{1,6} +(.+?) *$", re.MULTILINE)
 INLINE_LINK = re.compile(r"\]\(([^)\s]+)[^)]*\)")  # [text](target), or an image
 LINK_DEFINITION = re.compile(r"^\[[^\]]+\]: +(\S+)", re.MULTILINE)  # [label]: target
+SOURCE_FILE = re.compile(r"`([\w/]+\.(?:h|cpp|py|pml))`")
+TEST_NAME = re.compile(r"`([A-Z][a-z]\w+\.(?:[A-Z]\w+)?)(?:\.\.\.|\*)?`")  # Suite.Name, Suite.Prefix... or Suite.*
+TEST = re.compile(r"^TEST(?:_[FP])?\(\s*(\w+),\s*(\w+)", re.MULTILINE)
 
 
 def anchors(markdown):
@@ -53,18 +56,41 @@ def broken_links(documents, files):
     return broken
 
 
-class Links(unittest.TestCase):
+class Repository(unittest.TestCase):
     maxDiff = None
 
-    def test_every_link_in_the_repository_resolves(self):
+    def setUp(self):
         if not (ROOT / ".git").exists():
             self.skipTest("this is not a Git checkout, so the tracked files are not known")
         listing = subprocess.check_output(["git", "ls-files", "-z"], cwd=ROOT, text=True)
-        files = [file for file in listing.split("\0") if (ROOT / file).is_file()]
-        documents = {file: (ROOT / file).read_text(encoding="utf-8") for file in files if file.endswith(".md")}
-        self.assertIn("README.md", documents)
-        self.assertEqual(broken_links(documents, files), [])
+        self.files = [file for file in listing.split("\0") if (ROOT / file).is_file()]
+        self.documents = self.read(".md")
+        self.assertIn("README.md", self.documents)
 
+    def read(self, suffix):
+        return {file: (ROOT / file).read_text(encoding="utf-8") for file in self.files if file.endswith(suffix)}
+
+    def cited(self, pattern):
+        """Returns (document, match) for the users' documents. The journal may name things that have since gone."""
+        found = [(file, match) for file, text in self.documents.items() if not file.startswith(("journal/", "experiments/"))
+                 for match in pattern.findall(text)]
+        self.assertTrue(found)
+        return found
+
+    def test_every_link_resolves(self):
+        self.assertEqual(broken_links(self.documents, self.files), [])
+
+    def test_every_source_file_that_is_named_exists(self):
+        self.assertEqual([(document, path) for document, path in self.cited(SOURCE_FILE)
+                          if not any(f"/{file}".endswith(f"/{path}") for file in self.files)], [])
+
+    def test_every_test_that_is_named_exists(self):
+        tests = [f"{suite}.{name}" for text in self.read("_test.cpp").values() for suite, name in TEST.findall(text)]
+        self.assertEqual([(document, name) for document, name in self.cited(TEST_NAME)
+                          if not any(test.startswith(name) for test in tests)], [])
+
+
+class Links(unittest.TestCase):
     def test_broken_links_are_reported(self):
         documents = {
             "README.md": "# Top\n```\n# Code\n```\n",

@@ -1,4 +1,4 @@
-/* The change window: what lies between a fence passing and the change's acknowledgement (docs/architecture.md).
+/* A change of filter: what lies between a fence passing and the change's acknowledgement (docs/architecture.md).
  *
  * One session modifies its filter once. Meanwhile its edge may crash, and its record of the change may or may not
  * survive; or the subscriber may be killed, and start again remembering nothing. The claims are that the subscriber
@@ -23,7 +23,7 @@ mtype = { event, checkpoint, acknowledgement };
 mtype = { idle, fencing, confirming, logging };
 
 chan down = [2] of { mtype, byte };
-chan confirmations = [1] of { byte };  /* For brevity a checkpoint's number is its cut... */
+chan confirmations = [1] of { byte };  /* For brevity a checkpoint's number is its offset... */
 #define FOR_CHANGE 128                 /* ...with this added if a change waits for it. */
 
 byte accepted_by[EVENTS + 1], published;
@@ -43,7 +43,7 @@ bool change_sent, unanswered;
 /* The observer. Sets of events are bit masks. */
 byte before_change, after_change, received;
 
-#define in_window (step == confirming || step == logging)
+#define change_is_pending (step == confirming || step == logging)
 #define next (cursor + 1)
 #define versions_agree(e) (accepted_by[e] == (OLD | NEW))
 
@@ -78,23 +78,23 @@ active proctype edge() {
   byte confirmed;
 end:
   do
-  :: d_step { nfull(down) && !must_acknowledge && !in_window && cursor < published ->
+  :: d_step { nfull(down) && !must_acknowledge && !change_is_pending && cursor < published ->
        cursor++;
        if :: (accepted_by[cursor] & logged_filter) != 0 -> down ! event, cursor :: else fi }
 #if defined(HOLD_NOTHING)
-  :: d_step { nfull(down) && in_window && cursor < published ->
+  :: d_step { nfull(down) && change_is_pending && cursor < published ->
        cursor++;
        if :: (accepted_by[cursor] & OLD) != 0 -> down ! event, cursor :: else fi }
 #else
-  :: d_step { nfull(down) && in_window && cursor < published && versions_agree(next) -> cursor++; down ! event, cursor }
+  :: d_step { nfull(down) && change_is_pending && cursor < published && versions_agree(next) -> cursor++; down ! event, cursor }
 #endif
 #ifdef HOLD_ONLY_DISPUTED_EVENTS
-  :: d_step { in_window && cursor < published && !versions_agree(next) && skipped == 0 -> cursor++; skipped = cursor }
-  :: d_step { nfull(down) && !in_window && !must_acknowledge && skipped != 0 ->
+  :: d_step { change_is_pending && cursor < published && !versions_agree(next) && skipped == 0 -> cursor++; skipped = cursor }
+  :: d_step { nfull(down) && !change_is_pending && !must_acknowledge && skipped != 0 ->
        if :: (accepted_by[skipped] & logged_filter) != 0 -> down ! event, skipped :: else fi;
        skipped = 0 }
 #endif
-  /* Routine checkpoints move the logged cut along. */
+  /* Routine checkpoints move the logged offset along. */
   :: d_step { nfull(down) && checkpointed < cursor && skipped == 0 -> checkpointed = cursor; down ! checkpoint, cursor }
   :: d_step { nempty(confirmations) ->
        confirmations ? confirmed;
