@@ -116,7 +116,7 @@ json::object gauges_of(Roles& roles) {
           {"forwarded_clients", roles.front_end.proxy().connections()},
           {"lookups_waiting", roles.front_end.lookups_waiting()},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
-          {"catch_up_buffer_bytes", roles.edge.recorded_bytes()},
+          {"catch_up_buffer_bytes", roles.edge.catch_up_buffer_bytes()},
           {"memory_used_bytes", shedder.reading().used},
           {"memory_limit_bytes", roles.host.context.settings.memory_limit},
           {"tenants_shed", shedder.shed().size()},
@@ -141,7 +141,7 @@ json::array slowest_of(const Edge& edge) {
   std::vector<std::tuple<Duration, std::string_view, std::string_view>> lagging;
   for (const auto& [log, group] : edge.groups())
     for (const auto& [number, record] : group.session_table().sessions())
-      if (const Duration lag = edge.retention().lag_of(Retention::held_by(group, record)); lag > Duration{})
+      if (const Duration lag = edge.retention().lag_of(Retention::needed_from(group, record)); lag > Duration{})
         lagging.emplace_back(lag, record.name, state_of(group.attached(number)));
   std::ranges::sort(lagging, std::greater<>{});
   json::array slowest;

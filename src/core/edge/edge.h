@@ -86,7 +86,7 @@ class Edge : private BatchSink {
   const Quarantine& quarantine() const { return crash_guard_.quarantine(); }
   const Retention& retention() const { return retention_; }
   std::size_t filters() const { return dispatcher_.size(); }
-  std::size_t recorded_bytes() const { return catch_up_.recorded_bytes(); }
+  std::size_t catch_up_buffer_bytes() const { return catch_up_.buffered_bytes(); }
   std::size_t backlog_bytes() const { return backlogs_.total_bytes(); }
   flow::FenceNumber request_fence() { return upstream_.request_fence(); }
   SessionRef mark_queues_of_changes() { return changes_.mark_queues(); }

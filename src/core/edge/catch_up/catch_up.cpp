@@ -7,17 +7,20 @@ namespace {
 
 using State = Session::State;
 
-/// These are besides the others, so that clients that do not read cannot keep everybody else from catching up.
+/// Paused replay groups do not count as running, so that clients that do not read cannot keep others from catching up.
+/// They have this limit of their own.
 constexpr std::ptrdiff_t kMostPausedReplayGroups = 16;
-/// A filter counts as one more for each so many bytes of its cost.
+/// A session with large filters counts as having one filter for each so many bytes of their cost.
 constexpr std::size_t kBytesOfALargeFilter = 4096;
-/// Sessions that were away for long travel apart, so that they do not hold up those that only missed a moment.
+/// Sessions that are further behind than this get replay groups of their own, so that they do not hold up those that
+/// missed only a moment.
 constexpr std::uint64_t kFarEntries = 4096;
 /// For more filters than this, the edge's own summary is about as tight, and costs nothing to make.
 constexpr std::size_t kMostFiltersToSummarise = 1500;
-/// Within these, describing a lone replay group to every primary costs less than its relays' fetching the whole feed.
-constexpr std::size_t kMostLoneFilters = 25'000;
-constexpr std::uint64_t kLeastLoneEntries = 256;
+/// Within these two limits, it costs less to send a replay group's summary to every primary than to have the relays
+/// fetch all events.
+constexpr std::size_t kMostFiltersForPrimaries = 25'000;
+constexpr std::uint64_t kLeastEntriesForPrimaries = 256;
 
 bool is_behind_by(std::uint64_t entries, const Offsets& sent, const Offsets& now) {
   for (std::size_t stream = 0; stream < now.size(); ++stream)
@@ -51,7 +54,7 @@ void CatchUp::expect(Session& session, bool is_resuming) {
   Session::Progress& progress = session.progress.edit();
   progress.sent = session.logged();
   progress.is_ahead_of_sent = is_resuming;
-  if (!is_orphan(session)) return;
+  if (!has_failed_over(session)) return;
   // Its replay may come from the primaries. An edge usually has no links to those, and a link to a far site takes two
   // round trips to make, so start now.
   for (flow::Stream stream = 0; stream < flows_.context.cluster.membership.shape.streams; ++stream)
@@ -95,7 +98,7 @@ void CatchUp::on_live_batch(const flow::Batch& batch) {
   }
   if (waiting_.empty() && replay_groups_.empty()) return;
   catch_up_buffer_.add(batch);
-  newly_recorded_bytes_ += batch.events.size();
+  newly_buffered_bytes_ += batch.events.size();
 }
 
 void CatchUp::after_live_delivery(bool is_complete) {
@@ -194,7 +197,7 @@ void CatchUp::start_replays() {
   std::erase_if(waiting_, [](const SessionRef& session) { return session->state != State::behind; });
   const std::size_t replay_groups = replay_groups_.size();
   for (const bool far : {false, true}) start(offsets_.current(), far);
-  // Those left are waiting for their clients to read, which wakes nobody.
+  // Poll for the sessions that are left: no event tells us when a client has read enough to start a replay.
   if (replay_groups_.size() == replay_groups)
     next_start_ = flows_.context.clock.now + flows_.context.settings.heartbeat / 16;
   if (!waiting_.empty()) flows_.context.clock.wake_at(next_start_);
@@ -206,19 +209,19 @@ bool CatchUp::is_ready(const Session& session, const Offsets& now, bool far) con
 }
 
 void CatchUp::start(const OffsetVector& now, bool far) {
-  ReplayTurns::Running running;
+  ReplayScheduler::Running running;
   for (const ReplayGroup& replay_group : replay_groups_) {
     if (replay_group.is_far != far || replay_group.is_paused) continue;
     ++running.replays;
     for (const SessionRef& member : replay_group.members)
       if (replay_group.has(member)) running.tenants.insert(member->account);
   }
-  std::vector<ReplayTurns::Request> requests;
+  std::vector<ReplayScheduler::Request> requests;
   for (const SessionRef& session : waiting_)
     if (is_ready(*session, *now, far))
       requests.push_back({session->account, far ? entries_behind(*session->progress().sent, *now) : 0,
                           session->delivery().needs_own_replay});
-  const ReplayTurns::Tenants chosen = turns_[far].choose(requests, running, flows_.context.clock.now);
+  const ReplayScheduler::Tenants chosen = schedulers_[far].choose(requests, running, flows_.context.clock.now);
   if (chosen.empty()) return;
   const auto stays = [&](const SessionRef& session) {
     return !chosen.contains(session->account) || !is_ready(*session, *now, far);
@@ -239,8 +242,8 @@ void CatchUp::start(const OffsetVector& now, bool far) {
     member->progress.edit().replayed = &replay_group.cursor;
   }
   find_barrier(replay_group);
-  if (is_lone(replay_group, *now))
-    replay_group.description.emplace(*replay_group.summarise(flows_.context.settings, dispatcher_.load_marker()));
+  if (should_read_primaries(replay_group, *now))
+    replay_group.encoded_summary.emplace(*replay_group.summarise(flows_.context.settings, dispatcher_.load_marker()));
   flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
   flows_.context.clock.wake_at(flows_.context.clock.now);
 }
@@ -265,18 +268,18 @@ void CatchUp::find_barrier(ReplayGroup& replay_group) const {
 }
 
 /// A session that falls behind again loses what its replay had fetched, and on a long path it would spend most of its
-/// time asking for that again. So a replay group that is reading a log waits, if none of its members could go on
-/// anyway.
+/// time fetching that again. A replay group that is reading a log therefore pauses instead, if all its members'
+/// connections are full.
 bool CatchUp::pause_for(const ClientConnection& connection) {
-  // If the connection's sessions are not all in one replay group, they set out again together, or one could starve the
-  // rest.
-  const auto holds_line = [&](const ReplayGroup& replay_group) {
-    return std::ranges::all_of(connection.sessions(), [&](const auto& seated) {
-      const SessionRef& session = seated.second;
+  // If the connection's sessions are not all in one replay group, they must fall behind and start again together, or
+  // one group could starve the others.
+  const auto has_whole_connection = [&](const ReplayGroup& replay_group) {
+    return std::ranges::all_of(connection.sessions(), [&](const auto& entry) {
+      const SessionRef& session = entry.second;
       return replay_group.has(session) || !session->may_be_owed_events();
     });
   };
-  const auto replay_group = std::ranges::find_if(replay_groups_, holds_line);
+  const auto replay_group = std::ranges::find_if(replay_groups_, has_whole_connection);
   if (replay_group == replay_groups_.end()) return false;
   if (replay_group->is_paused) return true;
   const auto could_go_on = [&](const SessionRef& member) {
@@ -309,17 +312,19 @@ bool CatchUp::resume(ReplayGroup& replay_group) {
   return true;
 }
 
-bool CatchUp::is_orphan(const Session& session) const {
+bool CatchUp::has_failed_over(const Session& session) const {
   return flows_.peers.is_silent(flows_.context.cluster.layout.home_of(session.group->id()));
 }
 
-/// Sessions that have come from a broker that fell silent, to one that stayed up. Their range is long, and only its few
-/// failover targets want it, so relays would fetch the whole feed with nobody to share it.
-bool CatchUp::is_lone(const ReplayGroup& replay_group, const Offsets& now) const {
+/// This is true for sessions that have failed over from a silent broker to one that stayed up. They need a long range,
+/// and only that broker's few failover targets want it, so a relay would fetch all events with nobody to share them.
+bool CatchUp::should_read_primaries(const ReplayGroup& replay_group, const Offsets& now) const {
   const Context& context = flows_.context;
   return context.clock.now - context.clock.started > context.settings.settle &&
-         std::ranges::all_of(replay_group.members, [&](const SessionRef& member) { return is_orphan(*member); }) &&
-         replay_group.filters() <= kMostLoneFilters && is_behind_by(kLeastLoneEntries, replay_group.cursor, now);
+         std::ranges::all_of(replay_group.members,
+                             [&](const SessionRef& member) { return has_failed_over(*member); }) &&
+         replay_group.filters() <= kMostFiltersForPrimaries &&
+         is_behind_by(kLeastEntriesForPrimaries, replay_group.cursor, now);
 }
 
 std::size_t CatchUp::ReplayGroup::filters() const {
@@ -356,7 +361,8 @@ const Summary& CatchUp::summary_of(ReplayGroup& replay_group) {
 
 std::unique_ptr<Replay> CatchUp::replay_for(ReplayGroup& replay_group, flow::Stream stream, Offset until) {
   const Offset from = replay_group.cursor[stream];
-  if (replay_group.description) return std::make_unique<Replay>(flows_, stream, from, until, *replay_group.description);
+  if (replay_group.encoded_summary)
+    return std::make_unique<Replay>(flows_, stream, from, until, *replay_group.encoded_summary);
   return std::make_unique<Replay>(flows_, stream, from, until, upstream_.uplinks(),
                                   [this, &replay_group]() -> const Summary& { return summary_of(replay_group); });
 }
@@ -395,7 +401,7 @@ void CatchUp::deliver_slice(ReplayGroup& replay_group) {
 }
 
 /// A session that falls behind again starts from the beginning of its batch. If that is more than a connection may
-/// have unread, it would never get through, so the replay group goes no faster than its fastest reader.
+/// have unread, it would never get through, so the replay group goes no faster than its fastest client.
 void CatchUp::resume_batch(ReplayGroup& replay_group) {
   replay_group.is_paused |= !has_reader_with_room(replay_group);
   if (!resume(replay_group) &&
@@ -412,7 +418,7 @@ bool CatchUp::read_log(ReplayGroup& replay_group, flow::Stream stream) {
   for (;; replay.reset()) {
     if (!replay) {
       if (replay_group.waits_on(stream)) return false;
-      // This comes round again if the catch-up buffer has had to let go of its beginning meanwhile.
+      // If the buffer drops its oldest events during this replay, the loop starts another for those.
       const Offset until =
           std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, upstream_.cursor(stream)));
       if (replay_group.cursor[stream] >= until) return true;
@@ -440,7 +446,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
     return std::ranges::none_of(replay_group.members, std::bind_front(&ReplayGroup::has, &replay_group));
   };
   if (replay_group.is_within_batch) {
-    // Even if this finishes the batch, the next waits a turn, so that windows can open between the two.
+    // Even if this finishes the batch, the next waits a turn, so that change batches can open between the two.
     resume_batch(replay_group);
     return is_empty();
   }
@@ -448,9 +454,9 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
   // A stream that is out of reach must not hold up the others.
   const bool is_stalled = flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings.silence;
   if (is_stalled) replay_group.barrier = nullptr;
-  // More than has just come in, so that it gains however long the edge's turns are.
-  std::ptrdiff_t budget = flows_.context.settings.chunk_bytes + 2 * newly_recorded_bytes_;
-  bool is_level = true;
+  // The group reads more than has just arrived, so that it gains however long the edge's turns are.
+  std::ptrdiff_t budget = flows_.context.settings.chunk_bytes + 2 * newly_buffered_bytes_;
+  bool has_caught_up = true;
   // It begins after the stream at which it last ran out of time, so that none is starved.
   const flow::Stream streams = replay_group.cursor.size(), first = replay_group.first_stream;
   for (flow::Stream step = 0; step < streams; ++step) {
@@ -460,27 +466,28 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
       replay_group.first_stream = stream + 1;
       return is_empty();
     }
-    is_level &= replay_group.cursor[stream] == upstream_.cursor(stream);
+    has_caught_up &= replay_group.cursor[stream] == upstream_.cursor(stream);
   }
   if (replay_group.barrier && !is_short_of(replay_group.cursor, *replay_group.barrier)) {
     replay_group.barrier = nullptr;
     flows_.context.clock.wake_at(flows_.context.clock.now);
   }
-  if (!is_level) return is_empty();
-  const OffsetVector level = offset_vector_at(replay_group.cursor);
+  if (!has_caught_up) return is_empty();
+  const OffsetVector reached = offset_vector_at(replay_group.cursor);
   for (const SessionRef& member : replay_group.members) {
     if (!replay_group.has(member)) continue;
     WEIR_CHECK(member->state == State::catching_up);
     member->progress.edit().replayed = nullptr;
-    member->progress.edit().sent = level;
+    member->progress.edit().sent = reached;
     make_live(*member);
   }
   flows_.context.telemetry.notice("caught_up", std::to_string(replay_group.members.size()) + " sessions");
   return true;
 }
 
-/// This also frees a replay group that has reached the end of a catch-up buffer which stopped short, because for a
-/// moment nobody was behind: once that is gone, it goes to the log for the rest.
+/// Buffering stops whenever no session is behind, so the buffer may end before the edge's offsets. Trimming also
+/// unblocks a replay group that has reached such an end: once the buffer is empty, the group reads the rest from the
+/// log.
 void CatchUp::trim_catch_up_buffer() {
   Offsets needed(flows_.context.cluster.membership.shape.streams, std::numeric_limits<Offset>::max());
   for (const ReplayGroup& replay_group : replay_groups_) lower(needed, replay_group.cursor);
@@ -495,7 +502,7 @@ void CatchUp::work() {
     dispatcher_.begin_replay(sharing, replay_group.has_several_tenants());
     return advance(replay_group);
   });
-  newly_recorded_bytes_ = 0;
+  newly_buffered_bytes_ = 0;
   if (waiting_.empty() && replay_groups_.empty())
     catch_up_buffer_.clear();
   else if (flows_.context.clock.housekeeping)

@@ -3,16 +3,21 @@
 #include <list>
 
 #include "core/edge/catch_up/catch_up_buffer.h"
-#include "core/edge/catch_up/replay_turns.h"
+#include "core/edge/catch_up/replay_scheduler.h"
 #include "core/edge/delivery/backlogs.h"
 #include "core/edge/delivery/dispatcher.h"
 #include "core/edge/delivery/live_offsets.h"
 
 namespace weir {
 
-/// Brings sessions that are behind back to the live path. Those that are waiting set out together, as a replay group.
-/// It is replayed the logs as far as the edge's own catch-up buffer reaches back, and then that, until it is level with
-/// the edge.
+/// Makes sessions fall behind when they cannot be sent live events, and replays what they have missed until they are
+/// live again. The Edge owns it.
+///
+/// Sessions that are waiting at the same time form a replay group, which has one cursor. For each stream, the group is
+/// first replayed the log, from a relay or the primary, up to where the CatchUpBuffer begins. It then reads that
+/// buffer. Its members become live when the cursor has reached the edge's own offsets on every stream.
+///
+/// A cursor never skips or goes back. Each member is sent only the events beyond its own `sent` offsets.
 class CatchUp {
  public:
   /// Reports that a session has become live, or has finished a batch of events that took several turns. Either may let
@@ -60,26 +65,26 @@ class CatchUp {
   bool has_waiting() const { return !waiting_.empty(); }
   bool is_replaying() const { return std::ranges::count(replay_groups_, false, &ReplayGroup::is_paused) > 0; }
   bool has_replay_groups() const { return !replay_groups_.empty(); }
-  std::size_t recorded_bytes() const { return catch_up_buffer_.bytes(); }
+  std::size_t buffered_bytes() const { return catch_up_buffer_.bytes(); }
   /// The replays that have been waiting for a batch ever since then. A slow client is never the cause of that.
   std::vector<const Replay*> replays_waiting_since(Instant then) const;
   /// Forms replay groups of the waiting sessions that are ready.
   void start_replays();
-  /// Every live batch so far must have been delivered.
+  /// Advances each replay group. Every live batch so far must have been delivered.
   void work();
 
  private:
   struct ReplayGroup {
-    bool is_far = false;
+    bool is_far = false;  ///< Its members were more than kFarEntries behind.
     Offsets cursor;
     /// Up to here the catch-up buffer may lack what some member is owed.
     Offsets joined;
-    std::vector<SessionRef> members;
+    std::vector<SessionRef> members;  ///< It still lists those that have left. See has().
     std::unique_ptr<Summary> summary;
-    std::optional<EncodedSummary> description;     ///< Only if it is lone.
-    std::vector<std::unique_ptr<Replay>> replays;  ///< By stream. Null while it is not reading that log.
+    std::optional<EncodedSummary> encoded_summary;  ///< Set only if should_read_primaries().
+    std::vector<std::unique_ptr<Replay>> replays;   ///< By stream. Null while it is not reading that log.
     /// The first barrier that a member's change or close is waiting for. No stream goes beyond it until all are there,
-    /// or else the streams that are quickest to hand could fill a slow reader for ever.
+    /// or else the streams that are quickest to read could keep a slow client's connection full for ever.
     OffsetVector barrier;
     Instant last_delivery;
     bool is_paused = false;  ///< It waits for some member's client to read.
@@ -92,7 +97,7 @@ class CatchUp {
       std::size_t next = 0;
       LongSearchResults long_searches;
     } batch;
-    flow::Stream first_stream = 0;  ///< Which it reads first in a turn.
+    flow::Stream first_stream = 0;  ///< The stream that it reads first in a turn.
     bool is_within_batch = false;
 
     std::size_t filters() const;
@@ -117,11 +122,11 @@ class CatchUp {
   bool has_reader_with_room(const ReplayGroup& replay_group) const;
   /// Returns false if the replay group is paused and must stay so.
   bool resume(ReplayGroup& replay_group);
-  bool is_orphan(const Session& session) const;
-  bool is_lone(const ReplayGroup& replay_group, const Offsets& now) const;
+  bool has_failed_over(const Session& session) const;
+  bool should_read_primaries(const ReplayGroup& replay_group, const Offsets& now) const;
   const Summary& summary_of(ReplayGroup& replay_group);
   std::unique_ptr<Replay> replay_for(ReplayGroup& replay_group, flow::Stream stream, Offset until);
-  /// Returns true when the replay group is finished with.
+  /// Returns true if the replay group has caught up, or has no members left.
   bool advance(ReplayGroup& replay_group);
   /// Returns true if it has no more to read of that log, for now.
   bool read_log(ReplayGroup& replay_group, flow::Stream stream);
@@ -142,9 +147,9 @@ class CatchUp {
   std::vector<SessionRef> waiting_;
   std::list<ReplayGroup> replay_groups_;
   Instant next_start_;
-  std::array<ReplayTurns, 2> turns_;  ///< For near replay groups, and for far ones.
+  std::array<ReplayScheduler, 2> schedulers_;  ///< For near replay groups, and for far ones.
   CatchUpBuffer catch_up_buffer_;
-  std::size_t newly_recorded_bytes_ = 0;
+  std::size_t newly_buffered_bytes_ = 0;
 };
 
 }  // namespace weir

@@ -4,52 +4,54 @@ namespace weir {
 
 void CatchUpBuffer::add(const flow::Batch& batch) {
   if (batch.from == batch.to) return;
-  if (batch.stream >= tracks_.size()) tracks_.resize(batch.stream + 1);
-  Track& track = tracks_[batch.stream];
-  while (!track.pieces.empty() && (batch.lost || track.pieces.back().to != batch.from)) drop_oldest(track);
+  if (batch.stream >= streams_.size()) streams_.resize(batch.stream + 1);
+  StreamBuffer& buffer = streams_[batch.stream];
+  while (!buffer.pieces.empty() && (batch.lost || buffer.pieces.back().to != batch.from)) drop_oldest(buffer);
   if (batch.lost) return;
 
-  if (track.pieces.empty() || track.pieces.back().events.size() >= piece_bytes_)
-    track.pieces.push_back({batch.from, batch.from, {}});
-  Piece& piece = track.pieces.back();
+  if (buffer.pieces.empty() || buffer.pieces.back().events.size() >= piece_bytes_)
+    buffer.pieces.push_back({batch.from, batch.from, {}});
+  Piece& piece = buffer.pieces.back();
   const std::size_t before = piece.events.capacity();
   arrived_.clear();
   arrived_.add(batch);
   auto next = arrived_.each();
   for (flow::Event event; next(event);) piece.events.add(event);
   piece.to = batch.to;
-  track.bytes += piece.events.capacity() - before;
+  buffer.bytes += piece.events.capacity() - before;
   bytes_ += piece.events.capacity() - before;
-  while (bytes_ > most_bytes_) drop_oldest(*std::ranges::max_element(tracks_, {}, &Track::bytes));
+  while (bytes_ > most_bytes_) drop_oldest(*std::ranges::max_element(streams_, {}, &StreamBuffer::bytes));
 }
 
 Offset CatchUpBuffer::start(flow::Stream stream, Offset otherwise) const {
-  return stream < tracks_.size() && !tracks_[stream].pieces.empty() ? tracks_[stream].pieces.front().from : otherwise;
+  return stream < streams_.size() && !streams_[stream].pieces.empty() ? streams_[stream].pieces.front().from
+                                                                      : otherwise;
 }
 
 std::optional<flow::Batch> CatchUpBuffer::after(flow::Stream stream, Offset cursor) const {
-  if (stream >= tracks_.size()) return std::nullopt;
-  const auto& pieces = tracks_[stream].pieces;
+  if (stream >= streams_.size()) return std::nullopt;
+  const auto& pieces = streams_[stream].pieces;
   const auto piece = std::ranges::upper_bound(pieces, cursor, {}, &Piece::to);
   if (piece == pieces.end() || piece->from > cursor) return std::nullopt;
   return flow::Batch{.stream = stream, .from = cursor, .to = piece->to, .events = piece->events.view()};
 }
 
-void CatchUpBuffer::forget_through(const Offsets& offset_vector) {
-  for (flow::Stream stream = 0; stream < tracks_.size(); ++stream)
-    for (Track& track = tracks_[stream]; !track.pieces.empty() && track.pieces.front().to <= offset_vector[stream];)
-      drop_oldest(track);
+void CatchUpBuffer::forget_through(const Offsets& offsets) {
+  for (flow::Stream stream = 0; stream < streams_.size(); ++stream)
+    for (StreamBuffer& buffer = streams_[stream];
+         !buffer.pieces.empty() && buffer.pieces.front().to <= offsets[stream];)
+      drop_oldest(buffer);
 }
 
 void CatchUpBuffer::clear() {
-  tracks_.clear();
+  streams_.clear();
   bytes_ = 0;
 }
 
-void CatchUpBuffer::drop_oldest(Track& track) {
-  track.bytes -= track.pieces.front().events.capacity();
-  bytes_ -= track.pieces.front().events.capacity();
-  track.pieces.pop_front();
+void CatchUpBuffer::drop_oldest(StreamBuffer& buffer) {
+  buffer.bytes -= buffer.pieces.front().events.capacity();
+  bytes_ -= buffer.pieces.front().events.capacity();
+  buffer.pieces.pop_front();
 }
 
 }  // namespace weir

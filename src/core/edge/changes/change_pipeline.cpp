@@ -54,7 +54,7 @@ void ChangePipeline::start(Session& session, std::uint64_t client_has) {
 }
 
 void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
-  const Version version = dispatcher_.announce(session, id, filter, cost);
+  const Version version = dispatcher_.add_to_summary(session, id, filter, cost);
   session.changes.edit().versions[id] = version;
   dispatcher_.index(version, filter, Phase::steady);
 }
@@ -213,14 +213,14 @@ Cost ChangePipeline::admit(Session& session, Change& change) {
     change.error = filter ? quotas_.charge(session, change, *filter, cost, current) : filter.error();
     if (change.error.code != Code::ok) return cost;
     change.filter = std::move(*filter);
-    change.adds = dispatcher_.announce(session, change.id, change.filter, cost, current);
+    change.adds = dispatcher_.add_to_summary(session, change.id, change.filter, cost, current);
     if (exists)
       found->second = change.adds;
     else
       versions.emplace(change.id, change.adds);
   }
   change.replaces = current;
-  if (planted.narrow_before_swap && exists) dispatcher_.withdraw(current);
+  if (planted.narrow_before_swap && exists) dispatcher_.remove_from_summary(current);
   return cost;
 }
 

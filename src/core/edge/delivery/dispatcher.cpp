@@ -8,14 +8,14 @@ namespace weir {
 using State = Session::State;
 
 namespace {
-/// A client handles nothing of a frame until all of it has come.
+/// A new frame is begun after this many bytes, since a client handles nothing of a frame until all of it has arrived.
 constexpr std::size_t kLongFrameBytes = 32 << 10;
-/// Events are made whole about this many bytes at a time, which stay in the nearest cache.
+/// Events are decoded about this many bytes at a time, so that they stay in the first-level cache while being matched.
 constexpr std::size_t kSliceBytes = 12 << 10;
 
 constexpr std::size_t most_recipient_bytes(std::size_t ids) { return (3 + ids) * kMaxVarintBytes; }
 
-/// Adds a session to an event's list of recipients, and ends the list. Returns the end.
+/// Adds a session to an event's list of recipients, and terminates the list. Returns the end of what it wrote.
 [[gnu::always_inline]] inline char* write_recipient(char* to, wire::Channel channel,
                                                     std::span<const wire::SubscriptionId> ids) {
   to = store_varint(store_varint(to, channel), ids.size());
@@ -30,8 +30,8 @@ static_assert(kNoVersion == KeyCounts::kNoFilter);
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
     : context_(context), network_(network), summary_(summary) {}
 
-Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
-                             Version replaces) {
+Version Dispatcher::add_to_summary(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
+                                   Version replaces) {
   constexpr std::uint32_t kMostWork = (1 << 24) - 1;
   WEIR_CHECK(cost.bytes <= UINT32_MAX);
   if (free_.empty()) {
@@ -40,7 +40,7 @@ Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Fi
   }
   const Version version = free_.back();
   free_.pop_back();
-  versions_[version] = {&session, id, kNone, summary_.add(filter), Phase::announced};
+  versions_[version] = {&session, id, kNone, summary_.add(filter), Phase::unindexed};
   versions_[version].work = std::min<Work>(cost.work, kMostWork);
   versions_[version].bytes = cost.bytes;
   session.delivery.edit().loaded += this->cost(version);
@@ -52,11 +52,11 @@ Version Dispatcher::announce(Session& session, wire::SubscriptionId id, const Fi
   return version;
 }
 
-void Dispatcher::index(Version version, const Filter& filter, Phase phase, Version like) {
-  WEIR_CHECK(versions_[version].phase == Phase::announced && versions_[version].handle == kNone);
-  WEIR_CHECK(like == kNoVersion || versions_[like].handle != kNone);
-  versions_[version].handle =
-      like == kNoVersion ? index_.add(filter, version) : index_.add_beside(versions_[like].handle, filter, version);
+void Dispatcher::index(Version version, const Filter& filter, Phase phase, Version similar) {
+  WEIR_CHECK(versions_[version].phase == Phase::unindexed && versions_[version].handle == kNone);
+  WEIR_CHECK(similar == kNoVersion || versions_[similar].handle != kNone);
+  versions_[version].handle = similar == kNoVersion ? index_.add(filter, version)
+                                                    : index_.add_beside(versions_[similar].handle, filter, version);
   versions_[version].phase = phase;
 }
 
@@ -67,16 +67,18 @@ void Dispatcher::prefetch_index(std::span<const Version> versions) {
 }
 
 void Dispatcher::retire(Version version) {
-  if (std::exchange(versions_[version].phase, Phase::retired) == Phase::retired) return;
+  if (versions_[version].phase == Phase::retired) return;
+  versions_[version].phase = Phase::retired;
   versions_[version].session->delivery.edit().loaded -= cost(version);
   versions_[version].session->delivery.edit().summary_share -= keys_.share(version);
   if (Account* account = versions_[version].session->account) keys_.remove(version, *account);
   retired_.push_back(version);
 }
 
-void Dispatcher::withdraw(Version version) {
-  if (const Summary::Member member = std::exchange(versions_[version].member, kNone); member != kNone)
-    summary_.remove(member);
+void Dispatcher::remove_from_summary(Version version) {
+  Summary::Member& member = versions_[version].member;
+  if (member != kNone) summary_.remove(member);
+  member = kNone;
 }
 
 std::vector<wire::SubscriptionId> Dispatcher::accepting(const Session& session, Bytes event) {
@@ -138,8 +140,8 @@ Buffer& Dispatcher::output(ClientConnection& connection) {
 
 std::int64_t Dispatcher::bytes_per_turn() const { return context_.settings.edge_backlog_bytes / 8; }
 
-/// Once the turn has written all that it should, a connection is still sent events while it has less than an equal
-/// share of as much again. So it is the connections that took the room that fall behind.
+/// Once the turn has used up its bytes, a connection is still sent events while it has had less than an equal share of
+/// them. Only the connections that took the most therefore fall behind.
 bool Dispatcher::overflows(Session& session, const flow::Event& event) {
   // An event is written once for all of a connection's sessions, so leaving some of them out would save nothing.
   if (session.connection->output().last_event == event_) return session.matching().has_overflowed;
@@ -171,17 +173,17 @@ void Dispatcher::begin_frame(ClientConnection& connection) {
   state.delta_encoder = {};
 }
 
-[[gnu::always_inline]] inline void Dispatcher::send(Session& session, const flow::Event& event, Chosen ids) {
+[[gnu::always_inline]] inline void Dispatcher::send(Session& session, const flow::Event& event, IdSpan ids) {
   ClientConnection& connection = *session.connection;
   ClientConnection::Output& output = connection.output.edit();
-  if (room_ < 0 && overflows(session, event)) [[unlikely]]
+  if (bytes_left_ < 0 && overflows(session, event)) [[unlikely]]
     return;
   const wire::Channel channel = session.channel;
   const std::size_t recipient_bytes = most_recipient_bytes(ids.size());
-  room_ -= (1 + ids.size()) * kMaxVarintBytes;
+  bytes_left_ -= (1 + ids.size()) * kMaxVarintBytes;
   ++context_.telemetry.counters.deliveries;
   if (output.last_event == event_) {
-    // The list of sessions has not ended after all, so its last byte is written over.
+    // The event has just been written for another session, so overwrite the terminator of its list of recipients.
     Buffer& out = *output.buffer;
     out.commit_to(write_recipient(out.room(recipient_bytes) - 1, channel, ids));
     return;
@@ -189,7 +191,7 @@ void Dispatcher::begin_frame(ClientConnection& connection) {
   output.last_event = event_;
   if (output.frame_start == ClientConnection::kNoFrame || output.buffer->size() - output.frame_start > kLongFrameBytes)
     begin_frame(connection);
-  room_ -= event.publication.event.size();
+  bytes_left_ -= event.publication.event.size();
   Buffer& out = *output.buffer;
   char* const to = out.room(wire::DeltaEncoder::most_bytes(event.publication) + recipient_bytes);
   out.commit_to(write_recipient(output.delta_encoder.write(to, event.publication, event.dictionary_ids), channel, ids));
@@ -199,29 +201,31 @@ Account* Dispatcher::account_of(Version version) const {
   return versions_[version].phase == Phase::retired ? nullptr : versions_[version].session->account;
 }
 
-/// Replays stop between events well before this, so only a single event can take a tenant beyond it.
+/// A replay stops between events long before it has done this much, so only a single costly event can exceed it.
 Work Dispatcher::most_work_of_a_replay() const {
   return std::max<Duration>(2 * context_.settings.matching_per_turn, 160ms) / 1ns;
 }
 
 bool Dispatcher::must_stop() const {
   if (!is_replaying_) return live_.work.total() > work_limit_;
-  const std::int64_t bytes = replay_.bytes + bytes_per_turn() - room_;
-  return !owes_an_event_ && (replay_.work.total() > work_limit_ || bytes > replay_bytes_limit_);
+  const std::int64_t bytes = replay_.bytes + bytes_per_turn() - bytes_left_;
+  return !must_deliver_one_ && (replay_.work.total() > work_limit_ || bytes > replay_bytes_limit_);
 }
 
 bool Dispatcher::on_check(std::uint32_t version, Work work, std::size_t event) {
   Account* const account = account_of(version);
-  MatchingWork& effort = is_replaying_ ? replay_.work : live_.work;
-  effort.add(account, work);
-  if (effort.total() <= work_limit_) return true;
-  if (!owes_an_event_ || event > 0) return false;
-  // One event alone is taking long. It is given up only if that will lead to the filters' removal.
-  const Work work_of_removable = versions_[version].phase == Phase::retired ? effort.total() : effort.part_of(account);
-  return work_of_removable <= most_work_of_a_replay();
+  MatchingWork& totals = is_replaying_ ? replay_.work : live_.work;
+  totals.add(account, work);
+  if (totals.total() <= work_limit_) return true;
+  if (!must_deliver_one_ || event > 0) return false;
+  // A replay's first event is taking too long. It is abandoned only if the filters to blame are retired, or if their
+  // tenant will be shed for it. Otherwise the replay would meet the same event in every turn.
+  const Work work_to_blame = versions_[version].phase == Phase::retired ? totals.total() : totals.part_of(account);
+  return work_to_blame <= most_work_of_a_replay();
 }
 
-/// All sessions share the index, so a replay would otherwise go at the pace of the dearest tenant's filters.
+/// Lets the index skip the filters of sessions that would not be sent the event. All sessions share the index, so every
+/// replay would otherwise pay for the most expensive tenant's filters.
 bool Dispatcher::wants(std::uint32_t version) const {
   if (versions_[version].phase == Phase::retired) return false;
   const Session& session = *versions_[version].session;
@@ -239,21 +243,21 @@ Dispatcher::Verdict Dispatcher::before_long_check(std::uint32_t version, Work ex
     if (const auto accepts = replaying_.results->find(event_ - replaying_.first_event, version))
       return *accepts ? Verdict::accept : Verdict::reject;
   }
-  Effort& effort = is_replaying_ ? replay_ : live_;
+  TurnTotals& totals = is_replaying_ ? replay_ : live_;
   const Work live_share = context_.settings.matching_per_turn / 1ns / LongSearchShares::kShares;
-  if (effort.long_searches.is_used_up(session.account, is_replaying_ ? replaying_.share : live_share)) {
-    // A replay for one tenant can wait for the next turn. Live events, and a replay that others are in, go on without
-    // it.
+  if (totals.long_searches.is_used_up(session.account, is_replaying_ ? replaying_.share : live_share)) {
+    // The tenant has had its share. A replay for that tenant alone can wait for the next turn. Live events and shared
+    // replays cannot, so the session falls behind.
     if (is_replaying_ && !replaying_.is_shared) return Verdict::stop;
     session.delivery.edit().needs_own_replay = true;
     overflow(session);
     return Verdict::reject;
   }
-  effort.long_searches.add(session.account, extra);
+  totals.long_searches.add(session.account, extra);
   return Verdict::run;
 }
 
-/// Matching that is stopped begins again at that event, so only the first of a group need be remembered.
+/// Matching resumes at the event where it stopped, so only results for the first event of a group need be remembered.
 void Dispatcher::after_long_check(std::uint32_t version, std::size_t event, bool accepts) {
   if (is_replaying_ && event == 0) replaying_.results->add(event_ - replaying_.first_event, version, accepts);
 }
@@ -264,7 +268,7 @@ const Session* Dispatcher::session_at_work() const {
   return version && versions_[*version].phase != Phase::retired ? versions_[*version].session : nullptr;
 }
 
-/// Events go to the index in groups. It is mostly out of the cache, and this lets the misses overlap.
+/// Events are matched in groups, because most of the index is out of the cache and the misses can then overlap.
 template <class Deliver>
 std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver) {
   MatchingWork& work = is_replaying_ ? replay_.work : live_.work;
@@ -281,7 +285,7 @@ std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t firs
     for (std::size_t at = 0; at < matched; ++at) {
       ++event_;
       ++first;
-      owes_an_event_ = false;
+      must_deliver_one_ = false;
       const Matches::Tags matches = found_[at];
       if (matches.empty()) continue;
       ++events_matched_;
@@ -312,7 +316,8 @@ void Dispatcher::end_frames() {
     return send(session, event, {&id, 1});
   }
   if (!collect(session, Phase::leaving, ids_) && !session.matching().is_holding) {
-    // A crash could still settle the window either way, so the client may see only what is true of both outcomes.
+    // After a crash the open change batch may or may not be in force, so an event is sent now only if both outcomes
+    // agree on it. The first on which they differ is held, and so are all later ones, to keep their order.
     collect(session, Phase::entering, ids_before_);
     session.matching.edit().is_holding = ids_ != ids_before_;
   }
@@ -331,9 +336,9 @@ void Dispatcher::gather_live(const flow::Batch& batch) {
 
 bool Dispatcher::deliver_live() {
   const std::uint64_t events = event_, matched = events_matched_;
-  is_replaying_ = owes_an_event_ = false;
+  is_replaying_ = must_deliver_one_ = false;
   work_limit_ = context_.settings.matching_per_turn / 1ns;
-  room_ = bytes_per_turn() - live_.bytes;
+  bytes_left_ = bytes_per_turn() - live_.bytes;
   std::size_t arrived = 0;
   for (Reader in(gathered_.view()); !in.empty(); events_.clear_within_run()) {
     while (!in.empty() && events_.bytes() < kSliceBytes)
@@ -344,7 +349,7 @@ bool Dispatcher::deliver_live() {
   end_frames();
   events_.clear();
   gathered_.clear();
-  live_.bytes = bytes_per_turn() - room_;
+  live_.bytes = bytes_per_turn() - bytes_left_;
   live_.work.count_events(event_ - events, arrived);
   context_.telemetry.counters.events_pulled += event_ - events;
   context_.telemetry.counters.events_wanted += events_matched_ - matched;
@@ -355,7 +360,7 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
   const Work per_turn = context_.settings.matching_per_turn / 1ns;
   replaying_ = {.is_shared = is_shared, .share = std::max<Work>(per_turn / 8 / replay_groups, 1)};
   replay_.long_searches.clear();
-  // More than the live events took, so that a replay gains on them.
+  // A replay gets more time than the live events took, so that it gains on them.
   replay_work_limit_ = replay_.work.total() + std::min(per_turn / replay_groups, per_turn / 8 + 2 * live_.work.total());
   replay_bytes_limit_ = replay_.bytes + bytes_per_turn() / 4 / replay_groups;
 }
@@ -366,9 +371,9 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
   replaying_.cursor = &cursor;
   replaying_.results = &results;
   replaying_.first_event = event_ - first;
-  is_replaying_ = owes_an_event_ = true;
+  is_replaying_ = must_deliver_one_ = true;
   work_limit_ = replay_work_limit_;
-  room_ = bytes_per_turn();
+  bytes_left_ = bytes_per_turn();
   const std::size_t next = dispatch(events, first, [&](const flow::Event& event, Session& session) {
     if (session.progress().replayed != &cursor || session.matching().has_overflowed ||
         event.offset <= (*session.progress().sent)[stream])
@@ -377,13 +382,14 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
     send(session, event, collected());
   });
   end_frames();
-  replay_.bytes += bytes_per_turn() - room_;
+  replay_.bytes += bytes_per_turn() - bytes_left_;
   context_.telemetry.counters.events_replayed += next - first;
   return next;
 }
 
-/// A replay runs as fast as it can, so its work says nothing of a tenant's rate. Only single events that overran the
-/// turn count against the tenant, and they do even if it is alone, since they could have the broker taken for dead.
+/// A replay runs as fast as it can, so its work says nothing about a tenant's rate. Only a single event that overran
+/// the turn counts against the tenant. That applies even to a broker's only tenant, since the broker could be taken for
+/// dead.
 void Dispatcher::charge_tenants() {
   work_since_clearing_ += live_.work.total() + replay_.work.total();
   for (const Account* account : live_.work.charge_tenants(context_.clock.now))
@@ -425,10 +431,12 @@ void Dispatcher::forget(ClientConnection& connection) {
   if (connection.output().buffer) std::erase(written_, &connection);
 }
 
-/// A change takes several turns, and must not have to wait for a large filter to be cleared away in each of them.
+/// Clearing pauses after a large filter. Another tenant's change takes several turns, and would otherwise wait for one
+/// such filter in each.
 bool Dispatcher::rests_from_clearing() {
   constexpr Duration kRest = 20ms;
-  if (std::exchange(has_cleared_a_large_filter_, false)) next_clearing_ = context_.clock.now + kRest;
+  if (has_cleared_a_large_filter_) next_clearing_ = context_.clock.now + kRest;
+  has_cleared_a_large_filter_ = false;
   return context_.tenants.accounts.has_several_in_use && context_.tenants.shedder.shed().empty() &&
          !context_.clock.due(next_clearing_);
 }
@@ -452,7 +460,7 @@ void Dispatcher::end_turn() {
     const Version version = retired_.back();
     WEIR_CHECK(versions_[version].phase == Phase::retired);
     work += forms_.work_to_load(forms_.remove(version), cost(version));
-    withdraw(version);
+    remove_from_summary(version);
     if (versions_[version].handle != kNone) index_.remove(versions_[version].handle);
     free_.push_back(version);
   }

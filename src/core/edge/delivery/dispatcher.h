@@ -12,27 +12,35 @@
 
 namespace weir {
 
-/// The edge's hot path: holds every version of every filter, matches events against them exactly, and writes an event
-/// once to each connection, with the sessions on it that want it.
+/// The edge's hot path. It holds every version of every filter, matches events against them exactly, and writes each
+/// event once to each connection, with a list of the sessions on it that want it. The Edge owns it.
 ///
-/// What one turn may do is bounded both in work and in bytes written. Live events cannot wait, so the sessions that
-/// miss some fall behind. A replay just goes on in the next turn.
+/// A turn is bounded both in estimated work and in bytes written. A replay that reaches a bound goes on in the next
+/// turn. Live events cannot wait, so they are dropped, and the caller must make the sessions that missed them fall
+/// behind.
+///
+/// Every version of a session must be retired before the session is destroyed, and forget() must be called for a
+/// connection before that is destroyed.
 class Dispatcher final : private CheckObserver {
  public:
+  /// The stages of a version's life, in order. A stored filter skips `entering`, and any stage may lead to `retired`.
   enum class Phase : std::uint8_t {
-    announced,  ///< In the summary, so that its events start to come, but not yet in the index.
-    entering,   ///< In a window: in force once that is acknowledged.
-    steady,
-    leaving,  ///< In a window: in force until that is acknowledged.
-    retired,
+    unindexed,  ///< It is in the summary, so that its events start to arrive, but not yet in the index.
+    entering,   ///< An open change batch adds it. It is in force once the batch is acknowledged.
+    steady,     ///< It is in force.
+    leaving,    ///< An open change batch replaces it. It is in force until the batch is acknowledged.
+    retired,    ///< It matches nothing, and is waiting to be cleared from the index and the summary.
   };
 
   Dispatcher(Context& context, Network& network, Summary& summary);
 
-  Version announce(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
-                   Version replaces = kNoVersion);
-  /// `like` is a version in the index that this one probably resembles, if there is any.
-  void index(Version version, const Filter& filter, Phase phase, Version like = kNoVersion);
+  // ---- Filters ----
+
+  /// Creates a version in the phase `unindexed`.
+  Version add_to_summary(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
+                         Version replaces = kNoVersion);
+  /// Adds the version to the index. That is quicker if `similar` names an indexed version that resembles it.
+  void index(Version version, const Filter& filter, Phase phase, Version similar = kNoVersion);
   void prefetch(Version version) const { weir::prefetch(&versions_[version], sizeof(Entry)); }
   /// Prefetches the filter and the versions of a change that has been admitted.
   void prefetch(const Change& change) const {
@@ -40,22 +48,21 @@ class Dispatcher final : private CheckObserver {
     for (const Version version : {change.adds, change.replaces})
       if (version != kNoVersion) prefetch(version);
   }
-  /// For versions that are about to be `like` others. Best called once prefetch() has had time to work.
+  /// Prefetches the places of these versions in the index. It reads their entries, so call prefetch() a little earlier.
   void prefetch_index(std::span<const Version> versions);
   Phase phase(Version version) const { return versions_[version].phase; }
   Cost cost(Version version) const { return {versions_[version].bytes, versions_[version].work}; }
   void set_phase(Version version, Phase phase) { versions_[version].phase = phase; }
-  /// It matches nothing from now on, and is cleared away by end_turn().
+  /// The version matches nothing from now on. A later end_turn() clears it from the index and the summary.
   void retire(Version version);
-  /// Stops the summary from covering it.
-  void withdraw(Version version);
+  void remove_from_summary(Version version);
   std::size_t size() const { return index_.size(); }
   const FormCounts& forms() const { return forms_; }
   const KeyCounts& keys() const { return keys_; }
-  /// What a version counts for while its session is away.
+  /// What a version costs its tenant while its session is away.
   Cost cost_to_log(Version version) const { return cost(version) += {.bytes = keys_.share(version)}; }
   std::size_t spare_bytes() const { return index_.spare_bytes(); }
-  /// The session's subscriptions in force that accept the event. For explanations.
+  /// The session's subscriptions in force that accept the event, for `weir explain`.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
   LoadMarker& load_marker() { return load_marker_; }
@@ -63,13 +70,15 @@ class Dispatcher final : private CheckObserver {
   const Session* session_at_work() const;
   std::uint64_t progress() const { return load_marker_.progress() + check_marker.progress(); }
 
-  /// A batch holds only a few events, so a beat's are gathered and then matched together.
+  // ---- Delivering events ----
+
+  /// A batch holds only a few events, so the batches of a beat are gathered and then matched together.
   void gather_live(const flow::Batch& batch);
   std::size_t gathered_bytes() const { return gathered_.size(); }
-  /// Returns false if the turn's work ran out, so that any session may have missed some of the events.
+  /// Delivers the gathered events. Returns false if the turn's work ran out, so that any session may have missed some.
   [[nodiscard]] bool deliver_live();
-  /// Gives the replays that follow, until the next call, an equal share of the turn with so many others.
-  /// `is_shared` says that they are for the sessions of several tenants.
+  /// Call it before a replay group's deliveries in a turn. That group gets an equal share of the turn with the others
+  /// of `replay_groups`. `is_shared` says that it has sessions of several tenants.
   void begin_replay(std::size_t replay_groups, bool is_shared);
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
   /// Returns the index of the first that is left for a later turn.
@@ -78,11 +87,11 @@ class Dispatcher final : private CheckObserver {
   /// Charges tenants for this turn's matching, and tells the LoadShedder of those that have had more than their share.
   void charge_tenants();
 
-  /// Sends what was held for the session, and lets its events flow again.
+  /// Sends the events that were held for the session, and stops holding its events.
   void release(Session& session);
   void discard_held(Session& session);
-  /// Sessions for which more would have had to be held or written than may be. Events for them have been dropped, so
-  /// the caller must make them fall behind. Call it after each delivery.
+  /// Returns the sessions whose events were dropped because too much would have had to be held, written or searched.
+  /// Call it after each delivery, and make them fall behind.
   std::vector<SessionRef> take_overflowed();
 
   /// The session is live again, so its tenant may share replay groups again.
@@ -95,6 +104,7 @@ class Dispatcher final : private CheckObserver {
   /// The connections written to in this turn.
   const std::vector<ClientConnection*>& written() const { return written_; }
   void forget(ClientConnection& connection);
+  /// Ends the use of the output buffers, and clears some retired versions from the index and the summary.
   void end_turn();
 
  private:
@@ -102,14 +112,16 @@ class Dispatcher final : private CheckObserver {
 
   using Ids = boost::container::small_vector<wire::SubscriptionId, 8>;
 
-  using Chosen = std::span<const wire::SubscriptionId>;
+  using IdSpan = std::span<const wire::SubscriptionId>;
 
+  /// One filter that accepts the current event. The matches of a session form a linked list.
   struct Match {
     wire::SubscriptionId id;
     std::uint32_t next;
     Phase phase;
-    bool is_sole_and_steady;
+    bool is_sole_and_steady;  ///< It is its session's only match, and no open change batch affects it.
   };
+  /// One version. It is read for every match, so it is kept to half a cache line.
   struct alignas(32) Entry {
     Session* session;
     wire::SubscriptionId id;
@@ -136,11 +148,11 @@ class Dispatcher final : private CheckObserver {
   bool overflows(Session& session, const flow::Event& event);
   void overflow(Session& session);
   void sort_by_session(const Matches::Tags& matches);
-  /// Collects the session's matching subscriptions, but for those in the given phase. Returns true if all are steady.
+  /// Collects the session's matching subscriptions, except those in the given phase. Returns true if all are steady.
   bool collect(const Session& session, Phase excluded, Ids& ids) const;
-  Chosen collected() const { return {ids_.data(), ids_.size()}; }
+  IdSpan collected() const { return {ids_.data(), ids_.size()}; }
   void deliver_live(Session& session, const flow::Event& event);
-  void send(Session& session, const flow::Event& event, Chosen ids);
+  void send(Session& session, const flow::Event& event, IdSpan ids);
   void begin_frame(ClientConnection& connection);
   void end_frames();
   void hold(Session& session, const flow::Event& event);
@@ -152,33 +164,34 @@ class Dispatcher final : private CheckObserver {
   Index index_;
   std::vector<Entry> versions_;
   std::vector<Version> free_, retired_;
-  FormCounts forms_;  ///< Of the versions that belong to a tenant, until they are cleared away.
-  KeyCounts keys_;    ///< Of the same, until they are retired.
+  FormCounts forms_;  ///< Counts each tenant's versions until they are cleared from the index.
+  KeyCounts keys_;    ///< Counts each tenant's versions until they are retired.
 
-  std::uint64_t event_ = 0, events_matched_ = 0;
+  std::uint64_t event_ = 0;           ///< How many events have been matched, which also numbers the current one.
+  std::uint64_t events_matched_ = 0;  ///< How many of them some filter accepted.
   std::array<Bytes, Matches::kMostEvents> bodies_;
-  std::size_t group_size_ = Matches::kMostEvents;  ///< Smaller while events have very many matches.
+  std::size_t group_size_ = Matches::kMostEvents;  ///< It shrinks while events have very many matches.
   Matches found_;
 
   /// What one turn has done, either for live events or for replays.
-  struct Effort {
+  struct TurnTotals {
     MatchingWork work;
     std::int64_t bytes = 0;
     LongSearchShares long_searches;
   };
-  Effort live_, replay_;
-  bool is_replaying_ = false;   ///< Which of those the delivery under way adds to.
-  bool owes_an_event_ = false;  ///< A replay delivers at least one event, so that it always gets on.
+  TurnTotals live_, replay_;
+  bool is_replaying_ = false;      ///< Whether the delivery under way is a replay.
+  bool must_deliver_one_ = false;  ///< A replay delivers at least one event in a turn, so that it makes progress.
   Work work_limit_ = 0, replay_work_limit_ = 0;
   std::int64_t replay_bytes_limit_ = 0;
-  std::int64_t room_ = 0;  ///< How many more bytes this delivery may write before connections are held to a share.
+  std::int64_t bytes_left_ = 0;  ///< What this delivery may still write before connections are limited to a share.
   Work work_since_clearing_ = 0;
   bool has_cleared_a_large_filter_ = false;  ///< In the previous turn.
   Instant next_clearing_;
-  /// Of the replay under way.
+  /// The replay group that is being delivered to.
   struct Replaying {
     bool is_shared = false;
-    Work share = 0;  ///< Of long searches in this turn, for each of its tenants.
+    Work share = 0;  ///< How much work each of its tenants may spend on long searches in this turn.
     const Offsets* cursor = nullptr;
     LongSearchResults* results = nullptr;
     std::uint64_t first_event = 0;  ///< What `event_` would be at the start of the batch.

@@ -10,13 +10,14 @@
 namespace weir {
 
 /// Counts the different forms (see Form) among each tenant's filters at one edge. The index keeps separate trees for
-/// each form, and an event may have to be held against all of them, so a tenant may have only so many. The Dispatcher
-/// owns it, and numbers the filters. Each form of a tenant counts once for each of its terms, for as long as some
-/// filter has it.
+/// each form, and an event may have to be matched against all of them, so a tenant may have only so many. The
+/// Dispatcher owns it, and numbers the filters. Each form of a tenant counts once for each of its terms, for as long as
+/// some filter has it.
 class FormCounts {
  public:
   static constexpr std::size_t kMostTerms = 8192;
 
+  /// Whether the tenant would stay within its limit if it added the filter.
   bool has_room(const Account& account, const Filter& filter) const {
     const auto tenant = tenants_.find(&account);
     if (tenant == tenants_.end() || tenant->second.terms + kMaxTerms <= kMostTerms) return true;
@@ -36,7 +37,8 @@ class FormCounts {
     filters_[filter] = {&account, form.hash};
     Tenant& tenant = tenants_[&account];
     Use& use = tenant.uses.try_emplace(form.hash, Use{0, form.terms}).first->second;
-    if (use.filters++ == 0) tenant.terms += use.terms;
+    if (use.filters == 0) tenant.terms += use.terms;
+    ++use.filters;
   }
 
   /// Returns the filter's tenant, or null if it was never added.
@@ -46,7 +48,8 @@ class FormCounts {
     Tenant& tenant = tenants_.at(account);
     const auto use = tenant.uses.find(hash);
     WEIR_CHECK(use != tenant.uses.end());
-    if (--use->second.filters == 0) {
+    --use->second.filters;
+    if (use->second.filters == 0) {
       tenant.terms -= use->second.terms;
       tenant.uses.erase(use);
     }

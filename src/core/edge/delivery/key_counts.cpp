@@ -12,11 +12,12 @@
 namespace weir {
 namespace {
 
-/// For a key that so many terms have. It follows the number of boxes that a merged summary allows under one value.
+/// The charge for a key that occurs in so many terms. It follows the number of boxes that a merged summary allows under
+/// one value.
 std::int64_t bytes_of(std::int64_t terms) {
   constexpr summary::Tuning kTuning;
-  const std::int64_t earned = std::ceil(kTuning.boxes_per_root * std::sqrt(terms));
-  return KeyCounts::kBytesOfAnEntry * std::min<std::int64_t>({terms, earned, kTuning.max_boxes});
+  const std::int64_t boxes = std::ceil(kTuning.boxes_per_root * std::sqrt(terms));
+  return KeyCounts::kBytesOfAnEntry * std::min<std::int64_t>({terms, boxes, kTuning.max_boxes});
 }
 
 std::uint64_t hash(Bytes bytes, std::uint64_t seed) { return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed); }
@@ -89,7 +90,8 @@ void KeyCounts::remove(std::uint32_t number, Account& account) {
     const auto found = uses.find(key);
     WEIR_CHECK(found != uses.end());
     bytes += bytes_of(found->second) - bytes_of(found->second - 1);
-    if (--found->second == 0) uses.erase(found);
+    --found->second;
+    if (found->second == 0) uses.erase(found);
   }
   filters_[number].share = 0;
   keys.clear();

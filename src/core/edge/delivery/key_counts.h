@@ -11,14 +11,15 @@ namespace weir {
 
 /// Charges each tenant for the summary entries that its filters at one edge can cause. A summary has entries for each
 /// different value that filters name, and each entry is held again by every relay and primary upstream. So a value that
-/// one filter names costs ten times as much as a value that a thousand share, which no filter's own Cost can tell.
+/// one filter names costs ten times as much as a value that a thousand share, which a filter's own Cost cannot show.
 ///
 /// A *key* here is one value in terms of one form. A term with no set has its bounds as its key. Each tenant is counted
 /// as if it were alone, so that its charge tells it nothing of the others. The Dispatcher owns this, and numbers the
 /// filters.
 class KeyCounts {
  public:
-  /// At a broker that is the edge, a relay and a primary at once. journal/filter-costs.md has the measurements.
+  /// The memory for one entry at a broker that is the edge, a relay and a primary at once.
+  /// journal/filter-costs.md has the measurements.
   static constexpr std::uint64_t kBytesOfAnEntry = 1536;
   static constexpr std::uint32_t kNoFilter = UINT32_MAX;
 

@@ -8,7 +8,7 @@
 namespace weir {
 
 /// Adds up one turn's work of searching strings that are longer than quotas assume. Publishers choose those lengths, so
-/// no tenant is charged for this work, or unloaded for it. It is only rationed: a tenant that has had its share of the
+/// no tenant is charged for this work, or shed for it. It is only rationed: a tenant that has had its share of the
 /// turn goes on in a replay, at its own pace, and the other tenants go on without it. The Dispatcher owns it.
 class LongSearchShares {
  public:
@@ -34,9 +34,9 @@ class LongSearchShares {
   Work total_ = 0;
 };
 
-/// What the long searches in one event of a replayed batch have found so far. With it, an event that is too much for
-/// one turn can be matched again in the next, and get further. Each replay has one, which it clears for each batch.
-/// The filters of a replay's sessions do not change within a batch, so the answers stay true.
+/// Remembers the results of the long searches in one event of a replayed batch, so that an event that is too much for
+/// one turn gets further in the next. Each replay group owns one, and clears it for each batch. The filters of the
+/// group's sessions do not change within a batch, so the results stay true.
 class LongSearchResults {
  public:
   std::optional<bool> find(std::size_t event, Version version) const {
@@ -45,9 +45,10 @@ class LongSearchResults {
     return found->second;
   }
 
-  /// Forgets any other event.
+  /// Also forgets the results for any other event.
   void add(std::size_t event, Version version, bool accepts) {
-    if (std::exchange(event_, event) != event) clear();
+    if (event != event_) clear();
+    event_ = event;
     results_[version] = accepts;
   }
 

@@ -29,19 +29,19 @@ Work MatchingWork::part_of(const Account* account) const {
 }
 
 std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
-  std::vector<Account*> overdrawn;
+  std::vector<Account*> to_blame;
   for (auto [account, work] : parts_) {
-    // A part that is small may be a single sample, which is too little to go by.
+    // A small part may come from a single sample, which is too little evidence to blame a tenant.
     const bool used_up_the_turn = matched_ < arrived_ && work >= total_ / 4;
     const Work for_each_event = work / (matched_ + 1);
     if (used_up_the_turn) work = for_each_event * arrived_;
     account->matching.owe(Account::price_of_work(work), now);
     if (account->matching.solvent_at() <= now) continue;
-    account->matching = {};  // It is either unloaded or has done no harm, and both settle the debt.
-    if (used_up_the_turn && for_each_event > kMostOrdinaryWork) overdrawn.push_back(account);
+    account->matching = {};  // The debt is cancelled, since the tenant is about to be shed or has done no harm.
+    if (used_up_the_turn && for_each_event > kMostOrdinaryWork) to_blame.push_back(account);
   }
   clear();
-  return overdrawn;
+  return to_blame;
 }
 
 std::vector<Account*> MatchingWork::take_tenants_beyond(Work most) {

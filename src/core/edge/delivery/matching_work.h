@@ -14,7 +14,7 @@ namespace weir {
 class MatchingWork {
  public:
   Work total() const { return total_; }
-  /// Zero for a tenant that has no quota on its time.
+  /// Returns zero for a tenant that has no quota on its time.
   Work part_of(const Account* account) const;
 
   /// `account_of(index)` gives the tenant of one of the event's matches, or null. It is called for only a few.
@@ -38,7 +38,8 @@ class MatchingWork {
 
  private:
   static constexpr std::int64_t kWorkOfASample = 20'000;
-  /// For one event and all of a tenant's filters at one edge: over 300 matches, or about 80 ordinary checks.
+  /// A tenant's filters at one edge count as cheap if they take no more than this for one event. It is enough for over
+  /// 300 matches, or about 80 ordinary checks.
   static constexpr Work kMostOrdinaryWork = 10'000;
 
   void attribute(Account* account, Work work);

@@ -23,7 +23,7 @@ CrashGuard::CrashGuard(Context& context, SessionRegistry& sessions)
 bool CrashGuard::admit(Session& session, const SessionTable::Session& record) {
   // A session that is open here has been admitted already, and `failed_loads` may include the attempt under way.
   if (session.group->attached(record.number)) return true;
-  if (quarantine_.awaits_verdict(record.name, context_.clock.now)) {
+  if (quarantine_.is_stall_unresolved(record.name, context_.clock.now)) {
     sessions_.redirect(session);  // The client will try again.
     return false;
   }
@@ -60,23 +60,23 @@ Suspect CrashGuard::describe(const Session& session) const {
 void CrashGuard::on_crash_report(const CrashReport& report) {
   if (report.kind == CrashReport::Kind::stalled)
     return quarantine_.on_stall(std::string(report.session), context_.clock.now);
-  const bool is_guilty = report.kind != CrashReport::Kind::recovered;
-  context_.telemetry.notice(is_guilty ? "crash_reported" : "crash_report_withdrawn",
+  const bool is_blamed = report.kind != CrashReport::Kind::recovered;
+  context_.telemetry.notice(is_blamed ? "crash_reported" : "crash_report_withdrawn",
                             std::string(report.session) + " at " + context_.cluster.name_of(report.from));
-  quarantine_.on_report(std::string(report.session), is_guilty, context_.clock.now);
+  quarantine_.on_report(std::string(report.session), is_blamed, context_.clock.now);
   log_crash_reports();
 }
 
 void CrashGuard::log_crash_reports() {
-  quarantine_.log_reports(context_.clock.now, [this](const std::string& name, bool is_guilty) {
+  quarantine_.log_reports(context_.clock.now, [this](const std::string& name, bool is_blamed) {
     for (auto& [id, group] : sessions_.groups()) {
       const SessionTable::Session* record = group.is_accepting() ? group.session_table().find(name) : nullptr;
       if (!record) continue;
-      group.write(SessionTable::Reported{record->number, is_guilty});
+      group.write(SessionTable::Reported{record->number, is_blamed});
       group.flush();
       record = group.session_table().find(name);
       // If the report is late, the session is open here already, and may not have run the fatal filter yet.
-      Session* session = record && is_guilty ? group.attached(record->number) : nullptr;
+      Session* session = record && is_blamed ? group.attached(record->number) : nullptr;
       if (session) sessions_.end(*session, reason_for_quarantine(*record));
       return true;
     }

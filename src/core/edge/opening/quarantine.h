@@ -8,25 +8,18 @@
 
 namespace weir {
 
-/// Keeps a session that brings brokers down from being loaded by one broker after another. The Edge owns it.
-///
-/// There are two kinds of evidence, and both are kept in the log of the session's group.
-/// - A broker has reported that it crashed or hung in one of the session's filters (see CrashReport). Once is enough.
-/// - Brokers have vanished without a word while loading it. Before a heavy session is loaded the log records the
-///   attempt, and once it is loaded the record is cleared. A light session is never recorded, and a crash at any other
-///   time leaves no record, so ordinary crashes put nobody here.
-///
-/// A session in quarantine keeps its filters and its place. Each kind has a setting that says when it may try again.
+/// Decides whether a session that is suspected of crashing brokers may be loaded, and keeps crash reports until they
+/// can be logged. The CrashGuard owns it.
 class Quarantine {
  public:
-  /// One could be chance.
+  /// One failed load could be a coincidence.
   static constexpr std::uint32_t kFailedLoads = 2;
 
   /// Both lengths may be kNoTimeLimit.
   explicit Quarantine(Duration after_failed_loads, Duration after_report = kNoTimeLimit)
       : after_failed_loads_(after_failed_loads), after_report_(after_report) {}
 
-  /// Whether a session may be loaded now, given what the log says of it. The first refusal starts its time here.
+  /// Whether a session may be loaded now, given what the log says of it. The first refusal starts its quarantine.
   bool admits(const std::string& session, std::uint32_t failed_loads, Instant now, bool is_reported = false) {
     const Duration length = is_reported ? after_report_ : after_failed_loads_;
     const Instant end = length == kNoTimeLimit ? kNever : now + length;
@@ -41,45 +34,47 @@ class Quarantine {
     return found != ends_.end() && now < found->second;
   }
 
-  /// The names that have been refused, each with the end of its time.
+  /// The names that have been refused, each with the end of its quarantine.
   const std::map<std::string, Instant>& sessions() const { return ends_; }
 
-  /// For sessions that have been deleted or cleared, or have gone to another broker.
+  /// Forgets the sessions that have been deleted or cleared, or have gone to another broker.
   template <class IsGone>
   void forget_if(IsGone is_gone) {
     std::erase_if(ends_, [&](const auto& entry) { return is_gone(entry.first); });
   }
 
-  /// A report usually comes just before the session's group does, so it waits here. A later one replaces it.
-  void on_report(std::string session, bool is_guilty, Instant now) {
+  /// A report usually arrives just before this broker takes over the session's group, so it waits here. A later report
+  /// replaces it. `is_blamed` is false if the report withdraws an earlier one.
+  void on_report(std::string session, bool is_blamed, Instant now) {
     stalls_.erase(session);
-    reports_[std::move(session)] = {is_guilty, now + kLongestFailover};
+    reports_[std::move(session)] = {is_blamed, now + kLongestFailover};
   }
 
-  /// Its broker is held up in one of its filters, and will say soon whether that is a hang. Until then it must wait.
-  void on_stall(std::string session, Instant now) { stalls_[std::move(session)] = now + kLongestWaitForVerdict; }
-  bool awaits_verdict(const std::string& session, Instant now) const {
+  /// The session's broker is stalled in one of its filters, and will soon say whether that is a hang. Until then the
+  /// session must not be loaded.
+  void on_stall(std::string session, Instant now) { stalls_[std::move(session)] = now + kLongestWaitAfterStall; }
+  bool is_stall_unresolved(const std::string& session, Instant now) const {
     const auto found = stalls_.find(session);
     return found != stalls_.end() && now < found->second;
   }
 
-  /// Calls `log(session, is_guilty)` for each report that waits. That returns false if the session is not here yet.
+  /// Calls `log(session, is_blamed)` for each report that waits. That returns false if the session is not here yet.
   template <class Log>
   void log_reports(Instant now, Log log) {
     std::erase_if(stalls_, [now](const auto& entry) { return now >= entry.second; });
     std::erase_if(reports_, [&](const auto& entry) {
-      return now > entry.second.until || log(entry.first, entry.second.is_guilty);
+      return now > entry.second.until || log(entry.first, entry.second.is_blamed);
     });
   }
 
  private:
-  /// A group that has not come by then has gone elsewhere, and the name may come to mean another session.
+  /// If we have not taken over the group by then, another broker has, and the name may later mean another session.
   static constexpr Duration kLongestFailover = 1min;
   /// A broker repeats that it is stalled several times a second, so after this it has been killed or cut off.
-  static constexpr Duration kLongestWaitForVerdict = 2s;
+  static constexpr Duration kLongestWaitAfterStall = 2s;
 
   struct Report {
-    bool is_guilty = false;
+    bool is_blamed = false;
     Instant until;
   };
 

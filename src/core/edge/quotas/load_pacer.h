@@ -16,7 +16,8 @@ inline int share_of_turn(Work work) {
 
 /// Keeps each tenant to its share of an edge's time for compiling and indexing filters, whether they come as changes or
 /// are loaded for a session that has reconnected. A tenant that has used its share is not refused: its sessions wait
-/// here, out of the edge's queues, so that other tenants' sessions pass them. The Edge owns it.
+/// here, out of the edge's queues, so that other tenants' sessions pass them. The Edge owns one for
+/// compiling, and the ChangePipeline owns one for indexing.
 ///
 /// A tenant has a share of each second, and also of each turn. The latter holds even on a machine that is much slower
 /// than the estimates assume. A filter that is too large for a turn cannot be divided, so its tenant rests afterwards,
@@ -29,7 +30,8 @@ class LoadPacer {
   void charge(const Session& session, Work work, Instant now) {
     if (!session.account || !session.account->has_time_quota()) return;
     (session.account->*meter_).owe(Account::price_of_work(work), now);
-    if (std::exchange(turn_, now) != now) work_in_turn_.clear();
+    if (turn_ != now) work_in_turn_.clear();
+    turn_ = now;
     work_in_turn_[session.account] += work;
     if (work < kLeastWorkBeforeARest) return;
     rests_[session.account] = {std::min<Duration>(work * 1ns, kLongestRest)};
@@ -44,7 +46,7 @@ class LoadPacer {
     return turn_ == now && work != work_in_turn_.end() && work->second >= kMostWorkInATurn;
   }
 
-  /// Only for a session that must_wait().
+  /// Keeps a session for which must_wait() is true, until release() returns it.
   void hold(SessionRef session, Instant now) {
     const Instant solvent_at = (session->account->*meter_).solvent_at();
     if (solvent_at > now)
@@ -72,7 +74,7 @@ class LoadPacer {
   }
 
  private:
-  /// It begins with the next turn, since nobody knows how long the present one will really take.
+  /// A rest begins with the next turn, since nobody knows how long the present one will really take.
   struct Rest {
     Duration length;
     Instant until = kNever;
@@ -89,13 +91,13 @@ class LoadPacer {
       next_release_ = std::min(next_release_, rest.until == kNever ? now : rest.until);
   }
 
-  /// A filter with a set of about 1,500 values.
+  /// This is the work of a filter with a set of about 1,500 values.
   static constexpr Work kLeastWorkBeforeARest = 2'000'000;
-  /// Time enough for an ordinary change from start to finish.
+  /// This is time enough for an ordinary change from start to finish.
   static constexpr Duration kLongestRest = 20ms;
-  /// About 300 ordinary filters, which is half of what an edge takes in a turn.
+  /// This is about 300 ordinary filters, which is half of what an edge takes in a turn.
   static constexpr Work kMostWorkInATurn = 600'000;
-  /// So that a tenant that was out of time comes back with enough for a few turns.
+  /// A tenant that is out of time waits this much longer, so that it comes back with enough for a few turns.
   static constexpr Duration kLeastWait = 10ms;
 
   Meter Account::*const meter_;

@@ -1,13 +1,13 @@
 #include "core/edge/retention/fault_timer.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace weir {
 
 void FaultTimer::add(const Round& round) {
-  // Whose fault it was that the session is behind at the first look is not known.
-  const bool is_first = !std::exchange(has_begun_, true);
+  // In the first round we cannot know whose fault any backlog is, so it is excused.
+  const bool is_first = !has_begun_;
+  has_begun_ = true;
   const std::uint64_t newly_unsent = round.unsent - std::min(round.unsent, unsent_);
   unsent_ = round.unsent;
   if (is_first || !round.was_at_fault) excused_ += newly_unsent;

@@ -6,8 +6,8 @@
 
 namespace weir {
 
-/// For how long one session has been away, or behind, by its own fault. Retention owns one for each session, and tells
-/// it what happened in each round. It knows nothing of limits.
+/// Measures for how long one session has been away, or behind, by its own fault. Retention owns one for each session,
+/// and tells it what happened in each round. It knows nothing of limits.
 ///
 /// A backlog that built up while the cluster was not sending is excused. A session that is working that off is not
 /// charged, however long it takes, unless it loses ground.

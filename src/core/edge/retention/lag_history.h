@@ -5,14 +5,14 @@
 
 namespace weir {
 
-/// Where an edge has been over time, so that a session's cursor can be turned into how long it lags. Retention owns it.
-/// Older samples are kept further apart, so that a year takes a few hundred, and a lag is at most 1/16 too short.
+/// Samples an edge's offsets over time, so that a session's offsets can be turned into a lag. Retention owns it. Older
+/// samples are kept further apart, so that a year takes a few hundred, and a lag is at most 1/16 too short.
 class LagHistory {
  public:
-  /// The edge has reached `offset_vector`, that long after the last call. Cuts must not go back.
-  void add(Duration elapsed, OffsetVector offset_vector) {
+  /// The edge has reached `offsets`, that long after the last call. Offsets must not go back.
+  void add(Duration elapsed, OffsetVector offsets) {
     clock_ += elapsed;
-    samples_.push_back({clock_, std::move(offset_vector)});
+    samples_.push_back({clock_, std::move(offsets)});
     std::size_t kept = 1;
     for (std::size_t index = 1; index < samples_.size(); ++index) {
       const bool is_last = index + 1 == samples_.size();
@@ -26,7 +26,7 @@ class LagHistory {
   /// How long ago the edge was first seen to be beyond that cursor. Zero if it is not beyond it.
   Duration lag_of(const Offsets& cursor) const {
     const auto first_missed = std::ranges::partition_point(
-        samples_, [&](const Sample& sample) { return !is_short_of(cursor, *sample.offset_vector); });
+        samples_, [&](const Sample& sample) { return !is_short_of(cursor, *sample.offsets); });
     return first_missed == samples_.end() ? Duration{} : clock_ - first_missed->at;
   }
 
@@ -37,7 +37,7 @@ class LagHistory {
 
   struct Sample {
     Duration at;
-    OffsetVector offset_vector;
+    OffsetVector offsets;
   };
 
   Duration clock_{};

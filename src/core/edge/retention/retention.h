@@ -8,20 +8,20 @@
 
 namespace weir {
 
-/// Decides what an edge's sessions keep the streams from trimming, and when one of them must be ended for it. The Edge
-/// owns it.
+/// Works out each session group's low watermark and reports it to the streams. It also ends sessions that hold the
+/// watermark back for too long. The Edge owns it.
 ///
 /// A session is ended only for its own fault: for being away or behind beyond a time limit, or when a stream has no
-/// room to keep its events. So time is counted in rounds, for each group. A round lasts at least one
-/// `watermark_interval`, and ends only once a fence has passed and the group's log has saved what it held, which shows
-/// that the group could have served its sessions. Nobody is charged for a round that was late, or in which clients were
-/// turned away.
+/// room to keep its events. Time is therefore counted in rounds, separately for each group. A round lasts at least one
+/// `watermark_interval`. It ends only once a fence has passed and the group's log has saved all that it had at the
+/// start, which shows that the group could have served its sessions. No session is charged for a round that ended late,
+/// or in which clients were turned away.
 class Retention {
  public:
   Retention(FlowTable& flows, Upstream& upstream, SessionRegistry& sessions, LiveOffsets& offsets);
 
   void on_shortage(flow::Stream stream, const Shortage& shortage);
-  void forget(LogId group) { watches_.erase(group); }
+  void forget(LogId group) { groups_.erase(group); }
   /// The broker is not reading from the connection just now, so its sessions are not to blame for confirming late.
   void note_unread(ConnectionId connection);
   /// Call it at every round of housekeeping. Every live batch so far must have been delivered.
@@ -29,35 +29,34 @@ class Retention {
 
   /// How long ago, roughly, the edge was where that cursor is.
   Duration lag_of(const OffsetVector& cursor) const { return cursor ? history_.lag_of(*cursor) : Duration{}; }
-  /// The oldest cut from which the session may yet have to be replayed. Null if it is owed nothing.
-  static OffsetVector held_by(const SessionGroup& group, const SessionTable::Session& record);
+  /// The oldest offsets from which the session may yet have to be replayed. Null if it is owed nothing.
+  static OffsetVector needed_from(const SessionGroup& group, const SessionTable::Session& record);
 
   /// How many sessions hold back a stream that is short of room, by their own fault.
   std::size_t sessions_at_risk() const { return at_risk_.size(); }
-  /// Warns of the oldest of those, by name.
+  /// Adds warnings that name the ones that lag most.
   void add_to(Findings& findings) const;
 
  private:
-  struct Standing {
+  struct SessionState {
     FaultTimer timer;
-    OffsetVector held;          ///< In the last round.
+    OffsetVector needed;        ///< What needed_from() gave in the last round.
     bool has_returned = false;  ///< Its client has been here since the group last failed to serve.
     /// While this is above zero, it is not ended to make room. It rises while the session is away and might not be let
     /// back in, and falls otherwise, since the longer a client has been turned away, the longer it waits to try again.
     Duration grace{};
   };
-  /// What is known of one group.
-  struct Watch {
-    std::map<SessionTable::Number, Standing> standings;
-    Duration served_for{};  ///< Since it last failed to.
+  struct GroupState {
+    std::map<SessionTable::Number, SessionState> sessions;
+    Duration served_for{};  ///< For how long the group has been able to serve its sessions without a break.
 
     // The round that is under way.
     Instant began;
     flow::FenceNumber fence = 0;
     Offset head = 0;
-    bool is_disrupted = true;
+    bool is_disrupted = true;  ///< The group could not serve its sessions for some of the round.
   };
-  struct Notice {
+  struct ShortageReport {
     Shortage shortage;
     Instant heard_at;
   };
@@ -68,26 +67,27 @@ class Retention {
     std::uint32_t used_percent;
   };
 
-  void review(SessionGroup& group, Watch& watch, const OffsetVector& edge);
-  void begin_round(SessionGroup& group, Watch& watch);
-  void end_round(SessionGroup& group, Watch& watch, const OffsetVector& edge);
-  bool is_waiting_for_client(const Session& session, const Watch& watch) const;
-  bool is_name_out_of_reach(const SessionGroup& group, const Watch& watch, const Standing& standing, Duration limit);
+  void review(SessionGroup& group, GroupState& state, const OffsetVector& edge);
+  void begin_round(SessionGroup& group, GroupState& state);
+  void end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge);
+  bool is_waiting_for_client(const Session& session, const GroupState& state) const;
+  bool is_name_out_of_reach(const SessionGroup& group, const GroupState& state, const SessionState& session_state,
+                            Duration limit);
   Duration time_limit_of(const SessionTable::Session& record) const;
   /// Ends the session if `may_end` and a stream needs that, and returns true. Otherwise it may note it as at risk.
-  bool make_room(SessionGroup& group, const SessionTable::Session& record, const Offsets& held, bool may_end);
-  void report_low_watermark(SessionGroup& group, const Watch& watch, const OffsetVector& edge);
+  bool make_room(SessionGroup& group, const SessionTable::Session& record, const Offsets& needed, bool may_end);
+  void report_low_watermark(SessionGroup& group, const GroupState& state, const OffsetVector& edge);
 
   Context& context_;
   Placements& placements_;
   Upstream& upstream_;
   SessionRegistry& sessions_;
   LiveOffsets& offsets_;
-  std::map<LogId, Watch> watches_;
-  std::map<flow::Stream, Notice> shortages_;
+  std::map<LogId, GroupState> groups_;
+  std::map<flow::Stream, ShortageReport> shortages_;
   LagHistory history_;
   std::vector<Risk> at_risk_;
-  Instant last_work_, last_tick_;
+  Instant last_work_, last_review_;
 };
 
 }  // namespace weir

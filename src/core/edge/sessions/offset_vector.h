@@ -11,24 +11,27 @@ namespace weir {
 
 using Offsets = std::vector<Offset>;
 
-/// A line across all streams: one offset for each. Immutable, since many sessions share one.
+/// One offset for each stream. It is immutable, since many sessions share one. Its reference count is not atomic, so
+/// it must stay on one thread.
 using OffsetVector = boost::local_shared_ptr<const Offsets>;
 
 inline OffsetVector offset_vector_at(Offsets offsets) { return boost::make_local_shared<Offsets>(std::move(offsets)); }
 
+/// Lowers each offset that is above its bound.
 inline void lower(Offsets& offsets, const Offsets& bound) {
   for (std::size_t stream = 0; stream < std::min(offsets.size(), bound.size()); ++stream)
     offsets[stream] = std::min(offsets[stream], bound[stream]);
 }
 
+/// Raises each offset that is below its bound.
 inline void raise(Offsets& offsets, const Offsets& bound) {
   for (std::size_t stream = 0; stream < std::min(offsets.size(), bound.size()); ++stream)
     offsets[stream] = std::max(offsets[stream], bound[stream]);
 }
 
-/// Whether `offset_vector` is short of `other` on any stream.
-inline bool is_short_of(const Offsets& offset_vector, const Offsets& other) {
-  return !std::ranges::equal(offset_vector, other, std::greater_equal<>{});
+/// Whether `offsets` is below `other` on any stream.
+inline bool is_short_of(const Offsets& offsets, const Offsets& other) {
+  return !std::ranges::equal(offsets, other, std::greater_equal<>{});
 }
 
 }  // namespace weir

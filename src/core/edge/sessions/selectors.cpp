@@ -5,8 +5,8 @@
 namespace weir {
 namespace {
 
-/// A block is made with room for a third more than it holds, and kept while it has room for an eighth. A change so pays
-/// for moving a few records, and a session whose filters only change stays where it is.
+/// A block is allocated a third larger than what it holds, and is reused while an eighth is free. Each change therefore
+/// pays for copying only a few records, and a session that only modifies its filters needs no new allocation.
 constexpr std::size_t kSpareShare = 3, kLeastSpareShare = 8;
 /// A block that is full and holds more is split.
 constexpr std::size_t kLargeBlockBytes = 1 << 20;
@@ -25,7 +25,7 @@ struct Record {
   }
 };
 
-/// The last word on each subscription, by ascending id.
+/// Returns the latest record for each subscription, by ascending id.
 std::vector<Record> latest_of(Bytes records) {
   std::vector<Record> all;
   all.reserve(records.size() / 32);
@@ -42,7 +42,8 @@ std::vector<Record> latest_of(Bytes records) {
 
 Selectors::Iterator& Selectors::Iterator::operator++() {
   for (; rest_.empty() && !later_.empty(); later_ = later_.subspan(1)) rest_ = Reader(later_.front().records());
-  if ((is_done_ = rest_.empty())) return *this;
+  is_done_ = rest_.empty();
+  if (is_done_) return *this;
   const Record record = Record::read(rest_);
   item_ = {record.id, *record.selector};
   return *this;
@@ -79,7 +80,7 @@ void Selectors::split(Block& block) {
   upper.used = upper.capacity = upper.sorted = moving.size();
   store_bytes(upper.bytes.get(), moving);
   block.used = block.sorted = block.used - moving.size();
-  // This counts what each has.
+  // Rewriting sets each block's `count` and `text_bytes`.
   block.rewrite(0);
   upper.rewrite(0);
   blocks_.insert(blocks_.begin() + (&block - blocks_.data()) + 1, std::move(upper));
@@ -87,13 +88,13 @@ void Selectors::split(Block& block) {
 
 std::size_t Selectors::size() const {
   std::size_t count = 0;
-  for (const Block& block : tidy()) count += block.count;
+  for (const Block& block : compact()) count += block.count;
   return count;
 }
 
 std::size_t Selectors::text_bytes() const {
   std::size_t bytes = 0;
-  for (const Block& block : tidy()) bytes += block.text_bytes;
+  for (const Block& block : compact()) bytes += block.text_bytes;
   return bytes;
 }
 
@@ -103,7 +104,7 @@ std::optional<Bytes> Selectors::find(wire::SubscriptionId id) const {
   return std::nullopt;
 }
 
-std::span<const Selectors::Block> Selectors::tidy() const {
+std::span<const Selectors::Block> Selectors::compact() const {
   for (Block& block : blocks_)
     if (block.sorted < block.used) block.rewrite(0);
   const auto is_empty = [](const Block& block) { return block.used == 0; };
@@ -113,24 +114,26 @@ std::span<const Selectors::Block> Selectors::tidy() const {
 
 void Selectors::Block::rewrite(std::size_t room) {
   weir::prefetch(bytes.get(), std::min<std::size_t>(used, 16 << 10));
-  const std::vector<Record> news = latest_of(records().substr(sorted));
+  const std::vector<Record> appended = latest_of(records().substr(sorted));
   Buffer kept;
   kept.room(used);
   count = text_bytes = 0;
   const auto keep = [&](const Record& record) {
     if (!record.selector) return;
     kept.append(record.whole);
-    ++count, text_bytes += record.selector->size();
+    ++count;
+    text_bytes += record.selector->size();
   };
-  auto next = news.begin();
+  auto next = appended.begin();
   for (Reader in(records().substr(0, sorted)); !in.empty();) {
     const Record old = Record::read(in);
-    for (; next != news.end() && next->id < old.id; ++next) keep(*next);
-    if (next == news.end() || next->id != old.id) keep(old);
+    for (; next != appended.end() && next->id < old.id; ++next) keep(*next);
+    if (next == appended.end() || next->id != old.id) keep(old);
   }
-  std::for_each(next, news.end(), keep);
+  std::for_each(next, appended.end(), keep);
 
-  const std::size_t size = used = sorted = kept.size();
+  const std::size_t size = kept.size();
+  used = sorted = size;
   const std::size_t least = room ? size + size / kLeastSpareShare + room : size;
   if (capacity < least || capacity > 2 * least) {
     capacity = size + size / kSpareShare + room;

@@ -10,19 +10,21 @@
 
 namespace weir {
 
-/// The text of one session's filters, by subscription. It is written at every change and hardly ever read, so a change
-/// is only added to the end of one block of memory. What it made obsolete goes when the block is full, or is read.
-/// That moves the whole block, so a large session has several, each for a range of ids.
+/// The text of one session's filters, by subscription. The session's record in the SessionTable owns it.
+///
+/// It is written at every change and hardly ever read, so a change is only appended to a block of memory. Obsolete
+/// records are dropped when the block is full or is read. That copies the whole block, so a large session has several
+/// blocks, each for a range of ids.
 class Selectors {
   struct Block;
 
  public:
   struct Item {
     wire::SubscriptionId id = 0;
-    Bytes selector;  ///< Good until the next change.
+    Bytes selector;  ///< Valid until the next change.
   };
 
-  /// Goes by ascending id.
+  /// Visits the subscriptions by ascending id.
   class Iterator {
    public:
     explicit Iterator(std::span<const Block> blocks) : later_(blocks), rest_(Bytes{}) { ++*this; }
@@ -40,7 +42,7 @@ class Selectors {
 
   void put(wire::SubscriptionId id, Bytes selector) { append(id, selector); }
   void remove(wire::SubscriptionId id) { append(id, std::nullopt); }
-  /// Starts to load what the next change will touch.
+  /// Prefetches what the next change will touch.
   void prefetch() const { weir::prefetch(blocks_.front().bytes.get() + blocks_.front().used, 128); }
 
   std::size_t size() const;
@@ -48,7 +50,7 @@ class Selectors {
   bool empty() const { return size() == 0; }
   /// Takes time in proportion to size().
   std::optional<Bytes> find(wire::SubscriptionId id) const;
-  Iterator begin() const { return Iterator(tidy()); }
+  Iterator begin() const { return Iterator(compact()); }
   std::default_sentinel_t end() const { return {}; }
 
  private:
@@ -59,7 +61,7 @@ class Selectors {
     wire::SubscriptionId first_id = std::numeric_limits<wire::SubscriptionId>::min();
 
     Bytes records() const { return {bytes.get(), used}; }
-    /// Leaves only the records that count, and at least that much room.
+    /// Drops the obsolete records, and leaves at least that many bytes free.
     void rewrite(std::size_t room);
   };
 
@@ -67,9 +69,9 @@ class Selectors {
   Block& block_for(wire::SubscriptionId id);
   /// Divides a block that has just been rewritten into two of about equal size.
   void split(Block& block);
-  std::span<const Block> tidy() const;
+  std::span<const Block> compact() const;
 
-  /// By `first_id`. There is always one, and the first begins at the lowest id.
+  /// Sorted by `first_id`. There is always one, and the first begins at the lowest id.
   mutable boost::container::small_vector<Block, 1> blocks_ = boost::container::small_vector<Block, 1>(1);
 };
 

@@ -87,5 +87,21 @@ TEST(SessionTable, ALargeSessionIsWrittenInPartsWhileItChanges) {
   }
 }
 
+TEST(SessionTable, ASnapshotKeepsASessionsCostAndFailedLoads) {
+  Buffer notes, snapshot;
+  wire::write(notes, SessionTable::Claimed{1, "s", 7});
+  wire::write(notes, SessionTable::Charged{1, {640, 3}});
+  wire::write(notes, SessionTable::Loading{1, 2});
+  wire::write(notes, SessionTable::Reported{1, true});
+  SessionTable first, second;
+  first.apply(1, notes.view());
+  StateMachine::Cursor cursor;
+  ASSERT_TRUE(first.write_snapshot_part(snapshot, cursor));
+  second.read_snapshot(snapshot.view());
+  EXPECT_EQ(second.at(1).cost, (Cost{640, 3}));
+  EXPECT_EQ(second.at(1).failed_loads, 2u);
+  EXPECT_TRUE(second.at(1).is_reported);
+}
+
 }  // namespace
 }  // namespace weir

@@ -17,13 +17,13 @@ namespace weir {
 /// is, so tenants share one only if they are about as far behind.
 ///
 /// A tenant that searches long strings is dropped from a shared replay as soon as it has had its share of the turn. It
-/// must then replay alone, or two such tenants would set out together, and both be dropped, for ever.
-class ReplayTurns {
+/// must then replay alone, or two such tenants would start together, and both be dropped, for ever.
+class ReplayScheduler {
  public:
   using Tenants = boost::unordered_flat_set<const Account*>;
 
   static constexpr std::size_t kUsualReplays = 2;
-  /// Long enough that the replays of an ordinary failover end by themselves.
+  /// This is long enough that the replays of an ordinary failover end by themselves.
   static constexpr Duration kLongestWait = 250ms;
 
   /// A session that is ready to start.
@@ -62,7 +62,7 @@ class ReplayTurns {
   }
 
  private:
-  Instant waiting_since_ = kNever;  ///< Since when some tenant that is in no replay has found them all taken.
+  Instant waiting_since_ = kNever;  ///< Since when a tenant that is in no replay has been unable to start one.
 };
 
 }  // namespace weir

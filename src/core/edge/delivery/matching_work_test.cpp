@@ -1,0 +1,64 @@
+#include "core/edge/delivery/matching_work.h"
+
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+using Tenants = std::vector<Account*>;
+
+struct MatchingWorkTest : testing::Test {
+  Account heavy{.tenant = {.quotas = kDefaultQuotas}}, light{.tenant = {.quotas = kDefaultQuotas}}, unlimited;
+  Instant now = Instant() + 1h;
+};
+
+TEST_F(MatchingWorkTest, MatchesAreAttributedToTenantsInProportion) {
+  MatchingWork work;
+  for (int event = 0; event < 100'000; ++event)
+    work.add_matches(10, [&](std::size_t index) { return index == 0 ? &light : &heavy; });
+  EXPECT_EQ(work.total(), 1'000'000 * kWorkOfAMatch);
+  EXPECT_NEAR(static_cast<double>(work.part_of(&heavy)) / work.total(), 0.9, 0.03);
+  EXPECT_NEAR(static_cast<double>(work.part_of(&light)) / work.total(), 0.1, 0.03);
+}
+
+TEST_F(MatchingWorkTest, ATenantMayMatchForAQuarterOfTheTime) {
+  MatchingWork work;
+  for (int turn = 0; turn < 1000; ++turn) {
+    work.add(&light, 2'400'000);
+    work.add(&heavy, 2'600'000);
+    work.add(&unlimited, 5'000'000);
+    ASSERT_EQ(work.charge_tenants(now += 10ms), Tenants{});
+  }
+  for (Account* account : {&light, &heavy, &unlimited}) work.add(account, 200'000'000);
+  work.count_events(10, 11);
+  EXPECT_EQ(work.charge_tenants(now), Tenants{&heavy}) << "ten seconds at 26% have used much of its credit";
+}
+
+TEST_F(MatchingWorkTest, ATenantMayHaveMoreThanItsShareWhileEveryTurnKeepsUp) {
+  MatchingWork work;
+  for (int turn = 0; turn < 1000; ++turn) {
+    work.add(&heavy, 9'000'000);
+    work.count_events(10, 10);
+    ASSERT_EQ(work.charge_tenants(now += 10ms), Tenants{});
+  }
+}
+
+TEST_F(MatchingWorkTest, CheapFiltersAreNotBlamedForTheBacklogOfAStalledMachine) {
+  MatchingWork work;
+  for (int turn = 0; turn < 100; ++turn) {
+    work.add(&heavy, 80'000'000);
+    work.count_events(100'000, 500'000);
+    ASSERT_EQ(work.charge_tenants(now += 80ms), Tenants{});
+  }
+}
+
+TEST_F(MatchingWorkTest, WhoeverUsedUpATurnIsChargedForTheEventsThatWereLeft) {
+  MatchingWork work;
+  work.add(&heavy, 80'000'000);
+  work.add(&light, 20'000);
+  work.count_events(1, 100'000);
+  EXPECT_EQ(work.charge_tenants(now), Tenants{&heavy});
+}
+
+}  // namespace
+}  // namespace weir
