@@ -1,0 +1,83 @@
+#include "core/edge/catch_up/catch_up.h"
+
+#include "tests/support/edge_fixtures.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+
+using State = Session::State;
+
+struct CatchUpTest : CatchUpFixture {
+  CatchUpTest() {
+    add_filter(*session, 7, "x > 0");
+    group->write_offsets(*session, offsets.current());
+    catch_up.note_sent(*session, offsets.current());
+  }
+
+  void on_progress(Session&) override { ++times_reported; }
+  void replay() {
+    context.clock.now += context.settings.heartbeat;
+    catch_up.start_replays();
+    catch_up.work();
+    dispatcher.end_turn();
+  }
+
+  const SessionRef session = add_session("s");
+  int times_reported = 0;
+};
+
+TEST_F(CatchUpTest, ASessionOnAFullConnectionIsSentWhatItMissedOnceItsClientHasRead) {
+  deliver(1);
+  clients.unread[kClient] = context.settings.client_backlog_bytes + 1;
+  catch_up.on_connection_full(*session->connection);
+  for (const int x : {1, 0, 1}) deliver(x);
+  replay();
+  EXPECT_EQ(session->state, State::behind);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7"));
+
+  clients.unread.clear();
+  replay();
+  EXPECT_EQ(session->state, State::live);
+  EXPECT_EQ(times_reported, 1);
+  deliver(1);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 102 to 1:7", "event 104 to 1:7", "event 105 to 1:7"));
+  EXPECT_EQ(catch_up.buffered_bytes(), 0u);
+}
+
+TEST_F(CatchUpTest, EachMemberOfAReplayGroupIsSentOnlyWhatItLacks) {
+  const SessionRef later = add_session("later", {kOtherClient, 1});
+  add_filter(*later, 8, "x > 0");
+  catch_up.fall_behind(*session, offsets.current());
+  deliver(1);
+  catch_up.fall_behind(*later, offsets.current());
+  deliver(1);
+  replay();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7", "event 102 to 1:7"));
+  EXPECT_THAT(clients.read(kOtherClient), ElementsAre("event 101 to 1:8", "event 102 to 1:8"));
+}
+
+TEST_F(CatchUpTest, AsksThePrimaryForWhatCameBeforeTheBuffer) {
+  deliver(1);
+  catch_up.fall_behind(*session, offset_vector_at({kFirstHead}));
+  deliver(1);
+  replay();
+  replay();
+  std::vector<std::pair<Offset, Offset>> ranges;
+  read_sent<flow::Attach>([&](const flow::Attach& attach) { ranges.emplace_back(attach.from, attach.until); });
+  EXPECT_THAT(ranges, ElementsAre(testing::Pair(100, 101)));
+  EXPECT_EQ(session->state, State::catching_up);
+}
+
+TEST_F(CatchUpTest, LostEventsEndOnlyTheSessionsThatMayHaveBeenOwedThem) {
+  const SessionRef without_filters = add_session("new", {kOtherClient, 1});
+  send_batch({.to = head + 5, .lost = true});
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost"));
+  EXPECT_EQ(log->table.find("s")->ended, Code::data_lost);
+  EXPECT_TRUE(without_filters->is_active());
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,145 @@
+#include "core/edge/changes/change_pipeline.h"
+
+#include "tests/support/edge_fixtures.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+using wire::Op;
+
+struct ChangePipelineTest : ChangesFixture {
+  void request(Op op, wire::SubscriptionId id, std::string_view selector = {}) {
+    changes.receive({kClient, 1}, {.channel = 1, .number = ++requests, .op = op, .id = id, .selector = selector});
+  }
+
+  /// Takes every step that is possible without a fence passing, the client confirming or the log being saved.
+  void work() {
+    int budget = 100;
+    changes.acknowledge();
+    changes.open_batches(budget);
+    changes.take_arrivals();
+    changes.admit(budget);
+    checkpoints.send(changes);
+    sessions.flush_groups();
+    dispatcher.end_turn();
+  }
+
+  /// Takes the requests through all the steps, if no event has been delivered that the client must confirm.
+  void complete() {
+    work();
+    pass_fences();
+    work();
+    save();
+    work();
+  }
+
+  void subscribe(wire::SubscriptionId id, std::string_view selector) {
+    request(Op::subscribe, id, selector);
+    complete();
+    ASSERT_THAT(clients.read(kClient), ElementsAre(fmt::format("answered {}", requests)));
+  }
+
+  const SessionRef session = add_session("s");
+  std::uint64_t requests = 0;
+};
+
+TEST_F(ChangePipelineTest, AChangeWaitsForItsFenceThenForTheClientThenForTheLog) {
+  subscribe(7, "x = 1");
+  request(Op::modify, 7, "x = 2");
+  work();
+  deliver(1);
+  deliver(2);
+  work();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7")) << "the old filter holds until the fence passes";
+
+  pass_fences();
+  work();
+  deliver(1);
+  deliver(2);
+  save();
+  work();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("checkpoint 1"));
+  EXPECT_EQ(session->record().selectors.find(7), "x = 1");
+
+  checkpoints.confirm(kClient, 1, changes);
+  work();
+  work();
+  EXPECT_EQ(session->record().selectors.find(7), "x = 2");
+  EXPECT_THAT(*session->record().cursor, ElementsAre(102));
+  EXPECT_THAT(clients.read(kClient), IsEmpty());
+
+  save();
+  work();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("answered 2", "event 104 to 1:7"));
+  EXPECT_EQ(dispatcher.size(), 1u);
+}
+
+TEST_F(ChangePipelineTest, RefusalsAreLoggedAndAnsweredInOrder) {
+  request(Op::subscribe, 7, "x = 1");
+  request(Op::subscribe, 7, "x = 2");
+  request(Op::modify, 7, "x = ");
+  request(Op::unsubscribe, 8);
+  request(Op::subscribe, 8, "x = 3");
+  complete();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("refused 2 duplicate_subscription", "refused 3 invalid_filter",
+                                                 "refused 4 unknown_subscription", "answered 5"));
+  EXPECT_EQ(session->record().outcomes.refusals.size(), 3u);
+  EXPECT_EQ(session->record().selectors.find(7), "x = 1");
+}
+
+TEST_F(ChangePipelineTest, AVersionThatIsReplacedWithinItsBatchIsNeverInForce) {
+  request(Op::subscribe, 7, "x = 1");
+  request(Op::modify, 7, "x = 2");
+  work();
+  pass_fences();
+  work();
+  deliver(1);
+  deliver(2);
+  save();
+  work();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("answered 2", "event 102 to 1:7"));
+}
+
+TEST_F(ChangePipelineTest, AChangeOutOfSequenceEndsTheSessionAndRetiresAllItsFilters) {
+  subscribe(7, "x = 1");
+  request(Op::modify, 7, "x = 2");
+  work();
+  ++requests;
+  request(Op::unsubscribe, 7);
+  complete();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended protocol_error"));
+  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(upstream.summary().members(), 0u);
+  EXPECT_EQ(context.tenants.accounts.pending_bytes_of(nullptr), 0u);
+}
+
+TEST_F(ChangePipelineTest, AGracefulCloseWaitsForPendingChangesAndStoresTheLastOffsets) {
+  request(Op::subscribe, 7, "x = 1");
+  work();
+  changes.close_gracefully(*session);
+  work();
+  pass_fences();
+  work();
+  deliver(1);
+  save();
+  work();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("answered 1", "event 101 to 1:7", "checkpoint 1"));
+  checkpoints.confirm(kClient, 1, changes);
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended closed"));
+  EXPECT_THAT(*log->table.find("s")->cursor, ElementsAre(101));
+}
+
+TEST_F(ChangePipelineTest, AMarkerIsDroppedOnceEveryQueueHasMoved) {
+  const SessionRef marker = changes.mark_queues();
+  changes.acknowledge();
+  EXPECT_GT(marker->use_count(), 1u);
+  work();
+  EXPECT_EQ(marker->use_count(), 1u);
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,81 @@
+#include "core/edge/delivery/checkpoints.h"
+
+#include "tests/support/edge_fixtures.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct CheckpointsTest : DeliveryFixture, Checkpoints::Listener {
+  CheckpointsTest() {
+    add_filter(*session, 7, "x > 0");
+    group->write_offsets(*session, offsets.current());
+  }
+
+  void on_batch_confirmed(Session&, const OffsetVector& at) override { confirmed.push_back(at->front()); }
+  void add_batch() {
+    checkpoints.add(*session, CheckpointItem::Kind::change_batch, offsets.current());
+    checkpoints.send(*this);
+  }
+  void routine_round() {
+    context.clock.now += context.settings.checkpoint;
+    checkpoints.add_routine_items();
+    checkpoints.send(*this);
+  }
+  Offset stored() {
+    group->flush();
+    return session->record().cursor->front();
+  }
+
+  const SessionRef session = add_session("s");
+  std::vector<Offset> confirmed;
+};
+
+TEST_F(CheckpointsTest, StoresOnlyTheOffsetsThatTheClientHasConfirmed) {
+  deliver(1);
+  routine_round();
+  deliver(1);
+  routine_round();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7", "checkpoint 1", "event 102 to 1:7"));
+  EXPECT_EQ(stored(), 100u);
+  checkpoints.confirm(kClient, 1, *this);
+  EXPECT_EQ(stored(), 101u);
+}
+
+TEST_F(CheckpointsTest, NeedsNoConfirmationToPassEventsThatWereNotDelivered) {
+  deliver(0);
+  routine_round();
+  EXPECT_THAT(clients.read(kClient), IsEmpty());
+  EXPECT_EQ(stored(), 101u);
+}
+
+TEST_F(CheckpointsTest, StoresNothingWhileTheLogIsCongested) {
+  log->congested = true;
+  deliver(0);
+  routine_round();
+  EXPECT_EQ(stored(), 100u);
+}
+
+TEST_F(CheckpointsTest, AnItemWaitsForTheLastCheckpointIfNothingHasBeenDeliveredSince) {
+  deliver(1);
+  add_batch();
+  deliver(0);
+  add_batch();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7", "checkpoint 1"));
+  EXPECT_THAT(confirmed, IsEmpty());
+  checkpoints.confirm(kClient, 1, *this);
+  EXPECT_THAT(confirmed, ElementsAre(101, 102));
+}
+
+TEST_F(CheckpointsTest, IgnoresTheItemsOfASessionThatHasEnded) {
+  deliver(1);
+  add_batch();
+  sessions.end(*session, end_reason(Code::fenced));
+  checkpoints.confirm(kClient, 1, *this);
+  EXPECT_THAT(confirmed, IsEmpty());
+}
+
+}  // namespace
+}  // namespace weir

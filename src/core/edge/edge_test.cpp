@@ -1,0 +1,62 @@
+#include "core/edge/edge.h"
+
+#include "tests/support/edge_fixtures.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+
+/// The parts have their own tests. These check that they are connected, and that a turn takes them in a working order.
+struct EdgeTest : EdgeEnvironment {
+  EdgeTest() {
+    auto owned = std::make_unique<FakeGroupLog>();
+    log = owned.get();
+    edge.lead(std::move(owned));
+    edge.open(FakeGroupLog::kId, {kClient, 1}, {.name = "s", .instance = 1}, {});
+    run();
+    edge.change({kClient, 1}, {.channel = 1, .number = 1, .id = 7, .selector = "x > 0"});
+    run();
+  }
+
+  /// Runs some turns, in which the log and the stream's primary answer promptly.
+  void run() {
+    for (int turn = 0; turn < 8; ++turn) {
+      context.clock.now += 10ms;
+      edge.work();
+      edge.end_turn();
+      log->save();
+      answer_fences();
+    }
+  }
+
+  Edge edge{flows, clients, [](const std::string&, std::uint64_t) {}};
+  FakeGroupLog* log;
+};
+
+TEST_F(EdgeTest, ASessionIsOpenedSubscribesGetsItsEventsAndCloses) {
+  for (const int x : {1, 0}) publish(x);
+  edge.close({kClient, 1}, {.graceful = true});
+  run();
+  edge.confirm(kClient, 1);
+  run();
+  EXPECT_THAT(clients.read(kClient),
+              ElementsAre("opened after 0", "answered 1", "event 101 to 1:7", "checkpoint 1", "ended closed"));
+  EXPECT_THAT(*log->table.find("s")->cursor, ElementsAre(102));
+}
+
+TEST_F(EdgeTest, ADisconnectionLeavesOnlyTheRecord) {
+  clients.unread[kClient] = 500;
+  publish(1);
+  run();
+  ASSERT_EQ(edge.backlog_bytes(), 500u);
+  edge.disconnect(kClient);
+  run();
+  EXPECT_FALSE(edge.has_sessions(kClient));
+  EXPECT_EQ(edge.backlog_bytes(), 0u);
+  EXPECT_EQ(edge.filters(), 0u);
+  EXPECT_EQ(log->table.find("s")->selectors.size(), 1u);
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,137 @@
+#include "core/edge/opening/session_opener.h"
+
+#include "tests/support/edge_fixtures.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+using State = Session::State;
+
+/// Also covers the FilterLoader and the CrashGuard, through which every opened session passes.
+struct OpeningTest : ChangesFixture {
+  void on_stopping(Session& session) override {
+    ChangesFixture::on_stopping(session);
+    crash_guard.on_load_ended(session, /*is_finished=*/false);
+  }
+
+  /// Stores a session "s" that process 1 had open, and whose client had confirmed everything so far.
+  void store(const std::vector<std::string>& selectors) {
+    group->write(SessionTable::Claimed{1, "s", /*instance=*/1, /*binding=*/9, /*entitlement=*/0});
+    group->write(SessionTable::At{{head}});
+    group->write(SessionTable::Reached{1});
+    for (wire::SubscriptionId id = 0; id < std::ssize(selectors); ++id)
+      group->write(SessionTable::Put{1, id, selectors[id]});
+    group->write(SessionTable::Took{1, selectors.size(), 0});
+    save();
+  }
+
+  SessionRef open(ConnectionId connection, wire::Open request, SessionOpener::NameBinding binding = {}) {
+    request.name = "s";
+    opener.open(FakeGroupLog::kId, {connection, 1}, request, binding);
+    return sessions.find({connection, 1});
+  }
+
+  void load(int budget = 100) {
+    loader.work(budget);
+    sessions.flush_groups();
+  }
+
+  CrashGuard crash_guard{context, sessions};
+  FilterLoader loader{context, upstream, sessions, dispatcher, catch_up, quotas, load_pacer, changes, crash_guard};
+  SessionOpener opener{context.telemetry, clients, sessions, crash_guard, loader};
+};
+
+TEST_F(OpeningTest, ANewSessionIsOpenedOnceTheLogIsSavedAndIsLiveAfterAFence) {
+  const SessionRef session = open(kClient, {.instance = 1});
+  EXPECT_THAT(clients.read(kClient), IsEmpty());
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("opened after 0"));
+  load();
+  EXPECT_EQ(session->state, State::joining);
+  pass_fences();
+  load();
+  EXPECT_EQ(session->state, State::live);
+}
+
+TEST_F(OpeningTest, AResumedSessionIsSentTheAnswersItMissedAndIsLoadedInSlices) {
+  store({"x = 1", "x = 2", "x = 3"});
+  const SessionRef session = open(kClient, {.instance = 1, .resuming = true, .answered = 2});
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("opened after 3", "answered 3"));
+  load(2);
+  EXPECT_EQ(dispatcher.size(), 2u);
+  load(2);
+  EXPECT_EQ(dispatcher.size(), 3u);
+  pass_fences();
+  load();
+  EXPECT_EQ(session->state, State::behind);
+  EXPECT_THAT(*session->progress().sent, ElementsAre(kFirstHead));
+}
+
+TEST_F(OpeningTest, ANewProcessFencesTheOldOneWhichCannotResume) {
+  open(kClient, {.instance = 1});
+  save();
+  open(kOtherClient, {.instance = 2});
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("opened after 0", "ended fenced"));
+  open(kClient, {.instance = 1, .resuming = true});
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended fenced"));
+  EXPECT_THAT(clients.read(kOtherClient), ElementsAre("opened after 0"));
+}
+
+TEST_F(OpeningTest, DeletingASessionEndsItAndReleasesItsName) {
+  open(kClient, {.instance = 1});
+  save();
+  open(kOtherClient, {.instance = 2, .erase = true});
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("opened after 0", "ended session_deleted"));
+  EXPECT_THAT(erased, ElementsAre("s"));
+  EXPECT_EQ(log->table.find("s"), nullptr);
+}
+
+TEST_F(OpeningTest, ANameThatWasBoundBeforeTheLogWasLostDoesNotStartAfreshSilently) {
+  open(kClient, {.instance = 1}, {.predates_loss = true});
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost"));
+  EXPECT_EQ(log->table.find("s")->ended, Code::data_lost);
+}
+
+TEST_F(OpeningTest, AStoredFilterThatDoesNotCompileEndsTheSessionButKeepsItsRecord) {
+  store({"x = 1", "x = "});
+  open(kClient, {.instance = 1, .answered = 2});
+  save();
+  load();
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("opened after 2", "ended invalid_filter"));
+  EXPECT_EQ(log->table.find("s")->selectors.size(), 2u);
+}
+
+TEST_F(OpeningTest, TheLogCountsAHeavySessionsLoadAsFailedUntilItHasFinished) {
+  context.settings.heavy_session_bytes = 0;
+  store({"x = 1"});
+  const SessionRef session = open(kClient, {.instance = 1});
+  save();
+  load();
+  EXPECT_EQ(session->record().failed_loads, 1u);
+  pass_fences();
+  load();
+  EXPECT_EQ(session->record().failed_loads, 0u);
+}
+
+TEST_F(OpeningTest, ASessionThatIsBlamedForACrashIsNotLoaded) {
+  store({"x = 1"});
+  crash_guard.on_crash_report({.session = "s"});
+  open(kClient, {.instance = 1});
+  save();
+  load();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended quota_exceeded"));
+  EXPECT_TRUE(log->table.find("s")->is_reported);
+  EXPECT_EQ(dispatcher.size(), 0u);
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,81 @@
+#include "core/edge/retention/retention.h"
+
+#include "tests/support/edge_fixtures.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+
+struct RetentionTest : DeliveryFixture {
+  /// Adds a session that has a filter and has confirmed everything so far, and whose client has left.
+  void add_absent_session(std::string_view name) {
+    const SessionRef session = add_session(name);
+    group->write(SessionTable::Put{session->number(), 7, "x > 0"});
+    group->write_offsets(*session, offsets.current());
+    sessions.remove(*session);
+    save();
+  }
+
+  /// An event is published in each heartbeat interval.
+  void run_for(Duration time, bool is_log_working = true) {
+    for (const Instant end = context.clock.now + time; context.clock.now < end;) {
+      context.clock.now += context.settings.heartbeat;
+      deliver(0);
+      if (shortage) retention.on_shortage(0, *shortage);
+      retention.work();
+      pass_fences();
+      sessions.flush_groups();
+      if (is_log_working) log->save();
+    }
+  }
+
+  Code fate_of(std::string_view name) { return log->table.find(name)->ended; }
+
+  Retention retention{flows, upstream, sessions, offsets};
+  std::optional<Shortage> shortage;
+};
+
+TEST_F(RetentionTest, TheLowWatermarkStaysAtTheOldestSessionThatHasFilters) {
+  add_session("without filters", {kOtherClient, 1});
+  run_for(3s);
+  const Offset left_at = head;
+  add_absent_session("absent");
+  run_for(30s);
+  EXPECT_THAT(group->saved_low_watermark(), ElementsAre(left_at));
+  EXPECT_EQ(fate_of("absent"), Code::ok) << "there is no time limit by default";
+  EXPECT_GT(retention.lag_of(log->table.find("absent")->cursor), 25s);
+}
+
+TEST_F(RetentionTest, ASessionThatIsAwayBeyondItsLimitIsEndedAndNoLongerHoldsTheWatermark) {
+  context.settings.session_limit = 30s;
+  add_absent_session("absent");
+  run_for(30s);
+  EXPECT_EQ(fate_of("absent"), Code::ok);
+  run_for(30s);
+  EXPECT_EQ(fate_of("absent"), Code::session_expired);
+  EXPECT_GT(group->saved_low_watermark().front(), kFirstHead);
+}
+
+TEST_F(RetentionTest, TimeInWhichTheGroupCouldNotServeIsNotCharged) {
+  context.settings.session_limit = 30s;
+  add_absent_session("absent");
+  run_for(5s);
+  group->write_offsets(*add_session("busy"), offsets.current());
+  run_for(120s, /*is_log_working=*/false);
+  run_for(20s);
+  EXPECT_EQ(fate_of("absent"), Code::ok);
+}
+
+TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRisk) {
+  add_absent_session("absent");
+  run_for(30s);
+  EXPECT_EQ(retention.sessions_at_risk(), 0u);
+  shortage = Shortage{.trim_soon = kFirstHead + 1, .used_percent = 60};
+  run_for(2s);
+  EXPECT_EQ(retention.sessions_at_risk(), 1u);
+  EXPECT_EQ(fate_of("absent"), Code::ok);
+}
+
+}  // namespace
+}  // namespace weir

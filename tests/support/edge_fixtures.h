@@ -1,0 +1,279 @@
+#pragma once
+
+// Fixtures for the unit tests of the edge's parts. Each adds one layer of real parts to the one before, so a part is
+// tested without any of those that depend on it. The clients, the session group's log and the one stream are fakes.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "core/edge/changes/change_pipeline.h"
+#include "tests/support/test_broker.h"
+
+namespace weir {
+
+/// The clients' connections. What is written to one can be read back as lines of text.
+class FakeClients : public NullPorts {
+ public:
+  Buffer& output(ConnectionId connection) override { return outputs_[connection]; }
+  std::size_t backlog(ConnectionId connection) const override {
+    return unread.contains(connection) ? unread.at(connection) : 0;
+  }
+
+  /// Returns what has been sent since the last call. "event 101 to 1:7 2:7,8" names channels and their subscriptions.
+  std::vector<std::string> read(ConnectionId connection) {
+    lines_.clear();
+    Bytes frames = outputs_[connection].view();
+    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;) {
+      if (static_cast<std::uint8_t>(frame.front()) == raw(wire::ClientType::deliveries))
+        add_deliveries(frame.substr(1));
+      else if (!wire::dispatch<wire::Opened, wire::Redirect, wire::Answered, wire::Refused, wire::Checkpoint,
+                               wire::Ended>(frame, [this](const auto& message) { lines_.push_back(text_of(message)); }))
+        lines_.push_back("unknown frame");
+    }
+    outputs_[connection].clear();
+    return lines_;
+  }
+
+  std::map<ConnectionId, std::size_t> unread;
+
+ private:
+  static std::string text_of(const wire::Opened& message) { return fmt::format("opened after {}", message.taken); }
+  static std::string text_of(const wire::Redirect&) { return "redirect"; }
+  static std::string text_of(const wire::Answered& message) { return fmt::format("answered {}", message.through); }
+  static std::string text_of(const wire::Refused& message) {
+    return fmt::format("refused {} {}", message.first, name_of(message.code));
+  }
+  static std::string text_of(const wire::Checkpoint& message) { return fmt::format("checkpoint {}", message.number); }
+  static std::string text_of(const wire::Ended& message) { return fmt::format("ended {}", name_of(message.code)); }
+
+  void add_deliveries(Bytes run) {
+    wire::DeltaDecoder decoder;
+    for (Reader in(run); !in.empty() && decoder.read_next(in);) {
+      std::string& line = lines_.emplace_back(fmt::format("event {} to", decoder.number));
+      for (std::uint64_t channel = in.varint(); channel != 0; channel = in.varint()) {
+        std::vector<wire::SubscriptionId> ids(in.varint());
+        for (wire::SubscriptionId& id : ids) id = unzigzag(in.varint());
+        line += fmt::format(" {}:{}", channel, fmt::join(ids, ","));
+      }
+    }
+  }
+
+  std::map<ConnectionId, Buffer> outputs_;
+  std::vector<std::string> lines_;
+};
+
+/// A session group's log that saves its entries only when the test says so.
+struct FakeGroupLog : GroupLog {
+  static constexpr LogId kId{1};
+
+  LogId id() const override { return kId; }
+  const SessionTable& session_table() const override { return table; }
+  const Placement& placement() const override { return where; }
+  Offset head() const override { return entries; }
+  Offset saved() const override { return entries - unsaved.size(); }
+  bool can_append() const override { return true; }
+  bool is_stranded() const override { return stranded; }
+  bool is_congested() const override { return congested; }
+  void work() override {}
+  void append(Bytes entry, std::function<void()> on_saved) override {
+    table.apply(++entries, entry);
+    unsaved.push_back(std::move(on_saved));
+  }
+
+  void save() {
+    for (const auto& on_saved : std::exchange(unsaved, {})) on_saved();
+  }
+
+  SessionTable table;
+  Placement where;
+  Offset entries = 0;
+  std::vector<std::function<void()>> unsaved;
+  bool stranded = false, congested = false;
+};
+
+/// A broker in a cluster of one, with no relays. The test plays the primary of the only stream.
+class EdgeEnvironment : public testing::Test, protected TestBroker {
+ protected:
+  static constexpr ConnectionId kClient{1}, kOtherClient{2};
+  static constexpr Offset kFirstHead = 100;
+
+  EdgeEnvironment() {
+    context.clock.now = Instant() + 1h;
+    context.clock.started = context.clock.now;
+    context.cluster.layout = Layout(context.cluster.membership, /*relay_fanout=*/0);
+    placements.learn(LogId{0}, {.revision = 1, .epoch = 1, .primary = context.cluster.self});
+  }
+
+  /// Sends the edge an event with one attribute, `x`. Its number is its offset, so the first is 101.
+  void publish(std::int64_t x) {
+    const std::string event(Event().set("x", x).bytes());
+    const wire::Publication publication{"publisher", head + 1, event};
+    flow::EventWriter writer;
+    writer.add({head + 1, publication, wire::Dictionary().of(publication)});
+    send_batch({.to = head + 1, .events = writer.view()});
+  }
+
+  /// Answers every fence that the edge has sent.
+  void answer_fences() {
+    read_requests();
+    marker_ = last_fence_;
+    send_batch({.to = head});
+  }
+
+  void send_batch(flow::Batch batch) {
+    read_requests();
+    batch.flow = live_flow_;
+    batch.from = std::exchange(head, batch.to);
+    batch.marker = marker_;
+    flows.receive(self, batch);
+  }
+
+  /// Reads what the edge has sent to the primary.
+  void read_requests() {
+    Buffer sent;
+    peers.take_loopback(sent);
+    Bytes frames = sent.view();
+    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;) {
+      wire::dispatch<flow::Fence>(frame, [this](const flow::Fence& fence) {
+        live_flow_ = fence.flow;
+        last_fence_ = fence.number;
+      });
+    }
+  }
+
+  FakeClients clients;
+  Offset head = kFirstHead;
+
+ private:
+  flow::Id live_flow_ = 0;
+  flow::FenceNumber last_fence_ = 0, marker_ = 0;
+};
+
+/// Adds a SessionRegistry with one group.
+class SessionsFixture : public EdgeEnvironment {
+ protected:
+  SessionsFixture() {
+    auto owned = std::make_unique<FakeGroupLog>();
+    log = owned.get();
+    sessions.add_group(std::move(owned), [this](const auto& saved) { on_batches_saved(saved); });
+    group = &sessions.groups().at(FakeGroupLog::kId);
+  }
+
+  virtual void on_stopping(Session&) {}
+  virtual void on_batches_saved(const std::vector<SessionRef>&) {}
+
+  /// Lets a test stand in for the owner of a field, when that is a part which the fixture leaves out.
+  template <class Owner, class Value>
+  static Value& as_owner(OwnedBy<Owner, Value>& field) {
+    return const_cast<Value&>(field());
+  }
+
+  /// Creates a session that is attached to a new record, and is live without any filter.
+  SessionRef add_session(std::string_view name, ChannelKey channel_key = {kClient, 1}) {
+    const SessionRef session = &sessions.add(*group, channel_key, name);
+    const SessionTable::Number number = log->table.unused_number();
+    group->write(SessionTable::Claimed{number, name, /*instance=*/1, /*binding=*/9, /*entitlement=*/0});
+    group->flush();
+    group->attach(*session, number);
+    session->state = Session::State::live;
+    as_owner(session->join_fence) = 1;
+    return session;
+  }
+
+  void save() {
+    sessions.flush_groups();
+    log->save();
+  }
+
+  std::vector<std::string> erased;
+  SessionRegistry sessions{context.tenants, context.telemetry, clients,
+                           [this](Session& session) { on_stopping(session); },
+                           [this](const std::string& name, std::uint64_t) { erased.push_back(name); }};
+  FakeGroupLog* log;
+  SessionGroup* group;
+};
+
+/// Adds an attached Upstream, and the parts in delivery/.
+class DeliveryFixture : public SessionsFixture, private BatchSink {
+ protected:
+  DeliveryFixture() { pass_fences(); }
+
+  virtual void on_batch(const flow::Batch&) {}
+  void on_stopping(Session& session) override { dispatcher.discard_held(session); }
+
+  void pass_fences() {
+    context.clock.now += 10ms;
+    upstream.work(0, 0);
+    answer_fences();
+  }
+
+  Version add_filter(Session& session, wire::SubscriptionId id, std::string_view selector,
+                     Dispatcher::Phase phase = Dispatcher::Phase::steady) {
+    const Filter filter = *Filter::parse(selector);
+    const Version version = dispatcher.add_to_summary(session, id, filter, filter.footprint().cost(selector.size()));
+    dispatcher.index(version, filter, phase);
+    return version;
+  }
+
+  /// Publishes an event, and has the Dispatcher deliver it.
+  virtual void deliver(std::int64_t x) {
+    publish(x);
+    EXPECT_TRUE(dispatcher.deliver_live());
+    dispatcher.end_turn();
+  }
+
+  Upstream upstream{flows, *this};
+  Dispatcher dispatcher{context, clients, upstream.summary()};
+  LiveOffsets offsets{upstream, 1};
+  Backlogs backlogs{context.settings, context.clock, clients, sessions};
+  Checkpoints checkpoints{context.settings, context.clock, clients, sessions, dispatcher, offsets};
+
+ private:
+  void consume(const flow::Batch& batch) override {
+    offsets.on_batch(batch);
+    on_batch(batch);
+    dispatcher.gather_live(batch);
+  }
+};
+
+/// Adds CatchUp.
+class CatchUpFixture : public DeliveryFixture {
+ protected:
+  CatchUpFixture() { catch_up.after_live_delivery(true); }
+
+  virtual void on_progress(Session&) {}
+  void on_batch(const flow::Batch& batch) override { catch_up.on_live_batch(batch); }
+  void on_stopping(Session& session) override {
+    DeliveryFixture::on_stopping(session);
+    catch_up.on_stopping(session);
+  }
+
+  void deliver(std::int64_t x) override {
+    publish(x);
+    catch_up.after_live_delivery(dispatcher.deliver_live());
+    dispatcher.end_turn();
+  }
+
+  CatchUp catch_up{
+      flows, upstream, sessions, dispatcher, offsets, backlogs, [this](Session& session) { on_progress(session); }};
+};
+
+/// Adds the quotas and the ChangePipeline.
+class ChangesFixture : public CatchUpFixture {
+ protected:
+  void on_progress(Session& session) override { changes.wake(session); }
+  void on_batches_saved(const std::vector<SessionRef>& saved) override { changes.on_batches_saved(saved); }
+  void on_stopping(Session& session) override {
+    quotas.on_stopping(session);
+    changes.on_stopping(session);
+    CatchUpFixture::on_stopping(session);
+  }
+
+  LoadPacer load_pacer;
+  QuotaKeeper quotas{context, sessions, dispatcher, load_pacer};
+  ChangePipeline changes{context, clients,     upstream, sessions, dispatcher,
+                         offsets, checkpoints, catch_up, quotas,   load_pacer};
+};
+
+}  // namespace weir
