@@ -28,7 +28,7 @@ struct Broker::Parts {
         directory(context, store, peers, journal, options.self.name, std::move(options.runtime),
                   [this] { return names(); }),
         membership_watcher(context, directory, std::move(options.self), std::move(options.founders)),
-        placements(context, directory),
+        placements(context.clock, context.cluster, directory),
         add_to_report(std::move(options.add_to_report)),
         inspect_directory(std::move(options.inspect_directory)),
         next_housekeeping(now) {}
@@ -167,7 +167,7 @@ void Broker::ask(std::string_view json, std::function<void(std::string)> reply) 
 }
 
 void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> verdict) {
-  if (parts_->context.tenants.operator_hash.empty()) return verdict(Rights{true, true, true, true});
+  if (!parts_->context.tenants.is_secure()) return verdict(Rights{true, true, true, true});
   if (!parts_->roles) return verdict(kNotEnrolled);
   parts_->roles->front_end.tenants()->check(std::move(credential),
                                             [verdict = std::move(verdict)](Result<Account*> account) {
