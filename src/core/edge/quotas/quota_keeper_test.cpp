@@ -36,18 +36,21 @@ TEST_F(QuotaKeeperTest, ATenantBeyondItsQuotaMayStillModifyAFilterToACheaperOne)
   EXPECT_EQ(charge("x IN (1, 3)", version).code, Code::ok);
 }
 
+TEST_F(QuotaKeeperTest, ASessionThatIsAwayStillCounts) {
+  account.tenant.quotas.most.sessions = 1;
+  sessions.remove(*session);
+  quotas.count_usage();
+  EXPECT_EQ(quotas.check_room(account, kSessions, 1).code, Code::quota_exceeded);
+}
+
 TEST_F(QuotaKeeperTest, CountsAfreshBeforeItRefusesIfSessionsHaveGone) {
   account.tenant.quotas.most.sessions = 1;
   quotas.count_usage();
+  sessions.erase(*group, &session->record(), session->name, 0);
   sessions.remove(*session);
-  context.clock.now += 1ms;
-  EXPECT_EQ(quotas.check_room(account, kSessions, 1).code, Code::quota_exceeded) << "a session that is away counts";
-
-  const SessionRef last = add_session("t/~last");
-  sessions.erase(*group, log->table.find("t/s"), "t/s", 0);
-  sessions.end_permanently(*group, last->record(), Code::session_expired);
   save();
   context.clock.now += 1ms;
+  EXPECT_EQ(account.here.sessions, 1u);
   EXPECT_EQ(quotas.check_room(account, kSessions, 1).code, Code::ok);
 }
 

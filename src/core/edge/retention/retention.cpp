@@ -26,9 +26,10 @@ std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
 
 }  // namespace
 
-Retention::Retention(FlowTable& flows, Upstream& upstream, SessionRegistry& sessions, LiveOffsets& offsets)
-    : context_(flows.context),
-      placements_(flows.placements),
+Retention::Retention(Context& context, Placements& placements, Upstream& upstream, SessionRegistry& sessions,
+                     LiveOffsets& offsets)
+    : context_(context),
+      placements_(placements),
       upstream_(upstream),
       sessions_(sessions),
       offsets_(offsets),

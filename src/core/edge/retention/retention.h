@@ -18,7 +18,8 @@ namespace weir {
 /// or in which clients were turned away.
 class Retention {
  public:
-  Retention(FlowTable& flows, Upstream& upstream, SessionRegistry& sessions, LiveOffsets& offsets);
+  Retention(Context& context, Placements& placements, Upstream& upstream, SessionRegistry& sessions,
+            LiveOffsets& offsets);
 
   void on_shortage(flow::Stream stream, const Shortage& shortage);
   void forget(LogId group) { groups_.erase(group); }

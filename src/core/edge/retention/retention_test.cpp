@@ -7,6 +7,11 @@ namespace {
 
 using testing::ElementsAre;
 
+struct FakeDirectory : NullPorts {
+  void get(std::string, Done done) override { done({.reached = is_up}); }
+  bool is_up = true;
+};
+
 struct RetentionTest : DeliveryFixture {
   /// Adds a session that has a filter and has confirmed everything so far, and whose client has left.
   void add_absent_session(std::string_view name) {
@@ -32,7 +37,9 @@ struct RetentionTest : DeliveryFixture {
 
   Code fate_of(std::string_view name) { return log->table.find(name)->ended; }
 
-  Retention retention{flows, upstream, sessions, offsets};
+  FakeDirectory directory;
+  Placements answered_placements{context, directory};
+  Retention retention{context, answered_placements, upstream, sessions, offsets};
   std::optional<Shortage> shortage;
 };
 
@@ -67,7 +74,15 @@ TEST_F(RetentionTest, TimeInWhichTheGroupCouldNotServeIsNotCharged) {
   EXPECT_EQ(fate_of("absent"), Code::ok);
 }
 
-TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRisk) {
+TEST_F(RetentionTest, NoSessionExpiresWhileANewProcessCouldNotLookUpItsName) {
+  context.settings.session_limit = 30s;
+  add_absent_session("absent");
+  directory.is_up = false;
+  run_for(120s);
+  EXPECT_EQ(fate_of("absent"), Code::ok);
+}
+
+TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRiskAndThenEnded) {
   add_absent_session("absent");
   run_for(30s);
   EXPECT_EQ(retention.sessions_at_risk(), 0u);
@@ -75,6 +90,9 @@ TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRisk) {
   run_for(2s);
   EXPECT_EQ(retention.sessions_at_risk(), 1u);
   EXPECT_EQ(fate_of("absent"), Code::ok);
+  shortage->trim_now = kFirstHead + 1;
+  run_for(2s);
+  EXPECT_EQ(fate_of("absent"), Code::session_expired);
 }
 
 }  // namespace
