@@ -117,7 +117,7 @@ void CatchUp::after_live_delivery(bool is_complete) {
         has_any = true;
       }
     }
-    if (has_any) telemetry.notice("matching_cut_short");
+    if (has_any) telemetry.notice("matching_budget_exceeded");
   }
   delivered_ = offsets_.current();
 }
@@ -185,7 +185,7 @@ OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   if (barrier.fence < fence || !awaits_barrier(session)) return nullptr;
   OffsetVector reached = offsets_.reached(session);
   if (is_short_of(*reached, *barrier.offsets)) return nullptr;
-  if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("landmark_reached", session.record().name);
+  if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("barrier_reached", session.record().name);
   progress.is_ahead_of_sent = false;
   return reached;
 }
@@ -320,7 +320,7 @@ bool CatchUp::has_failed_over(const Session& session) const {
 /// and only that broker's few failover targets want it, so a relay would fetch all events with nobody to share them.
 bool CatchUp::should_read_primaries(const ReplayGroup& replay_group, const Offsets& now) const {
   const Context& context = flows_.context;
-  return context.clock.now - context.clock.started > context.settings.settle &&
+  return context.clock.now - context.clock.started > context.settings.failback_delay &&
          std::ranges::all_of(replay_group.members,
                              [&](const SessionRef& member) { return has_failed_over(*member); }) &&
          replay_group.filters() <= kMostFiltersForPrimaries &&
@@ -452,7 +452,8 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
   }
   if (!resume(replay_group)) return is_empty();
   // A stream that is out of reach must not hold up the others.
-  const bool is_stalled = flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings.silence;
+  const bool is_stalled =
+      flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings.heartbeat_timeout;
   if (is_stalled) replay_group.barrier = nullptr;
   // The group reads more than has just arrived, so that it gains however long the edge's turns are.
   std::ptrdiff_t budget = flows_.context.settings.chunk_bytes + 2 * newly_buffered_bytes_;

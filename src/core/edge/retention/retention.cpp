@@ -59,7 +59,7 @@ void Retention::work() {
   const OffsetVector edge = offsets_.current();
   const Settings& settings = context_.settings;
   // Clients give up on a broker that has been silent for so long.
-  const bool was_stalled = context_.clock.now - last_work_ > settings.silence;
+  const bool was_stalled = context_.clock.now - last_work_ > settings.heartbeat_timeout;
   last_work_ = context_.clock.now;
   // Without security all clients are shed together, so none is to blame. A tenant that is shed by name is to blame, or
   // it could hold the disks for ever.
@@ -83,7 +83,8 @@ void Retention::review(SessionGroup& group, GroupState& state, const OffsetVecto
   if (!group.is_accepting()) return;
   const Settings& settings = context_.settings;
   group.flush();  // This brings the session table up to date.
-  state.is_disrupted |= context_.clock.now - state.began > 2 * settings.watermark_interval + 6 * settings.silence;
+  state.is_disrupted |=
+      context_.clock.now - state.began > 2 * settings.watermark_interval + 6 * settings.heartbeat_timeout;
   if (upstream_.passed() >= state.fence && group.log().saved() >= state.head) {
     end_round(group, state, edge);
     group.flush();
@@ -155,7 +156,7 @@ bool Retention::is_waiting_for_client(const Session& session, const GroupState& 
   if (session.is_behind() && session.batch_size() && connection.unread_at() < state.began) return true;
   // While we were not reading the connection, its confirmation may have been waiting in it.
   const Instant since = std::max(connection.checkpoints().unconfirmed.front().sent_at, connection.unread_at());
-  return context_.clock.now - since >= context_.settings.watermark_interval + context_.settings.silence;
+  return context_.clock.now - since >= context_.settings.watermark_interval + context_.settings.heartbeat_timeout;
 }
 
 /// A new process may need the directory to find its session. That is checked only when the session's end may be near.
@@ -164,7 +165,7 @@ bool Retention::is_name_out_of_reach(const SessionGroup& group, const GroupState
   const Duration used = std::max(session_state.timer.away(), session_state.timer.behind());
   if (used + kTimeToReturn < limit && shortages_.empty()) return false;
   placements_.refresh(group.id());
-  return placements_.read_at(group.id()) < state.began - context_.settings.settle;
+  return placements_.read_at(group.id()) < state.began - context_.settings.failback_delay;
 }
 
 Duration Retention::time_limit_of(const SessionTable::Session& record) const {
@@ -187,7 +188,7 @@ bool Retention::make_room(SessionGroup& group, const SessionTable::Session& reco
     if (stream >= needed.size()) continue;
     if (may_end && needed[stream] < report.shortage.trim_now && context_.settings.when_full == "end-sessions") {
       context_.telemetry.notice(
-          "room_made",
+          "session_ended_for_room",
           fmt::format("on {} by ending {}", context_.cluster.membership.name_of(LogId{stream}), record.name));
       sessions_.end_permanently(group, record, Code::session_expired);
       return true;

@@ -38,7 +38,7 @@ struct RetentionTest : DeliveryFixture {
   Code fate_of(std::string_view name) { return log->table.find(name)->ended; }
 
   FakeDirectory directory;
-  Placements answered_placements{context, directory};
+  Placements answered_placements{context.clock, context.cluster, directory};
   Retention retention{context, answered_placements, upstream, sessions, offsets};
   std::optional<Shortage> shortage;
 };
