@@ -16,7 +16,8 @@ MovePlanner::Step MovePlanner::next_step(Intent backups_intent) {
   // Parting the copies comes before any other step.
   if (const BrokerId elsewhere = first_on_another_machine(best); is_together && elsewhere != kNoBroker)
     return {Step::Kind::add_learner, elsewhere};
-  if (best[0] == placement_.backup || only_backup_can_part) return {Step::Kind::hand_over};
+  if (only_backup_can_part) return {Step::Kind::hand_over};
+  if (best[0] == placement_.backup) return would_soon_be_handed_back() ? Step{} : Step{Step::Kind::hand_over};
   if (selector_.shares_our_machine(best[0]) && !is_together &&
       selector_.can_reach_a_machine_besides(context_.cluster.self))
     return make_way_for(best, backups_intent);
@@ -37,6 +38,11 @@ Intent MovePlanner::intent_if_leading() {
   if (selector_.shares_our_machine(placement_.primary))
     return first_on_another_machine(best) != kNoBroker ? Intent::part_copies : Intent::none;
   return !best.empty() && best[0] != placement_.primary ? Intent::keep_log : Intent::none;
+}
+
+bool MovePlanner::would_soon_be_handed_back() const {
+  return peers_.may_fill_again(placement_.backup) && !peers_.is_full(context_.cluster.self) &&
+         !selector_.is_draining_a_holder();
 }
 
 bool MovePlanner::is_backup_ready_to_lead() const {
@@ -107,7 +113,7 @@ std::vector<BrokerId> MovePlanner::best_holders() {
   std::optional<RoomNeeded> needed;  // Working it out takes time, and a log that is at home never has to.
   const auto has_room_for = [&](BrokerId holder, bool is_ample) {
     if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
-    if (selector_.is_last_resort(holder)) return false;
+    if (selector_.is_last_resort(holder) || (is_ample && peers_.may_fill_again(holder))) return false;
     if (!needed) needed = room_needed();
     return peers_.spare_bytes(holder) > (is_ample ? needed->ample : needed->least);
   };

@@ -63,6 +63,8 @@ class MovePlanner {
   /// The primary and the backup that the log should have now. There are fewer than two if too few brokers are fit.
   std::vector<BrokerId> best_holders();
   BrokerId first_on_another_machine(const std::vector<BrokerId>& brokers) const;
+  /// Whether the backup keeps filling up, while nothing but the layout asks us to hand the log to it.
+  bool would_soon_be_handed_back() const;
   Step make_way_for(const std::vector<BrokerId>& best, replication::Intent backups_intent) const;
   RoomNeeded room_needed() const;
 
