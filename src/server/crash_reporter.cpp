@@ -113,10 +113,12 @@ void CrashReporter::on_tick(int) {
   CrashReporter& self = *the_reporter;
   const int error = errno;
   const std::uint64_t progress = self.options_.progress();
-  if (std::exchange(self.progress_at_tick_, progress) != progress)
+  if (progress != self.progress_at_tick_) {
+    self.progress_at_tick_ = progress;
     self.ticks_without_progress_ = 0;
-  else
+  } else {
     ++self.ticks_without_progress_;
+  }
   if (self.ticks_without_progress_ > 0) self.post(self.hang_);
   errno = error;
 }

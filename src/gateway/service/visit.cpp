@@ -135,20 +135,28 @@ bool Visit::write() {
   if (!has_to_write()) return false;
   stomp::Line& line = conversation_.line();
   const ssize_t count = send(line.output());
-  if (count < 0) is_shut_ = true;
-  count < 0 ? line.on_deaf() : line.on_sent(tls_ ? tls_->outgoing().size() : 0);
+  if (count < 0) {
+    is_shut_ = true;
+    line.on_deaf();
+  } else {
+    line.on_sent(tls_ ? tls_->outgoing().size() : 0);
+  }
   return count != 0;
 }
 
 /// Closing a socket with input unread resets it, and the client might never see its ERROR. So let it close first.
 bool Visit::linger(Instant now) {
   leave_at_ = std::min(leave_at_, now + kLinger);
-  if (!has_to_write() && !std::exchange(is_shut_, true)) ::shutdown(*socket_, SHUT_WR);
+  if (!has_to_write() && !is_shut_) {
+    is_shut_ = true;
+    ::shutdown(*socket_, SHUT_WR);
+  }
   return now < leave_at_ && !(is_shut_ && is_drained_);
 }
 
 void Visit::watch(std::uint32_t events) {
-  commons_.reactor->watch(*socket_, *this, std::exchange(watched_, events), events);
+  commons_.reactor->watch(*socket_, *this, watched_, events);
+  watched_ = events;
 }
 
 void Visit::authenticate(const std::string& credential, std::function<void(const Error&)> verdict) {
@@ -198,7 +206,11 @@ void Visit::charge() {
   Holdings now{.descriptors = 1 + native_clients_ * kDescriptorsPerClient,
                .kept_bytes = (1 + native_clients_) * kIdleBytes + conversation_.kept_bytes()};
   // What it could not shed goes when it does. Until then that limits the tenant's new connections, and slows no others.
-  (is_shed_ ? now.kept_bytes : now.buffered_bytes) += buffered;
+  if (is_shed_) {
+    now.kept_bytes += buffered;
+  } else {
+    now.buffered_bytes += buffered;
+  }
   commons_.tenants.charge(*tenant_, *this, now, Instant::clock::now());
 }
 
@@ -230,7 +242,8 @@ Result<std::unique_ptr<stomp::Native>> Visit::dial(ClientOptions wanted) {
 std::string Visit::borrow_name() {
   // Tenants with public names share one set of them.
   if (tenant_->spare_names.empty()) {
-    return fmt::format("stomp-{}-{}{}{}", commons_.options.broker, ++tenant_->names_made,
+    ++tenant_->names_made;
+    return fmt::format("stomp-{}-{}{}{}", commons_.options.broker, tenant_->names_made,
                        tenant_->name.empty() ? "" : "-", tenant_->name);
   }
   std::string name = std::move(tenant_->spare_names.front());
@@ -242,11 +255,14 @@ void Visit::count(stomp::Happening happening) {
   Metrics& metrics = commons_.metrics;
   switch (happening) {
     case stomp::Happening::event_taken:
-      return void(++metrics.events_taken);
+      ++metrics.events_taken;
+      break;
     case stomp::Happening::message_sent:
-      return void(++metrics.messages_sent);
+      ++metrics.messages_sent;
+      break;
     case stomp::Happening::error_sent:
-      return void(++metrics.errors_sent);
+      ++metrics.errors_sent;
+      break;
   }
 }
 

@@ -78,7 +78,8 @@ void Conversation::read_frames() {
     if (!waiting_) {
       auto next = decoder_.next(line().input());
       if (!next) return caller_.fail(next.error(), receipt_of(decoder_.partial()));
-      if (!(waiting_ = std::move(*next))) return;
+      waiting_ = std::move(*next);
+      if (!waiting_) return;
       has_room_for_large_frame_ = false;
     }
     const Receipt receipt = receipt_of(*waiting_);
@@ -114,7 +115,10 @@ Result<Step> Conversation::connect(const Frame& frame) {
   if (!version) return Error{Code::protocol_error, "the supported versions of STOMP are 1.0, 1.1 and 1.2"};
   const auto pulse = Pulse::agree(frame.find("heart-beat").value_or("0,0"), now_);
   if (!pulse) return Error{Code::protocol_error, "heart-beat must be two numbers of milliseconds, such as 1000,1000"};
-  if (is_admitted_) return welcome(*version, *pulse), Step::done;
+  if (is_admitted_) {
+    welcome(*version, *pulse);
+    return Step::done;
+  }
   if (stage_ == Stage::greeting) {
     stage_ = Stage::admitting;
     caller_.credential = frame.find("passcode").value_or("");
@@ -133,7 +137,11 @@ Result<Step> Conversation::connect(const Frame& frame) {
   // A broker replies to no question, even to refuse it, until it is ready and has room for the tenant.
   native_->core().ask("{}", kConnectPatience, [this](Result<std::string> reply) {
     is_admitted_ = static_cast<bool>(reply);
-    reply ? caller_.host.wake() : caller_.fail(reply.error());
+    if (reply) {
+      caller_.host.wake();
+    } else {
+      caller_.fail(reply.error());
+    }
   });
   return Step::wait;
 }
@@ -175,7 +183,11 @@ void Conversation::open_publisher() {
   };
   const auto on_ended = [this, is_borrowed](const Ending& ending) {
     if (is_borrowed && ending.error.code != Code::fenced) caller_.host.return_name(publisher_->name());
-    ending.error.code == Code::closed ? caller_.host.wake() : caller_.fail(ending.error);
+    if (ending.error.code == Code::closed) {
+      caller_.host.wake();
+    } else {
+      caller_.fail(ending.error);
+    }
   };
   publisher_ = &native_->core().open_publisher(
       {.name = is_borrowed ? caller_.host.borrow_name() : "stomp:" + name_part(caller_.client_id),
@@ -196,7 +208,8 @@ Instant Conversation::keep_time() {
 
   const bool is_beat_due = now_ >= pulse_.beat_due();
   if (is_beat_due && line().written() == written_before_ && line().backlog() == 0) line().send("\n");
-  if (std::exchange(written_before_, line().written()) != line().written() || is_beat_due) pulse_.on_spoke(now_);
+  if (line().written() != written_before_ || is_beat_due) pulse_.on_spoke(now_);
+  written_before_ = line().written();
   return std::min(pulse_.beat_due(), pulse_.silent_at());
 }
 
@@ -216,8 +229,12 @@ void Conversation::finish() {
     const std::string why = fmt::format("the last {} messages may or may not have been saved", unanswered_.size());
     caller_.fail({Code::unavailable, why}, farewell_);
   }
-  caller_.failure() ? line().send(encode(*caller_.failure(), caller_.version)) : caller_.answer(farewell_);
-  if (caller_.failure()) caller_.host.count(Happening::error_sent);
+  if (caller_.failure()) {
+    line().send(encode(*caller_.failure(), caller_.version));
+    caller_.host.count(Happening::error_sent);
+  } else {
+    caller_.answer(farewell_);
+  }
   line().close();
   stage_ = Stage::over;
 }

@@ -39,7 +39,10 @@ DeliveryQueue::Copy DeliveryQueue::pop() {
   const bool is_first = copies_left_ == 0;
   if (is_first) {
     if (const auto publisher = read_if_new(in)) publisher_ = *publisher;
-    if (const auto shape = read_if_new(in)) shape_bytes_ = event_.assign(*shape).size();
+    if (const auto shape = read_if_new(in)) {
+      event_ = *shape;
+      shape_bytes_ = event_.size();
+    }
     event_.resize(shape_bytes_);
     event_ += in.sized_bytes();
     number_ = in.varint();

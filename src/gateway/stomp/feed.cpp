@@ -72,7 +72,8 @@ void Feed::change(ChangeOp op, SubscriptionId number, Bytes filter, Change chang
 }
 
 void Feed::leave(Receipt receipt, bool is_listening) {
-  if (std::exchange(is_leaving_, true)) return;
+  if (is_leaving_) return;
+  is_leaving_ = true;
   last_receipt_ = std::move(receipt);
   is_forwarding_ = is_listening && is_durable() && progress_.mode() == AckMode::automatic;
   session().close();
@@ -129,7 +130,9 @@ void Feed::pause_if_need_be() {
 }
 
 void Feed::pause(bool is_paused) {
-  if (std::exchange(is_paused_, is_paused) != is_paused) native_->core().pause_reading(is_paused);
+  if (is_paused_ == is_paused) return;
+  is_paused_ = is_paused;
+  native_->core().pause_reading(is_paused);
 }
 
 void Feed::in_turn(std::function<void()> act) {
@@ -197,9 +200,14 @@ void Feed::on_answer(ChangeOp op, SubscriptionId number, const Error& outcome) {
 }
 
 void Feed::on_ended(const Ending& ending) {
-  if (std::exchange(is_over_, true)) return;
+  if (is_over_) return;
+  is_over_ = true;
   const bool is_as_asked = is_leaving_ && ending.error.code == Code::closed;
-  is_as_asked ? caller_.answer(last_receipt_) : caller_.fail(ending.error);
+  if (is_as_asked) {
+    caller_.answer(last_receipt_);
+  } else {
+    caller_.fail(ending.error);
+  }
 }
 
 }  // namespace weir::stomp

@@ -74,7 +74,10 @@ class Feed {
 
   Feed(Caller& caller, std::string name, AckMode ack) : caller_(caller), name_(std::move(name)), progress_(ack) {}
 
-  client::SessionChannel& session() { return native_->wake(), *session_; }
+  client::SessionChannel& session() {
+    native_->wake();
+    return *session_;
+  }
   void change(ChangeOp op, SubscriptionId number, Bytes filter, Change change);
   void keep(SubscriptionId number, Subscription subscription);
   bool is_large_frame_arriving() const;

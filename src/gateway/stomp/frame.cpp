@@ -20,7 +20,8 @@ std::optional<std::string> unescape(Bytes text, Version version) {
       plain += text[at];
       continue;
     }
-    const std::size_t which = ++at < text.size() ? kEscapes.find(text[at]) : Bytes::npos;
+    ++at;
+    const std::size_t which = at < text.size() ? kEscapes.find(text[at]) : Bytes::npos;
     if (which == Bytes::npos) return std::nullopt;
     plain += kMeanings[which];
   }
@@ -77,7 +78,8 @@ Result<std::optional<Frame>> Decoder::next(Buffer& input) {
 
 /// Where `wanted` is, or the size of the input if it has not come.
 std::size_t Decoder::seek(Bytes input, char wanted) {
-  return searched_ = std::min(input.find(wanted, searched_), input.size());
+  searched_ = std::min(input.find(wanted, searched_), input.size());
+  return searched_;
 }
 
 Error Decoder::read_head(Buffer& input) {
@@ -101,7 +103,8 @@ Error Decoder::read_head(Buffer& input) {
 }
 
 Error Decoder::add_header(Bytes line) {
-  if (++header_lines_ > limits_.headers) return too_large("headers", limits_.headers);
+  ++header_lines_;
+  if (header_lines_ > limits_.headers) return too_large("headers", limits_.headers);
   const std::size_t colon = line.find(':');
   if (colon == 0 || colon == Bytes::npos) return {Code::protocol_error, "a header must be NAME:VALUE"};
   auto name = unescape(line.substr(0, colon), version_), value = unescape(line.substr(colon + 1), version_);
@@ -113,8 +116,9 @@ Error Decoder::add_header(Bytes line) {
 Error Decoder::end_head() {
   in_body_ = true;
   const auto declared = frame_.find("content-length");
-  if (declared && !(content_length_ = read_count(*declared)))
-    return {Code::protocol_error, "content-length is not a number of bytes"};
+  if (!declared) return {};
+  content_length_ = read_count(*declared);
+  if (!content_length_) return {Code::protocol_error, "content-length is not a number of bytes"};
   return {};
 }
 

@@ -48,8 +48,10 @@ Test take_test(Lexer& lexer, Bytes selector) {
   for (bool in_range = false, in_list = false; lexer.token() != Token::end; lexer.advance()) {
     const Token token = lexer.token();
     if (token == Token::or_) break;
-    if (token == Token::and_ && !std::exchange(in_range, false)) break;
-    if (token == Token::close && !std::exchange(in_list, false)) break;
+    if (token == Token::and_ && !in_range) break;
+    if (token == Token::close && !in_list) break;
+    if (token == Token::and_) in_range = false;
+    if (token == Token::close) in_list = false;
     in_range |= token == Token::between;
     in_list |= token == Token::open;
     if (token == Token::name && selector[lexer.place()] != '"') {

@@ -63,7 +63,13 @@ void Line::trim() {
 }
 
 void Line::send(Bytes frame) {
-  write([&] { kind_ == Kind::websocket ? websocket::write_message(output_, frame) : output_.append(frame); });
+  write([&] {
+    if (kind_ == Kind::websocket) {
+      websocket::write_message(output_, frame);
+    } else {
+      output_.append(frame);
+    }
+  });
 }
 
 void Line::close() {

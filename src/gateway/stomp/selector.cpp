@@ -29,7 +29,10 @@ struct Pattern {
 
   explicit Pattern(Bytes destination) {
     constexpr Bytes kTopic = "/topic/";
-    if (destination.starts_with(kTopic)) text = kTopic, destination.remove_prefix(kTopic.size());
+    if (destination.starts_with(kTopic)) {
+      text = kTopic;
+      destination.remove_prefix(kTopic.size());
+    }
     for (std::size_t start = 0; start <= destination.size();) {
       const Bytes segment = destination.substr(start, destination.find('.', start) - start);
       add(segment);
@@ -39,9 +42,13 @@ struct Pattern {
 
   void add(Bytes segment) {
     if (segments++ > 0) text += '.';
-    has_inner_tail |= std::exchange(has_tail, segment == ">");
+    has_inner_tail |= has_tail;
+    has_tail = segment == ">";
     has_star |= segment == "*";
-    if (segment == "*" || segment == ">") return void(text += '%');
+    if (segment == "*" || segment == ">") {
+      text += '%';
+      return;
+    }
     for (const char letter : segment) {
       if (letter == '%' || letter == '_' || letter == '!') text += '!';
       text += letter;

@@ -98,7 +98,11 @@ Result<Step> Subscriptions::unsubscribe(const Frame& frame, const Receipt& recei
   if (found == live_.end()) return Error{Code::unknown_subscription, "no subscription on this connection has that id"};
   const auto [feed, number] = found->second;
   if (!feed->is_durable() && !feed->has_room()) return Step::wait;
-  feed->is_durable() ? feed->leave(receipt, receipt.has_value()) : feed->unsubscribe(number, receipt);
+  if (feed->is_durable()) {
+    feed->leave(receipt, receipt.has_value());
+  } else {
+    feed->unsubscribe(number, receipt);
+  }
   live_.erase(found);
   return Step::done;
 }
@@ -141,7 +145,11 @@ Instant Subscriptions::advance(Instant now) {
   const std::uint64_t written = caller_.line.written();
   feeds_.remove_if([&](const auto& feed) {
     const Instant wanted = feed->advance(now);
-    feed->is_over() ? forget(*feed) : void(due = std::min(due, wanted));
+    if (feed->is_over()) {
+      forget(*feed);
+    } else {
+      due = std::min(due, wanted);
+    }
     return feed->is_over();
   });
   // The feeds share the room in the connection's output, so they take turns to go first.

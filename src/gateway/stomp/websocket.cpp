@@ -105,8 +105,9 @@ bool Unframer::read_header(Buffer& framed, Outcome& outcome) {
     return false;
   }
   if (length > kMostShortLength) {
-    for (const char byte : in.bytes(std::exchange(length, 0) == kTwoByteLength ? 2 : 8))
-      length = length << 8 | static_cast<std::uint8_t>(byte);
+    const std::size_t length_bytes = length == kTwoByteLength ? 2 : 8;
+    length = 0;
+    for (const char byte : in.bytes(length_bytes)) length = length << 8 | static_cast<std::uint8_t>(byte);
   }
   mask_ = in.fixed<decltype(mask_)>();
   if (!in.ok()) return false;
@@ -114,7 +115,8 @@ bool Unframer::read_header(Buffer& framed, Outcome& outcome) {
   opcode_ = opcode;
   remaining_ = length;
   if (!is_control(opcode)) in_message_ = !(first & kFinal);
-  return in_frame_ = true;
+  in_frame_ = true;
+  return true;
 }
 
 void Unframer::unmask(Buffer& framed, Buffer& to) {

@@ -162,7 +162,8 @@ void Acceptor::Loop::accept_from(Port& port, Instant now) {
     const Id id = ++last_id_;
     if (!watch(EPOLL_CTL_ADD, *socket, EPOLLIN | EPOLLONESHOT, id)) continue;
     const Source source = source_of(&port - ports_.data(), from);
-    Caller& caller = callers_[id] = {{.socket = std::move(socket), .source = source}};
+    Caller& caller = callers_[id];
+    caller = {{.socket = std::move(socket), .source = source}};
     set_deadline(id, caller, now + options_.patience);
     everyone_.add(source, id);
     if (!port.listener.tls && port.listener.judge({}) == Opening::complete) hand_over(id, caller);
@@ -286,7 +287,8 @@ bool Acceptor::Loop::watch(int operation, int descriptor, std::uint32_t events, 
 }
 
 void Acceptor::Loop::set_deadline(Id id, Caller& caller, Instant deadline) {
-  deadlines_.erase({std::exchange(caller.deadline, deadline), id});
+  deadlines_.erase({caller.deadline, id});
+  caller.deadline = deadline;
   if (deadline != kNever) deadlines_.emplace(deadline, id);
 }
 

@@ -32,7 +32,10 @@ class FileDiskTest : public testing::Test {
     for (eventfd_t rings; take_flushed() != asked;) eventfd_read(*bell, &rings);
   }
 
-  std::uint64_t take_flushed() { return flushed = disk->take_flushed().value_or(flushed); }
+  std::uint64_t take_flushed() {
+    flushed = disk->take_flushed().value_or(flushed);
+    return flushed;
+  }
 
   /// As the next process would see it.
   std::string file_of(std::uint64_t segment) {
@@ -153,7 +156,10 @@ TEST_F(FileDiskTest, WhatWasFlushedIsInTheFileAndCanBeReadWhateverTheSizes) {
 
 TEST_F(FileDiskTest, ABrokerThatWritesLittleStaysSmall) {
   open();
-  for (int count = 0; count < 100; ++count) append(1, "a few bytes"), flush();
+  for (int count = 0; count < 100; ++count) {
+    append(1, "a few bytes");
+    flush();
+  }
   EXPECT_LT(file_of(1).size(), 512 << 10);
 }
 

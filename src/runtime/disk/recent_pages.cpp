@@ -25,7 +25,8 @@ std::vector<Write> RecentPages::take_writes() {
   while (page != pages_.begin() && std::prev(page)->taken < std::prev(page)->filled) --page;
   std::vector<Write> writes;
   for (; page != pages_.end(); ++page) {
-    const std::size_t from = std::exchange(page->taken, page->filled) / kBlockBytes * kBlockBytes;
+    const std::size_t from = page->taken / kBlockBytes * kBlockBytes;
+    page->taken = page->filled;
     const std::size_t to = (page->filled + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
     std::memset(page->memory->bytes + page->filled, 0, to - page->filled);
     if (writes.empty() || writes.back().segment != page->segment || writes.back().parts.size() == UIO_MAXIOV)

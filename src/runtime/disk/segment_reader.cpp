@@ -66,8 +66,10 @@ bool SegmentReader::fetch(std::uint64_t segment, std::uint64_t byte_offset, std:
   const Piece last{segment, (byte_offset + length) / kPieceBytes};
   bool at_hand = true;
   for (Piece piece{segment, byte_offset / kPieceBytes}; piece <= last; ++piece.second) at_hand &= fetch(piece, now);
-  if (std::exchange(ahead_of_, last) != last)
+  if (ahead_of_ != last) {
+    ahead_of_ = last;
     for (std::uint64_t ahead = 1; ahead <= kPiecesAhead; ++ahead) fetch({segment, last.second + ahead}, now);
+  }
   return at_hand;
 }
 

@@ -104,7 +104,8 @@ bool SegmentWriter::write(const Write& write, bool is_busy) {
   if ((!file_ || write.segment != segment_) && !open_segment(write.segment)) return false;
   allocate(write.end(), is_busy);
   ssize_t count = pwritev(*file_, write.parts.data(), write.parts.size(), write.byte_offset);
-  if (count < 0 && errno == EINVAL && std::exchange(is_direct_, false)) {  // Its blocks are larger than ours.
+  if (count < 0 && errno == EINVAL && is_direct_) {  // The device has larger blocks than kBlockBytes.
+    is_direct_ = false;
     must(fcntl(*file_, F_SETFL, 0) == 0, "cannot give up direct writes");
     count = pwritev(*file_, write.parts.data(), write.parts.size(), write.byte_offset);
   }
@@ -126,7 +127,9 @@ void SegmentWriter::remove(std::uint64_t segment) {
 }
 
 void SegmentWriter::sync_folder() {
-  if (std::exchange(folder_dirty_, false)) must(fsync(*folder_) == 0, "cannot flush the data folder");
+  if (!folder_dirty_) return;
+  folder_dirty_ = false;
+  must(fsync(*folder_) == 0, "cannot flush the data folder");
 }
 
 void SegmentWriter::delete_oldest_spare() {

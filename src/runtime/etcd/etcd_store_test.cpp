@@ -84,7 +84,10 @@ class EtcdStoreTest : public testing::Test {
   /// Does an operation again until etcd is reached, as callers do.
   Answer persist(const std::function<void(Store::Done)>& operation) {
     Answer last;
-    const Store::Done done = [&](const Answer& answer) { (last = answer).reached ? void() : operation(done); };
+    const Store::Done done = [&](const Answer& answer) {
+      last = answer;
+      if (!answer.reached) operation(done);
+    };
     operation(done);
     if (!run_until([&] { return last.reached; })) throw std::runtime_error("etcd was not reached; is it installed?");
     return last;
@@ -156,7 +159,9 @@ TEST_F(EtcdStoreTest, ManyOperationsShareTransactionsAndKeepTheirOrderOnEachKey)
     const auto first_was_sent = std::make_shared<bool>(false);
     store->swap(key, 0, "first", {}, [&, first_was_sent](const Answer& answer) {
       *first_was_sent = answer.reached;
-      ++answered, reached += answer.reached, swapped += answer.swapped;
+      ++answered;
+      reached += answer.reached;
+      swapped += answer.swapped;
     });
     const auto expect_first = [&, first_was_sent](const Answer& answer) {
       ++answered;

@@ -37,7 +37,8 @@ void Inspection::ask_status(std::size_t member) {
     if (finding.is_final) return;
     if (status != 200) {
       // The first call may have gone over a connection to a process that has since been restarted.
-      if (++finding.failed_calls == 1) return self->ask_status(member);
+      ++finding.failed_calls;
+      if (finding.failed_calls == 1) return self->ask_status(member);
       return self->conclude(member, status == 0 ? "does not answer" : "answers with an error");
     }
     if (const std::string alarm = alarm_in(body); !alarm.empty())
@@ -61,7 +62,8 @@ void Inspection::ask_to_commit(std::size_t member) {
 }
 
 void Inspection::conclude(std::size_t member, std::string trouble) {
-  if (std::exchange(findings_[member].is_final, true)) return;
+  if (findings_[member].is_final) return;
+  findings_[member].is_final = true;
   findings_[member].trouble = std::move(trouble);
   if (!std::ranges::all_of(findings_, &Finding::is_final)) return;
   std::vector<DirectoryMember> members;

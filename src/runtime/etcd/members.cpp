@@ -24,12 +24,14 @@ Duration Members::patience() const {
 
 void Members::keep_checking() {
   check();
-  if (++rounds_ % kRoundsBetweenReturns == 0 && current_ != 0 && failures_in_a_row_ == 0) try_nearest();
+  ++rounds_;
+  if (rounds_ % kRoundsBetweenReturns == 0 && current_ != 0 && failures_in_a_row_ == 0) try_nearest();
   http_.after(kCheckEvery, [this] { keep_checking(); });
 }
 
 void Members::check() {
-  if (std::exchange(checking_, true)) return;
+  if (checking_) return;
+  checking_ = true;
   probe(current_, [this, checked = current_, began = Instant::clock::now()](bool works) {
     checking_ = false;
     if (works) round_trip_ = Instant::clock::now() - began;
@@ -49,10 +51,13 @@ void Members::probe(std::size_t index, std::function<void(bool works)> done) {
 
 void Members::on_checked(bool works) {
   if (works) {
-    if (std::exchange(failures_in_a_row_, 0) > 0) move_to(current_);
+    if (failures_in_a_row_ == 0) return;
+    failures_in_a_row_ = 0;
+    move_to(current_);
     return;
   }
-  if (++failures_in_a_row_ == size()) notice_("etcd_unreachable", "failover and new names wait until it is back");
+  ++failures_in_a_row_;
+  if (failures_in_a_row_ == size()) notice_("etcd_unreachable", "failover and new names wait until it is back");
   current_ = (current_ + 1) % size();
   if (failures_in_a_row_ < size()) check();
 }

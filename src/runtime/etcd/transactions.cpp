@@ -32,7 +32,9 @@ void Transactions::add(Operation operation) {
 
 /// Not at once, so that operations already on their way to this thread can join.
 void Transactions::launch_soon() {
-  if (!std::exchange(launch_due_, true)) http_.run([this] { launch(); });
+  if (launch_due_) return;
+  launch_due_ = true;
+  http_.run([this] { launch(); });
 }
 
 void Transactions::launch() {
@@ -111,7 +113,8 @@ void Transactions::deliver(std::vector<Operation> operations) {
 }
 
 void Transactions::finish(Batch& batch, std::vector<Store::Answer> answers) {
-  if (std::exchange(batch.finished, true)) return;
+  if (batch.finished) return;
+  batch.finished = true;
   const Duration taken = Instant::clock::now() - batch.sent - members_.round_trip();
   if (taken < kQuick) batch_limit_ = std::min(batch_limit_ + batch.operations.size(), kMostOperations);
   if (taken > kSlow) batch_limit_ = std::max(batch_limit_ / 2, kLeastBatchLimit);

@@ -7,9 +7,14 @@ void Watch::start() {
   cancel_();
   seen_ = 0;
   member_ = members_.current();
-  cancel_ = http_.send(
-      {members_[member_], "/v3/kv/range", range_request(prefix_), 10s},
-      [this](int status, std::string_view body) { status == 200 && take(read_range(body)) ? follow() : retry(); });
+  cancel_ = http_.send({members_[member_], "/v3/kv/range", range_request(prefix_), 10s},
+                       [this](int status, std::string_view body) {
+                         if (status == 200 && take(read_range(body))) {
+                           follow();
+                         } else {
+                           retry();
+                         }
+                       });
 }
 
 void Watch::follow() {

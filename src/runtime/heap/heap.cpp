@@ -48,8 +48,11 @@ void top_up() {
   for (void*& block : blocks) block = mallocx(kWarmBlockBytes, kFlags);
   for (void*& block : blocks)
     if (block && is_resident(block)) dallocx(std::exchange(block, nullptr), kFlags);
-  for (void* block : blocks)
-    if (block) madvise(block, kWarmBlockBytes, MADV_POPULATE_WRITE), dallocx(block, kFlags);
+  for (void* block : blocks) {
+    if (!block) continue;
+    madvise(block, kWarmBlockBytes, MADV_POPULATE_WRITE);
+    dallocx(block, kFlags);
+  }
 }
 
 void drop_whole_huge_pages(void* block, std::size_t bytes) {
@@ -62,7 +65,11 @@ void drop_whole_huge_pages(void* block, std::size_t bytes) {
   for (Duration rest = kWhileIdle, since_giving_back{};;) {
     const std::clock_t before = std::clock();
     std::this_thread::sleep_for(rest);
-    if ((since_giving_back += rest) >= kBetweenGivingBack) give_back_spare(), since_giving_back = {};
+    since_giving_back += rest;
+    if (since_giving_back >= kBetweenGivingBack) {
+      give_back_spare();
+      since_giving_back = {};
+    }
     const bool is_busy = 30 * (std::clock() - before) * 1s > CLOCKS_PER_SEC * rest;
     if (is_busy) top_up();
     rest = is_busy ? kWhileBusy : std::min(2 * rest, kWhileIdle);
@@ -79,7 +86,8 @@ void keep_what_is_freed() {
   extent_hooks_t* hooks = nullptr;
   std::size_t size = sizeof hooks;
   WEIR_CHECK(mallctl("arena.0.extent_hooks", &hooks, &size, nullptr, 0) == 0);
-  ours = *std::exchange(hooks, &ours);
+  ours = *hooks;
+  hooks = &ours;
   ours.dalloc = nullptr;
   ours.decommit = nullptr;
   ours.purge_lazy = ours.purge_forced = nullptr;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
@@ -20,7 +21,8 @@ class Heap : public testing::Test {
  protected:
   void SetUp() override {
     if (os::allocated_bytes() == 0) GTEST_SKIP() << "a sanitizer has brought its own allocator";
-    [[maybe_unused]] static const bool once = (keep_what_is_freed(), true);
+    static std::once_flag once;
+    std::call_once(once, keep_what_is_freed);
   }
 
   static std::vector<std::string> filled(std::size_t mebibytes, std::size_t bytes_each = 100'000) {

@@ -110,8 +110,11 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   void report_lines() {
     std::string& body = parser_.get().body();
     std::size_t start = 0;
-    for (std::size_t stop; !over_ && (stop = body.find('\n', start)) != body.npos; start = stop + 1) {
+    while (!over_) {
+      const std::size_t stop = body.find('\n', start);
+      if (stop == body.npos) break;
       request_.on_line(std::string_view(body).substr(start, stop - start));
+      start = stop + 1;
     }
     body.erase(0, start);
   }

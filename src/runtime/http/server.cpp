@@ -84,7 +84,11 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
     parser_.emplace().body_limit(kMostBodyBytes);
     allow(kCallerPatience);
     beast::http::async_read(socket_, input_, *parser_, [self = shared_from_this()](error_code failure, std::size_t) {
-      failure ? self->close() : self->handle();
+      if (failure) {
+        self->close();
+      } else {
+        self->handle();
+      }
     });
   }
 
@@ -93,7 +97,11 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
     timer_.expires_after(timeout);
     timer_.async_wait([self = shared_from_this()](error_code cancelled) {
       if (cancelled) return;
-      self->handling_ ? self->write({503, "no answer in time\n"}) : self->close();
+      if (self->handling_) {
+        self->write({503, "no answer in time\n"});
+      } else {
+        self->close();
+      }
     });
   }
 
@@ -133,12 +141,17 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
     if (parser_->get().method() == beast::http::verb::head) output_.body().clear();
     allow(kCallerPatience);
     beast::http::async_write(socket_, output_, [self = shared_from_this()](error_code failure, std::size_t) {
-      failure || !self->output_.keep_alive() ? self->close() : self->read();
+      if (failure || !self->output_.keep_alive()) {
+        self->close();
+      } else {
+        self->read();
+      }
     });
   }
 
   void count_as_authenticated() {
-    if (!socket_.socket().is_open() || std::exchange(is_authenticated_, true)) return;
+    if (!socket_.socket().is_open() || is_authenticated_) return;
+    is_authenticated_ = true;
     parts_.strangers.remove(source_, id_);
     parts_.authenticated.add(source_, id_);
     parts_.make_room(parts_.authenticated);
@@ -162,7 +175,8 @@ void Server::Parts::take(accept::Arrival& arrival) {
   socket.assign(tcp::v6(), *arrival.socket, failure);  // Asio only takes the size of an address from the protocol.
   if (failure) return;
   arrival.socket.release();
-  const auto visit = std::make_shared<Visit>(*this, ++last_id, std::move(socket), arrival);
+  ++last_id;
+  const auto visit = std::make_shared<Visit>(*this, last_id, std::move(socket), arrival);
   visits.emplace(last_id, visit);
   strangers.add(arrival.source, last_id);
   visit->read();

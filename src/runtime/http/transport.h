@@ -33,14 +33,20 @@ class Transport {
 
   template <class Buffers, class Done>
   void async_read_some(const Buffers& into, Done&& done) {
-    tls_ ? tls_->async_read_some(into, std::forward<Done>(done))
-         : socket_.async_read_some(into, std::forward<Done>(done));
+    if (tls_) {
+      tls_->async_read_some(into, std::forward<Done>(done));
+    } else {
+      socket_.async_read_some(into, std::forward<Done>(done));
+    }
   }
 
   template <class Buffers, class Done>
   void async_write_some(const Buffers& from, Done&& done) {
-    tls_ ? tls_->async_write_some(from, std::forward<Done>(done))
-         : socket_.async_write_some(from, std::forward<Done>(done));
+    if (tls_) {
+      tls_->async_write_some(from, std::forward<Done>(done));
+    } else {
+      socket_.async_write_some(from, std::forward<Done>(done));
+    }
   }
 
  private:

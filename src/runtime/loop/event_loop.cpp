@@ -41,7 +41,10 @@ bool EventLoop::rest_until(Instant end, const Protocol& protocol) {
     for (const int socket : network_.expedited_sockets()) awaited_.push_back({socket, POLLIN});
     if (protocol.awaits_the_disk()) awaited_.push_back({inbox_.bell(), POLLIN});
   }
-  if (awaited_.empty()) return std::this_thread::sleep_until(end), true;
+  if (awaited_.empty()) {
+    std::this_thread::sleep_until(end);
+    return true;
+  }
   const Duration left = end - Instant::clock::now();
   const timespec timeout{left / 1s, left % 1s / 1ns};
   return left <= 0s || ppoll(awaited_.data(), awaited_.size(), &timeout, nullptr) <= 0 || Instant::clock::now() >= end;
@@ -60,7 +63,11 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
 
   bool has_mail = false;
   for (const epoll_event& event : poller_.wait(due)) {
-    event.data.u64 == kInboxTag ? void(has_mail = true) : network_.note(event);
+    if (event.data.u64 == kInboxTag) {
+      has_mail = true;
+    } else {
+      network_.note(event);
+    }
   }
   if (has_mail) inbox_.hush();
   const Instant start = Instant::clock::now();
@@ -74,7 +81,8 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   network_.send_output(worked);
   const Instant end = Instant::clock::now();
   const Duration taken = end - start;
-  strain_.on_turn(end - std::exchange(last_turn_ended_, end), taken, late);
+  strain_.on_turn(end - last_turn_ended_, taken, late);
+  last_turn_ended_ = end;
   if (!is_early_) pacer_.on_turn(start, std::pow(strain_.pressure().stretch, kStretchOfTurns));
   turns_.record(taken);
   if (taken > kStall) {

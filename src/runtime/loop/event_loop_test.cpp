@@ -69,7 +69,10 @@ class EventLoopTest : public testing::Test, public Protocol {
   }
 
   void begin_turn(Instant) override {}
-  Instant end_turn() override { return work ? work() : void(), kNever; }
+  Instant end_turn() override {
+    if (work) work();
+    return kNever;
+  }
   void on_accepted(ConnectionId id, Port) override { accepted.push_back(id); }
   void on_closed(ConnectionId id) override { EXPECT_TRUE(closed.insert(id).second); }
   void on_frame(ConnectionId id, Bytes frame) override {
@@ -298,7 +301,11 @@ TEST_F(EventLoopTest, RunsEveryTaskThatOtherThreadsPost) {
   start();
   int done = 0;
   const auto post_many = [&] {
-    for (int n = 0; n < 20'000; ++n) loop->post([&] { ++done == 40'000 ? loop->stop() : void(); });
+    for (int n = 0; n < 20'000; ++n)
+      loop->post([&] {
+        ++done;
+        if (done == 40'000) loop->stop();
+      });
   };
   const std::jthread one(post_many), other(post_many);
   loop->run(*this);

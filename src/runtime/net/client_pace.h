@@ -17,7 +17,8 @@ class ClientPace {
 
   void on_round(os::ThreadMeter::Reading round, Instant now) {
     const double crowding = std::min(Seconds(round.queued) / std::max<Duration>(round.ran, 1us), kMostInOneRound);
-    const Seconds elapsed = now - std::exchange(last_round_, now);
+    const Seconds elapsed = now - last_round_;
+    last_round_ = now;
     const Seconds weight = std::min(elapsed, kMemory / 2);  // One round after a quiet time proves little.
     crowding_ += (crowding - crowding_) * (weight / (weight + kMemory));
   }

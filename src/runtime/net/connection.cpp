@@ -17,7 +17,10 @@ bool Connection::receive(Buffer& into, std::size_t most) {
 }
 
 std::size_t Connection::send() {
-  if (broken) return output.clear(), 0;
+  if (broken) {
+    output.clear();
+    return 0;
+  }
   if (!writable || !has_to_send()) return 0;
   const ssize_t count = tls ? tls->send(*socket, output) : ::send(*socket, output.data(), output.size(), MSG_NOSIGNAL);
   if (count < 0 && (tls || errno != EAGAIN)) broken = readable = true;

@@ -31,9 +31,11 @@ bool SocketWriter::wait_for_a_round() {
 
 void SocketWriter::work() {
   os::name_this_thread("weir-writer");
-  for (os::ThreadMeter meter; wait_for_a_round(); is_out_ = false) {
+  os::ThreadMeter meter;
+  while (wait_for_a_round()) {
     for (Parcel& parcel : parcels_) deliver(parcel);
     last_round_ = meter.take();
+    is_out_ = false;
   }
 }
 
@@ -43,7 +45,8 @@ void SocketWriter::deliver(Parcel& parcel) {
   if (bytes.empty()) return;
   const ssize_t count = send(parcel.socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   parcel.is_broken |= count < 0 && errno != EAGAIN;
-  bytes.consume(parcel.sent = std::max<ssize_t>(count, 0));
+  parcel.sent = std::max<ssize_t>(count, 0);
+  bytes.consume(parcel.sent);
   parcel.is_full = !bytes.empty();
   if (!sealed_.empty()) parcel.sealed.swap(sealed_);
 }

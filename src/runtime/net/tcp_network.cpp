@@ -68,7 +68,10 @@ ConnectionId TcpNetwork::dial(std::string_view text, Port port) {
   if (address && options_.tls.as_caller)
     connection.tls = std::make_unique<tls::Stream>(options_.tls.as_caller, address->host);
   const auto target = address ? resolver_.known(*address) : std::nullopt;
-  if (target || !address) return connect(connection, target), connection.id;
+  if (target || !address) {
+    connect(connection, target);
+    return connection.id;
+  }
   resolver_.resolve(*address, [this, id = connection.id](std::optional<os::Endpoint> resolved) {
     inbox_.post([this, id, resolved] {
       if (Connection* waiting = find(id)) connect(*waiting, resolved);
@@ -186,7 +189,8 @@ bool TcpNetwork::is_held_back(const Connection& connection) const {
 
 void TcpNetwork::queue_to_read(Connection& connection) {
   const bool has_news = is_held_back(connection) ? connection.broken : connection.readable || connection.unreported;
-  if (has_news && !std::exchange(connection.queued_to_read, true)) {
+  if (has_news && !connection.queued_to_read) {
+    connection.queued_to_read = true;
     to_read_[raw(connection.port)].push_back(connection.id);
   }
 }
@@ -247,8 +251,9 @@ bool TcpNetwork::report_frames(Connection& connection, Buffer& bytes, Receiver& 
   const std::size_t limit = connection.port == Port::peer ? wire::kMaxPeerFrameBytes : wire::kMaxClientFrameBytes;
   Bytes rest = bytes.view(), frame;
   auto split = wire::Split::incomplete;
-  while (!is_held_back(connection) && !connection.closed &&
-         (split = wire::split_frame(rest, frame, limit)) == wire::Split::frame) {
+  while (!is_held_back(connection) && !connection.closed) {
+    split = wire::split_frame(rest, frame, limit);
+    if (split != wire::Split::frame) break;
     receiver.on_frame(connection.id, frame);
   }
   bytes.consume(bytes.size() - rest.size());

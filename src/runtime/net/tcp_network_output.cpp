@@ -51,7 +51,9 @@ Duration TcpNetwork::unacknowledged_for(ConnectionId id) const {
 }
 
 void TcpNetwork::queue_to_write(Connection& connection) {
-  if (!std::exchange(connection.queued_to_write, true)) to_write_[raw(connection.port)].push_back(&connection);
+  if (connection.queued_to_write) return;
+  connection.queued_to_write = true;
+  to_write_[raw(connection.port)].push_back(&connection);
 }
 
 void TcpNetwork::send_output(Instant now) {
@@ -59,8 +61,10 @@ void TcpNetwork::send_output(Instant now) {
   collect_from_socket_writer(Port::peer, now);
   write_queued(Port::peer);
   next_collection_ = couriers_[raw(Port::peer)].has_parcels() ? now + kSocketWriterPoll : kNever;
-  if (!collect_from_socket_writer(Port::client, now))
-    return void(next_client_writes_ = std::max(next_client_writes_, now + kSocketWriterPoll));
+  if (!collect_from_socket_writer(Port::client, now)) {
+    next_client_writes_ = std::max(next_client_writes_, now + kSocketWriterPoll);
+    return;
+  }
   if (now < next_client_writes_) return;
 
   next_client_writes_ = now + client_pace_.rest_after(to_write_[raw(Port::client)].size());

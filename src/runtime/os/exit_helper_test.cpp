@@ -13,7 +13,8 @@ struct Line {
   Line() {
     int ends[2];
     socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
-    ours = Descriptor(ends[0]), theirs = Descriptor(ends[1]);
+    ours = Descriptor(ends[0]);
+    theirs = Descriptor(ends[1]);
   }
   bool is_closed(int flags) {
     char byte;
@@ -30,10 +31,14 @@ TEST(ExitHelper, KeepsOpenOnlyWhatItWasGivenAndEndsWithItsProcess) {
   const pid_t child = fork();
   if (child == 0) {
     const ExitHelper exit_helper(*held.theirs);
-    held.theirs = {}, before.theirs = {}, after.theirs = {};
+    held.theirs = {};
+    before.theirs = {};
+    after.theirs = {};
     pause();
   }
-  held.theirs = {}, before.theirs = {}, after.theirs = {};
+  held.theirs = {};
+  before.theirs = {};
+  after.theirs = {};
   EXPECT_TRUE(before.is_closed(0));
   EXPECT_TRUE(after.is_closed(0));
   EXPECT_FALSE(held.is_closed(MSG_DONTWAIT));

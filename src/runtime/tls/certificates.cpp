@@ -55,7 +55,10 @@ Result<Identity> make(const std::string& name, int days, const Extensions& exten
   const Key key(EVP_EC_gen("P-256"));
   WEIR_CHECK(key);
   const Certificate certificate = draft(name, key.get(), days);
-  if (!issuer) issuer = certificate.get(), issuer_key = key.get();
+  if (!issuer) {
+    issuer = certificate.get();
+    issuer_key = key.get();
+  }
   X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer));
   X509V3_CTX parties{};
   X509V3_set_ctx(&parties, issuer, certificate.get(), nullptr, nullptr, 0);

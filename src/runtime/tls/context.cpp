@@ -55,7 +55,10 @@ Result<Context> Context::load(Side side, const Files& files) {
 SSL* Context::begin(const std::string& host) const {
   SSL* ssl = SSL_new(native_.get());
   WEIR_CHECK(ssl);
-  if (side_ != Side::client) return SSL_set_accept_state(ssl), ssl;
+  if (side_ != Side::client) {
+    SSL_set_accept_state(ssl);
+    return ssl;
+  }
   SSL_set_connect_state(ssl);
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) == 1) return ssl;
   // OpenSSL takes an empty name to mean that any will do, and a leading dot to mean any in that domain.

@@ -32,7 +32,10 @@ BIO* Stream::make_pipe(Stream& stream) {
     BIO_meth_set_read(made, [](BIO* pipe, char* into, int most) {
       Bytes& incoming = static_cast<Stream*>(BIO_get_data(pipe))->incoming_;
       BIO_clear_retry_flags(pipe);
-      if (incoming.empty()) return BIO_set_retry_read(pipe), -1;
+      if (incoming.empty()) {
+        BIO_set_retry_read(pipe);
+        return -1;
+      }
       const int count = incoming.copy(into, most);
       incoming.remove_prefix(count);
       return count;
@@ -65,7 +68,9 @@ void Stream::on_stalled(int result) {
 
 bool Stream::open(Bytes sealed, Buffer& plain) {
   const std::lock_guard lock(mutex_);
-  if (!sealed.empty() && !std::exchange(heard_, true) && !could_be_tls(sealed)) {
+  const bool is_first_input = !sealed.empty() && !heard_;
+  if (is_first_input) heard_ = true;
+  if (is_first_input && !could_be_tls(sealed)) {
     over_ = peer_is_plain_ = true;
     failure_ = "the other side does not speak TLS";
   }
@@ -73,7 +78,11 @@ bool Stream::open(Bytes sealed, Buffer& plain) {
   // OpenSSL reads no further than the record in hand, and there is room for all of that, so it never sits on one.
   for (incoming_ = sealed; !over_ && !incoming_.empty();) {
     const int count = SSL_read(ssl_, plain.room(kRecordBytes), kRecordBytes);
-    count > 0 ? plain.commit(count) : on_stalled(count);
+    if (count > 0) {
+      plain.commit(count);
+    } else {
+      on_stalled(count);
+    }
   }
   incoming_ = {};
   established_ = !over_ && (established_ || SSL_is_init_finished(ssl_));

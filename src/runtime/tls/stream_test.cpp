@@ -24,8 +24,10 @@ class TlsTest : public testing::Test {
     std::ofstream(files.authority) << ours_.certificate;
     if (issuer) {
       const Identity identity = *issue(*issuer, "a1", {"10.0.0.1", "a1.example.org"});
-      std::ofstream(files.certificate = folder_ / "a1.pem") << identity.certificate;
-      std::ofstream(files.key = folder_ / "a1.key") << identity.key;
+      files.certificate = folder_ / "a1.pem";
+      files.key = folder_ / "a1.key";
+      std::ofstream(files.certificate) << identity.certificate;
+      std::ofstream(files.key) << identity.key;
     }
     return *Context::load(side, files);
   }
