@@ -15,7 +15,7 @@ namespace {
 constexpr int kTickSignal = SIGVTALRM;
 /// Of processor time.
 constexpr Duration kTick = 10ms;
-constexpr Duration kLongestCall = 5s;
+constexpr Duration kSendTimeout = 5s;
 constexpr std::size_t kSignalStackBytes = 256 << 10;
 
 std::atomic<CrashReporter*> the_reporter;
@@ -30,7 +30,7 @@ bool wait_for(const os::Descriptor& socket, short events, Instant deadline) {
 }
 
 /// Sends the frame, and waits for the other side to hang up.
-void deliver(const os::Descriptor& socket, tls::Stream* tls, Buffer& frame, Instant deadline) {
+void send_and_await_close(const os::Descriptor& socket, tls::Stream* tls, Buffer& frame, Instant deadline) {
   if (!wait_for(socket, POLLOUT, deadline)) return;
   if (!tls) {
     if (::send(*socket, frame.data(), frame.size(), MSG_NOSIGNAL) > 0) wait_for(socket, POLLIN, deadline);
@@ -97,11 +97,12 @@ void CrashReporter::on_fatal_signal(int number, siginfo_t* info, void*) {
   const bool is_a_fault = info->si_code > 0;
   const bool is_our_own = is_a_fault || (info->si_code == SI_TKILL && info->si_pid == getpid());
   // Whichever filter asks for the last of the memory is not to blame for that, unless it has been at it for long.
-  const bool is_chance = self.is_out_of_memory_ && (self.ticks_without_progress_.load() * kTick < self.options_.hang ||
-                                                    self.progress_at_tick_ != self.options_.progress());
-  if (is_our_own && gettid() == self.broker_thread_ && !is_chance) {
+  const bool is_blameless =
+      self.is_out_of_memory_ && (self.ticks_without_progress_.load() * kTick < self.options_.hang ||
+                                 self.progress_at_tick_ != self.options_.progress());
+  if (is_our_own && gettid() == self.broker_thread_ && !is_blameless) {
     self.post(self.crash_);
-    const Instant deadline = Instant::clock::now() + kLongestCall;
+    const Instant deadline = Instant::clock::now() + kSendTimeout;
     while (self.crash_.is_pending && Instant::clock::now() < deadline) poll(nullptr, 0, 1);
   }
   // The process now dies as it would have without us. A fault happens again when this returns.
@@ -128,18 +129,18 @@ void CrashReporter::on_out_of_memory() {
   throw std::bad_alloc();
 }
 
-void CrashReporter::post(Evidence& evidence) {
+void CrashReporter::post(PendingReport& pending) {
   const std::optional<Suspect> suspect = options_.suspect();
-  if (!suspect || evidence.is_pending) return;
+  if (!suspect || pending.is_pending) return;
   const Bytes name = suspect->report.session, address = suspect->successor_address;
-  if (name.size() + address.size() > evidence.text.size()) return;
-  char* const middle = std::ranges::copy(name, evidence.text.data()).out;
+  if (name.size() + address.size() > pending.text.size()) return;
+  char* const middle = std::ranges::copy(name, pending.text.data()).out;
   std::ranges::copy(address, middle);
-  evidence.report = suspect->report;
-  evidence.report.session = Bytes(evidence.text.data(), name.size());
-  evidence.address = Bytes(middle, address.size());
-  evidence.progress = options_.progress();
-  evidence.is_pending = true;
+  pending.report = suspect->report;
+  pending.report.session = Bytes(pending.text.data(), name.size());
+  pending.address = Bytes(middle, address.size());
+  pending.progress = options_.progress();
+  pending.is_pending = true;
   sem_post(&wake_);
 }
 
@@ -172,18 +173,18 @@ void CrashReporter::watch_hang() {
   hang_.is_pending = false;
 }
 
-void CrashReporter::send(const Evidence& evidence, CrashReport::Kind kind) const {
-  const Instant deadline = Instant::clock::now() + kLongestCall;
-  CrashReport report = evidence.report;
+void CrashReporter::send(const PendingReport& pending, CrashReport::Kind kind) const {
+  const Instant deadline = Instant::clock::now() + kSendTimeout;
+  CrashReport report = pending.report;
   report.kind = kind;
   Buffer frame;
   wire::write(frame, report);
-  const auto address = os::Address::parse(evidence.address);
+  const auto address = os::Address::parse(pending.address);
   const auto target = address ? os::Endpoint::resolve(*address) : Error{Code::unavailable, "there is no backup"};
   const os::Descriptor socket = target ? os::socket_toward(*target, options_.source) : os::Descriptor();
   if (socket && (::connect(*socket, target->get(), target->length) == 0 || errno == EINPROGRESS)) {
     const auto tls = options_.tls ? std::make_unique<tls::Stream>(options_.tls, address->host) : nullptr;
-    deliver(socket, tls.get(), frame, deadline);
+    send_and_await_close(socket, tls.get(), frame, deadline);
   }
 }
 

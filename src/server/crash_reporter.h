@@ -50,7 +50,7 @@ class CrashReporter {
   static constexpr std::array kFatalSignals{SIGABRT, SIGSEGV, SIGBUS, SIGFPE, SIGILL};
 
   /// A copy of a Suspect that needs no heap.
-  struct Evidence {
+  struct PendingReport {
     CrashReport report;  ///< Its name is a view of `text`, as the address is.
     Bytes address;
     std::array<char, 2048> text;
@@ -62,14 +62,14 @@ class CrashReporter {
   static void on_fatal_signal(int number, siginfo_t* info, void*);
   static void on_tick(int);
   static void on_out_of_memory();
-  void post(Evidence& evidence);
+  void post(PendingReport& pending);
   void send_reports();
   void watch_hang();
-  void send(const Evidence& evidence, CrashReport::Kind kind) const;
+  void send(const PendingReport& pending, CrashReport::Kind kind) const;
 
   const Options options_;
   const pid_t broker_thread_ = gettid();
-  Evidence crash_, hang_;
+  PendingReport crash_, hang_;
   std::uint64_t progress_at_tick_ = 0;
   std::atomic<std::int64_t> ticks_without_progress_ = 0;
   std::atomic<bool> is_out_of_memory_ = false, is_stopping_ = false;

@@ -14,7 +14,7 @@ using Response = http::Server::Response;
 constexpr std::string_view kReport = R"({"op":"report"})";
 /// Also begins a health check, but does not wait for it. If it stalls, later reports say so.
 constexpr std::string_view kCheckedReport = R"({"op":"report","check_ms":0})";
-constexpr Duration kReadinessLasts = 200ms;
+constexpr Duration kReadinessCacheTime = 200ms;
 
 json::object object_in(std::string_view text) {
   json::error_code failure;
@@ -39,7 +39,7 @@ void Endpoints::answer_readiness(http::Server::Respond respond) {
   const auto answer = [this, respond] { respond(is_ready_ ? Response{200, "ready\n"} : Response{503, "not ready\n"}); };
   const Instant now = Instant::clock::now();
   if (now < readiness_known_until_) return answer();
-  readiness_known_until_ = now + kReadinessLasts;
+  readiness_known_until_ = now + kReadinessCacheTime;
   ask_(kReport, [this, answer](std::string report) {
     is_ready_ = object_in(report)["ready"] == true;
     answer();
@@ -94,7 +94,7 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"messages_sent", stomp.messages_sent.load()}, {"errors_sent", stomp.errors_sent.load()},
                    {"held_bytes", stomp.held_bytes.load()},       {"cut_for_memory", stomp.cut_for_memory.load()}};
   if (json::value* problems = report.if_contains("problems")) {
-    for (const std::string& problem : stomp.stalls.problems(Instant::clock::now()))
+    for (const std::string& problem : stomp.unreachable_brokers.problems(Instant::clock::now()))
       problems->as_array().emplace_back(problem);
   }
 }

@@ -17,7 +17,7 @@ class Endpoints {
   using Ask = std::function<void(std::string_view json, std::function<void(std::string json)> reply)>;
 
   /// Broker::authenticate.
-  using Authenticate = std::function<void(std::string credential, std::function<void(Result<Rights>)> verdict)>;
+  using Authenticate = std::function<void(std::string credential, std::function<void(Result<Rights>)> done)>;
 
   Endpoints(Ask ask, Authenticate authenticate, ClientOptions own_broker)
       : ask_(std::move(ask)), authenticate_(std::move(authenticate)), console_(std::move(own_broker)) {}

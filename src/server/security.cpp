@@ -8,7 +8,7 @@ Result<net::TlsContexts> load(const tls::Files& files) {
   net::TlsContexts tls;
   for (const auto& [side, context] : {std::pair(Side::server, &tls.for_clients),
                                       {Side::mutual_server, &tls.for_peers},
-                                      {Side::client, &tls.as_caller}}) {
+                                      {Side::client, &tls.as_client}}) {
     const auto loaded = tls::Context::load(side, files);
     if (!loaded) return loaded.error();
     *context = *loaded;

@@ -23,32 +23,32 @@ namespace weir::server {
 namespace {
 
 /// What can be refused to a broker, and so is got before anything starts.
-struct Claims {
+struct Resources {
   os::Descriptor folder, client, peer, http, stomp;
 };
 
-Result<Claims> claim(const Config& config) {
+Result<Resources> acquire_resources(const Config& config) {
   auto folder = os::lock_folder(config.data);
   if (!folder) return folder.error();
-  Claims claims{std::move(*folder)};
-  for (const auto& [service, socket] : {std::pair(Service::client, &claims.client),
-                                        {Service::peer, &claims.peer},
-                                        {Service::http, &claims.http},
-                                        {Service::stomp, &claims.stomp}}) {
+  Resources resources{std::move(*folder)};
+  for (const auto& [service, socket] : {std::pair(Service::client, &resources.client),
+                                        {Service::peer, &resources.peer},
+                                        {Service::http, &resources.http},
+                                        {Service::stomp, &resources.stomp}}) {
     auto listener = os::listen_on(address_of(service, {config.listen_host, config.broker.address.port}));
     if (!listener) return listener.error();
     *socket = std::move(*listener);
   }
-  return claims;
+  return resources;
 }
 
 /// A process that was killed a moment ago looks dead to its supervisor while its other threads hold its ports and
 /// folder.
-Result<Claims> claim_patiently(const Config& config) {
+Result<Resources> acquire_resources_with_retries(const Config& config) {
   const Instant give_up = Instant::clock::now() + 3s;
   for (;; std::this_thread::sleep_for(20ms)) {
-    auto claims = claim(config);
-    if (claims || Instant::clock::now() > give_up) return claims;
+    auto resources = acquire_resources(config);
+    if (resources || Instant::clock::now() > give_up) return resources;
   }
 }
 
@@ -99,11 +99,11 @@ std::uint64_t memory_for_stomp(const Tuning& tuning) {
 
 /// Newcomers may have the files that established connections are not using, and a part of the reserve in any case.
 accept::Acceptor::Options acceptor_options(const net::TcpNetwork& network, const gateway::Metrics& stomp) {
-  static constexpr std::size_t kMostNewcomers = 32'768;
+  static constexpr std::size_t kMostPending = 32'768;
   const std::size_t reserve = files_in_reserve(), shared = os::raise_open_file_limit() - reserve;
   return {.capacity = [&network, &stomp, reserve, shared] {
     const std::size_t in_use = network.connections() + stomp.descriptors;
-    return std::min(shared - std::min(shared, in_use) + reserve / 8, kMostNewcomers);
+    return std::min(shared - std::min(shared, in_use) + reserve / 8, kMostPending);
   }};
 }
 
@@ -152,27 +152,28 @@ CrashReporter::Options reporter_options(const Tuning& tuning, const net::TcpNetw
           .hang = std::max<Duration>(tuning.silence, 500ms),
           .stall = tuning.silence / 8,
           .source = network.source,
-          .tls = network.tls.as_caller};
+          .tls = network.tls.as_client};
 }
 
 /// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
-class Runtime final : public loop::Protocol {
+class BrokerProcess final : public loop::Protocol {
  public:
-  Runtime(const Config& config, Claims claims, const net::TcpNetwork::Options& network,
-          std::optional<std::uint64_t> cluster)
+  BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
+                std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
-        disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
+        disk_(std::move(resources.folder),
+              {loop_.event_fd(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
-                std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_caller, random_number()}),
+                std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_client, random_number()}),
         broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
                                store_),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config.tuning, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config, network)),
-        http_(std::bind_front(&Runtime::answer_http, this)),
-        gateway_(gateway_options(config, network, std::bind_front(&Runtime::authenticate, this)), stomp_metrics_),
-        acceptor_(listeners(claims, network.tls), acceptor_options(loop_.network(), stomp_metrics_),
+        http_(std::bind_front(&BrokerProcess::answer_http, this)),
+        gateway_(gateway_options(config, network, std::bind_front(&BrokerProcess::authenticate, this)), stomp_metrics_),
+        acceptor_(listeners(resources, network.tls), acceptor_options(loop_.network(), stomp_metrics_),
                   acceptor_metrics_) {}
 
   loop::EventLoop& loop() { return loop_; }
@@ -192,12 +193,12 @@ class Runtime final : public loop::Protocol {
   void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }
 
  private:
-  std::vector<accept::Listener> listeners(Claims& claims, const net::TlsContexts& tls) {
+  std::vector<accept::Listener> listeners(Resources& resources, const net::TlsContexts& tls) {
     std::vector<accept::Listener> all;
-    all.push_back(loop_.network().listener(std::move(claims.peer), Port::peer));
-    all.push_back(loop_.network().listener(std::move(claims.client), Port::client));
-    all.push_back(gateway_.listener(std::move(claims.stomp)));
-    all.push_back(http_.listener(std::move(claims.http), tls.for_clients));
+    all.push_back(loop_.network().listener(std::move(resources.peer), Port::peer));
+    all.push_back(loop_.network().listener(std::move(resources.client), Port::client));
+    all.push_back(gateway_.listener(std::move(resources.stomp)));
+    all.push_back(http_.listener(std::move(resources.http), tls.for_clients));
     return all;
   }
 
@@ -209,11 +210,10 @@ class Runtime final : public loop::Protocol {
   }
 
   /// From the gateway's thread.
-  void authenticate(std::string credential, std::function<void()> on_seen, std::function<void(Error)> verdict) {
+  void authenticate(std::string credential, std::function<void()> on_started, std::function<void(Error)> done) {
     loop_.post([=, this] {
-      on_seen();
-      broker_.authenticate(credential,
-                           [verdict](Result<Rights> rights) { verdict(rights ? Error{} : rights.error()); });
+      on_started();
+      broker_.authenticate(credential, [done](Result<Rights> rights) { done(rights ? Error{} : rights.error()); });
     });
   }
 
@@ -260,27 +260,27 @@ void on_stop_signal(int) {
   alarm(2);
 }
 
-enum class Ending { stopped, restart };
+enum class ExitReason { stopped, restart };
 
-Result<Ending> run_broker(const Config& config, const net::TlsContexts& tls) {
-  auto claims = claim_patiently(config);
-  if (!claims) return claims.error();
+Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls) {
+  auto resources = acquire_resources_with_retries(config);
+  if (!resources) return resources.error();
   const auto cluster = disk::check_label(config.data, config.broker.name);
   if (!cluster) return cluster.error();
-  const net::TcpNetwork::Options network = network_options(config.tuning, claims->peer, tls);
-  const os::ExitHelper exit_helper(*claims->folder);  // No successor may load the folder while a write is under way.
+  const net::TcpNetwork::Options network = network_options(config.tuning, resources->peer, tls);
+  const os::ExitHelper exit_helper(*resources->folder);  // No successor may load the folder while a write is under way.
   const os::LoggingInBackground logging;
-  Runtime runtime(config, std::move(*claims), network, *cluster);
+  BrokerProcess process(config, std::move(*resources), network, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.broker.name,
                                  config.broker.site, network.most_connections, config.broker.address.text()));
   if (const std::uint64_t limit = with_memory_limit(config.tuning).memory_limit; limit < config.tuning.memory_limit)
     os::log("memory_limit_lowered", fmt::format("to {} MiB, two thirds of what this process may have", limit >> 20));
-  running_loop = &runtime.loop();
-  runtime.loop().run(runtime);
+  running_loop = &process.loop();
+  process.loop().run(process);
   const bool was_signalled = running_loop.exchange(nullptr) == nullptr;
   os::log("stopped", config.broker.name);
-  if (runtime.failure()) return *runtime.failure();
-  return runtime.must_restart() && !was_signalled ? Ending::restart : Ending::stopped;
+  if (process.failure()) return *process.failure();
+  return process.must_restart() && !was_signalled ? ExitReason::restart : ExitReason::stopped;
 }
 
 }  // namespace
@@ -292,9 +292,9 @@ std::optional<Error> serve(const Config& config) {
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
   for (;;) {
-    const Result<Ending> ending = run_broker(config, *tls);
-    if (!ending) return ending.error();
-    if (*ending == Ending::stopped) return std::nullopt;
+    const Result<ExitReason> reason = run_broker(config, *tls);
+    if (!reason) return reason.error();
+    if (*reason == ExitReason::stopped) return std::nullopt;
   }
 }
 

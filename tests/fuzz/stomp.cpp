@@ -3,7 +3,7 @@
 
 #include "fuzz.h"
 #include "gateway/stomp/attributes.h"
-#include "gateway/stomp/conversation.h"
+#include "gateway/stomp/protocol_handler.h"
 #include "gateway/stomp/selector.h"
 #include "matching/filter/event.h"
 #include "tests/support/client_stage.h"
@@ -46,9 +46,9 @@ void check_meaning(const Frame& frame) {
 }
 
 /// A cluster that accepts any credential, and then never answers again.
-class SilentCluster final : public Host {
+class SilentCluster final : public Environment {
  public:
-  struct Client final : Native {
+  struct Client final : NativeClient {
     Client(ClientOptions options, std::vector<Client*>& all) : stage(std::move(options)), all(all) {
       all.push_back(this);
     }
@@ -60,9 +60,9 @@ class SilentCluster final : public Host {
     std::vector<Client*>& all;
   };
 
-  Result<std::unique_ptr<Native>> dial(ClientOptions options) override {
+  Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) override {
     options.servers = {"broker:1"};
-    return std::unique_ptr<Native>(std::make_unique<Client>(std::move(options), clients_));
+    return std::unique_ptr<NativeClient>(std::make_unique<Client>(std::move(options), clients_));
   }
   void wake() override {}
   std::string borrow_name() override { return "borrowed"; }
@@ -79,16 +79,16 @@ class SilentCluster final : public Host {
   bool has_replied_ = false;
 };
 
-void converse(Bytes stream, std::size_t piece) {
+void run_connection(Bytes stream, std::size_t piece) {
   SilentCluster cluster;
   Instant now{1h};
-  Conversation conversation(cluster, now);
-  const auto turn = [&] { conversation.advance(now), cluster.turn(), conversation.advance(now); };
+  ProtocolHandler protocol(cluster, now);
+  const auto turn = [&] { protocol.advance(now), cluster.turn(), protocol.advance(now); };
   for (std::size_t at = 0; at < stream.size(); at += piece, now += 1ms, turn())
-    conversation.on_received(stream.substr(at, piece), now);
-  conversation.line().on_hung_up();
-  for (int wait = 0; wait < 4; ++wait, now += kFarewellPatience) turn();
-  WEIR_CHECK(conversation.is_over());
+    protocol.on_received(stream.substr(at, piece), now);
+  protocol.transport().on_hung_up();
+  for (int wait = 0; wait < 4; ++wait, now += kCloseTimeout) turn();
+  WEIR_CHECK(protocol.is_over());
 }
 
 }  // namespace
@@ -103,5 +103,5 @@ void weir::fuzz(Bytes input) {
     if (!frame.command.ends_with('\r')) WEIR_CHECK(frames_in(encode(frame, Version::v1_2), piece) == Decoded{{frame}});
     check_meaning(frame);
   }
-  converse(input, piece);
+  run_connection(input, piece);
 }

@@ -4,17 +4,17 @@
 
 #include <unordered_map>
 
-#include "gateway/service/visit.h"
+#include "gateway/service/connection.h"
 #include "runtime/os/inbox.h"
 #include "runtime/os/process.h"
 
 namespace weir::gateway {
 namespace {
 
-constexpr int kArrivalsPerRound = 32;
+constexpr int kAcceptsPerRound = 32;
 constexpr Duration kStopCheck = 200ms;
 
-std::string tls_is_needed() {
+std::string tls_required_reply() {
   return stomp::encode(stomp::error_frame({Code::unauthenticated, "this port needs TLS"}, stomp::Version::v1_0),
                        stomp::Version::v1_0);
 }
@@ -22,24 +22,26 @@ std::string tls_is_needed() {
 }  // namespace
 
 /// Lets callers in, and owns their visits.
-class Gateway::Porter final : public client::Reactor::Actor {
+class Gateway::Loop final : public client::Reactor::Actor {
  public:
-  Porter(Options options, Metrics& metrics) : commons_{std::move(options), metrics} {
-    commons_.reactor->watch(inbox_.bell(), *this, 0, EPOLLIN);
+  Loop(Options options, Metrics& metrics) : shared_{std::move(options), metrics} {
+    shared_.reactor->watch(inbox_.event_fd(), *this, 0, EPOLLIN);
     thread_ = std::jthread([this](std::stop_token stop) { run(stop); });
   }
 
   accept::Listener listener(os::Descriptor socket) {
-    return {
-        .socket = std::move(socket),
-        .tls = commons_.options.tls,
-        .caller = "a STOMP client",
-        .answer_to_plain = tls_is_needed(),
-        .judge = [](Bytes bytes) { return bytes.empty() ? accept::Opening::incomplete : accept::Opening::complete; },
-        .on_arrival =
-            [this](std::shared_ptr<accept::Arrival> arrival) {
-              inbox_.post([this, arrival = std::move(arrival)] { arrivals_.push_back(arrival); });
-            }};
+    return {.socket = std::move(socket),
+            .tls = shared_.options.tls,
+            .client_kind = "a STOMP client",
+            .reply_to_plaintext = tls_required_reply(),
+            .check_first_message =
+                [](Bytes bytes) {
+                  return bytes.empty() ? accept::FirstMessage::incomplete : accept::FirstMessage::complete;
+                },
+            .on_accepted =
+                [this](std::shared_ptr<accept::AcceptedConnection> accepted) {
+                  inbox_.post([this, accepted = std::move(accepted)] { accepted_.push_back(accepted); });
+                }};
   }
 
  private:
@@ -48,74 +50,76 @@ class Gateway::Porter final : public client::Reactor::Actor {
   /// Each pass of this loop is a round (time_share.h).
   void run(std::stop_token stop) {
     os::name_this_thread("weir-stomp");
-    const std::function<void(Actor&)> wake = [this](Actor& actor) { commons_.reactor->wake(actor); };
+    const std::function<void(Actor&)> wake = [this](Actor& actor) { shared_.reactor->wake(actor); };
     while (!stop.stop_requested()) {
       const Instant now = Instant::clock::now();
-      take_arrivals(now);
-      const Instant due = commons_.tenants.review(now);
-      commons_.metrics.descriptors = commons_.tenants.descriptors() + commons_.strangers.size();
-      commons_.metrics.held_bytes = commons_.tenants.bytes();
+      take_accepted(now);
+      const Instant due = shared_.tenants.review(now);
+      shared_.metrics.descriptors = shared_.tenants.descriptors() + shared_.unauthenticated.size();
+      shared_.metrics.held_bytes = shared_.tenants.bytes();
 
-      commons_.strangers_time.begin_round(wake);
-      bool is_anyone_in_line = commons_.strangers_time.has_line();
-      for (auto& [name, tenant] : commons_.tenants.all()) {
+      shared_.unauthenticated_time.begin_round(wake);
+      bool has_waiters = shared_.unauthenticated_time.has_waiters();
+      for (auto& [name, tenant] : shared_.tenants.all()) {
         tenant.time.begin_round(wake);
-        is_anyone_in_line |= tenant.time.has_line();
+        has_waiters |= tenant.time.has_waiters();
       }
-      commons_.reactor->poll(is_anyone_in_line ? 0s : std::min(due, now + kStopCheck) - now);
+      shared_.reactor->poll(has_waiters ? 0s : std::min(due, now + kStopCheck) - now);
     }
   }
 
   Instant turn(Instant, int) override {
-    inbox_.hush();
+    inbox_.clear_notification();
     inbox_.run_all();
     return kNever;
   }
 
   /// Arrivals wait while earlier ones are being attended to, or a crowd of honest callers would evict each other.
-  void take_arrivals(Instant now) {
-    for (int count = 0; count < kArrivalsPerRound && !arrivals_.empty(); ++count, arrivals_.pop_front()) {
-      if (commons_.strangers_time.has_line() || unseen_ > commons_.most_strangers / 2) return;
-      admit(*arrivals_.front(), now);
+  void take_accepted(Instant now) {
+    for (int count = 0; count < kAcceptsPerRound && !accepted_.empty(); ++count, accepted_.pop_front()) {
+      if (shared_.unauthenticated_time.has_waiters() || queued_authentications_ > shared_.most_unauthenticated / 2)
+        return;
+      admit(*accepted_.front(), now);
     }
   }
 
-  void admit(accept::Arrival& arrival, Instant now) {
-    ++commons_.metrics.accepted;
+  void admit(accept::AcceptedConnection& accepted, Instant now) {
+    ++shared_.metrics.accepted;
     const Id id = ++last_id_;
-    const Visit::Owner owner{.authenticate = std::bind_front(&Porter::authenticate, this, id),
-                             .on_over = std::bind_front(&Porter::remove, this, id)};
-    visits_.emplace(id, std::make_unique<Visit>(commons_, id, arrival, now, owner));
-    if (commons_.strangers.size() <= commons_.most_strangers) return;
-    ++commons_.metrics.turned_away;
-    remove(commons_.strangers.first_to_drop());
+    const Connection::Owner owner{.authenticate = std::bind_front(&Loop::authenticate, this, id),
+                                  .on_over = std::bind_front(&Loop::remove, this, id)};
+    connections_.emplace(id, std::make_unique<Connection>(shared_, id, accepted, now, owner));
+    if (shared_.unauthenticated.size() <= shared_.most_unauthenticated) return;
+    ++shared_.metrics.turned_away;
+    remove(shared_.unauthenticated.first_to_drop());
   }
 
   void authenticate(Id id, const std::string& credential) {
-    ++unseen_;
-    const auto on_seen = [this] { inbox_.post([this] { --unseen_; }); };
-    commons_.options.authenticate(credential, on_seen, [this, id](Error verdict) {
-      inbox_.post([this, id, verdict] {
-        if (const auto found = visits_.find(id); found != visits_.end()) found->second->on_verdict(verdict);
+    ++queued_authentications_;
+    const auto on_started = [this] { inbox_.post([this] { --queued_authentications_; }); };
+    shared_.options.authenticate(credential, on_started, [this, id](Error result) {
+      inbox_.post([this, id, result] {
+        if (const auto found = connections_.find(id); found != connections_.end())
+          found->second->on_auth_result(result);
       });
     });
   }
 
-  void remove(Id id) { commons_.reactor->retire(std::move(visits_.extract(id).mapped())); }
+  void remove(Id id) { shared_.reactor->retire(std::move(connections_.extract(id).mapped())); }
 
-  Commons commons_;
+  SharedState shared_;
   os::Inbox inbox_;
-  std::deque<std::shared_ptr<accept::Arrival>> arrivals_;
-  std::size_t unseen_ = 0;  ///< Credentials that the broker's event loop has yet to look at.
+  std::deque<std::shared_ptr<accept::AcceptedConnection>> accepted_;
+  std::size_t queued_authentications_ = 0;  ///< Credentials that the broker's event loop has yet to look at.
   Id last_id_ = 0;
-  std::unordered_map<Id, std::unique_ptr<Visit>> visits_;
+  std::unordered_map<Id, std::unique_ptr<Connection>> connections_;
   std::jthread thread_;
 };
 
-Gateway::Gateway(Options options, Metrics& metrics) : porter_(std::make_unique<Porter>(std::move(options), metrics)) {}
+Gateway::Gateway(Options options, Metrics& metrics) : loop_(std::make_unique<Loop>(std::move(options), metrics)) {}
 
 Gateway::~Gateway() = default;
 
-accept::Listener Gateway::listener(os::Descriptor socket) { return porter_->listener(std::move(socket)); }
+accept::Listener Gateway::listener(os::Descriptor socket) { return loop_->listener(std::move(socket)); }
 
 }  // namespace weir::gateway

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "gateway/service/stalls.h"
+#include "gateway/service/unreachable_brokers.h"
 #include "runtime/accept/acceptor.h"
 #include "weir/client_options.h"
 
@@ -13,14 +13,14 @@ namespace weir::gateway {
 struct Metrics {
   std::atomic<std::uint64_t> connections, accepted, turned_away, events_taken, messages_sent, errors_sent;
   std::atomic<std::uint64_t> descriptors, held_bytes, cut_for_memory;
-  Stalls stalls;
+  UnreachableBrokers unreachable_brokers;
 };
 
 struct Options {
   /// Asks the broker whether a credential is good. It is called on the gateway's thread, and may answer on any.
-  /// The verdict comes with `on_seen` if the broker knows the credential, and otherwise once etcd has answered.
+  /// The verdict comes with `on_started` if the broker knows the credential, and otherwise once etcd has answered.
   using Authenticate =
-      std::function<void(std::string credential, std::function<void()> on_seen, std::function<void(Error)> verdict)>;
+      std::function<void(std::string credential, std::function<void()> on_started, std::function<void(Error)> done)>;
 
   std::string broker;     ///< The name of the broker that it runs in.
   ClientOptions cluster;  ///< How to reach that broker as a native client.
@@ -39,8 +39,8 @@ class Gateway {
   accept::Listener listener(os::Descriptor socket);
 
  private:
-  class Porter;
-  std::unique_ptr<Porter> porter_;
+  class Loop;
+  std::unique_ptr<Loop> loop_;
 };
 
 }  // namespace weir::gateway

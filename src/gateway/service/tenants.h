@@ -11,29 +11,29 @@
 namespace weir::gateway {
 
 /// What one connection, or all of a tenant's, hold of the gateway.
-struct Holdings {
+struct Usage {
   std::size_t descriptors = 0;
   std::size_t kept_bytes = 0;      ///< For connections and subscriptions, for as long as they last.
   std::size_t buffered_bytes = 0;  ///< On their way to or from the cluster.
 };
 
 /// A connection, as the accounts see it.
-class Holder {
+class ChargedConnection {
  public:
-  virtual ~Holder() = default;
+  virtual ~ChargedConnection() = default;
   /// Its tenant's buffers have become full, or are no longer.
   virtual void wake() = 0;
   /// It must end, and from now on be charged for no buffers.
   virtual void shed(const Error& why) = 0;
 
-  Holdings holdings;
+  Usage usage;
 };
 
 /// One tenant's use of the gateway. Without security there is only one.
-struct TenantUse {
+struct TenantState {
   std::string name;
-  Holdings holdings;
-  std::set<Holder*> holders;
+  Usage usage;
+  std::set<ChargedConnection*> connections;
   Instant full_since = kNever;  ///< Set while its buffers are full.
   TimeShare time;
 
@@ -53,20 +53,20 @@ struct TenantUse {
 class Tenants {
  public:
   /// How long a tenant's connections wait for those of them that hold its buffers.
-  static constexpr Duration kPatience = 5s;
+  static constexpr Duration kTimeout = 5s;
 
   /// Half of `most_bytes` is for what is kept. Tenants are slowed within a quarter, and the last quarter is for what is
   /// already on its way by then.
   Tenants(std::size_t most_descriptors, std::size_t most_bytes, bool is_secure);
 
   /// The tenant stays where it is for the life of the gateway.
-  TenantUse& named(const std::string& name);
-  std::map<std::string, TenantUse>& all() { return tenants_; }
+  TenantState& named(const std::string& name);
+  std::map<std::string, TenantState>& all() { return tenants_; }
 
   /// Says why not, if the tenant may not have so much more.
-  Error check_room(const TenantUse& tenant, std::size_t descriptors, std::size_t kept_bytes) const;
+  Error check_room(const TenantState& tenant, std::size_t descriptors, std::size_t kept_bytes) const;
   /// Notes what one of the tenant's holders has now.
-  void charge(TenantUse& tenant, Holder& holder, const Holdings& holdings, Instant now);
+  void charge(TenantState& tenant, ChargedConnection& connection, const Usage& usage, Instant now);
   /// Lets tenants go on whose buffers have drained, and sheds connections if it must. Returns when it is next due.
   Instant review(Instant now);
 
@@ -74,11 +74,11 @@ class Tenants {
   std::size_t bytes() const { return kept_.used() + buffered_.used(); }
 
  private:
-  bool has_buffers_to_spare(const TenantUse& tenant, std::size_t spare) const;
-  void shed_from(TenantUse& tenant);
+  bool has_buffers_to_spare(const TenantState& tenant, std::size_t spare) const;
+  void shed_from(TenantState& tenant);
 
   Pool descriptors_, kept_, buffered_;
-  std::map<std::string, TenantUse> tenants_;
+  std::map<std::string, TenantState> tenants_;
   Instant next_review_ = kNever;
 };
 

@@ -9,8 +9,10 @@ namespace {
 
 constexpr std::size_t kMiB = 1 << 20;
 
-struct Connection final : Holder {
-  Connection(Tenants& tenants, TenantUse& tenant) : tenants(tenants), tenant(tenant) { tenant.holders.insert(this); }
+struct FakeConnection final : ChargedConnection {
+  FakeConnection(Tenants& tenants, TenantState& tenant) : tenants(tenants), tenant(tenant) {
+    tenant.connections.insert(this);
+  }
   void wake() override { ++wakes; }
   void shed(const Error& why) override {
     ending = why.code;
@@ -18,7 +20,7 @@ struct Connection final : Holder {
   }
 
   Tenants& tenants;
-  TenantUse& tenant;
+  TenantState& tenant;
   int wakes = 0;
   Code ending = Code::ok;
 };
@@ -26,30 +28,30 @@ struct Connection final : Holder {
 /// Tenants are slowed within 256 MiB of buffers.
 class TenantsTest : public testing::Test {
  protected:
-  Connection& hold(TenantUse& tenant, const Holdings& holdings) {
-    Connection& connection = connections_.emplace_back(tenants_, tenant);
-    tenants_.charge(tenant, connection, holdings, now_);
+  FakeConnection& hold(TenantState& tenant, const Usage& usage) {
+    FakeConnection& connection = connections_.emplace_back(tenants_, tenant);
+    tenants_.charge(tenant, connection, usage, now_);
     return connection;
   }
-  Connection& buffer(TenantUse& tenant, std::size_t mib) { return hold(tenant, {.buffered_bytes = mib * kMiB}); }
+  FakeConnection& buffer(TenantState& tenant, std::size_t mib) { return hold(tenant, {.buffered_bytes = mib * kMiB}); }
 
   const Instant now_{1h};
   Tenants tenants_{400, 1024 * kMiB, /*is_secure=*/true};
-  TenantUse &greedy_ = tenants_.named("greedy"), &modest_ = tenants_.named("modest");
-  std::list<Connection> connections_;
+  TenantState &greedy_ = tenants_.named("greedy"), &modest_ = tenants_.named("modest");
+  std::list<FakeConnection> connections_;
 };
 
 TEST_F(TenantsTest, ATenantThatTakesAllThatItMayLeavesRoomForTheNext) {
   while (tenants_.check_room(greedy_, 1, 0).code == Code::ok) hold(greedy_, {.descriptors = 1});
   while (tenants_.check_room(greedy_, 0, kMiB).code == Code::ok) hold(greedy_, {.kept_bytes = kMiB});
-  EXPECT_EQ(greedy_.holdings.descriptors, 300u);
-  EXPECT_EQ(greedy_.holdings.kept_bytes, 384 * kMiB);
+  EXPECT_EQ(greedy_.usage.descriptors, 300u);
+  EXPECT_EQ(greedy_.usage.kept_bytes, 384 * kMiB);
   EXPECT_EQ(tenants_.check_room(greedy_, 1, 0).code, Code::quota_exceeded);
   EXPECT_EQ(tenants_.check_room(modest_, 75, 96 * kMiB).code, Code::ok);
 }
 
 TEST_F(TenantsTest, FullBuffersThatDrainInTimeEndNothingAndSlowNobodyElse) {
-  Connection &idle = buffer(greedy_, 0), &slow = buffer(greedy_, 300), &other = buffer(modest_, 2);
+  FakeConnection &idle = buffer(greedy_, 0), &slow = buffer(greedy_, 300), &other = buffer(modest_, 2);
   EXPECT_TRUE(greedy_.are_buffers_full());
   EXPECT_FALSE(modest_.are_buffers_full());
   EXPECT_EQ(idle.wakes, 1);
@@ -63,9 +65,9 @@ TEST_F(TenantsTest, FullBuffersThatDrainInTimeEndNothingAndSlowNobodyElse) {
 }
 
 TEST_F(TenantsTest, BuffersThatStayFullCostTheHeaviestTenantItsLargestConnections) {
-  Connection &small = buffer(greedy_, 10), &large = buffer(greedy_, 200), &other = buffer(modest_, 50);
+  FakeConnection &small = buffer(greedy_, 10), &large = buffer(greedy_, 200), &other = buffer(modest_, 50);
   EXPECT_TRUE(modest_.are_buffers_full());
-  tenants_.review(now_ + Tenants::kPatience);
+  tenants_.review(now_ + Tenants::kTimeout);
   EXPECT_EQ(large.ending, Code::quota_exceeded);
   EXPECT_EQ(small.ending, Code::ok);
   EXPECT_EQ(other.ending, Code::ok);
@@ -99,7 +101,7 @@ TEST(TimeShare, ATenantPaysOffWhatItOverspentAndItsConnectionsKeepTheirOrder) {
   EXPECT_TRUE(share.may_run(second));
   share.forget(first);
   share.forget(third);
-  EXPECT_FALSE(share.has_line());
+  EXPECT_FALSE(share.has_waiters());
 }
 
 }  // namespace

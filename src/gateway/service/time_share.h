@@ -20,13 +20,13 @@ class TimeShare {
 
   /// Whether the actor may take a turn now. If not it is in line, and a later round wakes it.
   bool may_run(Actor& actor) {
-    const auto place = places_.find(&actor);
-    const bool is_in_line = place != places_.end();
-    if (spent_ < kSlice && (is_in_line ? place->second->is_called : line_.empty())) {
+    const auto position = positions_.find(&actor);
+    const bool is_queued = position != positions_.end();
+    if (spent_ < kSlice && (is_queued ? position->second->is_woken : queue_.empty())) {
       forget(actor);
       return true;
     }
-    if (!is_in_line) places_.emplace(&actor, line_.insert(line_.end(), {&actor}));
+    if (!is_queued) positions_.emplace(&actor, queue_.insert(queue_.end(), {&actor}));
     return false;
   }
 
@@ -35,32 +35,32 @@ class TimeShare {
   /// Wakes those at the head of the line, unless the tenant is still in debt.
   void begin_round(const std::function<void(Actor&)>& wake) {
     spent_ -= std::min(spent_, kSlice);
-    std::size_t called = 0;
-    for (auto next = line_.begin(); spent_ < kSlice && next != line_.end() && called < kMostCalled; ++next, ++called) {
-      next->is_called = true;
+    std::size_t woken = 0;
+    for (auto next = queue_.begin(); spent_ < kSlice && next != queue_.end() && woken < kMostWoken; ++next, ++woken) {
+      next->is_woken = true;
       wake(*next->actor);
     }
   }
 
   /// Must come before the actor is destroyed.
   void forget(Actor& actor) {
-    if (const auto place = places_.extract(&actor)) line_.erase(place.mapped());
+    if (const auto position = positions_.extract(&actor)) queue_.erase(position.mapped());
   }
 
-  bool has_line() const { return !line_.empty(); }
+  bool has_waiters() const { return !queue_.empty(); }
 
  private:
   /// More than a slice has time for.
-  static constexpr std::size_t kMostCalled = 128;
+  static constexpr std::size_t kMostWoken = 128;
 
   struct Waiter {
     Actor* actor;
-    bool is_called = false;
+    bool is_woken = false;
   };
 
   Duration spent_{};
-  std::list<Waiter> line_;
-  std::unordered_map<Actor*, std::list<Waiter>::iterator> places_;
+  std::list<Waiter> queue_;
+  std::unordered_map<Actor*, std::list<Waiter>::iterator> positions_;
 };
 
 }  // namespace weir::gateway

@@ -26,7 +26,7 @@ Result<std::vector<Frame>> decode(Bytes stream, std::size_t piece, Version versi
   return frames;
 }
 
-TEST(Decoder, ReadsTheSameHoweverTheStreamIsCut) {
+TEST(Decoder, ReadsTheSameHoweverTheStreamIsSplit) {
   const std::string stream =
       "\n\r\nSEND\r\na\\cb:1\\n:2\r\na\\cb:again\nempty:\n\r\nhello\0\nSEND\ncontent-length:3\n\n\0\n\0\0"s;
   const std::vector<Frame> expected{{"SEND", {{"a:b", "1\n:2"}, {"empty", ""}}, "hello"},

@@ -10,11 +10,11 @@
 namespace weir::stomp {
 
 /// Until a credential has been accepted, and after.
-inline constexpr FrameLimits kStrangerLimits{.headers = 64, .head_bytes = 16 << 10, .body_bytes = 1 << 10};
+inline constexpr FrameLimits kUnauthenticatedLimits{.headers = 64, .head_bytes = 16 << 10, .body_bytes = 1 << 10};
 inline constexpr FrameLimits kFrameLimits{kMaxAttributes + 8, kMaxSelectorBytes + (64 << 10), kMaxEventBytes};
 
 /// Of the headers that are kept: receipts, ids and destinations.
-inline constexpr std::size_t kMostLabelBytes = 512;
+inline constexpr std::size_t kMostKeptHeaderBytes = 512;
 inline constexpr std::size_t kMostSubscriptions = 65'536, kMostDurables = 64;
 
 // Beyond these the connection is not read until the cluster has answered.
@@ -34,7 +34,7 @@ inline constexpr std::size_t kLargeFrameBytes = kFrameLimits.head_bytes + kFrame
 /// An empty buffer keeps no more memory than this once its connection is idle.
 inline constexpr std::size_t kSpareBytes = 16 << 10;
 
-inline constexpr Duration kConnectPatience = 10s, kFarewellPatience = 20s;
-inline constexpr std::chrono::milliseconds kShortestBeat = 100ms, kLongestBeat = 24h;
+inline constexpr Duration kConnectTimeout = 10s, kCloseTimeout = 20s;
+inline constexpr std::chrono::milliseconds kShortestHeartbeat = 100ms, kLongestHeartbeat = 24h;
 
 }  // namespace weir::stomp

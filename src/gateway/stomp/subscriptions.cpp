@@ -36,20 +36,20 @@ std::string name_part(Bytes text) {
 }
 
 Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt) {
-  const auto id = id_in(frame, caller_.version);
+  const auto id = id_in(frame, client_.version);
   if (!id) return refusal("SUBSCRIBE needs an id header");
   for (const Bytes option : {"activemq.noLocal", "activemq.exclusive", "activemq.retroactive", "browser"})
     if (frame.find(option) == "true") return refusal(fmt::format("{} is not supported", option));
-  if (caller_.host.are_buffers_full() && are_changing()) return Step::wait;
+  if (client_.environment.are_buffers_full() && are_changing()) return Step::wait;
   if (const auto found = live_.find(*id); found != live_.end()) return replace(found->second, frame, receipt);
   if (live_.size() == kMostSubscriptions)
     return Error{Code::quota_exceeded, fmt::format("a connection may have {} subscriptions", kMostSubscriptions)};
 
   const auto name = durable_name(frame);
   if (!name) return name.error();
-  Feed* feed = find(*name);
-  if (feed && (feed->is_leaving() || !feed->has_room())) return Step::wait;
-  if (feed && feed->is_durable())
+  SessionAdapter* adapter = find(*name);
+  if (adapter && (adapter->is_detaching() || !adapter->has_room())) return Step::wait;
+  if (adapter && adapter->is_durable())
     return Error{Code::duplicate_subscription, "that durable subscription is already in use on this connection"};
 
   const auto ack = ack_mode(frame);
@@ -58,33 +58,33 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
   const Subscription subscription{std::string(*id), std::string(destination), *ack};
-  if (Error error = caller_.host.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
-  if (!feed) {
+  if (Error error = client_.environment.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
+  if (!adapter) {
     const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack);
     if (!opened) return opened.error();
-    feed = *opened;
+    adapter = *opened;
   }
-  live_.emplace(*id, Place{feed, feed->subscribe(subscription, *filter, receipt)});
+  live_.emplace(*id, SubscriptionRef{adapter, adapter->subscribe(subscription, *filter, receipt)});
   return Step::done;
 }
 
-Result<Step> Subscriptions::replace(Place place, const Frame& frame, const Receipt& receipt) {
+Result<Step> Subscriptions::replace(SubscriptionRef ref, const Frame& frame, const Receipt& receipt) {
   if (frame.find("replace") != "true")
     return Error{Code::duplicate_subscription, "that id is in use; to change its subscription add replace:true"};
-  const Subscription& current = place.feed->subscription(place.number);
+  const Subscription& current = ref.adapter->subscription(ref.number);
   const auto name = durable_name(frame);
   const auto ack = ack_mode(frame);
-  if (!name || !ack || (!name->empty() && *name != place.feed->name()) || (frame.find("ack") && *ack != current.ack))
+  if (!name || !ack || (!name->empty() && *name != ref.adapter->name()) || (frame.find("ack") && *ack != current.ack))
     return refusal("replace:true can change only the destination and the selector");
-  if (!place.feed->has_room()) return Step::wait;
+  if (!ref.adapter->has_room()) return Step::wait;
   const Bytes destination = frame.find(kDestination).value_or(current.destination);
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
   if (destination.size() > current.destination.size()) {
-    const Error error = caller_.host.check_room_to_keep(destination.size() - current.destination.size());
+    const Error error = client_.environment.check_room_to_keep(destination.size() - current.destination.size());
     if (error.code != Code::ok) return error;
   }
-  place.feed->replace(place.number, std::string(destination), *filter, receipt);
+  ref.adapter->replace(ref.number, std::string(destination), *filter, receipt);
   return Step::done;
 }
 
@@ -93,27 +93,27 @@ Result<Step> Subscriptions::unsubscribe(const Frame& frame, const Receipt& recei
   if (!name) return name.error();
   if (!name->empty()) return erase(*name, receipt);
 
-  const auto id = id_in(frame, caller_.version);
+  const auto id = id_in(frame, client_.version);
   const auto found = id ? live_.find(*id) : live_.end();
   if (found == live_.end()) return Error{Code::unknown_subscription, "no subscription on this connection has that id"};
-  const auto [feed, number] = found->second;
-  if (!feed->is_durable() && !feed->has_room()) return Step::wait;
-  if (feed->is_durable()) {
-    feed->leave(receipt, receipt.has_value());
+  const auto [adapter, number] = found->second;
+  if (!adapter->is_durable() && !adapter->has_room()) return Step::wait;
+  if (adapter->is_durable()) {
+    adapter->detach(receipt, receipt.has_value());
   } else {
-    feed->unsubscribe(number, receipt);
+    adapter->unsubscribe(number, receipt);
   }
   live_.erase(found);
   return Step::done;
 }
 
 Result<Step> Subscriptions::erase(const std::string& name, const Receipt& receipt) {
-  Feed* const present = find(name);
-  if (present && present->is_leaving()) return Step::wait;
-  const Result<Feed*> feed = present ? present : open(name, AckMode::automatic);
-  if (!feed) return feed.error();
-  forget(**feed);
-  (*feed)->erase(receipt);
+  SessionAdapter* const present = find(name);
+  if (present && present->is_detaching()) return Step::wait;
+  const Result<SessionAdapter*> adapter = present ? present : open(name, AckMode::automatic);
+  if (!adapter) return adapter.error();
+  forget(**adapter);
+  (*adapter)->erase(receipt);
   return Step::done;
 }
 
@@ -127,66 +127,67 @@ Result<Step> Subscriptions::acknowledge(const Frame& frame, const Receipt& recei
   }
   if (!message_id) return refusal("ACK needs an id header, with the value of a message's ack header");
   if (!id) {
-    for (const auto& feed : feeds_) feed->acknowledge(std::string(*message_id));
+    for (const auto& adapter : adapters_) adapter->acknowledge(std::string(*message_id));
   } else if (const auto found = live_.find(*id); found != live_.end()) {
-    found->second.feed->acknowledge(std::string(*message_id));
+    found->second.adapter->acknowledge(std::string(*message_id));
   }
-  caller_.answer(receipt);
+  client_.answer(receipt);
   return Step::done;
 }
 
-void Subscriptions::leave_all(bool is_listening) {
+void Subscriptions::detach_all(bool is_listening) {
   live_.clear();
-  for (const auto& feed : feeds_) feed->leave({}, is_listening);
+  for (const auto& adapter : adapters_) adapter->detach({}, is_listening);
 }
 
 Instant Subscriptions::advance(Instant now) {
   Instant due = kNever;
-  const std::uint64_t written = caller_.line.written();
-  feeds_.remove_if([&](const auto& feed) {
-    const Instant wanted = feed->advance(now);
-    if (feed->is_over()) {
-      forget(*feed);
+  const std::uint64_t written = client_.transport.written();
+  adapters_.remove_if([&](const auto& adapter) {
+    const Instant wanted = adapter->advance(now);
+    if (adapter->is_over()) {
+      forget(*adapter);
     } else {
       due = std::min(due, wanted);
     }
-    return feed->is_over();
+    return adapter->is_over();
   });
   // The feeds share the room in the connection's output, so they take turns to go first.
-  if (caller_.line.written() != written && !feeds_.empty()) feeds_.splice(feeds_.end(), feeds_, feeds_.begin());
+  if (client_.transport.written() != written && !adapters_.empty())
+    adapters_.splice(adapters_.end(), adapters_, adapters_.begin());
   return due;
 }
 
 std::size_t Subscriptions::buffered_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& feed : feeds_) bytes += feed->buffered_bytes();
+  for (const auto& adapter : adapters_) bytes += adapter->buffered_bytes();
   return bytes;
 }
 
-bool Subscriptions::are_changing() const { return std::ranges::any_of(feeds_, &Feed::is_changing); }
+bool Subscriptions::are_changing() const { return std::ranges::any_of(adapters_, &SessionAdapter::is_changing); }
 
 Result<std::string> Subscriptions::durable_name(const Frame& frame) const {
   const auto name = frame.find("activemq.subscriptionName");
   if (!name) return std::string();
-  if (caller_.client_id.empty()) return refusal("a durable subscription needs a client-id header in CONNECT");
-  return fmt::format("stomp:{}:{}", name_part(caller_.client_id), name_part(*name));
+  if (client_.client_id.empty()) return refusal("a durable subscription needs a client-id header in CONNECT");
+  return fmt::format("stomp:{}:{}", name_part(client_.client_id), name_part(*name));
 }
 
-Result<Feed*> Subscriptions::open(const std::string& name, AckMode ack) {
-  if (!name.empty() && feeds_.size() - (find("") != nullptr) >= kMostDurables)
+Result<SessionAdapter*> Subscriptions::open(const std::string& name, AckMode ack) {
+  if (!name.empty() && adapters_.size() - (find("") != nullptr) >= kMostDurables)
     return Error{Code::quota_exceeded, fmt::format("a connection may have {} durable subscriptions", kMostDurables)};
-  auto feed = Feed::open(caller_, name, ack);
-  if (!feed) return feed.error();
-  return feeds_.emplace_back(std::move(*feed)).get();
+  auto adapter = SessionAdapter::open(client_, name, ack);
+  if (!adapter) return adapter.error();
+  return adapters_.emplace_back(std::move(*adapter)).get();
 }
 
-Feed* Subscriptions::find(const std::string& name) const {
-  const auto found = std::ranges::find(feeds_, name, &Feed::name);
-  return found == feeds_.end() ? nullptr : found->get();
+SessionAdapter* Subscriptions::find(const std::string& name) const {
+  const auto found = std::ranges::find(adapters_, name, &SessionAdapter::name);
+  return found == adapters_.end() ? nullptr : found->get();
 }
 
-void Subscriptions::forget(const Feed& feed) {
-  std::erase_if(live_, [&](const auto& entry) { return entry.second.feed == &feed; });
+void Subscriptions::forget(const SessionAdapter& adapter) {
+  std::erase_if(live_, [&](const auto& entry) { return entry.second.adapter == &adapter; });
 }
 
 }  // namespace weir::stomp

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "gateway/stomp/feed.h"
+#include "gateway/stomp/session_adapter.h"
 
 namespace weir::stomp {
 
@@ -12,38 +12,38 @@ enum class Step : std::uint8_t { done, wait };
 /// One connection's subscriptions, by the ids that the client chose, and the feeds that serve them.
 class Subscriptions {
  public:
-  explicit Subscriptions(Caller& caller) : caller_(caller) {}
+  explicit Subscriptions(StompClient& client) : client_(client) {}
 
   Result<Step> subscribe(const Frame& frame, const Receipt& receipt);
   Result<Step> unsubscribe(const Frame& frame, const Receipt& receipt);
   Result<Step> acknowledge(const Frame& frame, const Receipt& receipt);
   /// See Feed::leave().
-  void leave_all(bool is_listening);
+  void detach_all(bool is_listening);
 
   /// Returns when it is next due.
   Instant advance(Instant now);
 
   std::size_t buffered_bytes() const;
   bool are_changing() const;
-  bool are_over() const { return feeds_.empty(); }
+  bool are_over() const { return adapters_.empty(); }
 
  private:
-  struct Place {
-    Feed* feed;
+  struct SubscriptionRef {
+    SessionAdapter* adapter;
     SubscriptionId number;
   };
 
-  Result<Step> replace(Place place, const Frame& frame, const Receipt& receipt);
+  Result<Step> replace(SubscriptionRef ref, const Frame& frame, const Receipt& receipt);
   Result<Step> erase(const std::string& name, const Receipt& receipt);
   /// Of the session for a durable subscription. Empty if the frame names none.
   Result<std::string> durable_name(const Frame& frame) const;
-  Result<Feed*> open(const std::string& name, AckMode ack);
-  Feed* find(const std::string& name) const;
-  void forget(const Feed& feed);
+  Result<SessionAdapter*> open(const std::string& name, AckMode ack);
+  SessionAdapter* find(const std::string& name) const;
+  void forget(const SessionAdapter& adapter);
 
-  Caller& caller_;
-  std::list<std::unique_ptr<Feed>> feeds_;
-  std::map<std::string, Place, std::less<>> live_;
+  StompClient& client_;
+  std::list<std::unique_ptr<SessionAdapter>> adapters_;
+  std::map<std::string, SubscriptionRef, std::less<>> live_;
 };
 
 /// Fits any text into the name of a publisher or session. Different texts stay different, and have no colon.

@@ -36,7 +36,7 @@ Handshake refusal() {
 
 }  // namespace
 
-Handshake shake_hands(Bytes text) {
+Handshake answer_upgrade(Bytes text) {
   beast::http::request_parser<beast::http::empty_body> parser;
   parser.header_limit(text.size() + 1);
   beast::error_code failure;

@@ -22,7 +22,7 @@ struct Handshake {
 };
 
 /// Answers an HTTP request, given up to and including its blank line.
-Handshake shake_hands(Bytes request);
+Handshake answer_upgrade(Bytes request);
 
 void write(Buffer& out, Opcode opcode, Bytes payload);
 /// As text if it is UTF-8, which is what browsers' libraries expect, and otherwise as binary.

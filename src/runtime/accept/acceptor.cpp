@@ -21,7 +21,7 @@ constexpr std::size_t kMostBytes = 48 << 10;
 /// A port's callers are not served while so many of its arrivals have not been taken.
 constexpr std::size_t kMostUntaken = 512;
 /// With so many in line, some will have given up, and it pays to look before doing the work of a handshake.
-constexpr std::size_t kLongLine = 64;
+constexpr std::size_t kLongQueue = 64;
 constexpr int kAcceptsPerPass = 128, kStepsPerPass = 64;
 constexpr Duration kLongestPass = 1ms, kAcceptPause = 20ms;
 
@@ -44,8 +44,8 @@ class Acceptor::Loop {
     std::shared_ptr<std::atomic<std::size_t>> untaken = std::make_shared<std::atomic<std::size_t>>();
     Instant accept_at = kNever;  ///< Set while callers may be waiting in the kernel's queue.
   };
-  struct Caller {
-    Arrival arrival;
+  struct PendingConnection {
+    AcceptedConnection accepted;
     Instant deadline = kNever;
     Instant begun_at = kNever;  ///< When it was first served.
     std::size_t bytes_read = 0;
@@ -57,38 +57,38 @@ class Acceptor::Loop {
   void accept_from(Port& port, Instant now);
   void make_room();
   bool serve(Instant now);
-  bool serve_one(BySource& line, Instant now);
+  bool serve_one(BySource& queue, Instant now);
   bool make_room_for_handshake(const Source& source, Instant now);
-  void read(Id id, Caller& caller);
-  void hand_over(Id id, Caller& caller);
-  void on_tls_failure(Caller& caller);
+  void read(Id id, PendingConnection& pending);
+  void hand_over(Id id, PendingConnection& pending);
+  void on_tls_failure(PendingConnection& pending);
   bool watch(int operation, int descriptor, std::uint32_t events, Id id);
-  void set_deadline(Id id, Caller& caller, Instant deadline);
+  void set_deadline(Id id, PendingConnection& pending, Instant deadline);
   void drop(Id id);
-  Port& port_of(const Caller& caller) { return ports_[caller.arrival.source.front()]; }
+  Port& port_of(const PendingConnection& pending) { return ports_[pending.accepted.source.front()]; }
 
   const Options options_;
   Metrics& metrics_;
   std::vector<Port> ports_;
   os::Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
-  os::Inbox stop_bell_;
+  os::Inbox stop_event_;
   std::atomic<bool> is_stopping_ = false;
 
   /// To epoll, a port is known by its index, the bell by the number after, and callers by all higher numbers.
   Id last_id_;
-  std::map<Id, Caller> callers_;
+  std::map<Id, PendingConnection> pending_;
   std::set<std::pair<Instant, Id>> deadlines_;
-  BySource everyone_, handshaking_;
+  BySource all_pending_, handshaking_;
   /// Those with bytes to read. Callers that we have heard before have their own line, so that handshakes get finished.
-  BySource first_line_, later_line_;
+  BySource unread_queue_, started_queue_;
   Buffer input_;
-  os::LogLimiter tls_complaints_;
+  os::LogLimiter tls_log_limiter_;
   std::thread thread_;
 };
 
 Acceptor::Loop::Loop(std::vector<Listener> listeners, Options options, Metrics& metrics)
     : options_(std::move(options)), metrics_(metrics), last_id_(listeners.size()) {
-  WEIR_CHECK(epoll_ && watch(EPOLL_CTL_ADD, stop_bell_.bell(), EPOLLIN, last_id_));
+  WEIR_CHECK(epoll_ && watch(EPOLL_CTL_ADD, stop_event_.event_fd(), EPOLLIN, last_id_));
   for (Listener& listener : listeners) {
     WEIR_CHECK(watch(EPOLL_CTL_ADD, *listener.socket, EPOLLIN | EPOLLET, ports_.size()));
     ports_.push_back({std::move(listener)});
@@ -98,7 +98,7 @@ Acceptor::Loop::Loop(std::vector<Listener> listeners, Options options, Metrics& 
 
 Acceptor::Loop::~Loop() {
   is_stopping_ = true;
-  stop_bell_.ring();
+  stop_event_.notify();
   thread_.join();
 }
 
@@ -114,7 +114,7 @@ void Acceptor::Loop::run() {
       ++metrics_.dropped_for_silence;
       drop(deadlines_.begin()->second);
     }
-    metrics_.waiting = callers_.size();
+    metrics_.waiting = pending_.size();
     due = next_due(now, /*is_stuck=*/!has_served);
   }
 }
@@ -122,7 +122,7 @@ void Acceptor::Loop::run() {
 Instant Acceptor::Loop::next_due(Instant now, bool is_stuck) const {
   Instant due = deadlines_.empty() ? now + 1h : deadlines_.begin()->first;
   for (const Port& port : ports_) due = std::min(due, port.accept_at);
-  if (first_line_.empty() && later_line_.empty()) return due;
+  if (unread_queue_.empty() && started_queue_.empty()) return due;
   // Poll while stuck: no event tells us when an arrival has been taken.
   return std::min(due, is_stuck ? now + 1ms : now);
 }
@@ -136,12 +136,12 @@ void Acceptor::Loop::wait_for_input(Instant until) {
     const Id id = events[index].data.u64;
     if (id < ports_.size()) {
       ports_[id].accept_at = Instant();
-    } else if (const auto found = callers_.find(id); found != callers_.end()) {
-      Caller& caller = found->second;
-      const bool is_new = caller.begun_at == kNever;
-      (is_new ? first_line_ : later_line_).add(caller.arrival.source, id);
+    } else if (const auto found = pending_.find(id); found != pending_.end()) {
+      PendingConnection& pending = found->second;
+      const bool is_new = pending.begun_at == kNever;
+      (is_new ? unread_queue_ : started_queue_).add(pending.accepted.source, id);
       // The wait for its first turn is not the caller's fault, however long a crowd makes it.
-      if (is_new) set_deadline(id, caller, kNever);
+      if (is_new) set_deadline(id, pending, kNever);
     }
   }
 }
@@ -162,11 +162,11 @@ void Acceptor::Loop::accept_from(Port& port, Instant now) {
     const Id id = ++last_id_;
     if (!watch(EPOLL_CTL_ADD, *socket, EPOLLIN | EPOLLONESHOT, id)) continue;
     const Source source = source_of(&port - ports_.data(), from);
-    Caller& caller = callers_[id];
-    caller = {{.socket = std::move(socket), .source = source}};
-    set_deadline(id, caller, now + options_.patience);
-    everyone_.add(source, id);
-    if (!port.listener.tls && port.listener.judge({}) == Opening::complete) hand_over(id, caller);
+    PendingConnection& pending = pending_[id];
+    pending = {{.socket = std::move(socket), .source = source}};
+    set_deadline(id, pending, now + options_.timeout);
+    all_pending_.add(source, id);
+    if (!port.listener.tls && port.listener.check_first_message({}) == FirstMessage::complete) hand_over(id, pending);
     make_room();
   }
 }
@@ -175,53 +175,53 @@ void Acceptor::Loop::accept_from(Port& port, Instant now) {
 void Acceptor::Loop::make_room() {
   std::size_t room = options_.capacity();
   for (const Port& port : ports_) room -= std::min<std::size_t>(room, *port.untaken);
-  while (callers_.size() > room) {
+  while (pending_.size() > room) {
     ++metrics_.evicted;
-    drop(everyone_.first_to_drop());
+    drop(all_pending_.first_to_drop());
   }
 }
 
 /// Returns whether anyone was served.
 bool Acceptor::Loop::serve(Instant now) {
   bool has_served = false;
-  for (int step = 0; step < kStepsPerPass && !(first_line_.empty() && later_line_.empty()); ++step) {
+  for (int step = 0; step < kStepsPerPass && !(unread_queue_.empty() && started_queue_.empty()); ++step) {
     // A handshake takes one step from the first line and one or two from the other, which must keep up.
-    for (BySource* line : {&later_line_, &later_line_, &first_line_})
-      if (!line->empty()) has_served |= serve_one(*line, now);
+    for (BySource* queue : {&started_queue_, &started_queue_, &unread_queue_})
+      if (!queue->empty()) has_served |= serve_one(*queue, now);
     if (Instant::clock::now() - now >= kLongestPass) break;
   }
   return has_served;
 }
 
-bool Acceptor::Loop::serve_one(BySource& line, Instant now) {
-  const Id id = line.next_to_serve();
-  Caller& caller = callers_.at(id);
-  Arrival& arrival = caller.arrival;
-  const Port& port = port_of(caller);
+bool Acceptor::Loop::serve_one(BySource& queue, Instant now) {
+  const Id id = queue.next_to_serve();
+  PendingConnection& pending = pending_.at(id);
+  AcceptedConnection& accepted = pending.accepted;
+  const Port& port = port_of(pending);
   if (*port.untaken >= std::min(kMostUntaken, options_.capacity() / (2 * ports_.size()) + 1)) return false;
-  if (port.listener.tls && !arrival.tls) {
-    if (line.size() > kLongLine && has_hung_up(arrival.socket)) {
+  if (port.listener.tls && !accepted.tls) {
+    if (queue.size() > kLongQueue && has_hung_up(accepted.socket)) {
       drop(id);
       return true;
     }
-    if (!make_room_for_handshake(arrival.source, now)) return false;
-    arrival.tls = std::make_unique<tls::Stream>(port.listener.tls);
-    handshaking_.add(arrival.source, id);
+    if (!make_room_for_handshake(accepted.source, now)) return false;
+    accepted.tls = std::make_unique<tls::Stream>(port.listener.tls);
+    handshaking_.add(accepted.source, id);
   }
-  if (caller.begun_at == kNever) {
-    caller.begun_at = now;
-    set_deadline(id, caller, now + options_.patience);
+  if (pending.begun_at == kNever) {
+    pending.begun_at = now;
+    set_deadline(id, pending, now + options_.timeout);
   }
-  line.remove(arrival.source, id);
-  read(id, caller);
+  queue.remove(accepted.source, id);
+  read(id, pending);
   return true;
 }
 
 bool Acceptor::Loop::make_room_for_handshake(const Source& source, Instant now) {
   if (handshaking_.size() < options_.most_handshakes) return true;
   const Id id = handshaking_.first_to_drop();
-  const Caller& other = callers_.at(id);
-  if (now - other.begun_at < options_.grace && !handshaking_.has_clearly_fewer(source, other.arrival.source))
+  const PendingConnection& other = pending_.at(id);
+  if (now - other.begun_at < options_.grace && !handshaking_.has_clearly_fewer(source, other.accepted.source))
     return false;
   ++metrics_.evicted;
   drop(id);
@@ -229,20 +229,20 @@ bool Acceptor::Loop::make_room_for_handshake(const Source& source, Instant now) 
 }
 
 /// Takes one step of the caller's handshake or opening message. Then the caller is dropped, handed over or watched.
-void Acceptor::Loop::read(Id id, Caller& caller) {
-  Arrival& arrival = caller.arrival;
-  tls::Stream* const tls = arrival.tls.get();
-  const int socket = *arrival.socket;
+void Acceptor::Loop::read(Id id, PendingConnection& pending) {
+  AcceptedConnection& accepted = pending.accepted;
+  tls::Stream* const tls = accepted.tls.get();
+  const int socket = *accepted.socket;
   input_.clear();
   const ssize_t count =
       tls ? tls->receive(socket, input_, kReadBytes) : ::recv(socket, input_.room(kReadBytes), kReadBytes, 0);
   const bool is_over = count == 0 || (count < 0 && errno != EAGAIN && errno != EINTR);
   if (count > 0 && !tls) input_.commit(count);
-  if (count > 0) caller.bytes_read += count;
-  arrival.bytes += input_.view();
+  if (count > 0) pending.bytes_read += count;
+  accepted.bytes += input_.view();
 
   if (tls) {
-    if (is_over && !tls->failure().empty()) on_tls_failure(caller);
+    if (is_over && !tls->failure().empty()) on_tls_failure(pending);
     // A new socket's buffer holds all that a handshake sends, so there is no need ever to wait for room in it.
     Buffer nothing;
     tls->send(socket, nothing);
@@ -250,35 +250,38 @@ void Acceptor::Loop::read(Id id, Caller& caller) {
   }
   if (is_over) return drop(id);
 
-  const bool may_speak = !tls || tls->is_established() || !arrival.bytes.empty();
-  const Opening opening = may_speak ? port_of(caller).listener.judge(arrival.bytes) : Opening::incomplete;
-  if (opening == Opening::complete) return hand_over(id, caller);
-  if (opening == Opening::garbage || caller.bytes_read > kMostBytes) {
+  const bool can_carry_data = !tls || tls->is_established() || !accepted.bytes.empty();
+  const FirstMessage first_message =
+      can_carry_data ? port_of(pending).listener.check_first_message(accepted.bytes) : FirstMessage::incomplete;
+  if (first_message == FirstMessage::complete) return hand_over(id, pending);
+  if (first_message == FirstMessage::garbage || pending.bytes_read > kMostBytes) {
     ++metrics_.dropped_for_garbage;
     return drop(id);
   }
   if (!watch(EPOLL_CTL_MOD, socket, EPOLLIN | EPOLLONESHOT, id)) drop(id);
 }
 
-void Acceptor::Loop::hand_over(Id id, Caller& caller) {
-  const Port& port = port_of(caller);
-  watch(EPOLL_CTL_DEL, *caller.arrival.socket, 0, id);
+void Acceptor::Loop::hand_over(Id id, PendingConnection& pending) {
+  const Port& port = port_of(pending);
+  watch(EPOLL_CTL_DEL, *pending.accepted.socket, 0, id);
   ++*port.untaken;
-  std::shared_ptr<Arrival> arrival(new Arrival(std::move(caller.arrival)), [untaken = port.untaken](Arrival* taken) {
-    delete taken;
-    --*untaken;
-  });
+  std::shared_ptr<AcceptedConnection> accepted(new AcceptedConnection(std::move(pending.accepted)),
+                                               [untaken = port.untaken](AcceptedConnection* taken) {
+                                                 delete taken;
+                                                 --*untaken;
+                                               });
   drop(id);
-  port.listener.on_arrival(std::move(arrival));
+  port.listener.on_accepted(std::move(accepted));
 }
 
-void Acceptor::Loop::on_tls_failure(Caller& caller) {
-  const Listener& listener = port_of(caller).listener;
-  tls::Stream& tls = *caller.arrival.tls;
+void Acceptor::Loop::on_tls_failure(PendingConnection& pending) {
+  const Listener& listener = port_of(pending).listener;
+  tls::Stream& tls = *pending.accepted.tls;
   ++metrics_.tls_failures;
-  if (const auto line = tls_complaints_.pass("with " + listener.caller + ": " + tls.failure(), Instant::clock::now()))
-    os::log("tls_failed", *line);
-  if (tls.peer_is_plain()) tls.outgoing().append(listener.answer_to_plain);
+  if (const auto message =
+          tls_log_limiter_.pass("with " + listener.client_kind + ": " + tls.failure(), Instant::clock::now()))
+    os::log("tls_failed", *message);
+  if (tls.peer_is_plain()) tls.outgoing().append(listener.reply_to_plaintext);
 }
 
 bool Acceptor::Loop::watch(int operation, int descriptor, std::uint32_t events, Id id) {
@@ -286,18 +289,18 @@ bool Acceptor::Loop::watch(int operation, int descriptor, std::uint32_t events, 
   return epoll_ctl(*epoll_, operation, descriptor, &event) == 0;
 }
 
-void Acceptor::Loop::set_deadline(Id id, Caller& caller, Instant deadline) {
-  deadlines_.erase({caller.deadline, id});
-  caller.deadline = deadline;
+void Acceptor::Loop::set_deadline(Id id, PendingConnection& pending, Instant deadline) {
+  deadlines_.erase({pending.deadline, id});
+  pending.deadline = deadline;
   if (deadline != kNever) deadlines_.emplace(deadline, id);
 }
 
 void Acceptor::Loop::drop(Id id) {
-  Caller& caller = callers_.at(id);
-  set_deadline(id, caller, kNever);
-  const Source& source = caller.arrival.source;
-  for (BySource* set : {&everyone_, &handshaking_, &first_line_, &later_line_}) set->remove(source, id);
-  callers_.erase(id);
+  PendingConnection& pending = pending_.at(id);
+  set_deadline(id, pending, kNever);
+  const Source& source = pending.accepted.source;
+  for (BySource* set : {&all_pending_, &handshaking_, &unread_queue_, &started_queue_}) set->remove(source, id);
+  pending_.erase(id);
 }
 
 Acceptor::Acceptor(std::vector<Listener> listeners, Options options, Metrics& metrics)

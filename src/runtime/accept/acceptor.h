@@ -14,7 +14,7 @@ namespace weir::accept {
 
 /// A connection that has finished its TLS handshake and sent its opening message. Whoever takes it moves the socket and
 /// the stream out and lets go of the rest, which tells the acceptor that it has been taken.
-struct Arrival {
+struct AcceptedConnection {
   os::Descriptor socket;
   std::unique_ptr<tls::Stream> tls;  ///< Null for plain TCP. It has nothing waiting to be sent.
   std::string bytes;                 ///< All that the caller has said so far, decrypted.
@@ -22,16 +22,16 @@ struct Arrival {
 };
 
 /// What a caller's first bytes amount to.
-enum class Opening : std::uint8_t { incomplete, complete, garbage };
+enum class FirstMessage : std::uint8_t { incomplete, complete, garbage };
 
 /// One port. Its functions are called on the acceptor's thread.
 struct Listener {
   os::Descriptor socket;
   tls::Context tls;
-  std::string caller;           ///< Who calls this port, for the log: "a client", for one.
-  std::string answer_to_plain;  ///< Sent to a caller who does not speak TLS, if the port needs it.
-  std::function<Opening(Bytes)> judge;
-  std::function<void(std::shared_ptr<Arrival>)> on_arrival;
+  std::string client_kind;         ///< Who calls this port, for the log: "a client", for one.
+  std::string reply_to_plaintext;  ///< Sent to a caller who does not speak TLS, if the port needs it.
+  std::function<FirstMessage(Bytes)> check_first_message;
+  std::function<void(std::shared_ptr<AcceptedConnection>)> on_accepted;
 };
 
 /// Written by the acceptor's thread, and read by any.
@@ -51,7 +51,7 @@ class Acceptor {
     /// How many connections may wait here, which is whatever descriptors the rest of the process can spare.
     std::function<std::size_t()> capacity;
     /// To say something, and then as long again to finish. It is enough for a handshake over a slow and lossy path.
-    Duration patience = 10s;
+    Duration timeout = 10s;
     /// Of those that wait, how many may have begun a handshake, which takes tens of KiB.
     std::size_t most_handshakes = 4096;
     /// A handshake younger than this gives way only to a source that has fewer. Otherwise a crowd of honest callers

@@ -20,12 +20,12 @@ Source of_ipv4(std::uint64_t port, const std::uint8_t* address) {
 
 }  // namespace
 
-Source source_of(std::uint64_t port, const os::Endpoint& caller) {
-  if (caller.family() == AF_INET) {
-    const in_addr& address = reinterpret_cast<const sockaddr_in*>(caller.get())->sin_addr;
+Source source_of(std::uint64_t port, const os::Endpoint& remote) {
+  if (remote.family() == AF_INET) {
+    const in_addr& address = reinterpret_cast<const sockaddr_in*>(remote.get())->sin_addr;
     return of_ipv4(port, reinterpret_cast<const std::uint8_t*>(&address));
   }
-  const in6_addr& address = reinterpret_cast<const sockaddr_in6*>(caller.get())->sin6_addr;
+  const in6_addr& address = reinterpret_cast<const sockaddr_in6*>(remote.get())->sin6_addr;
   if (IN6_IS_ADDR_V4MAPPED(&address)) return of_ipv4(port, address.s6_addr + 12);
   return {port, big_endian(address.s6_addr, 6), big_endian(address.s6_addr + 6, 2)};
 }

@@ -14,7 +14,7 @@ namespace weir::accept {
 /// or a /48), and the caller's host (an IPv4 address or a /64).
 using Source = std::array<std::uint64_t, 3>;
 
-Source source_of(std::uint64_t port, const os::Endpoint& caller);
+Source source_of(std::uint64_t port, const os::Endpoint& remote);
 
 /// A set of connections, grouped by source, which says whom to serve next and whom to drop first so that one source
 /// cannot crowd out another. Ports share evenly, then the networks that call a port, then the hosts in a network. So it

@@ -9,7 +9,7 @@ Source from(const std::string& host, std::uint64_t port = 0) {
   return source_of(port, *os::Endpoint::numeric({host, 1}));
 }
 
-TEST(BySource, AnIpv6CallerIsItsWholeSubnetAndAMappedOneIsIpv4) {
+TEST(BySource, AnIpv6ClientIsItsWholeSubnetAndAMappedOneIsIpv4) {
   EXPECT_EQ(from("2001:db8:1:2::1"), from("2001:db8:1:2::ffff"));
   EXPECT_NE(from("2001:db8:1:2::1"), from("2001:db8:1:3::1"));
   EXPECT_EQ(from("::ffff:10.0.0.7"), from("10.0.0.7"));

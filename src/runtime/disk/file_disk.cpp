@@ -5,26 +5,26 @@
 namespace weir::disk {
 namespace {
 
-constexpr Duration kTendEvery = 250ms;
+constexpr Duration kHousekeepingInterval = 250ms;
 /// A broker is busy if it appends so much between tendings.
 constexpr std::uint64_t kBusyBytes = 64 << 10;
 
 }  // namespace
 
 FileDisk::FileDisk(os::Descriptor folder, Options options)
-    : bell_(options.bell),
+    : event_fd_(options.event_fd),
       writer_(std::move(folder), options.segment_bytes),
       reader_(writer_.folder()),
       recent_(options.recent_bytes),
-      free_bytes_(writer_.tend(Instant::clock::now())),
-      worker_("weir-disk", [this] { tend(); }) {
-  if (!options.always_on_thread) kernel_.emplace(bell_);
+      free_bytes_(writer_.do_housekeeping(Instant::clock::now())),
+      worker_("weir-disk", [this] { do_housekeeping(); }) {
+  if (!options.always_on_thread) aio_.emplace(event_fd_);
 }
 
 FileDisk::~FileDisk() {
   stopping_ = true;
   flush(0);
-  for (take_flushed(); with_ != With::nobody; take_flushed()) std::this_thread::sleep_for(1ms);
+  for (take_flushed(); executor_ != Executor::none; take_flushed()) std::this_thread::sleep_for(1ms);
 }
 
 std::string FileDisk::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
@@ -40,82 +40,82 @@ void FileDisk::append(std::uint64_t segment, Buffer bytes) { appends_.emplace_ba
 
 void FileDisk::flush(std::uint64_t token) {
   next_.token = token;
-  if (with_ == With::nobody) begin_round();
+  if (executor_ == Executor::none) begin_batch();
 }
 
 void FileDisk::remove(std::uint64_t segment) {
   // What has been appended may be what replaces this segment.
-  if (with_ == With::nobody && appends_.empty()) return give_removal(segment);
+  if (executor_ == Executor::none && appends_.empty()) return post_removal(segment);
   next_.removals.push_back(segment);
-  if (with_ == With::nobody) begin_round();
+  if (executor_ == Executor::none) begin_batch();
 }
 
-void FileDisk::give_removal(std::uint64_t segment) {
+void FileDisk::post_removal(std::uint64_t segment) {
   recent_.forget(segment);
   reader_.forget(segment);
-  worker_.give([this, segment] {
+  worker_.post([this, segment] {
     if (!gave_up_) writer_.remove(segment);
   });
 }
 
-void FileDisk::begin_round() {
+void FileDisk::begin_batch() {
   for (const auto& [segment, bytes] : appends_) {
     recent_.append(segment, bytes.view());
-    bytes_since_tending_ += bytes.size();
+    bytes_this_interval_ += bytes.size();
   }
   appends_.clear();
-  round_ = std::exchange(next_, {});
-  round_.writes = recent_.take_writes();
-  round_.is_busy = std::max(bytes_since_tending_, bytes_before_tending_) >= kBusyBytes;
-  const bool is_usual = round_.writes.size() == 1 && ready_.takes(round_.writes[0]);
-  if (is_usual && kernel_ && kernel_->start(ready_.file, round_.writes[0]))
-    with_ = With::kernel;
+  current_ = std::exchange(next_, {});
+  current_.writes = recent_.take_writes();
+  current_.is_busy = std::max(bytes_this_interval_, bytes_last_interval_) >= kBusyBytes;
+  const bool fits_allocated_space = current_.writes.size() == 1 && ready_.covers(current_.writes[0]);
+  if (fits_allocated_space && aio_ && aio_->start(ready_.file, current_.writes[0]))
+    executor_ = Executor::aio;
   else
-    give_round_to_thread();
+    post_batch_to_thread();
 
-  if (const Instant now = Instant::clock::now(); now > next_tending_) {
-    next_tending_ = now + kTendEvery;
-    bytes_before_tending_ = std::exchange(bytes_since_tending_, 0);
-    worker_.give([this] { tend(); });
+  if (const Instant now = Instant::clock::now(); now > next_housekeeping_) {
+    next_housekeeping_ = now + kHousekeepingInterval;
+    bytes_last_interval_ = std::exchange(bytes_this_interval_, 0);
+    worker_.post([this] { do_housekeeping(); });
   }
 }
 
-void FileDisk::give_round_to_thread() {
-  with_ = With::thread;
-  worker_.give([this] {
-    for (const Write& write : round_.writes) gave_up_ = gave_up_ || !write_when_there_is_room(write);
+void FileDisk::post_batch_to_thread() {
+  executor_ = Executor::thread;
+  worker_.post([this] {
+    for (const Write& write : current_.writes) gave_up_ = gave_up_ || !write_when_there_is_room(write);
     ready_ = gave_up_ ? SegmentWriter::Space{} : writer_.ready_space();
     thread_is_done_ = true;
-    eventfd_write(bell_, 1);
+    eventfd_write(event_fd_, 1);
   });
 }
 
-bool FileDisk::has_round_ended() {
-  if (with_ != With::kernel) return with_ == With::thread && thread_is_done_.exchange(false);
-  const std::optional<std::int64_t> outcome = kernel_->outcome();
+bool FileDisk::has_batch_ended() {
+  if (executor_ != Executor::aio) return executor_ == Executor::thread && thread_is_done_.exchange(false);
+  const std::optional<std::int64_t> outcome = aio_->outcome();
   if (!outcome) return false;
-  if (SegmentWriter::was_whole(round_.writes[0], *outcome)) return true;
-  give_round_to_thread();
+  if (SegmentWriter::is_complete(current_.writes[0], *outcome)) return true;
+  post_batch_to_thread();
   return false;
 }
 
 std::optional<std::uint64_t> FileDisk::take_flushed() {
-  if (!has_round_ended()) return std::nullopt;
-  with_ = With::nobody;
-  const std::optional<std::uint64_t> token = round_.token;
-  for (const std::uint64_t segment : round_.removals) give_removal(segment);
+  if (!has_batch_ended()) return std::nullopt;
+  executor_ = Executor::none;
+  const std::optional<std::uint64_t> token = current_.token;
+  for (const std::uint64_t segment : current_.removals) post_removal(segment);
   if (appends_.empty())
-    for (const std::uint64_t segment : std::exchange(next_.removals, {})) give_removal(segment);
-  if (next_.token || !next_.removals.empty()) begin_round();
+    for (const std::uint64_t segment : std::exchange(next_.removals, {})) post_removal(segment);
+  if (next_.token || !next_.removals.empty()) begin_batch();
   return token;
 }
 
 bool FileDisk::write_when_there_is_room(const Write& write) {
-  if (writer_.write(write, round_.is_busy)) return true;
+  if (writer_.write(write, current_.is_busy)) return true;
   os::log("disk_full", "writes wait until there is room");
   free_bytes_ = 0;
-  writer_.shed();
-  while (!writer_.write(write, round_.is_busy)) {
+  writer_.free_spare_space();
+  while (!writer_.write(write, current_.is_busy)) {
     if (stopping_) return false;
     std::this_thread::sleep_for(50ms);
   }
@@ -123,6 +123,6 @@ bool FileDisk::write_when_there_is_room(const Write& write) {
   return true;
 }
 
-void FileDisk::tend() { free_bytes_ = writer_.tend(Instant::clock::now()); }
+void FileDisk::do_housekeeping() { free_bytes_ = writer_.do_housekeeping(Instant::clock::now()); }
 
 }  // namespace weir::disk

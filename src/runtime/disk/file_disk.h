@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ports/disk.h"
-#include "runtime/disk/kernel_writer.h"
+#include "runtime/disk/aio_writer.h"
 #include "runtime/disk/segment_reader.h"
 #include "runtime/disk/segment_writer.h"
 
@@ -13,7 +13,7 @@ namespace weir::disk {
 class FileDisk final : public Disk {
  public:
   struct Options {
-    int bell;  ///< An eventfd, rung when take_flushed() should be called.
+    int event_fd;  ///< An eventfd, rung when take_flushed() should be called.
     std::uint64_t segment_bytes;
     bool always_on_thread = false;
     std::size_t recent_bytes = 32 << 20;  ///< So much of what was last written is read from memory.
@@ -36,39 +36,39 @@ class FileDisk final : public Disk {
   std::optional<std::uint64_t> take_flushed();
 
  private:
-  struct Round {
+  struct Batch {
     std::vector<Write> writes;
     std::vector<std::uint64_t> removals;  ///< Made after the writes, and nobody waits for them.
     std::optional<std::uint64_t> token;
     bool is_busy = false;
   };
-  enum class With { nobody, kernel, thread };
+  enum class Executor { none, aio, thread };
 
-  void begin_round();
-  void give_round_to_thread();
-  bool has_round_ended();
-  void give_removal(std::uint64_t segment);
+  void begin_batch();
+  void post_batch_to_thread();
+  bool has_batch_ended();
+  void post_removal(std::uint64_t segment);
 
   // On the thread:
   bool write_when_there_is_room(const Write& write);
-  void tend();
+  void do_housekeeping();
 
-  const int bell_;
+  const int event_fd_;
   SegmentWriter writer_;
   SegmentReader reader_;
   RecentPages recent_;
 
   std::vector<std::pair<std::uint64_t, Buffer>> appends_;  ///< Of the next round.
-  Round next_, round_;
-  With with_ = With::nobody;
+  Batch next_, current_;
+  Executor executor_ = Executor::none;
   SegmentWriter::Space ready_;  ///< The thread's to change while it has the round.
-  Instant next_tending_;
-  std::uint64_t bytes_since_tending_ = 0, bytes_before_tending_ = 0;
+  Instant next_housekeeping_;
+  std::uint64_t bytes_this_interval_ = 0, bytes_last_interval_ = 0;
 
   std::atomic<bool> thread_is_done_ = false, stopping_ = false;
   bool gave_up_ = false;
   std::atomic<std::uint64_t> free_bytes_;
-  std::optional<KernelWriter> kernel_;
+  std::optional<AioWriter> aio_;
   Worker worker_;
 };
 

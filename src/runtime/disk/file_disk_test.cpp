@@ -19,7 +19,8 @@ class FileDiskTest : public testing::Test {
  protected:
   void open() {
     disk.reset();
-    disk.emplace(std::move(*os::lock_folder(folder.path())), FileDisk::Options{*bell, 1 << 20, false, recent_bytes});
+    disk.emplace(std::move(*os::lock_folder(folder.path())),
+                 FileDisk::Options{*event_fd, 1 << 20, false, recent_bytes});
   }
 
   void append(std::uint64_t segment, Bytes bytes) {
@@ -29,7 +30,7 @@ class FileDiskTest : public testing::Test {
   }
 
   void await_flush() {
-    for (eventfd_t rings; take_flushed() != asked;) eventfd_read(*bell, &rings);
+    for (eventfd_t count; take_flushed() != asked;) eventfd_read(*event_fd, &count);
   }
 
   std::uint64_t take_flushed() {
@@ -79,7 +80,7 @@ class FileDiskTest : public testing::Test {
   }
 
   os::ScratchFolder folder;
-  os::Descriptor bell{eventfd(0, 0)};
+  os::Descriptor event_fd{eventfd(0, 0)};
   std::size_t recent_bytes = 0;
   std::uint64_t flushed = 0, asked = 0;
   std::optional<FileDisk> disk;
@@ -92,14 +93,14 @@ TEST(SegmentWriter, KeepsManySegmentsThatAreFreedTogetherAndLetsThemGoOneAtATime
     return std::count_if(std::filesystem::directory_iterator(folder.path()), {},
                          [](const auto& file) { return file.path().extension() == ".spare"; });
   };
-  writer.tend(Instant::clock::now());
+  writer.do_housekeeping(Instant::clock::now());
   for (std::uint64_t segment = 1; segment <= 30; ++segment) {
     std::ofstream(folder / segment_file_name(segment)) << "records";
     writer.remove(segment);
   }
-  writer.tend(Instant::clock::now());
+  writer.do_housekeeping(Instant::clock::now());
   EXPECT_EQ(spares(), 30);
-  writer.tend(Instant::clock::now() + 1h);
+  writer.do_housekeeping(Instant::clock::now() + 1h);
   EXPECT_EQ(spares(), 29);
 }
 
@@ -173,7 +174,7 @@ TEST_F(FileDiskTest, FilesOfAnEarlierProcessAreNeverReused) {
   EXPECT_EQ(file_of(2).find("old"), std::string::npos);
 }
 
-TEST_F(FileDiskTest, ReadsStopAtTheEndOfATruncatedFileAndStrangersAreIgnored) {
+TEST_F(FileDiskTest, ReadsStopAtTheEndOfATruncatedFileAndOtherFilesAreIgnored) {
   open();
   append(1, "0123456789");
   disk.reset();

@@ -12,22 +12,22 @@ namespace {
 /// One start of a process, with a journal in real files.
 struct Process {
   explicit Process(const os::ScratchFolder& folder)
-      : disk(std::move(*os::lock_folder(folder.path())), {*bell, kLargestSegmentBytes}) {
+      : disk(std::move(*os::lock_folder(folder.path())), {*event_fd, kLargestSegmentBytes}) {
     context.settings.segment_bytes = kLargestSegmentBytes;
     context.settings.flush_tick = {};
   }
 
   void flush() {
     journal.work();
-    for (eventfd_t rings; journal.flushed() < journal.written();) {
+    for (eventfd_t count; journal.flushed() < journal.written();) {
       if (const auto token = disk.take_flushed())
         journal.on_flushed(*token);
       else
-        eventfd_read(*bell, &rings);
+        eventfd_read(*event_fd, &count);
     }
   }
 
-  os::Descriptor bell{eventfd(0, EFD_CLOEXEC)};
+  os::Descriptor event_fd{eventfd(0, EFD_CLOEXEC)};
   FileDisk disk;
   Context context;
   Journal journal{context, disk};

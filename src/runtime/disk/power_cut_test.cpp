@@ -40,7 +40,7 @@ class PowerCutTest : public testing::TestWithParam<FileSystem> {
                           GetParam().make, GetParam().options))
       GTEST_SKIP() << "needs root, loop devices and " << GetParam().make;
     disk.emplace(std::move(*os::lock_folder(folder / "live/data")),
-                 FileDisk::Options{*bell, 512 << 10, GetParam().on_thread});
+                 FileDisk::Options{*event_fd, 512 << 10, GetParam().on_thread});
   }
 
   void TearDown() override {
@@ -61,20 +61,20 @@ class PowerCutTest : public testing::TestWithParam<FileSystem> {
     buffer.append(bytes);
     disk->append(segment, std::move(buffer));
     disk->flush(1);
-    for (eventfd_t rings; !disk->take_flushed();) eventfd_read(*bell, &rings);
+    for (eventfd_t count; !disk->take_flushed();) eventfd_read(*event_fd, &count);
   }
 
   /// A loop device has no cache to lose, but counts how often it is told to empty it.
   std::uint64_t cache_flushes() {
     struct stat status {};
     stat((folder / "live").c_str(), &status);
-    std::ifstream metrics(fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_dev), minor(status.st_dev)));
-    std::uint64_t figure = 0;
-    for (int field = 1; field <= 16; ++field) metrics >> figure;
-    return figure;
+    std::ifstream counters(fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_dev), minor(status.st_dev)));
+    std::uint64_t counter = 0;
+    for (int field = 1; field <= 16; ++field) counters >> counter;
+    return counter;
   }
 
-  void expect_all_to_survive_a_cut() {
+  void expect_all_to_survive_a_power_cut() {
     ASSERT_TRUE(
         run("cp --sparse=always device cut; {} cut; mount -o {} cut after", GetParam().repair, GetParam().options));
     for (const auto& [segment, bytes] : written) {
@@ -85,7 +85,7 @@ class PowerCutTest : public testing::TestWithParam<FileSystem> {
   }
 
   os::ScratchFolder folder;
-  os::Descriptor bell{eventfd(0, 0)};
+  os::Descriptor event_fd{eventfd(0, 0)};
   std::optional<FileDisk> disk;
   std::mt19937 random{1};
   std::map<std::uint64_t, std::string> written;
@@ -98,7 +98,7 @@ TEST_P(PowerCutTest, WhatWasFlushedSurvivesInNewFilesAndInReusedOnes) {
       append_and_flush(segment);
       ASSERT_GT(cache_flushes(), before);
     }
-    expect_all_to_survive_a_cut();
+    expect_all_to_survive_a_power_cut();
     if (written.erase(segment - 2)) disk->remove(segment - 2);
   }
 }

@@ -39,10 +39,10 @@ std::vector<Write> RecentPages::take_writes() {
 
 std::deque<RecentPages::Page>::const_iterator RecentPages::find(std::uint64_t segment,
                                                                 std::uint64_t byte_offset) const {
-  const auto place_of = [](const Page& page) { return std::pair(page.segment, page.byte_offset); };
-  const std::pair place(segment, byte_offset / kPageBytes * kPageBytes);
-  const auto page = std::ranges::lower_bound(pages_, place, {}, place_of);
-  return page != pages_.end() && place_of(*page) == place && !page->forgotten ? page : pages_.end();
+  const auto key_of = [](const Page& page) { return std::pair(page.segment, page.byte_offset); };
+  const std::pair key(segment, byte_offset / kPageBytes * kPageBytes);
+  const auto page = std::ranges::lower_bound(pages_, key, {}, key_of);
+  return page != pages_.end() && key_of(*page) == key && !page->forgotten ? page : pages_.end();
 }
 
 std::string RecentPages::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) const {

@@ -11,7 +11,7 @@ namespace {
 /// A flush may have to wait behind one piece.
 constexpr std::uint64_t kPieceBytes = 512 << 10, kPiecesAhead = 8;
 /// After this long the kernel may have dropped a piece again.
-constexpr Duration kTrustedFor = 30s;
+constexpr Duration kAssumeCachedFor = 30s;
 
 os::Descriptor open_segment(int folder, std::uint64_t segment) {
   return os::Descriptor(openat(folder, segment_file_name(segment).c_str(), O_RDONLY | O_CLOEXEC));
@@ -50,10 +50,10 @@ std::string SegmentReader::read(std::uint64_t segment, std::uint64_t byte_offset
 
 bool SegmentReader::fetch(Piece piece, Instant now) {
   Request& request = requests_[piece];
-  if (request.number == 0 || (request.number <= fetched_ && now - request.made > kTrustedFor)) {
+  if (request.number == 0 || (request.number <= fetched_ && now - request.made > kAssumeCachedFor)) {
     request = {++requested_, now};
     if (!worker_) worker_.emplace("weir-read");
-    worker_->give([this, piece] {
+    worker_->post([this, piece] {
       bring_into_cache(folder_, piece.first, piece.second * kPieceBytes);
       ++fetched_;
     });
@@ -64,13 +64,13 @@ bool SegmentReader::fetch(Piece piece, Instant now) {
 bool SegmentReader::fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
   const Instant now = Instant::clock::now();
   const Piece last{segment, (byte_offset + length) / kPieceBytes};
-  bool at_hand = true;
-  for (Piece piece{segment, byte_offset / kPieceBytes}; piece <= last; ++piece.second) at_hand &= fetch(piece, now);
+  bool is_cached = true;
+  for (Piece piece{segment, byte_offset / kPieceBytes}; piece <= last; ++piece.second) is_cached &= fetch(piece, now);
   if (ahead_of_ != last) {
     ahead_of_ = last;
     for (std::uint64_t ahead = 1; ahead <= kPiecesAhead; ++ahead) fetch({segment, last.second + ahead}, now);
   }
-  return at_hand;
+  return is_cached;
 }
 
 void SegmentReader::forget(std::uint64_t segment) {

@@ -24,7 +24,7 @@ std::string spare_file_name(std::uint64_t segment) { return fmt::format("{:016x}
 bool disk_is_full() { return errno == ENOSPC || errno == EDQUOT; }
 
 /// After a failed write or sync nobody knows what the file holds. The next process will read it and find out.
-void must(bool succeeded, std::string_view doing) {
+void exit_unless(bool succeeded, std::string_view doing) {
   if (succeeded) return;
   os::log_now("disk_failed", os::last_error(doing).message);
   _exit(1);
@@ -32,7 +32,7 @@ void must(bool succeeded, std::string_view doing) {
 
 std::vector<std::string> names_in(int folder) {
   DIR* listing = fdopendir(openat(folder, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  must(listing, "cannot list the data folder");
+  exit_unless(listing, "cannot list the data folder");
   std::vector<std::string> names;
   while (const dirent* entry = readdir(listing)) names.push_back(entry->d_name);
   closedir(listing);
@@ -54,9 +54,9 @@ SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes)
   // A process that was killed leaves bytes that can be read but would not survive a power cut.
   for (const std::uint64_t segment : found_) {
     const os::Descriptor file(openat(*folder_, segment_file_name(segment).c_str(), O_RDONLY | O_CLOEXEC));
-    must(file && fdatasync(*file) == 0, "cannot flush " + segment_file_name(segment));
+    exit_unless(file && fdatasync(*file) == 0, "cannot flush " + segment_file_name(segment));
   }
-  must(fsync(*folder_) == 0, "cannot flush the data folder");
+  exit_unless(fsync(*folder_) == 0, "cannot flush the data folder");
   // The folder itself may have just been made.
   if (const os::Descriptor parent{openat(*folder_, "..", O_RDONLY | O_CLOEXEC)}) fsync(*parent);
 }
@@ -71,7 +71,7 @@ bool SegmentWriter::open_segment(std::uint64_t segment) {
   }
   file_ = os::Descriptor(openat(*folder_, name.c_str(), O_WRONLY | O_CREAT | O_DSYNC | O_CLOEXEC, 0600));
   if (!file_ && (disk_is_full() || errno == EMFILE || errno == ENFILE)) return false;
-  must(bool(file_), "cannot create " + name);
+  exit_unless(bool(file_), "cannot create " + name);
   segment_ = segment;
   posix_fadvise(*file_, 0, 0, POSIX_FADV_DONTNEED);  // Or each direct write would have to, for its own part.
   is_direct_ = fcntl(*file_, F_SETFL, O_DIRECT) == 0;
@@ -93,10 +93,10 @@ void SegmentWriter::allocate(std::uint64_t bytes, bool is_busy) {
   allocated_ = wanted;
 }
 
-bool SegmentWriter::was_whole(const Write& write, std::int64_t outcome) {
+bool SegmentWriter::is_complete(const Write& write, std::int64_t outcome) {
   if (outcome >= 0) return static_cast<std::uint64_t>(outcome) == write.length;
   errno = -outcome;
-  must(disk_is_full() || errno == EINVAL, "cannot write a segment");
+  exit_unless(disk_is_full() || errno == EINVAL, "cannot write a segment");
   return false;
 }
 
@@ -106,10 +106,10 @@ bool SegmentWriter::write(const Write& write, bool is_busy) {
   ssize_t count = pwritev(*file_, write.parts.data(), write.parts.size(), write.byte_offset);
   if (count < 0 && errno == EINVAL && is_direct_) {  // The device has larger blocks than kBlockBytes.
     is_direct_ = false;
-    must(fcntl(*file_, F_SETFL, 0) == 0, "cannot give up direct writes");
+    exit_unless(fcntl(*file_, F_SETFL, 0) == 0, "cannot give up direct writes");
     count = pwritev(*file_, write.parts.data(), write.parts.size(), write.byte_offset);
   }
-  must(count >= 0 || disk_is_full(), "cannot write a segment");
+  exit_unless(count >= 0 || disk_is_full(), "cannot write a segment");
   return static_cast<std::uint64_t>(count) == write.length;
 }
 
@@ -122,14 +122,14 @@ void SegmentWriter::remove(std::uint64_t segment) {
   if (keep && renameat(*folder_, name.c_str(), *folder_, spare_file_name(segment).c_str()) == 0) {
     spares_.push_back({segment, Instant::clock::now()});
   } else {
-    must(unlinkat(*folder_, name.c_str(), 0) == 0 || errno == ENOENT, "cannot remove " + name);
+    exit_unless(unlinkat(*folder_, name.c_str(), 0) == 0 || errno == ENOENT, "cannot remove " + name);
   }
 }
 
 void SegmentWriter::sync_folder() {
   if (!folder_dirty_) return;
   folder_dirty_ = false;
-  must(fsync(*folder_) == 0, "cannot flush the data folder");
+  exit_unless(fsync(*folder_) == 0, "cannot flush the data folder");
 }
 
 void SegmentWriter::delete_oldest_spare() {
@@ -137,18 +137,18 @@ void SegmentWriter::delete_oldest_spare() {
   spares_.pop_front();
 }
 
-void SegmentWriter::shed() {
+void SegmentWriter::free_spare_space() {
   ballast_ = {};
   while (!spares_.empty()) delete_oldest_spare();
 }
 
 std::uint64_t SegmentWriter::free_bytes() const {
   struct statvfs space {};
-  must(fstatvfs(*folder_, &space) == 0, "cannot measure the disk");
+  exit_unless(fstatvfs(*folder_, &space) == 0, "cannot measure the disk");
   return std::uint64_t{space.f_bavail} * space.f_frsize;
 }
 
-std::uint64_t SegmentWriter::tend(Instant now) {
+std::uint64_t SegmentWriter::do_housekeeping(Instant now) {
   if (!spares_.empty() && now - spares_.front().since > kSpareLife) delete_oldest_spare();
   // Spares must never be the reason that space is short.
   std::uint64_t free = free_bytes();

@@ -22,7 +22,7 @@ class SegmentWriter {
     int file = -1;
     std::uint64_t segment = 0, bytes = 0;
 
-    bool takes(const Write& write) const { return write.segment == segment && write.end() <= bytes; }
+    bool covers(const Write& write) const { return write.segment == segment && write.end() <= bytes; }
   };
 
   /// Deletes spare files left by an earlier process, whose segment numbers may have run ahead of this one's.
@@ -37,13 +37,13 @@ class SegmentWriter {
   /// Good until the next write.
   Space ready_space() const { return is_direct_ ? Space{*file_, segment_, allocated_} : Space{}; }
   /// Judges a write by its outcome, a count of bytes or minus an error's number. If not whole, it is to be made again.
-  static bool was_whole(const Write& write, std::int64_t outcome);
+  static bool is_complete(const Write& write, std::int64_t outcome);
   void remove(std::uint64_t segment);
 
   /// Gives up all space that holds no segment.
-  void shed();
+  void free_spare_space();
   /// Call it now and then. Returns the bytes that are free.
-  std::uint64_t tend(Instant now);
+  std::uint64_t do_housekeeping(Instant now);
 
  private:
   struct Spare {

@@ -19,11 +19,11 @@ class Worker {
       const char* name, Task when_idle = [] {})
       : when_idle_(std::move(when_idle)), thread_(&Worker::work, this, name) {}
   ~Worker() {
-    give(nullptr);
+    post(nullptr);
     thread_.join();
   }
 
-  void give(Task task) {
+  void post(Task task) {
     std::unique_lock lock(mutex_);
     tasks_.push_back(std::move(task));
     lock.unlock();

@@ -57,8 +57,8 @@ void EtcdStore::inspect(Inspection::Done done) {
 }
 
 void EtcdStore::on_moved() {
-  transactions_.forget_winner();
-  name_transactions_.forget_winner();
+  transactions_.forget_last_responder();
+  name_transactions_.forget_last_responder();
   for (Watch& watch : watches_) watch.start();
 }
 

@@ -36,7 +36,7 @@ class EtcdStoreTest : public testing::Test {
     for (int n = 0; n < count; ++n) {
       // Hosts made from the process id keep runs on one machine apart.
       members.push_back({fmt::format("127.{}.{}.{}", 100 + getpid() / 256 % 100, getpid() % 256, n + 1), 23790});
-      everyone += fmt::format("{}m{}=http://{}:23800", n ? "," : "", n, members[n].host);
+      initial_cluster += fmt::format("{}m{}=http://{}:23800", n ? "," : "", n, members[n].host);
     }
     start_members();
     connect();
@@ -49,7 +49,7 @@ class EtcdStoreTest : public testing::Test {
           "exec etcd --name m{0} --data-dir '{1}/m{0}' --initial-cluster {2} --pre-vote --heartbeat-interval 50 "
           "--election-timeout 400 --listen-client-urls http://{3} --advertise-client-urls http://{3} "
           "--listen-peer-urls http://{4}:23800 --initial-advertise-peer-urls http://{4}:23800 2>/dev/null",
-          n, folder.path().string(), everyone, members[n].text(), members[n].host));
+          n, folder.path().string(), initial_cluster, members[n].text(), members[n].host));
     }
   }
 
@@ -82,7 +82,7 @@ class EtcdStoreTest : public testing::Test {
   }
 
   /// Does an operation again until etcd is reached, as callers do.
-  Answer persist(const std::function<void(Store::Done)>& operation) {
+  Answer retry_until_reached(const std::function<void(Store::Done)>& operation) {
     Answer last;
     const Store::Done done = [&](const Answer& answer) {
       last = answer;
@@ -94,10 +94,10 @@ class EtcdStoreTest : public testing::Test {
   }
 
   Answer get(const std::string& key) {
-    return persist([&](auto done) { store->get(key, required, done); });
+    return retry_until_reached([&](auto done) { store->get(key, required, done); });
   }
   Answer swap(const std::string& key, Store::Revision expected, const std::string& bytes) {
-    return persist([&](auto done) { store->swap(key, expected, bytes, required, done); });
+    return retry_until_reached([&](auto done) { store->swap(key, expected, bytes, required, done); });
   }
   void write(const std::string& key, const std::string& bytes) {
     EXPECT_EQ(swap(key, get(key).value.revision, bytes).value.bytes, bytes);
@@ -109,7 +109,7 @@ class EtcdStoreTest : public testing::Test {
 
   os::ScratchFolder folder;
   std::vector<os::Address> members;
-  std::string everyone;  ///< The members, as --initial-cluster lists them.
+  std::string initial_cluster;  ///< The members, as --initial-cluster lists them.
   std::vector<pid_t> pids;
   std::mutex mutex;
   std::condition_variable posted;
@@ -119,7 +119,7 @@ class EtcdStoreTest : public testing::Test {
   std::optional<EtcdStore> store;
 };
 
-TEST_F(EtcdStoreTest, APlacementDoesNotWaitForACrowdOfNames) {
+TEST_F(EtcdStoreTest, APlacementDoesNotWaitForABurstOfNameBindings) {
   constexpr int kNames = 20'000;
   start(1);
   int names_answered = 0;
@@ -218,8 +218,8 @@ TEST_F(EtcdStoreTest, AWatchMissesNothingThatWasCompactedWhileItsMemberWasFrozen
 }
 
 TEST_F(EtcdStoreTest, EveryOperationIsAnsweredOnceWhenThereIsNoEtcd) {
-  const auto mute = os::listen_on({"127.0.0.1", 0});
-  members = {{"127.0.0.1", 1}, os::local_address(*mute)};
+  const auto silent = os::listen_on({"127.0.0.1", 0});
+  members = {{"127.0.0.1", 1}, os::local_address(*silent)};
   connect();
   int unreached = 0;
   for (int n = 0; n < 5000; ++n) {

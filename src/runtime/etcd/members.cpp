@@ -6,7 +6,7 @@ namespace weir::etcd {
 namespace {
 
 constexpr Duration kCheckEvery = 1s;
-constexpr Duration kLeastPatience = 800ms, kMostPatience = 4s;
+constexpr Duration kLeastTimeout = 800ms, kMostTimeout = 4s;
 /// One each for TCP, TLS and the request, and one to spare.
 constexpr int kRoundTripsToAsk = 4;
 constexpr std::size_t kRoundsBetweenReturns = 5;
@@ -16,10 +16,10 @@ constexpr std::size_t kRoundsBetweenReturns = 5;
 Members::Members(http::Client& http, std::vector<os::Address> addresses, Notice notice, std::function<void()> moved)
     : http_(http), addresses_(std::move(addresses)), notice_(std::move(notice)), moved_(std::move(moved)) {}
 
-Duration Members::patience() const {
+Duration Members::timeout() const {
   // When no member has answered in time, all of them may be far away.
-  if (failures_in_a_row_ >= size()) return kMostPatience;
-  return std::clamp(kRoundTripsToAsk * round_trip_, kLeastPatience, kMostPatience);
+  if (failures_in_a_row_ >= size()) return kMostTimeout;
+  return std::clamp(kRoundTripsToAsk * round_trip_, kLeastTimeout, kMostTimeout);
 }
 
 void Members::keep_checking() {
@@ -41,7 +41,7 @@ void Members::check() {
 
 void Members::probe(std::size_t index, std::function<void(bool works)> done) {
   // This does not queue behind writes, so a busy member is not taken for a dead one.
-  http_.send({addresses_[index], "/v3/maintenance/status", "{}", patience()},
+  http_.send({addresses_[index], "/v3/maintenance/status", "{}", timeout()},
              [this, index, done = std::move(done)](int status, std::string_view body) {
                const bool works = status == 200 && has_leader(body);
                if (!works) interruptions_.note_failure(index);

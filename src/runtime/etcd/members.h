@@ -26,7 +26,7 @@ class Members {
   /// How long the last check that was answered took.
   Duration round_trip() const { return round_trip_; }
   /// How long a working member may take over a simple request, on a connection that has yet to be made.
-  Duration patience() const;
+  Duration timeout() const;
 
   /// Starts the regular checks.
   void keep_checking();

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/etcd/delivery.h"
+#include "runtime/etcd/transaction_sender.h"
 
 namespace weir::etcd {
 namespace {
@@ -14,7 +14,7 @@ constexpr std::size_t kMostBatchesInFlight = 2;
 
 constexpr Duration kQuick = 250ms, kSlow = 1s;
 /// For an operation to wait in the queue, and again for its answer. It is about etcd's own limit.
-constexpr Duration kPatience = 5s;
+constexpr Duration kTimeout = 5s;
 
 }  // namespace
 
@@ -27,30 +27,30 @@ struct Transactions::Batch {
 
 void Transactions::add(Operation operation) {
   waiting_.push_back({std::move(operation), Instant::clock::now()});
-  launch_soon();
+  schedule_sending();
 }
 
 /// Not at once, so that operations already on their way to this thread can join.
-void Transactions::launch_soon() {
-  if (launch_due_) return;
-  launch_due_ = true;
-  http_.run([this] { launch(); });
+void Transactions::schedule_sending() {
+  if (is_sending_scheduled_) return;
+  is_sending_scheduled_ = true;
+  http_.run([this] { send_batches(); });
 }
 
-void Transactions::launch() {
-  launch_due_ = false;
+void Transactions::send_batches() {
+  is_sending_scheduled_ = false;
   expire_waiting();
   while (batches_in_flight_ < kMostBatchesInFlight) {
     std::vector<Operation> operations = take_batch();
     if (operations.empty()) return;
-    deliver(std::move(operations));
+    send_batch(std::move(operations));
   }
 }
 
 void Transactions::expire_waiting() {
   std::vector<Operation> expired;
   const Instant now = Instant::clock::now();
-  for (; !waiting_.empty() && now - waiting_.front().since > kPatience; waiting_.pop_front()) {
+  for (; !waiting_.empty() && now - waiting_.front().since > kTimeout; waiting_.pop_front()) {
     expired.push_back(std::move(waiting_.front().operation));
   }
   std::vector<Store::Answer> unreached(expired.size());
@@ -79,19 +79,19 @@ Writer Transactions::take_writer() {
   return writer;
 }
 
-void Transactions::deliver(std::vector<Operation> operations) {
+void Transactions::send_batch(std::vector<Operation> operations) {
   ++batches_in_flight_;
   const bool writes = std::ranges::any_of(operations, &Operation::is_swap);
   const auto batch = std::make_shared<Batch>(Batch{std::move(operations), writes ? take_writer() : unused_writer_});
-  const auto take = [this, batch, writes](std::size_t member, std::string_view response) {
+  const auto handle_response = [this, batch, writes](std::size_t member, std::string_view response) {
     auto outcome = read_transaction(response, batch->writer, batch->operations);
     if (!outcome) return false;
-    winner_ = member;
+    last_responder_ = member;
     const std::uint64_t interruptions = members_.interruptions().note_answer(member, outcome->raft_term);
     if (outcome->is_writer_stale) {
       batch->finished = true;
       --batches_in_flight_;
-      deliver(std::move(batch->operations));
+      send_batch(std::move(batch->operations));
       return true;
     }
     if (writes) {
@@ -103,10 +103,10 @@ void Transactions::deliver(std::vector<Operation> operations) {
     finish(*batch, std::move(outcome->answers));
     return true;
   };
-  const auto delivery =
-      std::make_shared<Delivery>(http_, members_, transaction_request(batch->writer, batch->operations), take);
-  delivery->send(winner_.value_or(members_.current()));
-  http_.after(kPatience, [this, batch, weak = std::weak_ptr(delivery)] {
+  const auto sender = std::make_shared<TransactionSender>(
+      http_, members_, transaction_request(batch->writer, batch->operations), handle_response);
+  sender->send(last_responder_.value_or(members_.current()));
+  http_.after(kTimeout, [this, batch, weak = std::weak_ptr(sender)] {
     if (const auto late = weak.lock()) late->stop();
     finish(*batch, std::vector<Store::Answer>(batch->operations.size()));
   });
@@ -121,7 +121,7 @@ void Transactions::finish(Batch& batch, std::vector<Store::Answer> answers) {
   for (const Operation& operation : batch.operations) keys_in_flight_.erase(operation.key);
   --batches_in_flight_;
   finished_(std::move(batch.operations), std::move(answers));
-  launch_soon();
+  schedule_sending();
 }
 
 }  // namespace weir::etcd

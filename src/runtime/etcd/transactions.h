@@ -21,7 +21,7 @@ class Transactions {
 
   void add(Operation operation);
   /// Makes transactions start again at the member that Members has found to work.
-  void forget_winner() { winner_.reset(); }
+  void forget_last_responder() { last_responder_.reset(); }
 
  private:
   struct Waiting {
@@ -33,12 +33,12 @@ class Transactions {
   /// A transaction costs etcd as much as dozens of operations, so smaller ones would only lengthen its queue.
   static constexpr std::size_t kLeastBatchLimit = 32;
 
-  void launch_soon();
-  void launch();
+  void schedule_sending();
+  void send_batches();
   void expire_waiting();
   std::vector<Operation> take_batch();
   Writer take_writer();
-  void deliver(std::vector<Operation> operations);
+  void send_batch(std::vector<Operation> operations);
   void finish(Batch& batch, std::vector<Store::Answer> answers);
 
   http::Client& http_;
@@ -50,8 +50,8 @@ class Transactions {
   std::list<Waiting> waiting_;
   std::unordered_set<std::string> keys_in_flight_;
   std::size_t batches_in_flight_ = 0;
-  bool launch_due_ = false;
-  std::optional<std::size_t> winner_;
+  bool is_sending_scheduled_ = false;
+  std::optional<std::size_t> last_responder_;
   /// Shrinks when etcd is slow, so that all brokers together never queue more than it can do within our patience.
   std::size_t batch_limit_ = kLeastBatchLimit;
 };

@@ -31,26 +31,26 @@ namespace weir::heap {
 namespace {
 
 constexpr std::size_t kPageBytes = 4096, kHugePageBytes = 2 << 20;
-constexpr std::size_t kWarmBlockBytes = 4 << 20, kWarmBlocks = 6;
+constexpr std::size_t kPrefaultBlockBytes = 4 << 20, kPrefaultBlocks = 6;
 constexpr std::size_t kSpareBlockBytes = 16 << 20, kSpareBlocksKept = 2;
 constexpr int kFlags = MALLOCX_LG_ALIGN(12) | MALLOCX_TCACHE_NONE | MALLOCX_ARENA(0);
 constexpr Duration kWhileBusy = 50ms, kWhileIdle = 1s, kBetweenGivingBack = 30s;
 
 bool is_resident(void* block) {
-  std::array<unsigned char, kWarmBlockBytes / kPageBytes> pages;
-  return mincore(block, kWarmBlockBytes, pages.data()) != 0 ||
+  std::array<unsigned char, kPrefaultBlockBytes / kPageBytes> pages;
+  return mincore(block, kPrefaultBlockBytes, pages.data()) != 0 ||
          std::ranges::all_of(pages, [](auto page) { return page & 1; });
 }
 
 /// What we are handed is what the main thread would be handed next, so touching and freeing is all it takes.
-void top_up() {
-  std::array<void*, kWarmBlocks> blocks;
-  for (void*& block : blocks) block = mallocx(kWarmBlockBytes, kFlags);
+void prefault() {
+  std::array<void*, kPrefaultBlocks> blocks;
+  for (void*& block : blocks) block = mallocx(kPrefaultBlockBytes, kFlags);
   for (void*& block : blocks)
     if (block && is_resident(block)) dallocx(std::exchange(block, nullptr), kFlags);
   for (void* block : blocks) {
     if (!block) continue;
-    madvise(block, kWarmBlockBytes, MADV_POPULATE_WRITE);
+    madvise(block, kPrefaultBlockBytes, MADV_POPULATE_WRITE);
     dallocx(block, kFlags);
   }
 }
@@ -62,17 +62,17 @@ void drop_whole_huge_pages(void* block, std::size_t bytes) {
 
 [[noreturn]] void work() {
   os::name_this_thread("weir-heap");
-  for (Duration rest = kWhileIdle, since_giving_back{};;) {
+  for (Duration pause = kWhileIdle, since_giving_back{};;) {
     const std::clock_t before = std::clock();
-    std::this_thread::sleep_for(rest);
-    since_giving_back += rest;
+    std::this_thread::sleep_for(pause);
+    since_giving_back += pause;
     if (since_giving_back >= kBetweenGivingBack) {
       give_back_spare();
       since_giving_back = {};
     }
-    const bool is_busy = 30 * (std::clock() - before) * 1s > CLOCKS_PER_SEC * rest;
-    if (is_busy) top_up();
-    rest = is_busy ? kWhileBusy : std::min(2 * rest, kWhileIdle);
+    const bool is_busy = 30 * (std::clock() - before) * 1s > CLOCKS_PER_SEC * pause;
+    if (is_busy) prefault();
+    pause = is_busy ? kWhileBusy : std::min(2 * pause, kWhileIdle);
   }
 }
 

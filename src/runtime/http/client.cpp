@@ -18,7 +18,7 @@ namespace beast = boost::beast;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-struct Client::Parts {
+struct Client::State {
   asio::io_context io{1};
   std::optional<os::Endpoint> source;
   tls::Context tls;
@@ -30,8 +30,8 @@ struct Client::Parts {
 /// One request and its response. Whatever it is waiting for keeps it alive.
 class Client::Exchange : public std::enable_shared_from_this<Exchange> {
  public:
-  Exchange(Parts& parts, Request request, Done done)
-      : parts_(parts), request_(std::move(request)), done_(std::move(done)), timer_(parts.io) {
+  Exchange(State& state, Request request, Done done)
+      : state_(state), request_(std::move(request)), done_(std::move(done)), timer_(state.io) {
     message_.method(request_.body.empty() || request_.is_get ? beast::http::verb::get : beast::http::verb::post);
     message_.target(request_.target);
     message_.set(beast::http::field::host, request_.server.text());
@@ -49,8 +49,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
       idle().pop_back();
       return write();
     }
-    if (const auto endpoint = parts_.resolver.known(request_.server)) return connect(endpoint);
-    parts_.resolver.resolve(request_.server, [&io = parts_.io, weak = weak_from_this()](auto endpoint) {
+    if (const auto endpoint = state_.resolver.known(request_.server)) return connect(endpoint);
+    state_.resolver.resolve(request_.server, [&io = state_.io, weak = weak_from_this()](auto endpoint) {
       asio::post(io, [weak, endpoint] {
         if (const auto self = weak.lock(); self && !self->over_) self->connect(endpoint);
       });
@@ -67,7 +67,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
  private:
   static constexpr std::size_t kMostIdle = 4;
 
-  std::vector<std::unique_ptr<Transport>>& idle() { return parts_.idle[request_.server.text()]; }
+  std::vector<std::unique_ptr<Transport>>& idle() { return state_.idle[request_.server.text()]; }
 
   /// A completion handler that goes on to `step` if all is well.
   auto then(void (Exchange::*step)()) {
@@ -78,18 +78,18 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void connect(const std::optional<os::Endpoint>& target) {
-    os::Descriptor made = target ? os::socket_toward(*target, parts_.source) : os::Descriptor();
+    os::Descriptor made = target ? os::socket_toward(*target, state_.source) : os::Descriptor();
     if (!made) return fail();
     tcp::endpoint endpoint;
     std::memcpy(endpoint.data(), target->get(), target->length);
     error_code failure;
-    socket_ = std::make_unique<Transport>(tcp::socket(parts_.io));
+    socket_ = std::make_unique<Transport>(tcp::socket(state_.io));
     if (socket_->socket().assign(endpoint.protocol(), *made, failure)) return fail();
     made.release();
     socket_->socket().async_connect(endpoint, then(&Exchange::secure));
   }
 
-  void secure() { socket_->secure(parts_.tls, request_.server.host, then(&Exchange::write)); }
+  void secure() { socket_->secure(state_.tls, request_.server.host, then(&Exchange::write)); }
 
   void write() { beast::http::async_write(*socket_, message_, then(&Exchange::read)); }
 
@@ -126,7 +126,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     done_(0, {});
   }
 
-  Parts& parts_;
+  State& state_;
   Request request_;
   Done done_;
   std::unique_ptr<Transport> socket_;
@@ -137,10 +137,10 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   bool over_ = false;
 };
 
-Client::Client(std::optional<os::Endpoint> source, tls::Context tls) : parts_(std::make_unique<Parts>()) {
-  parts_->source = source;
-  parts_->tls = std::move(tls);
-  parts_->thread = std::thread([&io = parts_->io] {
+Client::Client(std::optional<os::Endpoint> source, tls::Context tls) : state_(std::make_unique<State>()) {
+  state_->source = source;
+  state_->tls = std::move(tls);
+  state_->thread = std::thread([&io = state_->io] {
     os::name_this_thread("weir-http-out");
     const auto keep_running = asio::make_work_guard(io);
     io.run();
@@ -150,19 +150,19 @@ Client::Client(std::optional<os::Endpoint> source, tls::Context tls) : parts_(st
 Client::~Client() { stop(); }
 
 void Client::stop() {
-  parts_->io.stop();
-  if (parts_->thread.joinable()) parts_->thread.join();
+  state_->io.stop();
+  if (state_->thread.joinable()) state_->thread.join();
 }
 
-void Client::run(std::function<void()> task) { asio::post(parts_->io, std::move(task)); }
+void Client::run(std::function<void()> task) { asio::post(state_->io, std::move(task)); }
 
 void Client::after(Duration delay, std::function<void()> task) {
-  const auto timer = std::make_shared<asio::steady_timer>(parts_->io, delay);
+  const auto timer = std::make_shared<asio::steady_timer>(state_->io, delay);
   timer->async_wait([timer, task = std::move(task)](error_code) { task(); });
 }
 
 Client::Cancel Client::send(Request request, Done done) {
-  const auto exchange = std::make_shared<Exchange>(*parts_, std::move(request), std::move(done));
+  const auto exchange = std::make_shared<Exchange>(*state_, std::move(request), std::move(done));
   run([exchange] { exchange->start(); });
   return [weak = std::weak_ptr(exchange)] {
     if (const auto exchange = weak.lock()) exchange->end();

@@ -39,9 +39,9 @@ class Client {
   void stop();
 
  private:
-  struct Parts;
+  struct State;
   class Exchange;
-  std::unique_ptr<Parts> parts_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace weir::http

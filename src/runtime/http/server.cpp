@@ -22,16 +22,16 @@ using boost::system::error_code;
 namespace {
 
 /// Of those that have authenticated, and as many again of those that have not.
-constexpr std::size_t kMostVisits = 128;
+constexpr std::size_t kMostConnections = 128;
 constexpr std::size_t kMostBodyBytes = 1 << 20;
-constexpr Duration kCallerPatience = 10s;
-constexpr Duration kHandlerPatience = 3s;
+constexpr Duration kClientTimeout = 10s;
+constexpr Duration kHandlerTimeout = 3s;
 
-accept::Opening judge_head(Bytes bytes) {
+accept::FirstMessage check_request_head(Bytes bytes) {
   // The parser refuses a head that is longer than this.
   constexpr std::size_t kMostHeadBytes = 8 << 10;
   const bool has_ended = bytes.find("\n\r\n") != Bytes::npos || bytes.find("\n\n") != Bytes::npos;
-  return has_ended || bytes.size() > kMostHeadBytes ? accept::Opening::complete : accept::Opening::incomplete;
+  return has_ended || bytes.size() > kMostHeadBytes ? accept::FirstMessage::complete : accept::FirstMessage::incomplete;
 }
 
 std::string credential_in(const std::string& authorization) {
@@ -47,27 +47,27 @@ std::string credential_in(const std::string& authorization) {
 
 }  // namespace
 
-struct Server::Parts {
+struct Server::State {
   Handler handler;
   accept::BySource::Id last_id = 0;
-  std::map<accept::BySource::Id, std::weak_ptr<Visit>> visits;
-  accept::BySource strangers, authenticated;
+  std::map<accept::BySource::Id, std::weak_ptr<Connection>> connections;
+  accept::BySource unauthenticated, authenticated;
   /// Shared with every Respond, since one may outlive the server.
   std::shared_ptr<asio::io_context> io = std::make_shared<asio::io_context>(1);
   asio::executor_work_guard<asio::io_context::executor_type> keep_running = asio::make_work_guard(*io);
   std::thread thread;
 
-  void take(accept::Arrival& arrival);
+  void take(accept::AcceptedConnection& accepted);
   void make_room(const accept::BySource& among);
 };
 
 /// One connection, which takes one request at a time.
-class Server::Visit : public std::enable_shared_from_this<Visit> {
+class Server::Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Visit(Parts& parts, accept::BySource::Id id, tcp::socket socket, accept::Arrival& arrival)
-      : parts_(parts), id_(id), source_(arrival.source), socket_(std::move(socket)), timer_(*parts.io) {
-    if (arrival.tls) socket_.adopt(arrival.tls->release());
-    input_.commit(asio::buffer_copy(input_.prepare(arrival.bytes.size()), asio::buffer(arrival.bytes)));
+  Connection(State& state, accept::BySource::Id id, tcp::socket socket, accept::AcceptedConnection& accepted)
+      : state_(state), id_(id), source_(accepted.source), socket_(std::move(socket)), timer_(*state.io) {
+    if (accepted.tls) socket_.adopt(accepted.tls->release());
+    input_.commit(asio::buffer_copy(input_.prepare(accepted.bytes.size()), asio::buffer(accepted.bytes)));
   }
 
   void close() {
@@ -75,14 +75,14 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
     timer_.cancel();
     error_code ignored;
     socket_.socket().close(ignored);
-    parts_.strangers.remove(source_, id_);
-    parts_.authenticated.remove(source_, id_);
-    parts_.visits.erase(id_);
+    state_.unauthenticated.remove(source_, id_);
+    state_.authenticated.remove(source_, id_);
+    state_.connections.erase(id_);
   }
 
   void read() {
     parser_.emplace().body_limit(kMostBodyBytes);
-    allow(kCallerPatience);
+    set_timeout(kClientTimeout);
     beast::http::async_read(socket_, input_, *parser_, [self = shared_from_this()](error_code failure, std::size_t) {
       if (failure) {
         self->close();
@@ -93,7 +93,7 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
   }
 
  private:
-  void allow(Duration timeout) {
+  void set_timeout(Duration timeout) {
     timer_.expires_after(timeout);
     timer_.async_wait([self = shared_from_this()](error_code cancelled) {
       if (cancelled) return;
@@ -113,15 +113,15 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
     Request request{std::string(message.method_string()), target.substr(0, mark),
                     target.substr(std::min(mark + 1, target.size())), std::move(message.body()),
                     credential_in(std::string(message[beast::http::field::authorization]))};
-    request.on_authenticated = [io = parts_.io, weak = weak_from_this()] {
+    request.on_authenticated = [io = state_.io, weak = weak_from_this()] {
       asio::post(*io, [weak] {
         if (const auto self = weak.lock()) self->count_as_authenticated();
       });
     };
     handling_ = true;
-    allow(kHandlerPatience);
-    parts_.handler(std::move(request),
-                   [io = parts_.io, weak = weak_from_this(), number = ++requests_](Response response) {
+    set_timeout(kHandlerTimeout);
+    state_.handler(std::move(request),
+                   [io = state_.io, weak = weak_from_this(), number = ++requests_](Response response) {
                      asio::post(*io, [weak, number, response = std::move(response)]() mutable {
                        const auto self = weak.lock();
                        if (self && self->handling_ && self->requests_ == number) self->write(std::move(response));
@@ -139,7 +139,7 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
     output_.body() = std::move(response.body);
     output_.prepare_payload();
     if (parser_->get().method() == beast::http::verb::head) output_.body().clear();
-    allow(kCallerPatience);
+    set_timeout(kClientTimeout);
     beast::http::async_write(socket_, output_, [self = shared_from_this()](error_code failure, std::size_t) {
       if (failure || !self->output_.keep_alive()) {
         self->close();
@@ -152,12 +152,12 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
   void count_as_authenticated() {
     if (!socket_.socket().is_open() || is_authenticated_) return;
     is_authenticated_ = true;
-    parts_.strangers.remove(source_, id_);
-    parts_.authenticated.add(source_, id_);
-    parts_.make_room(parts_.authenticated);
+    state_.unauthenticated.remove(source_, id_);
+    state_.authenticated.add(source_, id_);
+    state_.make_room(state_.authenticated);
   }
 
-  Parts& parts_;
+  State& state_;
   const accept::BySource::Id id_;
   const accept::Source source_;
   Transport socket_;
@@ -169,46 +169,46 @@ class Server::Visit : public std::enable_shared_from_this<Visit> {
   bool handling_ = false, is_authenticated_ = false;
 };
 
-void Server::Parts::take(accept::Arrival& arrival) {
+void Server::State::take(accept::AcceptedConnection& accepted) {
   tcp::socket socket(*io);
   error_code failure;
-  socket.assign(tcp::v6(), *arrival.socket, failure);  // Asio only takes the size of an address from the protocol.
+  socket.assign(tcp::v6(), *accepted.socket, failure);  // Asio only takes the size of an address from the protocol.
   if (failure) return;
-  arrival.socket.release();
+  accepted.socket.release();
   ++last_id;
-  const auto visit = std::make_shared<Visit>(*this, last_id, std::move(socket), arrival);
-  visits.emplace(last_id, visit);
-  strangers.add(arrival.source, last_id);
-  visit->read();
-  make_room(strangers);
+  const auto connection = std::make_shared<Connection>(*this, last_id, std::move(socket), accepted);
+  connections.emplace(last_id, connection);
+  unauthenticated.add(accepted.source, last_id);
+  connection->read();
+  make_room(unauthenticated);
 }
 
-void Server::Parts::make_room(const accept::BySource& among) {
+void Server::State::make_room(const accept::BySource& among) {
   // An open visit always has its timer running, which keeps it alive.
-  if (among.size() > kMostVisits) std::shared_ptr(visits.at(among.first_to_drop()))->close();
+  if (among.size() > kMostConnections) std::shared_ptr(connections.at(among.first_to_drop()))->close();
 }
 
 accept::Listener Server::listener(os::Descriptor socket, tls::Context tls) {
   return {.socket = std::move(socket),
           .tls = std::move(tls),
-          .caller = "an HTTP client",
-          .judge = judge_head,
-          .on_arrival = [&parts = *parts_](std::shared_ptr<accept::Arrival> arrival) {
-            asio::post(*parts.io, [&parts, arrival = std::move(arrival)] { parts.take(*arrival); });
+          .client_kind = "an HTTP client",
+          .check_first_message = check_request_head,
+          .on_accepted = [&state = *state_](std::shared_ptr<accept::AcceptedConnection> accepted) {
+            asio::post(*state.io, [&state, accepted = std::move(accepted)] { state.take(*accepted); });
           }};
 }
 
-Server::Server(Handler handler) : parts_(std::make_unique<Parts>()) {
-  parts_->handler = std::move(handler);
-  parts_->thread = std::thread([&io = *parts_->io] {
+Server::Server(Handler handler) : state_(std::make_unique<State>()) {
+  state_->handler = std::move(handler);
+  state_->thread = std::thread([&io = *state_->io] {
     os::name_this_thread("weir-http");
     io.run();
   });
 }
 
 Server::~Server() {
-  parts_->io->stop();
-  parts_->thread.join();
+  state_->io->stop();
+  state_->thread.join();
 }
 
 }  // namespace weir::http

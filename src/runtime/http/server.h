@@ -35,9 +35,9 @@ class Server {
   accept::Listener listener(os::Descriptor socket, tls::Context tls);
 
  private:
-  struct Parts;
-  class Visit;
-  std::unique_ptr<Parts> parts_;
+  struct State;
+  class Connection;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace weir::http

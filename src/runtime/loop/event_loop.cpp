@@ -23,12 +23,12 @@ constexpr double kStretchOfTurns = 0.7;
 
 EventLoop::EventLoop(net::TcpNetwork::Options network, Duration pace, double strain_limit)
     : network_(poller_, inbox_, network), pacer_(pace), strain_(strain_limit) {
-  WEIR_CHECK(poller_.add(inbox_.bell(), EPOLLIN, kInboxTag));
+  WEIR_CHECK(poller_.add(inbox_.event_fd(), EPOLLIN, kInboxTag));
 }
 
 void EventLoop::stop() {
   stopping_ = true;
-  inbox_.ring();
+  inbox_.notify();
 }
 
 void EventLoop::run(Protocol& protocol) {
@@ -39,7 +39,7 @@ bool EventLoop::rest_until(Instant end, const Protocol& protocol) {
   awaited_.clear();
   if (strain_.has_time_to_spare()) {
     for (const int socket : network_.expedited_sockets()) awaited_.push_back({socket, POLLIN});
-    if (protocol.awaits_the_disk()) awaited_.push_back({inbox_.bell(), POLLIN});
+    if (protocol.awaits_the_disk()) awaited_.push_back({inbox_.event_fd(), POLLIN});
   }
   if (awaited_.empty()) {
     std::this_thread::sleep_until(end);
@@ -61,18 +61,18 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
     late = Instant::clock::now() - wake;
   }
 
-  bool has_mail = false;
+  bool has_tasks = false;
   for (const epoll_event& event : poller_.wait(due)) {
     if (event.data.u64 == kInboxTag) {
-      has_mail = true;
+      has_tasks = true;
     } else {
-      network_.note(event);
+      network_.on_poll_event(event);
     }
   }
-  if (has_mail) inbox_.hush();
+  if (has_tasks) inbox_.clear_notification();
   const Instant start = Instant::clock::now();
   protocol.begin_turn(start);
-  if (has_mail) inbox_.run_all();
+  if (has_tasks) inbox_.run_all();
   // Clients wait for a regular turn, or there would be no pace at all: each answer would start the next round.
   network_.report_input(protocol, /*from_clients=*/!is_early_);
   const Instant read = Instant::clock::now();

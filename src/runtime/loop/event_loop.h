@@ -33,7 +33,7 @@ class EventLoop {
   /// From any thread. The task runs within a turn.
   void post(os::Inbox::Task task) { inbox_.post(std::move(task)); }
   /// An eventfd that brings on a turn when it is rung.
-  int bell() const { return inbox_.bell(); }
+  int event_fd() const { return inbox_.event_fd(); }
   /// From any thread, or a signal handler.
   void stop();
 

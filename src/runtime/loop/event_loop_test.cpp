@@ -31,7 +31,7 @@ net::TlsContexts make_tls() {
   std::ofstream(files.certificate) << own.certificate;
   std::ofstream(files.key) << own.key;
   const net::TlsContexts made{.for_clients = *tls::Context::load(tls::Context::Side::server, files),
-                              .as_caller = *tls::Context::load(tls::Context::Side::client, files)};
+                              .as_client = *tls::Context::load(tls::Context::Side::client, files)};
   for (const auto& file : {files.authority, files.certificate, files.key}) std::filesystem::remove(file);
   return made;
 }
@@ -45,8 +45,8 @@ class EventLoopTest : public testing::Test, public Protocol {
     address = os::local_address(*listener);
     std::vector<accept::Listener> listeners;
     listeners.push_back(network().listener(std::move(*listener), Port::client));
-    if (!needs_first_frame) listeners[0].judge = [](Bytes) { return accept::Opening::complete; };
-    acceptor.emplace(std::move(listeners), accept::Acceptor::Options{[] { return 1000; }, patience}, metrics);
+    if (!needs_first_frame) listeners[0].check_first_message = [](Bytes) { return accept::FirstMessage::complete; };
+    acceptor.emplace(std::move(listeners), accept::Acceptor::Options{[] { return 1000; }, timeout}, metrics);
   }
 
   net::TcpNetwork& network() { return loop->network(); }
@@ -70,24 +70,24 @@ class EventLoopTest : public testing::Test, public Protocol {
 
   void begin_turn(Instant) override {}
   Instant end_turn() override {
-    if (work) work();
+    if (turn_hook) turn_hook();
     return kNever;
   }
   void on_accepted(ConnectionId id, Port) override { accepted.push_back(id); }
   void on_closed(ConnectionId id) override { EXPECT_TRUE(closed.insert(id).second); }
   void on_frame(ConnectionId id, Bytes frame) override {
-    if (react) react(id, frame);
+    if (frame_hook) frame_hook(id, frame);
     frames[id].emplace_back(frame);
   }
 
   bool needs_first_frame = false;
-  Duration patience = 10s;
+  Duration timeout = 10s;
   std::optional<EventLoop> loop;
   accept::Metrics metrics;
   std::optional<accept::Acceptor> acceptor;
   os::Address address;
-  std::function<void(ConnectionId, Bytes)> react;
-  std::function<void()> work;
+  std::function<void(ConnectionId, Bytes)> frame_hook;
+  std::function<void()> turn_hook;
   std::vector<ConnectionId> accepted;
   std::set<ConnectionId> closed;
   std::map<ConnectionId, std::vector<std::string>> frames;
@@ -138,13 +138,13 @@ TEST_F(EventLoopTest, AnExpeditedPeerCutsARestShortButClientsWaitForTheirTurn) {
   const auto ends = connect();
   const ConnectionId peer = ends.first, client = ends.second;
   for (int n = 0; n < 8; ++n) loop->turn(*this, Instant::clock::now() + 100ms);  // It has no turns in hand after these.
-  work = [&] {
+  turn_hook = [&] {
     network().output(client).append(framed("to the peer"));
     network().output(peer).append(framed("from the client"));
     network().expedite(peer);
   };
   loop->turn(*this, Instant::clock::now() + 100ms);
-  work = nullptr;
+  turn_hook = nullptr;
   loop->turn(*this, Instant::clock::now() + 100ms);
   EXPECT_EQ(frames[peer].size(), 1);
   EXPECT_EQ(frames[client].size(), 0);
@@ -160,9 +160,9 @@ TEST_F(EventLoopTest, TheSocketWriterEncryptsInOrderWhileTheLoopDecryptsAndSocke
   std::vector<std::string> sent;
   for (int round = 0; round < 300; ++round) {
     sent.emplace_back(round == 0 ? 1 : 1 + random() % 200'000, 'a' + round % 26);
-    for (const auto& [caller, server] : pairs) {
+    for (const auto& [client, server] : pairs) {
       network().output(server).append(framed(sent.back()));
-      network().output(caller).append(framed(std::to_string(round)));
+      network().output(client).append(framed(std::to_string(round)));
     }
     network().pause_input(pairs[0].first, round > 10 && round % 100 < 80);
     if (round == 150) network().close(pairs[3].second);
@@ -187,7 +187,7 @@ TEST_F(EventLoopTest, FramesOfAnySizeArriveWholeAndInOrderThroughPauses) {
     sent.emplace_back(1 + random() % (2 << random() % 21), 'a' + n % 26);
     network().output(out).append(framed(sent.back()));
   }
-  react = [&](ConnectionId id, Bytes) { network().pause_input(id, random() % 4 == 0); };
+  frame_hook = [&](ConnectionId id, Bytes) { network().pause_input(id, random() % 4 == 0); };
   ASSERT_TRUE(run_until([&] {
     if (!accepted.empty()) network().pause_input(accepted[0], false);
     return !accepted.empty() && frames[accepted[0]].size() == sent.size();
@@ -200,7 +200,7 @@ TEST_F(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {
   start();
   ConnectionId out, in;
   std::tie(out, in) = connect();
-  react = [&](ConnectionId id, Bytes) { network().pause_input(id, true); };
+  frame_hook = [&](ConnectionId id, Bytes) { network().pause_input(id, true); };
   for (int n = 0; n < 64'000; ++n) network().output(out).append(framed(std::string(1000, 'x')));
   ASSERT_TRUE(run_until([&] { return !frames[in].empty(); }));
   settle();
@@ -209,7 +209,7 @@ TEST_F(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {
   EXPECT_GT(network().due(), Instant::clock::now());  // It does not spin meanwhile.
 }
 
-TEST_F(EventLoopTest, LastWordsArriveBeforeTheCloseOfWhichOnlyTheOtherSideIsTold) {
+TEST_F(EventLoopTest, PendingOutputArrivesBeforeTheCloseOfWhichOnlyTheOtherSideIsTold) {
   start();
   const auto [out, in] = connect();
   network().output(out).append(framed("goodbye"));
@@ -226,7 +226,7 @@ TEST_F(EventLoopTest, NothingIsReportedAfterClosingFromWithinAFrame) {
   start();
   ConnectionId out, in;
   std::tie(out, in) = connect();
-  react = [&](ConnectionId id, Bytes) { network().close(id); };
+  frame_hook = [&](ConnectionId id, Bytes) { network().close(id); };
   network().output(out).append(framed("one") + framed("two"));
   ASSERT_TRUE(run_until([&] { return closed.contains(out); }));
   EXPECT_EQ(frames[in], std::vector<std::string>{"one"});
@@ -247,29 +247,30 @@ TEST_F(EventLoopTest, DialsAHostByNameFromItsOwnAddress) {
   start({.source = os::Endpoint::numeric({"127.9.9.9", 0})});
   const auto listener = os::listen_on({"127.0.0.1", 0});
   network().dial("localhost:" + std::to_string(os::local_address(*listener).port));
-  os::Endpoint caller{.length = sizeof caller.storage};
+  os::Endpoint client{.length = sizeof client.storage};
   os::Descriptor socket;
   ASSERT_TRUE(run_until([&] {
-    if (!socket) socket = os::Descriptor(::accept(**listener, reinterpret_cast<sockaddr*>(&caller), &caller.length));
+    if (!socket) socket = os::Descriptor(::accept(**listener, reinterpret_cast<sockaddr*>(&client), &client.length));
     return bool(socket);
   }));
-  EXPECT_EQ(caller.address().host, "127.9.9.9");
+  EXPECT_EQ(client.address().host, "127.9.9.9");
 }
 
-TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAQuietSpeakerIsNot) {
+TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAnIdleClientIsNot) {
   needs_first_frame = true;
-  patience = 1s;
+  timeout = 1s;
   start();
-  const auto call = [&](Bytes words) {
+  const auto dial_and_send = [&](Bytes bytes) {
     const ConnectionId id = network().dial(address.text());
-    network().output(id).append(words);
+    network().output(id).append(bytes);
     return id;
   };
-  const ConnectionId speaker = call(framed("hello")), vandal = call("GET / HTTP/1.1\r\n\r\n"),
-                     late_vandal = call(framed("hello") + "GET / HTTP/1.1\r\n\r\n"), mute = call("");
+  const ConnectionId valid = dial_and_send(framed("hello")), garbage = dial_and_send("GET / HTTP/1.1\r\n\r\n"),
+                     late_garbage = dial_and_send(framed("hello") + "GET / HTTP/1.1\r\n\r\n"),
+                     silent = dial_and_send("");
   ASSERT_TRUE(
-      run_until([&] { return closed.contains(vandal) && closed.contains(late_vandal) && closed.contains(mute); }));
-  EXPECT_FALSE(closed.contains(speaker));
+      run_until([&] { return closed.contains(garbage) && closed.contains(late_garbage) && closed.contains(silent); }));
+  EXPECT_FALSE(closed.contains(valid));
   EXPECT_EQ(accepted.size(), 2);
   EXPECT_EQ(metrics.dropped_for_garbage, 1);
   EXPECT_EQ(network().counters().dropped_for_garbage, 1);

@@ -18,7 +18,7 @@ class BufferPool {
     return taken;
   }
 
-  void give(Buffer buffer) {
+  void put_back(Buffer buffer) {
     if (buffer.capacity() == 0 || buffer.capacity() > kLargest || bytes_ + buffer.capacity() > kMostBytes) return;
     buffer.clear();
     bytes_ += buffer.capacity();

@@ -9,46 +9,46 @@ namespace weir::net {
 SocketWriter::~SocketWriter() {
   if (!thread_.joinable()) return;
   std::unique_lock lock(mutex_);
-  is_dismissed_ = true;
+  is_stopping_ = true;
   lock.unlock();
   wake_.notify_one();
   thread_.join();
 }
 
-void SocketWriter::set_out() {
+void SocketWriter::start_batch() {
   if (!thread_.joinable()) thread_ = std::thread(&SocketWriter::work, this);
   std::unique_lock lock(mutex_);
-  is_out_ = true;
+  is_busy_ = true;
   lock.unlock();
   wake_.notify_one();
 }
 
-bool SocketWriter::wait_for_a_round() {
+bool SocketWriter::wait_for_batch() {
   std::unique_lock lock(mutex_);
-  wake_.wait(lock, [this] { return is_out_ || is_dismissed_; });
-  return is_out_;
+  wake_.wait(lock, [this] { return is_busy_ || is_stopping_; });
+  return is_busy_;
 }
 
 void SocketWriter::work() {
   os::name_this_thread("weir-writer");
   os::ThreadMeter meter;
-  while (wait_for_a_round()) {
-    for (Parcel& parcel : parcels_) deliver(parcel);
-    last_round_ = meter.take();
-    is_out_ = false;
+  while (wait_for_batch()) {
+    for (PendingWrite& pending : batch_) write(pending);
+    last_batch_times_ = meter.take();
+    is_busy_ = false;
   }
 }
 
-void SocketWriter::deliver(Parcel& parcel) {
-  parcel.is_broken = parcel.tls && !parcel.tls->seal_apart(parcel.bytes, sealed_);
-  Buffer& bytes = parcel.tls ? sealed_ : parcel.bytes;
+void SocketWriter::write(PendingWrite& pending) {
+  pending.is_broken = pending.tls && !pending.tls->encrypt_into(pending.bytes, encrypted_);
+  Buffer& bytes = pending.tls ? encrypted_ : pending.bytes;
   if (bytes.empty()) return;
-  const ssize_t count = send(parcel.socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  parcel.is_broken |= count < 0 && errno != EAGAIN;
-  parcel.sent = std::max<ssize_t>(count, 0);
-  bytes.consume(parcel.sent);
-  parcel.is_full = !bytes.empty();
-  if (!sealed_.empty()) parcel.sealed.swap(sealed_);
+  const ssize_t count = send(pending.socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  pending.is_broken |= count < 0 && errno != EAGAIN;
+  pending.sent = std::max<ssize_t>(count, 0);
+  bytes.consume(pending.sent);
+  pending.is_full = !bytes.empty();
+  if (!encrypted_.empty()) pending.encrypted.swap(encrypted_);
 }
 
 }  // namespace weir::net

@@ -16,12 +16,12 @@ namespace weir::net {
 /// or children is a quarter of a busy edge's or relay's work, and the only part that shares nothing with the rest.
 class SocketWriter {
  public:
-  struct Parcel {
+  struct PendingWrite {
     ConnectionId connection;
     int socket;        ///< It must stay open until the round has been collected, and so must `tls`.
     tls::Stream* tls;  ///< Null for plain TCP.
     Buffer bytes;      ///< Afterwards, what has not been sent,
-    Buffer sealed;     ///< which comes after this, if it has been encrypted but not sent.
+    Buffer encrypted;  ///< which comes after this, if it has been encrypted but not sent.
     std::size_t sent = 0;
     bool is_full = false, is_broken = false;
   };
@@ -29,25 +29,25 @@ class SocketWriter {
   ~SocketWriter();
 
   // These three only while the socket writer is not out.
-  std::vector<Parcel>& parcels() { return parcels_; }
-  os::ThreadMeter::Reading last_round() const { return last_round_; }
+  std::vector<PendingWrite>& batch() { return batch_; }
+  os::ThreadMeter::Reading last_batch_times() const { return last_batch_times_; }
   /// From when it is given some until they have been collected.
-  bool has_parcels() const { return !parcels_.empty(); }
-  void set_out();
+  bool has_batch() const { return !batch_.empty(); }
+  void start_batch();
 
-  bool is_out() const { return is_out_; }
+  bool is_busy() const { return is_busy_; }
 
  private:
   void work();
-  bool wait_for_a_round();
-  void deliver(Parcel& parcel);
+  bool wait_for_batch();
+  void write(PendingWrite& pending);
 
-  std::vector<Parcel> parcels_;
-  Buffer sealed_;
-  os::ThreadMeter::Reading last_round_;
+  std::vector<PendingWrite> batch_;
+  Buffer encrypted_;
+  os::ThreadMeter::Reading last_batch_times_;
 
-  std::atomic<bool> is_out_ = false;
-  bool is_dismissed_ = false;
+  std::atomic<bool> is_busy_ = false;
+  bool is_stopping_ = false;
   std::mutex mutex_;
   std::condition_variable wake_;  ///< Waiting on an atomic begins by yielding, which on a busy machine takes long.
   std::thread thread_;            ///< Started when first needed.

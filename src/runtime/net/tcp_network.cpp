@@ -14,14 +14,14 @@ constexpr std::size_t kShortRemainderBytes = 32 << 10;
 /// So that strangers cannot make a broker hold much for them.
 constexpr std::size_t kMostHelloBytes = 4 << 10;
 
-accept::Opening judge_first_frame(Bytes bytes) {
+accept::FirstMessage check_first_frame(Bytes bytes) {
   Bytes frame;
   const wire::Split split = wire::split_frame(bytes, frame, kMostHelloBytes);
-  if (split == wire::Split::frame) return accept::Opening::complete;
-  return split == wire::Split::incomplete ? accept::Opening::incomplete : accept::Opening::garbage;
+  if (split == wire::Split::frame) return accept::FirstMessage::complete;
+  return split == wire::Split::incomplete ? accept::FirstMessage::incomplete : accept::FirstMessage::garbage;
 }
 
-std::string tls_is_needed() {
+std::string tls_required_reply() {
   Buffer frame;
   wire::write(frame, wire::Ended{0, Code::unauthenticated,
                                  "this cluster needs TLS and a credential (WEIR_CA, WEIR_CREDENTIAL)"});
@@ -65,8 +65,8 @@ ConnectionId TcpNetwork::dial_for_client(std::string_view address) {
 ConnectionId TcpNetwork::dial(std::string_view text, Port port) {
   Connection& connection = add(port);
   const auto address = os::Address::parse(text);
-  if (address && options_.tls.as_caller)
-    connection.tls = std::make_unique<tls::Stream>(options_.tls.as_caller, address->host);
+  if (address && options_.tls.as_client)
+    connection.tls = std::make_unique<tls::Stream>(options_.tls.as_client, address->host);
   const auto target = address ? resolver_.known(*address) : std::nullopt;
   if (target || !address) {
     connect(connection, target);
@@ -90,32 +90,32 @@ accept::Listener TcpNetwork::listener(os::Descriptor socket, Port port) {
   const bool is_for_peers = port == Port::peer;
   return {.socket = std::move(socket),
           .tls = is_for_peers ? options_.tls.for_peers : options_.tls.for_clients,
-          .caller = is_for_peers ? "a peer" : "a client",
-          .answer_to_plain = is_for_peers ? "" : tls_is_needed(),
-          .judge = judge_first_frame,
-          .on_arrival = [this, port](std::shared_ptr<accept::Arrival> arrival) {
-            inbox_.post([this, port, arrival = std::move(arrival)] { arrivals_[raw(port)].push_back(arrival); });
+          .client_kind = is_for_peers ? "a peer" : "a client",
+          .reply_to_plaintext = is_for_peers ? "" : tls_required_reply(),
+          .check_first_message = check_first_frame,
+          .on_accepted = [this, port](std::shared_ptr<accept::AcceptedConnection> accepted) {
+            inbox_.post([this, port, accepted = std::move(accepted)] { accepted_[raw(port)].push_back(accepted); });
           }};
 }
 
-void TcpNetwork::take_arrivals(Port port, Receiver& receiver) {
-  auto& queue = arrivals_[raw(port)];
+void TcpNetwork::take_accepted(Port port, Receiver& receiver) {
+  auto& queue = accepted_[raw(port)];
   if (queue.empty()) return;
   const Instant stop = Instant::clock::now() + options_.client_read_budget / 2;
   for (bool has_time = true; has_time && !queue.empty(); has_time = Instant::clock::now() < stop) {
-    const std::shared_ptr<accept::Arrival> arrival = std::move(queue.front());
+    const std::shared_ptr<accept::AcceptedConnection> accepted = std::move(queue.front());
     queue.pop_front();
     if (connections() >= options_.most_connections + (port == Port::peer ? options_.more_for_peers : 0)) {
       ++counters_.turned_away;
       continue;
     }
     ++counters_.accepted;
-    counters_.bytes_read += arrival->bytes.size();
+    counters_.bytes_read += accepted->bytes.size();
     Connection& connection = add(port);
-    connection.tls = std::move(arrival->tls);
-    connection.input.append(arrival->bytes);
+    connection.tls = std::move(accepted->tls);
+    connection.input.append(accepted->bytes);
     connection.writable = connection.unreported = true;
-    attach(connection, std::move(arrival->socket));
+    attach(connection, std::move(accepted->socket));
     receiver.on_accepted(connection.id, port);
     // Read at once, so that strangers never take the place of established clients in the queue.
     if (!connection.closed) read(connection, receiver);
@@ -139,13 +139,13 @@ void TcpNetwork::drop(Connection& connection, Receiver& receiver) {
 void TcpNetwork::on_tls_failure(const Connection& connection) {
   ++counters_.tls_failures;
   const std::string with = connection.port == Port::peer ? "with a peer: " : "with a client: ";
-  if (const auto line = tls_complaints_.pass(with + connection.tls->failure(), Instant::clock::now()))
+  if (const auto line = tls_log_limiter_.pass(with + connection.tls->failure(), Instant::clock::now()))
     os::log("tls_failed", *line);
 }
 
 // ---- Input ----
 
-void TcpNetwork::note(const epoll_event& event) {
+void TcpNetwork::on_poll_event(const epoll_event& event) {
   Connection* connection = find(ConnectionId{event.data.u64});
   if (!connection) return;
   if (event.events & (EPOLLERR | EPOLLHUP)) connection->broken = true;
@@ -161,11 +161,11 @@ void TcpNetwork::note(const epoll_event& event) {
 }
 
 Instant TcpNetwork::due(Instant clients_turn) const {
-  const auto has_input = [this](Port port) { return !to_read_[raw(port)].empty() || !arrivals_[raw(port)].empty(); };
+  const auto has_input = [this](Port port) { return !to_read_[raw(port)].empty() || !accepted_[raw(port)].empty(); };
   if (has_input(Port::peer)) return Instant();
   Instant due = next_collection_;
   if (has_input(Port::client)) due = std::min(due, clients_turn);
-  if (couriers_[raw(Port::client)].has_parcels() || !to_write_[raw(Port::client)].empty())
+  if (socket_writers_[raw(Port::client)].has_batch() || !to_write_[raw(Port::client)].empty())
     due = std::min(due, next_client_writes_);
   return due;
 }
@@ -183,13 +183,14 @@ void TcpNetwork::pause_input(ConnectionId id, bool paused) {
 }
 
 /// Requests make answers, so a client that does not read must not be able to go on asking.
-bool TcpNetwork::is_held_back(const Connection& connection) const {
+bool TcpNetwork::is_input_suspended(const Connection& connection) const {
   return connection.paused || (connection.port == Port::client && connection.backlog() > options_.most_unread_bytes);
 }
 
 void TcpNetwork::queue_to_read(Connection& connection) {
-  const bool has_news = is_held_back(connection) ? connection.broken : connection.readable || connection.unreported;
-  if (has_news && !connection.queued_to_read) {
+  const bool has_input =
+      is_input_suspended(connection) ? connection.broken : connection.readable || connection.unreported;
+  if (has_input && !connection.queued_to_read) {
     connection.queued_to_read = true;
     to_read_[raw(connection.port)].push_back(connection.id);
   }
@@ -197,10 +198,10 @@ void TcpNetwork::queue_to_read(Connection& connection) {
 
 void TcpNetwork::report_input(Receiver& receiver, bool from_clients) {
   expedited_sockets_.clear();
-  take_arrivals(Port::peer, receiver);
+  take_accepted(Port::peer, receiver);
   read_queued(Port::peer, receiver, kNever);
   if (!from_clients) return;
-  take_arrivals(Port::client, receiver);
+  take_accepted(Port::client, receiver);
   read_queued(Port::client, receiver, Instant::clock::now() + options_.client_read_budget);
 }
 
@@ -218,7 +219,7 @@ void TcpNetwork::read_queued(Port port, Receiver& receiver, Instant stop) {
 }
 
 void TcpNetwork::read(Connection& connection, Receiver& receiver) {
-  if (is_held_back(connection)) {
+  if (is_input_suspended(connection)) {
     if (connection.broken) drop(connection, receiver);
     return;
   }
@@ -241,7 +242,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
     ++counters_.dropped_for_garbage;
     return drop(connection, receiver);
   }
-  connection.unreported = is_held_back(connection) && !bytes.empty();
+  connection.unreported = is_input_suspended(connection) && !bytes.empty();
   if (shared) connection.input.append(bytes.view());
   if (connection.input.empty()) connection.input.release();
 }
@@ -251,7 +252,7 @@ bool TcpNetwork::report_frames(Connection& connection, Buffer& bytes, Receiver& 
   const std::size_t limit = connection.port == Port::peer ? wire::kMaxPeerFrameBytes : wire::kMaxClientFrameBytes;
   Bytes rest = bytes.view(), frame;
   auto split = wire::Split::incomplete;
-  while (!is_held_back(connection) && !connection.closed) {
+  while (!is_input_suspended(connection) && !connection.closed) {
     split = wire::split_frame(rest, frame, limit);
     if (split != wire::Split::frame) break;
     receiver.on_frame(connection.id, frame);

@@ -58,7 +58,7 @@ class TcpNetwork final : public Network {
   accept::Listener listener(os::Descriptor socket, Port port);
 
   // A turn calls these three in this order.
-  void note(const epoll_event& event);
+  void on_poll_event(const epoll_event& event);
   void report_input(Receiver& receiver, bool from_clients = true);
   /// Clients may be left for a later turn.
   void send_output(Instant now);
@@ -95,9 +95,9 @@ class TcpNetwork final : public Network {
   ConnectionId dial(std::string_view address, Port port);
   void attach(Connection& connection, os::Descriptor socket);
   void connect(Connection& connection, const std::optional<os::Endpoint>& target);
-  void take_arrivals(Port port, Receiver& receiver);
+  void take_accepted(Port port, Receiver& receiver);
 
-  bool is_held_back(const Connection& connection) const;
+  bool is_input_suspended(const Connection& connection) const;
   void queue_to_read(Connection& connection);
   void read_queued(Port port, Receiver& receiver, Instant stop);
   void read(Connection& connection, Receiver& receiver);
@@ -118,7 +118,7 @@ class TcpNetwork final : public Network {
   os::Inbox& inbox_;
   const Options options_;
   os::Resolver resolver_;
-  std::array<std::deque<std::shared_ptr<accept::Arrival>>, 2> arrivals_;  ///< By port.
+  std::array<std::deque<std::shared_ptr<accept::AcceptedConnection>>, 2> accepted_;  ///< By port.
 
   /// An id is a serial number above the index of its slot, so finding a connection takes no hashing.
   std::vector<std::unique_ptr<Connection>> slots_;
@@ -134,8 +134,8 @@ class TcpNetwork final : public Network {
   ClientPace client_pace_{options_.client_pace, options_.most_extra_client_rest};
   Instant next_client_writes_, next_collection_ = kNever;
   Counters counters_;
-  os::LogLimiter tls_complaints_;
-  std::array<SocketWriter, 2> couriers_;  ///< By port. Last, so that they are back before any socket closes.
+  os::LogLimiter tls_log_limiter_;
+  std::array<SocketWriter, 2> socket_writers_;  ///< By port. Last, so that they are back before any socket closes.
 };
 
 }  // namespace weir::net

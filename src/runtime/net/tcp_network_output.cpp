@@ -9,10 +9,10 @@ namespace weir::net {
 namespace {
 
 constexpr Duration kSocketWriterPoll = 200us;
-constexpr std::size_t kMostParcelBytes = 1 << 20;
+constexpr std::size_t kMostHandedOverBytes = 1 << 20;
 
 /// Leaves `earlier` as a spare.
-void put_back(Buffer& earlier, Buffer& later) {
+void prepend(Buffer& earlier, Buffer& later) {
   if (earlier.empty()) return;
   earlier.append(later.view());
   earlier.swap(later);
@@ -60,7 +60,7 @@ void TcpNetwork::send_output(Instant now) {
   discarded_.release();
   collect_from_socket_writer(Port::peer, now);
   write_queued(Port::peer);
-  next_collection_ = couriers_[raw(Port::peer)].has_parcels() ? now + kSocketWriterPoll : kNever;
+  next_collection_ = socket_writers_[raw(Port::peer)].has_batch() ? now + kSocketWriterPoll : kNever;
   if (!collect_from_socket_writer(Port::client, now)) {
     next_client_writes_ = std::max(next_client_writes_, now + kSocketWriterPoll);
     return;
@@ -72,68 +72,68 @@ void TcpNetwork::send_output(Instant now) {
 }
 
 bool TcpNetwork::hand_to_socket_writer(Connection& connection) {
-  SocketWriter& socket_writer = couriers_[raw(connection.port)];
+  SocketWriter& socket_writer = socket_writers_[raw(connection.port)];
   // One that is far behind is left to this thread, so that its backlog is never copied.
   if (connection.closed || connection.broken || !connection.writable || connection.output.empty() ||
-      connection.output.size() > kMostParcelBytes || (connection.tls && !connection.tls->outgoing().empty()))
+      connection.output.size() > kMostHandedOverBytes || (connection.tls && !connection.tls->outgoing().empty()))
     return false;
   // Cleared now and not afterwards, or the kernel's word that there is room again could be overwritten.
   connection.queued_to_write = connection.writable = false;
   connection.with_socket_writer = connection.output.size();
-  socket_writer.parcels().push_back(
+  socket_writer.batch().push_back(
       {connection.id, *connection.socket, connection.tls.get(), std::exchange(connection.output, {})});
   return true;
 }
 
 bool TcpNetwork::collect_from_socket_writer(Port port, Instant now) {
-  SocketWriter& socket_writer = couriers_[raw(port)];
-  if (socket_writer.is_out()) return false;
-  if (port == Port::client && socket_writer.has_parcels()) client_pace_.on_round(socket_writer.last_round(), now);
-  for (SocketWriter::Parcel& parcel : socket_writer.parcels()) {
-    Connection& connection = *slots_[slot_of(parcel.connection)];
-    counters_.writes += parcel.sent > 0;
-    counters_.bytes_written += parcel.sent;
+  SocketWriter& socket_writer = socket_writers_[raw(port)];
+  if (socket_writer.is_busy()) return false;
+  if (port == Port::client && socket_writer.has_batch()) client_pace_.on_round(socket_writer.last_batch_times(), now);
+  for (SocketWriter::PendingWrite& pending : socket_writer.batch()) {
+    Connection& connection = *slots_[slot_of(pending.connection)];
+    counters_.writes += pending.sent > 0;
+    counters_.bytes_written += pending.sent;
     connection.with_socket_writer = 0;
-    connection.writable |= !parcel.is_full;
-    if (parcel.is_broken) connection.broken = connection.readable = true;
-    put_back(parcel.bytes, connection.output);
-    if (connection.tls) put_back(parcel.sealed, connection.tls->outgoing());
+    connection.writable |= !pending.is_full;
+    if (pending.is_broken) connection.broken = connection.readable = true;
+    prepend(pending.bytes, connection.output);
+    if (connection.tls) prepend(pending.encrypted, connection.tls->outgoing());
     if (connection.has_to_send()) queue_to_write(connection);
-    pool_.give(std::move(parcel.bytes));
+    pool_.put_back(std::move(pending.bytes));
     if (!connection.closed) queue_to_read(connection);
   }
-  socket_writer.parcels().clear();
+  socket_writer.batch().clear();
   return true;
 }
 
 void TcpNetwork::write_queued(Port port) {
   auto& queue = to_write_[raw(port)];
-  SocketWriter& socket_writer = couriers_[raw(port)];
+  SocketWriter& socket_writer = socket_writers_[raw(port)];
 
-  if (queue.size() >= options_.socket_writer_writes && !socket_writer.has_parcels()) {
+  if (queue.size() >= options_.socket_writer_writes && !socket_writer.has_batch()) {
     std::erase_if(queue, [this](Connection* next) { return hand_to_socket_writer(*next); });
-    if (socket_writer.has_parcels()) socket_writer.set_out();
+    if (socket_writer.has_batch()) socket_writer.start_batch();
   }
   // One that is with the socket writer keeps its place in the queue, and its socket, until the socket writer is back.
   std::erase_if(queue, [this](Connection* next) {
-    const bool is_here = !next->with_socket_writer;
-    if (is_here) write(*next);
-    return is_here;
+    const bool is_on_this_thread = !next->with_socket_writer;
+    if (is_on_this_thread) write(*next);
+    return is_on_this_thread;
   });
 }
 
 void TcpNetwork::write(Connection& connection) {
   connection.queued_to_write = false;
-  const bool was_held_back = is_held_back(connection);
+  const bool was_suspended = is_input_suspended(connection);
   const std::size_t sent = connection.send();
   counters_.writes += sent > 0;
   counters_.bytes_written += sent;
-  if (connection.output.empty()) pool_.give(std::move(connection.output));
+  if (connection.output.empty()) pool_.put_back(std::move(connection.output));
   if (connection.closed) {
     free_slots_.push_back(slot_of(connection.id));
     slots_[free_slots_.back()].reset();
     --connections_;
-  } else if (connection.broken || was_held_back) {
+  } else if (connection.broken || was_suspended) {
     queue_to_read(connection);
   }
 }

@@ -8,7 +8,7 @@ namespace weir::net {
 struct TlsContexts {
   tls::Context for_clients;  ///< On every port but the peers'.
   tls::Context for_peers;
-  tls::Context as_caller;  ///< To peers and to etcd.
+  tls::Context as_client;  ///< To peers and to etcd.
 };
 
 }  // namespace weir::net

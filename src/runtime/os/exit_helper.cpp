@@ -11,22 +11,22 @@
 
 namespace weir::os {
 
-struct ExitHelper::Brief {
+struct ExitHelper::ChildState {
   int held, pipe;
   alignas(16) char stack[64 << 10];
 };
 
 // This shares even the thread-local variables of its parent, so it makes bare system calls and nothing else.
-int ExitHelper::wait_for_death(void* argument) {
-  const auto* brief = static_cast<const Brief*>(argument);
-  const int low = std::min(brief->held, brief->pipe), high = std::max(brief->held, brief->pipe);
+int ExitHelper::wait_for_parent_exit(void* argument) {
+  const auto* state = static_cast<const ChildState*>(argument);
+  const int low = std::min(state->held, state->pipe), high = std::max(state->held, state->pipe);
   const auto close_between = [](int above, int below) {
     return above + 1 == below || syscall(SYS_close_range, above + 1, below - 1, 0) == 0;
   };
   if (!close_between(-1, low) || !close_between(low, high) || !close_between(high, INT32_MAX)) return 1;
   syscall(SYS_prctl, PR_SET_NAME, "weir-exit");
-  char never;
-  return syscall(SYS_read, brief->pipe, &never, 1);
+  char byte;
+  return syscall(SYS_read, state->pipe, &byte, 1);
 }
 
 ExitHelper::ExitHelper([[maybe_unused]] int held) {
@@ -34,12 +34,12 @@ ExitHelper::ExitHelper([[maybe_unused]] int held) {
   int ends[2];
   if (pipe2(ends, O_CLOEXEC) != 0) return;
   const Descriptor reading(ends[0]);
-  life_ = Descriptor(ends[1]);
-  brief_ = std::make_unique<Brief>(Brief{held, *reading});
+  pipe_write_end_ = Descriptor(ends[1]);
+  child_state_ = std::make_unique<ChildState>(ChildState{held, *reading});
   sigset_t all, before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);  // Our handlers must not run there.
-  pid_ = clone(wait_for_death, std::end(brief_->stack), CLONE_VM, brief_.get());
+  pid_ = clone(wait_for_parent_exit, std::end(child_state_->stack), CLONE_VM, child_state_.get());
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 #endif
 }

@@ -18,11 +18,11 @@ class ExitHelper {
   ~ExitHelper();
 
  private:
-  struct Brief;
-  static int wait_for_death(void* brief);
+  struct ChildState;
+  static int wait_for_parent_exit(void* state);
 
-  std::unique_ptr<Brief> brief_;
-  Descriptor life_;  ///< The writing end of a pipe, which the other process reads.
+  std::unique_ptr<ChildState> child_state_;
+  Descriptor pipe_write_end_;  ///< The writing end of a pipe, which the other process reads.
   pid_t pid_ = -1;
 };
 

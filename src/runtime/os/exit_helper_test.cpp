@@ -9,8 +9,8 @@
 namespace weir::os {
 namespace {
 
-struct Line {
-  Line() {
+struct SocketPair {
+  SocketPair() {
     int ends[2];
     socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
     ours = Descriptor(ends[0]);
@@ -27,7 +27,7 @@ TEST(ExitHelper, KeepsOpenOnlyWhatItWasGivenAndEndsWithItsProcess) {
 #ifdef WEIR_SANITIZED
   GTEST_SKIP();
 #endif
-  Line before, held, after;
+  SocketPair before, held, after;
   const pid_t child = fork();
   if (child == 0) {
     const ExitHelper exit_helper(*held.theirs);

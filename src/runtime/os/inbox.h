@@ -16,17 +16,17 @@ class Inbox {
  public:
   using Task = std::function<void()>;
 
-  Inbox() : bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) { WEIR_CHECK(bell_); }
+  Inbox() : event_fd_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) { WEIR_CHECK(event_fd_); }
 
   /// Readable from when it is rung until it is hushed.
-  int bell() const { return *bell_; }
+  int event_fd() const { return *event_fd_; }
 
   /// Safe in a signal handler.
-  void ring() { eventfd_write(*bell_, 1); }
+  void notify() { eventfd_write(*event_fd_, 1); }
 
-  void hush() {
-    eventfd_t rings;
-    eventfd_read(*bell_, &rings);
+  void clear_notification() {
+    eventfd_t count;
+    eventfd_read(*event_fd_, &count);
   }
 
   void post(Task task) {
@@ -34,7 +34,7 @@ class Inbox {
     tasks_.push_back(std::move(task));
     const bool first = tasks_.size() == 1;
     lock.unlock();
-    if (first) ring();
+    if (first) notify();
   }
 
   void run_all() {
@@ -47,7 +47,7 @@ class Inbox {
   }
 
  private:
-  Descriptor bell_;
+  Descriptor event_fd_;
   std::mutex mutex_;
   std::vector<Task> tasks_, running_;
 };

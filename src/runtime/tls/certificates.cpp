@@ -60,16 +60,16 @@ Result<Identity> make(const std::string& name, int days, const Extensions& exten
     issuer_key = key.get();
   }
   X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer));
-  X509V3_CTX parties{};
-  X509V3_set_ctx(&parties, issuer, certificate.get(), nullptr, nullptr, 0);
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate.get(), nullptr, nullptr, 0);
   for (const auto& [kind, text] : extensions) {
     const std::unique_ptr<X509_EXTENSION, Freeing<X509_EXTENSION_free>> extension(
-        X509V3_EXT_conf_nid(nullptr, &parties, kind, text.c_str()));
-    if (!extension) return Error{Code::invalid_config, "cannot certify " + text + ": " + take_complaint()};
+        X509V3_EXT_conf_nid(nullptr, &context, kind, text.c_str()));
+    if (!extension) return Error{Code::invalid_config, "cannot certify " + text + ": " + take_error()};
     X509_add_ext(certificate.get(), extension.get(), -1);
   }
   if (X509_sign(certificate.get(), issuer_key, EVP_sha256()) <= 0)
-    return Error{Code::invalid_config, "cannot sign a certificate: " + take_complaint()};
+    return Error{Code::invalid_config, "cannot sign a certificate: " + take_error()};
   return Identity{written([&](BIO* out) { return PEM_write_bio_X509(out, certificate.get()); }), written([&](BIO* out) {
                     return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
                   })};
@@ -99,7 +99,7 @@ Result<Identity> issue(const Identity& authority, const std::string& name, const
   const Certificate issuer(PEM_read_bio_X509(reading(authority.certificate).get(), nullptr, nullptr, nullptr));
   const Key key(PEM_read_bio_PrivateKey(reading(authority.key).get(), nullptr, nullptr, nullptr));
   if (!issuer || !key || X509_check_private_key(issuer.get(), key.get()) != 1)
-    return Error{Code::invalid_config, "the authority's certificate and key cannot be used: " + take_complaint()};
+    return Error{Code::invalid_config, "the authority's certificate and key cannot be used: " + take_error()};
   return make(name, kMemberDays,
               {{NID_basic_constraints, "critical,CA:FALSE"},
                {NID_key_usage, "critical,digitalSignature"},

@@ -10,7 +10,7 @@ namespace weir::tls {
 namespace {
 
 Error unusable(const std::filesystem::path& file) {
-  return {Code::invalid_config, "cannot use " + file.string() + ": " + take_complaint()};
+  return {Code::invalid_config, "cannot use " + file.string() + ": " + take_error()};
 }
 
 void choose_protocols(SSL_CTX* native) {
@@ -26,7 +26,7 @@ void choose_protocols(SSL_CTX* native) {
 
 }  // namespace
 
-std::string take_complaint() {
+std::string take_error() {
   const unsigned long first = ERR_get_error();
   ERR_clear_error();
   if (ERR_SYSTEM_ERROR(first)) return std::generic_category().message(ERR_GET_REASON(first));
@@ -40,7 +40,7 @@ Result<Context> Context::load(Side side, const Files& files) {
   context.side_ = side;
   context.native_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* native = context.native_.get();
-  if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_complaint()};
+  if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_error()};
   choose_protocols(native);
   if (side != Side::server) {
     if (SSL_CTX_load_verify_file(native, files.authority.c_str()) != 1) return unusable(files.authority);

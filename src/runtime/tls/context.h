@@ -38,6 +38,6 @@ class Context {
 };
 
 /// Why OpenSSL last failed on this thread. Forgets it too.
-std::string take_complaint();
+std::string take_error();
 
 }  // namespace weir::tls

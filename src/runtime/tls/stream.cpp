@@ -21,19 +21,19 @@ bool could_be_tls(Bytes first) { return (first[0] == 21 || first[0] == 22) && (f
 }  // namespace
 
 /// OpenSSL reads from incoming_ and writes to sink_, which saves a copy each way over its own memory pipes.
-BIO* Stream::make_pipe(Stream& stream) {
+BIO* Stream::make_bio(Stream& stream) {
   static BIO_METHOD* const method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "weir");
     BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
-    BIO_meth_set_write(made, [](BIO* pipe, const char* bytes, int count) {
-      static_cast<Stream*>(BIO_get_data(pipe))->sink_->append(Bytes(bytes, count));
+    BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int count) {
+      static_cast<Stream*>(BIO_get_data(bio))->sink_->append(Bytes(bytes, count));
       return count;
     });
-    BIO_meth_set_read(made, [](BIO* pipe, char* into, int most) {
-      Bytes& incoming = static_cast<Stream*>(BIO_get_data(pipe))->incoming_;
-      BIO_clear_retry_flags(pipe);
+    BIO_meth_set_read(made, [](BIO* bio, char* into, int most) {
+      Bytes& incoming = static_cast<Stream*>(BIO_get_data(bio))->incoming_;
+      BIO_clear_retry_flags(bio);
       if (incoming.empty()) {
-        BIO_set_retry_read(pipe);
+        BIO_set_retry_read(bio);
         return -1;
       }
       const int count = incoming.copy(into, most);
@@ -42,46 +42,46 @@ BIO* Stream::make_pipe(Stream& stream) {
     });
     return made;
   }();
-  BIO* pipe = BIO_new(method);
-  BIO_set_data(pipe, &stream);
-  BIO_set_init(pipe, 1);
-  return pipe;
+  BIO* bio = BIO_new(method);
+  BIO_set_data(bio, &stream);
+  BIO_set_init(bio, 1);
+  return bio;
 }
 
 Stream::Stream(const Context& context, const std::string& host) : ssl_(context.begin(host)) {
-  BIO* pipe = make_pipe(*this);
-  SSL_set_bio(ssl_, pipe, pipe);
-  if (!SSL_is_server(ssl_)) on_stalled(SSL_do_handshake(ssl_));
+  BIO* bio = make_bio(*this);
+  SSL_set_bio(ssl_, bio, bio);
+  if (!SSL_is_server(ssl_)) on_ssl_error(SSL_do_handshake(ssl_));
 }
 
 Stream::~Stream() { SSL_free(ssl_); }
 
 bool Stream::distrusts_peer() const { return SSL_get_verify_result(ssl_) != X509_V_OK; }
 
-void Stream::on_stalled(int result) {
+void Stream::on_ssl_error(int result) {
   const int why = SSL_get_error(ssl_, result);
   if (why == SSL_ERROR_WANT_READ) return;
   over_ = true;
-  if (why != SSL_ERROR_ZERO_RETURN) failure_ = take_complaint();
+  if (why != SSL_ERROR_ZERO_RETURN) failure_ = take_error();
   if (distrusts_peer()) failure_ = X509_verify_cert_error_string(SSL_get_verify_result(ssl_));
 }
 
-bool Stream::open(Bytes sealed, Buffer& plain) {
+bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
   const std::lock_guard lock(mutex_);
-  const bool is_first_input = !sealed.empty() && !heard_;
-  if (is_first_input) heard_ = true;
-  if (is_first_input && !could_be_tls(sealed)) {
+  const bool is_first_input = !encrypted.empty() && !has_received_;
+  if (is_first_input) has_received_ = true;
+  if (is_first_input && !could_be_tls(encrypted)) {
     over_ = peer_is_plain_ = true;
     failure_ = "the other side does not speak TLS";
   }
   ERR_clear_error();  // Or one that the application left on this thread would be taken for ours.
   // OpenSSL reads no further than the record in hand, and there is room for all of that, so it never sits on one.
-  for (incoming_ = sealed; !over_ && !incoming_.empty();) {
+  for (incoming_ = encrypted; !over_ && !incoming_.empty();) {
     const int count = SSL_read(ssl_, plain.room(kRecordBytes), kRecordBytes);
     if (count > 0) {
       plain.commit(count);
     } else {
-      on_stalled(count);
+      on_ssl_error(count);
     }
   }
   incoming_ = {};
@@ -96,31 +96,31 @@ bool Stream::write(Buffer& plain, std::size_t bytes) {
   return count > 0;
 }
 
-bool Stream::seal_apart(Buffer& plain, Buffer& sealed) {
+bool Stream::encrypt_into(Buffer& plain, Buffer& encrypted) {
   const std::lock_guard lock(mutex_);
   if (!established_ || plain.empty() || !outgoing_.empty()) return true;
-  sink_ = &sealed;
+  sink_ = &encrypted;
   const bool written = write(plain, plain.size());
   sink_ = &outgoing_;
   if (!written) ERR_clear_error();
   return written;
 }
 
-void Stream::seal(Buffer& plain, std::size_t most) {
+void Stream::encrypt(Buffer& plain, std::size_t most) {
   if (!established_ || plain.empty() || write(plain, std::min(plain.size(), most))) return;
   over_ = true;
   established_ = false;
-  failure_ = take_complaint();
+  failure_ = take_error();
 }
 
 ssize_t Stream::receive(int socket, Buffer& plain, std::size_t most) {
   if (over_) return 0;
-  thread_local Buffer sealed;
-  char* const into = sealed.room(most);
+  thread_local Buffer encrypted;
+  char* const into = encrypted.room(most);
   const ssize_t count = recv(socket, into, most, 0);
   if (count <= 0) return count;
   const std::size_t before = plain.size();
-  if (open(Bytes(into, count), plain)) return count;
+  if (decrypt(Bytes(into, count), plain)) return count;
   // Last words come first. The socket then turns readable again, to report the end.
   shutdown(socket, SHUT_RD);
   return plain.size() > before ? count : 0;
@@ -129,7 +129,7 @@ ssize_t Stream::receive(int socket, Buffer& plain, std::size_t most) {
 ssize_t Stream::send(int socket, Buffer& plain) {
   ssize_t sent = 0;
   while (has_to_send(plain)) {
-    if (outgoing_.size() < kRecordBytes) seal(plain, kBatchBytes);
+    if (outgoing_.size() < kRecordBytes) encrypt(plain, kBatchBytes);
     if (outgoing_.empty()) return -1;
     const ssize_t count = ::send(socket, outgoing_.data(), outgoing_.size(), MSG_NOSIGNAL);
     if (count < 0) return errno == EAGAIN || errno == EINTR ? sent : -1;

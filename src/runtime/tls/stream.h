@@ -23,20 +23,20 @@ class Stream {
   // ---- Without I/O ----
 
   /// Takes what came from the other side, and appends what it says to `plain`. Returns false once the stream is over.
-  bool open(Bytes sealed, Buffer& plain);
+  bool decrypt(Bytes encrypted, Buffer& plain);
   /// Moves up to `most` bytes from `plain` to outgoing(). Until the handshake is done it moves none.
-  void seal(Buffer& plain, std::size_t most);
+  void encrypt(Buffer& plain, std::size_t most);
   /// Moves all of `plain` to `sealed`, which must be sent before anything that is later in outgoing(). Moves none if
   /// something is there already, or the handshake is not done. Returns false if the stream is broken.
   /// Only this may be called by a second thread, while the first neither seals, sends nor changes outgoing().
-  bool seal_apart(Buffer& plain, Buffer& sealed);
-  /// What is ready for the other side. open() may add to it too.
+  bool encrypt_into(Buffer& plain, Buffer& encrypted);
+  /// What is ready for the other side. decrypt() may add to it too.
   Buffer& outgoing() { return outgoing_; }
   const Buffer& outgoing() const { return outgoing_; }
 
   // ---- On a non-blocking socket ----
 
-  /// One recv() of at most `most` bytes, passed to open(). Returns what recv() did, but 0 once the stream is over.
+  /// One recv() of at most `most` bytes, passed to decrypt(). Returns what recv() did, but 0 once the stream is over.
   ssize_t receive(int socket, Buffer& plain, std::size_t most);
   /// Seals and sends until nothing is left or the socket is full. Returns the bytes sent, or -1 if it is broken.
   ssize_t send(int socket, Buffer& plain);
@@ -54,16 +54,16 @@ class Stream {
   bool peer_is_plain() const { return peer_is_plain_; }
 
  private:
-  static bio_st* make_pipe(Stream& stream);
-  void on_stalled(int result);
+  static bio_st* make_bio(Stream& stream);
+  void on_ssl_error(int result);
   bool write(Buffer& plain, std::size_t bytes);
 
-  std::mutex mutex_;  ///< Between open() and seal_apart().
+  std::mutex mutex_;  ///< Between decrypt() and encrypt_into().
   ssl_st* ssl_;
   Bytes incoming_;
   Buffer outgoing_;
   Buffer* sink_ = &outgoing_;  ///< Where OpenSSL writes.
-  bool heard_ = false, established_ = false, over_ = false, peer_is_plain_ = false;
+  bool has_received_ = false, established_ = false, over_ = false, peer_is_plain_ = false;
   std::string failure_;
 };
 

@@ -33,70 +33,70 @@ class TlsTest : public testing::Test {
   }
 
   /// Carries bytes both ways, `piece` at a time, and returns what the server understood of `message`.
-  static std::string tell(Stream& caller, Stream& server, const std::string& message, std::size_t piece = 1 << 20) {
-    Buffer unsent, heard, ignored;
+  static std::string transfer(Stream& client, Stream& server, const std::string& message, std::size_t piece = 1 << 20) {
+    Buffer unsent, received, ignored;
     unsent.append(message);
     const auto carry = [&](Stream& from, Stream& to, Buffer& plain) {
       const Bytes bytes = from.outgoing().view().substr(0, piece);
-      to.open(bytes, plain);
+      to.decrypt(bytes, plain);
       from.outgoing().consume(bytes.size());
     };
-    while (caller.has_to_send(unsent) || !server.outgoing().empty()) {
-      caller.seal(unsent, 50'000);
-      carry(caller, server, heard);
-      carry(server, caller, ignored);
+    while (client.has_to_send(unsent) || !server.outgoing().empty()) {
+      client.encrypt(unsent, 50'000);
+      carry(client, server, received);
+      carry(server, client, ignored);
     }
-    return std::string(heard.view());
+    return std::string(received.view());
   }
 
   const Identity ours_ = make_authority("ours"), theirs_ = make_authority("theirs");
   const std::filesystem::path folder_ = testing::TempDir() + "weir-tls-" + std::to_string(getpid());
 };
 
-TEST_F(TlsTest, CarriesEveryByteHoweverTheRecordsAreCut) {
+TEST_F(TlsTest, CarriesEveryByteHoweverTheRecordsAreSplit) {
   std::string message;
   for (int number = 0; number < 40'000; ++number) message += std::to_string(number);
   for (const std::size_t piece : {1, 7, 16'406, 1 << 20}) {
-    Stream caller(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &ours_));
-    EXPECT_EQ(tell(caller, server, message, piece), message);
+    Stream client(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &ours_));
+    EXPECT_EQ(transfer(client, server, message, piece), message);
   }
 }
 
-TEST_F(TlsTest, ACallerTellsNothingToAServerFromAnotherAuthority) {
-  Stream caller(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &theirs_));
-  EXPECT_EQ(tell(caller, server, "secret"), "");
-  EXPECT_TRUE(caller.distrusts_peer());
+TEST_F(TlsTest, AClientSendsNothingToAServerFromAnotherAuthority) {
+  Stream client(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &theirs_));
+  EXPECT_EQ(transfer(client, server, "secret"), "");
+  EXPECT_TRUE(client.distrusts_peer());
 }
 
-TEST_F(TlsTest, ACallerTellsNothingToAnotherHost) {
+TEST_F(TlsTest, AClientSendsNothingToAnotherHost) {
   for (const std::string host : {"10.0.0.2", "a2.example.org", ".example.org", "a1", "", "a1.example.org"}) {
-    Stream caller(context(Side::client, nullptr), host), server(context(Side::server, &ours_));
-    EXPECT_EQ(tell(caller, server, "secret"), host == "a1.example.org" ? "secret" : "") << host;
+    Stream client(context(Side::client, nullptr), host), server(context(Side::server, &ours_));
+    EXPECT_EQ(transfer(client, server, "secret"), host == "a1.example.org" ? "secret" : "") << host;
   }
 }
 
-TEST_F(TlsTest, AMutualServerHearsOnlyCallersFromItsAuthority) {
+TEST_F(TlsTest, AMutualServerAcceptsOnlyClientsFromItsAuthority) {
   for (const Identity* issuer : {static_cast<const Identity*>(nullptr), &theirs_, &ours_}) {
-    Stream caller(context(Side::client, issuer), "10.0.0.1"), server(context(Side::mutual_server, &ours_));
-    EXPECT_EQ(tell(caller, server, "hello"), issuer == &ours_ ? "hello" : "");
+    Stream client(context(Side::client, issuer), "10.0.0.1"), server(context(Side::mutual_server, &ours_));
+    EXPECT_EQ(transfer(client, server, "hello"), issuer == &ours_ ? "hello" : "");
   }
 }
 
 TEST_F(TlsTest, AnAlteredByteEndsTheStream) {
-  Stream caller(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &ours_));
-  ASSERT_EQ(tell(caller, server, "hello"), "hello");
-  Buffer plain, heard;
+  Stream client(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &ours_));
+  ASSERT_EQ(transfer(client, server, "hello"), "hello");
+  Buffer plain, received;
   plain.append("buy 100");
-  caller.seal(plain, 100);
-  caller.outgoing().data()[9] ^= 1;
-  EXPECT_FALSE(server.open(caller.outgoing().view(), heard));
-  EXPECT_TRUE(heard.empty());
+  client.encrypt(plain, 100);
+  client.outgoing().data()[9] ^= 1;
+  EXPECT_FALSE(server.decrypt(client.outgoing().view(), received));
+  EXPECT_TRUE(received.empty());
 }
 
-TEST_F(TlsTest, NoticesACallerWithoutTls) {
+TEST_F(TlsTest, NoticesAClientWithoutTls) {
   Stream server(context(Side::server, &ours_));
-  Buffer heard;
-  EXPECT_FALSE(server.open("GET / HTTP/1.1", heard));
+  Buffer received;
+  EXPECT_FALSE(server.decrypt("GET / HTTP/1.1", received));
   EXPECT_TRUE(server.peer_is_plain());
 }
 

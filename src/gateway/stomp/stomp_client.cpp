@@ -1,32 +1,32 @@
-#include "gateway/stomp/caller.h"
+#include "gateway/stomp/stomp_client.h"
 
 #include <fmt/format.h>
 
 namespace weir::stomp {
 
-Result<std::unique_ptr<Native>> Caller::dial(std::function<void(Checkpoint)> on_checkpoint) {
-  return host.dial({.credential = credential, .on_checkpoint = std::move(on_checkpoint)});
+Result<std::unique_ptr<NativeClient>> StompClient::dial(std::function<void(Checkpoint)> on_checkpoint) {
+  return environment.dial({.credential = credential, .on_checkpoint = std::move(on_checkpoint)});
 }
 
-void Caller::send(Bytes frame) {
-  line.send(frame);
-  host.wake();
+void StompClient::send(Bytes frame) {
+  transport.send(frame);
+  environment.wake();
 }
 
-OwedReceipt Caller::owe(Receipt receipt) {
+PendingReceipt StompClient::reserve_receipt(Receipt receipt) {
   constexpr std::size_t kBytesOfARequest = 96;  // Here and in the native client's outbox.
   MemoryReservation reservation(receipt_bytes, kBytesOfARequest + (receipt ? receipt->size() : 0));
   return {std::move(receipt), std::move(reservation)};
 }
 
-void Caller::answer(const Receipt& receipt, Code code, Bytes message) {
-  host.wake();
+void StompClient::answer(const Receipt& receipt, Code code, Bytes message) {
+  environment.wake();
   if (code != Code::ok) return fail({code, std::string(message)}, receipt);
   if (receipt) send(encode({"RECEIPT", {{"receipt-id", *receipt}}}, version));
 }
 
-void Caller::fail(const Error& error, const Receipt& receipt) {
-  host.wake();
+void StompClient::fail(const Error& error, const Receipt& receipt) {
+  environment.wake();
   if (failure_) return;
   failure_ = error_frame(error, version, receipt);
 }

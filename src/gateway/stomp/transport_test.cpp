@@ -1,4 +1,4 @@
-#include "gateway/stomp/line.h"
+#include "gateway/stomp/transport.h"
 
 #include <gmock/gmock.h>
 
@@ -23,53 +23,53 @@ std::string masked(std::uint8_t first, Bytes payload) {
   return frame;
 }
 
-Line upgraded() {
-  Line line;
-  line.on_received(kUpgrade);
-  line.output().clear();
-  return line;
+Transport upgraded() {
+  Transport transport;
+  transport.on_received(kUpgrade);
+  transport.output().clear();
+  return transport;
 }
 
-TEST(Line, ProvesThatItReadTheKeyAndPicksTheNewestProtocol) {
-  Line line;
-  for (const char letter : kUpgrade) line.on_received({&letter, 1});
-  EXPECT_THAT(line.output().view(),
+TEST(Transport, ProvesThatItReadTheKeyAndPicksTheNewestProtocol) {
+  Transport transport;
+  for (const char letter : kUpgrade) transport.on_received({&letter, 1});
+  EXPECT_THAT(transport.output().view(),
               HasSubstr("Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\nSec-WebSocket-Protocol: v12.stomp\r\n"));
 }
 
-TEST(Line, JoinsFragmentsAroundAPingHoweverTheyAreCut) {
+TEST(Transport, JoinsFragmentsAroundAPingHoweverTheyAreSplit) {
   const std::string tail(300, 'x'),
       stream = masked(0x01, "SEN") + masked(0x89, "hi") + masked(0x00, "") + masked(0x80, tail);
   for (const std::size_t piece : {1, 3, 7, 1000}) {
-    Line line = upgraded();
-    for (std::size_t at = 0; at < stream.size(); at += piece) line.on_received(Bytes(stream).substr(at, piece));
-    EXPECT_EQ(line.input().view(), "SEN" + tail);
-    EXPECT_EQ(line.output().view(), "\x8a\x02hi");
+    Transport transport = upgraded();
+    for (std::size_t at = 0; at < stream.size(); at += piece) transport.on_received(Bytes(stream).substr(at, piece));
+    EXPECT_EQ(transport.input().view(), "SEN" + tail);
+    EXPECT_EQ(transport.output().view(), "\x8a\x02hi");
   }
 }
 
-TEST(Line, SendsAsBinaryWhatIsNotText) {
-  Line line = upgraded();
-  line.send("é");
-  line.send("\xff");
-  EXPECT_EQ(line.output().view(), "\x81\x02é\x82\x01\xff");
+TEST(Transport, SendsAsBinaryWhatIsNotText) {
+  Transport transport = upgraded();
+  transport.send("é");
+  transport.send("\xff");
+  EXPECT_EQ(transport.output().view(), "\x81\x02é\x82\x01\xff");
 }
 
-TEST(Line, ClosesOnAFrameThatBreaksTheRules) {
+TEST(Transport, ClosesOnAFrameThatBreaksTheRules) {
   for (const std::string& frame :
        {"\x81\x01x"s, masked(0xc1, "reserved"), masked(0x83, "opcode"), masked(0x80, "no start"),
         masked(0x09, "split ping"), masked(0x89, std::string(126, 'p'))}) {
-    Line line = upgraded();
-    line.on_received(frame);
-    EXPECT_TRUE(line.has_hung_up() && line.input().empty());
-    EXPECT_EQ(line.output().view(), "\x88\x02\x03\xea");
+    Transport transport = upgraded();
+    transport.on_received(frame);
+    EXPECT_TRUE(transport.has_hung_up() && transport.input().empty());
+    EXPECT_EQ(transport.output().view(), "\x88\x02\x03\xea");
   }
 }
 
-TEST(Line, TurnsAwayARequestThatNeverEnds) {
-  Line line;
-  line.on_received("GET /" + std::string(20'000, 'x'));
-  EXPECT_TRUE(line.is_closed());
+TEST(Transport, TurnsAwayARequestThatNeverEnds) {
+  Transport transport;
+  transport.on_received("GET /" + std::string(20'000, 'x'));
+  EXPECT_TRUE(transport.is_closed());
 }
 
 }  // namespace

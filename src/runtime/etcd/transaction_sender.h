@@ -10,29 +10,29 @@ namespace weir::etcd {
 /// The evidence is a linearizable read, sent to every member once the transaction is late. Such a read waits for all
 /// writes accepted before it, so a member that answers one while the transaction is still unanswered has most likely
 /// never heard of it, and has also shown that it works.
-class Delivery : public std::enable_shared_from_this<Delivery> {
+class TransactionSender : public std::enable_shared_from_this<TransactionSender> {
  public:
   /// Returns whether the response was good, which ends the delivery.
-  using Take = std::function<bool(std::size_t member, std::string_view response)>;
+  using HandleResponse = std::function<bool(std::size_t member, std::string_view response)>;
 
-  Delivery(http::Client& http, Members& members, std::string request, Take take)
-      : http_(http), members_(members), request_(std::move(request)), take_(std::move(take)) {}
+  TransactionSender(http::Client& http, Members& members, std::string request, HandleResponse handle_response)
+      : http_(http), members_(members), request_(std::move(request)), handle_response_(std::move(handle_response)) {}
 
   void send(std::size_t member);
   void stop();
 
  private:
-  void suspect();
-  void scout(std::size_t member);
+  void probe_all();
+  void probe(std::size_t member);
   /// Runs `step` after a delay, unless the delivery has ended or has been sent again by then.
   void later(Duration delay, std::function<void()> step);
-  void recall_scouts();
+  void cancel_probes();
 
   http::Client& http_;
   Members& members_;
   const std::string request_;
-  const Take take_;
-  std::vector<http::Client::Cancel> copies_, scouts_;
+  const HandleResponse handle_response_;
+  std::vector<http::Client::Cancel> attempts_, probes_;
   bool stopped_ = false;
 };
 

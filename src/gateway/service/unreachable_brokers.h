@@ -11,7 +11,7 @@ namespace weir::gateway {
 
 /// The brokers that STOMP clients are waiting for, because the gateway can reach them by no path. The gateway's thread
 /// writes it, and the broker's reads it for its report. Clients repeat their complaints, so an old one is dropped.
-class Stalls {
+class UnreachableBrokers {
  public:
   static constexpr Duration kLifetime = 5s;
 
@@ -25,22 +25,22 @@ class Stalls {
   std::vector<std::string> problems(Instant now) const {
     const std::lock_guard lock(mutex_);
     std::vector<std::string> sentences;
-    for (const auto& [address, complaint] : latest_) {
-      if (now - complaint.at > kLifetime) continue;
+    for (const auto& [address, report] : latest_) {
+      if (now - report.at > kLifetime) continue;
       sentences.push_back("its STOMP clients are waiting for the broker at " + address +
-                          ", which it cannot reach directly or through another (" + complaint.reason + ")");
+                          ", which it cannot reach directly or through another (" + report.reason + ")");
     }
     return sentences;
   }
 
  private:
-  struct Complaint {
+  struct Report {
     std::string reason;
     Instant at;
   };
 
   mutable std::mutex mutex_;
-  std::map<std::string, Complaint> latest_;
+  std::map<std::string, Report> latest_;
 };
 
 }  // namespace weir::gateway

@@ -5,14 +5,14 @@
 #include "client/core.h"
 #include "core/tenant/memory_reservation.h"
 #include "gateway/stomp/frame.h"
-#include "gateway/stomp/line.h"
+#include "gateway/stomp/transport.h"
 
 namespace weir::stomp {
 
 /// One native client of the cluster. Destroying it drops its connections, as a crash would.
-class Native {
+class NativeClient {
  public:
-  virtual ~Native() = default;
+  virtual ~NativeClient() = default;
   /// Must go with any work queued on a channel, so that a turn follows.
   virtual void wake() = 0;
   /// Wakes it too.
@@ -25,19 +25,17 @@ class Native {
 };
 
 /// What is counted for operators.
-enum class Happening : std::uint8_t { event_taken, message_sent, error_sent };
+enum class Counter : std::uint8_t { event_taken, message_sent, error_sent };
 
 /// What a conversation needs of the world.
-class Host {
+class Environment {
  public:
-  virtual ~Host() = default;
+  virtual ~Environment() = default;
 
   /// Finds out which tenant is calling, before anything is spent on it. The verdict may come at once, or between turns.
-  virtual void authenticate(const std::string& /*credential*/, std::function<void(const Error&)> verdict) {
-    verdict({});
-  }
+  virtual void authenticate(const std::string& /*credential*/, std::function<void(const Error&)> done) { done({}); }
   /// Fills in where the cluster is. Fails if there is no room for another client.
-  virtual Result<std::unique_ptr<Native>> dial(ClientOptions options) = 0;
+  virtual Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) = 0;
   /// Asks for Conversation::advance() to be called soon.
   virtual void wake() = 0;
 
@@ -46,7 +44,7 @@ class Host {
   /// While the tenant's buffers are full, its connections finish what they have begun, and take in little else.
   virtual bool are_buffers_full() const { return false; }
 
-  virtual void count(Happening) {}
+  virtual void count(Counter) {}
 
   /// The cluster remembers every publisher's name for ever, so a tenant's callers without names of their own take
   /// turns.
@@ -60,28 +58,28 @@ using Receipt = std::optional<std::string>;
 Frame error_frame(const Error& error, Version version, const Receipt& receipt = {});
 
 /// A receipt that waits for the cluster's answer.
-struct OwedReceipt {
+struct PendingReceipt {
   Receipt receipt;
   MemoryReservation reservation;
 };
 
 /// The STOMP client, as the parts of a conversation see it.
-class Caller {
+class StompClient {
  public:
-  explicit Caller(Host& host) : host(host) {}
+  explicit StompClient(Environment& environment) : environment(environment) {}
 
-  Result<std::unique_ptr<Native>> dial(std::function<void(Checkpoint)> on_checkpoint = {});
+  Result<std::unique_ptr<NativeClient>> dial(std::function<void(Checkpoint)> on_checkpoint = {});
 
   void send(Bytes frame);
-  OwedReceipt owe(Receipt receipt);
+  PendingReceipt reserve_receipt(Receipt receipt);
   /// A RECEIPT if the code is `ok` and one was asked for. Any other code fails the conversation.
   void answer(const Receipt& receipt, Code code = Code::ok, Bytes message = {});
   /// The conversation winds up, and its last frame is the ERROR for the first failure.
   void fail(const Error& error, const Receipt& receipt = {});
   const std::optional<Frame>& failure() const { return failure_; }
 
-  Host& host;
-  Line line;
+  Environment& environment;
+  Transport transport;
   Version version = Version::v1_0;
   std::string client_id, credential;
   /// Totals of loans: for subscriptions, and for receipts that are owed.

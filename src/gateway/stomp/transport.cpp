@@ -1,18 +1,18 @@
-#include "gateway/stomp/line.h"
+#include "gateway/stomp/transport.h"
 
 #include "gateway/stomp/limits.h"
 
 namespace weir::stomp {
 
 template <class Writer>
-void Line::write(const Writer& writer) {
+void Transport::write(const Writer& writer) {
   if (is_closed_) return;
   const std::size_t before = output_.size();
   writer();
   written_ += output_.size() - before;
 }
 
-void Line::on_received(Bytes bytes) {
+void Transport::on_received(Bytes bytes) {
   if (has_hung_up_ || bytes.empty()) return;
   if (kind_ == Kind::unknown) kind_ = bytes.front() == 'G' ? Kind::upgrading : Kind::bare;
   (kind_ == Kind::bare ? input_ : framed_).append(bytes);
@@ -20,13 +20,13 @@ void Line::on_received(Bytes bytes) {
   if (kind_ == Kind::websocket) unframe();
 }
 
-void Line::upgrade() {
+void Transport::upgrade() {
   constexpr Bytes kBlankLine = "\r\n\r\n";
-  const Bytes head = framed_.view().substr(0, kStrangerLimits.head_bytes);
+  const Bytes head = framed_.view().substr(0, kUnauthenticatedLimits.head_bytes);
   const std::size_t end = head.find(kBlankLine);
-  if (end == Bytes::npos && head.size() < kStrangerLimits.head_bytes) return;
+  if (end == Bytes::npos && head.size() < kUnauthenticatedLimits.head_bytes) return;
   const Bytes request = end == Bytes::npos ? head : head.substr(0, end + kBlankLine.size());
-  const websocket::Handshake handshake = websocket::shake_hands(request);
+  const websocket::Handshake handshake = websocket::answer_upgrade(request);
   framed_.consume(request.size());
   write([&] { output_.append(handshake.response); });
   if (handshake.accepted) {
@@ -36,7 +36,7 @@ void Line::upgrade() {
   }
 }
 
-void Line::unframe() {
+void Transport::unframe() {
   const websocket::Unframer::Outcome outcome = unframer_.read(framed_, input_);
   if (outcome.ping && backlog() < kMostBacklog)
     write([&] { websocket::write(output_, websocket::Opcode::pong, *outcome.ping); });
@@ -46,23 +46,23 @@ void Line::unframe() {
   close();
 }
 
-void Line::on_deaf() {
+void Transport::abort_output() {
   is_closed_ = true;
   output_.release();
 }
 
-void Line::shed() {
+void Transport::shed() {
   framed_.release();
   input_.release();
-  if (backlog() > 2 * kPauseAtBacklog) on_deaf();
+  if (backlog() > 2 * kPauseAtBacklog) abort_output();
 }
 
-void Line::trim() {
+void Transport::trim() {
   for (Buffer* buffer : {&framed_, &input_, &output_})
     if (buffer->empty() && buffer->capacity() > kSpareBytes) buffer->release();
 }
 
-void Line::send(Bytes frame) {
+void Transport::send(Bytes frame) {
   write([&] {
     if (kind_ == Kind::websocket) {
       websocket::write_message(output_, frame);
@@ -72,7 +72,7 @@ void Line::send(Bytes frame) {
   });
 }
 
-void Line::close() {
+void Transport::close() {
   if (kind_ == Kind::websocket) write([&] { websocket::write_close(output_, status_); });
   is_closed_ = true;
 }

@@ -1,4 +1,4 @@
-#include "runtime/disk/kernel_writer.h"
+#include "runtime/disk/aio_writer.h"
 
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -19,34 +19,34 @@ long times_slept() {
 
 }  // namespace
 
-KernelWriter::KernelWriter(int bell) : bell_(bell) { syscall(SYS_io_setup, 1, &context_); }
+AioWriter::AioWriter(int event_fd) : event_fd_(event_fd) { syscall(SYS_io_setup, 1, &context_); }
 
-KernelWriter::~KernelWriter() {
+AioWriter::~AioWriter() {
   if (context_) syscall(SYS_io_destroy, context_);
 }
 
-bool KernelWriter::start(int file, const Write& write) {
+bool AioWriter::start(int file, const Write& write) {
   const Instant began = Instant::clock::now();
-  if (!context_ || write.length > kMostBytes || began < shunned_until_) return false;
-  iocb order{}, *orders = &order;
-  order.aio_lio_opcode = IOCB_CMD_PWRITEV;
-  order.aio_fildes = file;
-  order.aio_buf = reinterpret_cast<std::uintptr_t>(write.parts.data());
-  order.aio_nbytes = write.parts.size();
-  order.aio_offset = write.byte_offset;
-  order.aio_flags = IOCB_FLAG_RESFD;
-  order.aio_resfd = bell_;
+  if (!context_ || write.length > kMostBytes || began < disabled_until_) return false;
+  iocb request{}, *requests = &request;
+  request.aio_lio_opcode = IOCB_CMD_PWRITEV;
+  request.aio_fildes = file;
+  request.aio_buf = reinterpret_cast<std::uintptr_t>(write.parts.data());
+  request.aio_nbytes = write.parts.size();
+  request.aio_offset = write.byte_offset;
+  request.aio_flags = IOCB_FLAG_RESFD;
+  request.aio_resfd = event_fd_;
   // Some file systems make the caller wait after all, and any may when its device is overloaded. That is allowed a
   // hundredth of the caller's time. Time alone proves nothing, since the processor may have been taken away.
   const long slept = was_slow_ ? times_slept() : 0;
-  const bool started = syscall(SYS_io_submit, context_, 1, &orders) == 1;
+  const bool started = syscall(SYS_io_submit, context_, 1, &requests) == 1;
   const Duration taken = Instant::clock::now() - began;
-  if (was_slow_ && times_slept() != slept) shunned_until_ = began + 100 * taken;
+  if (was_slow_ && times_slept() != slept) disabled_until_ = began + 100 * taken;
   was_slow_ = taken > kSlowStart;
   return started;
 }
 
-std::optional<std::int64_t> KernelWriter::outcome() {
+std::optional<std::int64_t> AioWriter::outcome() {
   io_event event{};
   timespec no_wait{};
   if (syscall(SYS_io_getevents, context_, 0, 1, &event, &no_wait) != 1) return std::nullopt;

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "gateway/stomp/caller.h"
+#include "gateway/stomp/ack_tracker.h"
 #include "gateway/stomp/delivery_queue.h"
-#include "gateway/stomp/progress.h"
+#include "gateway/stomp/stomp_client.h"
 
 namespace weir::stomp {
 
@@ -23,10 +23,10 @@ struct Subscription {
 ///
 /// Frames are made only as the client takes them. Until then deliveries wait in a queue, the session's other news waits
 /// in its place among them, and the session is not read, so that the brokers keep the rest.
-class Feed {
+class SessionAdapter {
  public:
   /// With an empty name it is temporary. Fails if the host has no room.
-  static Result<std::unique_ptr<Feed>> open(Caller& caller, std::string name, AckMode ack);
+  static Result<std::unique_ptr<SessionAdapter>> open(StompClient& client, std::string name, AckMode ack);
 
   // ---- Changes. Each needs has_room(). ----
 
@@ -36,12 +36,12 @@ class Feed {
   void unsubscribe(SubscriptionId number, Receipt receipt);
   const Subscription& subscription(SubscriptionId number) const { return subscriptions_.at(number).subscription; }
 
-  void acknowledge(const std::string& message_id) { progress_.on_acknowledged(message_id); }
+  void acknowledge(const std::string& message_id) { acks_.on_acknowledged(message_id); }
 
   // ---- The end. A temporary session is deleted either way. ----
 
   /// A client that `is_listening` until the receipt gets all up to the point from which it will resume.
-  void leave(Receipt receipt, bool is_listening);
+  void detach(Receipt receipt, bool is_listening);
   void erase(Receipt receipt);
 
   /// Returns when it is next due.
@@ -52,14 +52,14 @@ class Feed {
 
   const std::string& name() const { return name_; }
   bool is_durable() const { return !name_.empty(); }
-  bool is_leaving() const { return is_leaving_; }
+  bool is_detaching() const { return is_detaching_; }
   bool is_over() const { return is_over_; }
   /// Whether a change is under way that will finish with no word from the client.
-  bool is_changing() const { return !is_leaving_ && !changes_.empty() && progress_.outstanding() == 0; }
+  bool is_changing() const { return !is_detaching_ && !changes_.empty() && acks_.outstanding() == 0; }
 
  private:
   struct Change {
-    OwedReceipt owed;
+    PendingReceipt pending;
     bool may_exist = false;
   };
   struct Kept {
@@ -67,46 +67,47 @@ class Feed {
     MemoryReservation reservation;
   };
   /// Something that the session said, to be acted on once so many copies have left the queue.
-  struct News {
+  struct Deferred {
     std::uint64_t after_copies;
-    std::function<void()> act;
+    std::function<void()> callback;
   };
 
-  Feed(Caller& caller, std::string name, AckMode ack) : caller_(caller), name_(std::move(name)), progress_(ack) {}
+  SessionAdapter(StompClient& client, std::string name, AckMode ack)
+      : client_(client), name_(std::move(name)), acks_(ack) {}
 
   client::SessionChannel& session() {
-    native_->wake();
+    native_client_->wake();
     return *session_;
   }
   void change(ChangeOp op, SubscriptionId number, Bytes filter, Change change);
   void keep(SubscriptionId number, Subscription subscription);
   bool is_large_frame_arriving() const;
-  void pause_if_need_be();
+  void update_pause();
   void pause(bool is_paused);
-  void in_turn(std::function<void()> act);
-  void work_through_queue();
+  void defer(std::function<void()> callback);
+  void drain_queue();
   bool is_client_behind() const;
   void on_checkpoint(Checkpoint checkpoint);
   void on_event(const Delivery& delivery);
   void on_answer(ChangeOp op, SubscriptionId number, const Error& outcome);
   void on_ended(const Ending& ending);
   void forward(const DeliveryQueue::Copy& copy);
-  bool can_forward() const { return is_forwarding_ && !caller_.failure() && !caller_.line.is_closed(); }
+  bool can_forward() const { return is_forwarding_ && !client_.failure() && !client_.transport.is_closed(); }
 
-  Caller& caller_;
+  StompClient& client_;
   const std::string name_;
-  std::unique_ptr<Native> native_;
+  std::unique_ptr<NativeClient> native_client_;
   client::SessionChannel* session_ = nullptr;
   std::map<SubscriptionId, Kept> subscriptions_;
   SubscriptionId last_number_ = 0;
   std::deque<Change> changes_;             ///< Unanswered, in order.
   MemoryReservation repeats_reservation_;  ///< For the native client's table of what it has had from each publisher.
   DeliveryQueue queue_;
-  std::deque<News> news_;
+  std::deque<Deferred> deferred_;
   std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.
-  Progress progress_;
+  AckTracker acks_;
   Receipt last_receipt_;
-  bool is_forwarding_ = true, is_paused_ = false, is_leaving_ = false, is_erasing_ = false, is_over_ = false;
+  bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
   Instant abandon_at_ = kNever;
 };
 

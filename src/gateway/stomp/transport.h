@@ -6,7 +6,7 @@ namespace weir::stomp {
 
 /// Carries STOMP over one connection, bare or in a WebSocket. The first byte tells which: no command starts as GET
 /// does.
-class Line {
+class Transport {
  public:
   // ---- Toward the socket ----
 
@@ -14,7 +14,7 @@ class Line {
   /// The client will say no more, though it may still be listening.
   void on_hung_up() { has_hung_up_ = true; }
   /// Nothing more can be sent, though there may be more to read.
-  void on_deaf();
+  void abort_output();
   /// To be consumed as it is sent.
   Buffer& output() { return output_; }
   /// Says how much of what was consumed is still in this process, as with TLS it may be.

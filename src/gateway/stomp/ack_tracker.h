@@ -14,9 +14,9 @@ enum class AckMode : std::uint8_t { automatic, cumulative, individual };
 
 /// Works out which checkpoints of a durable subscription may be confirmed: those before which every message has left
 /// this process and, unless acknowledgement is automatic, has been acknowledged.
-class Progress {
+class AckTracker {
  public:
-  explicit Progress(AckMode mode) : mode_(mode) {}
+  explicit AckTracker(AckMode mode) : mode_(mode) {}
 
   void on_forwarded(const std::string& message_id);
   /// An event was not passed on, so no checkpoint from now on may be confirmed.
@@ -35,10 +35,10 @@ class Progress {
   std::size_t bytes() const { return window_.size() * (96 + (window_.empty() ? 0 : window_.back().size())); }
   /// Whether something delivered will never be confirmed, unless the client acknowledges it.
   bool is_incomplete() const { return has_dropped_ || !window_.empty(); }
-  bool is_holding_back() const { return !marks_.empty(); }
+  bool is_holding_back() const { return !checkpoints_.empty(); }
 
  private:
-  struct Mark {
+  struct PendingCheckpoint {
     Checkpoint checkpoint;
     std::uint64_t messages, bytes;
   };
@@ -48,7 +48,7 @@ class Progress {
   std::uint64_t finished_ = 0;                               ///< How many messages come before the window.
   std::deque<std::string> window_;                           ///< Their ids.
   std::unordered_map<Bytes, std::uint64_t> unacknowledged_;  ///< Ids in the window, and their places in the order.
-  std::deque<Mark> marks_;
+  std::deque<PendingCheckpoint> checkpoints_;
 };
 
 }  // namespace weir::stomp

@@ -10,13 +10,13 @@
 namespace weir::disk {
 
 /// Has the kernel make one write at a time while the caller goes on (Linux AIO), so that no thread need be woken.
-class KernelWriter {
+class AioWriter {
  public:
   /// `bell` is an eventfd, which is rung at the end of each write.
-  explicit KernelWriter(int bell);
-  KernelWriter(const KernelWriter&) = delete;
+  explicit AioWriter(int event_fd);
+  AioWriter(const AioWriter&) = delete;
   /// Waits for the write under way.
-  ~KernelWriter();
+  ~AioWriter();
 
   /// Returns false if the write must be made in some other way. The file should be open for direct I/O.
   [[nodiscard]] bool start(int file, const Write& write);
@@ -24,10 +24,10 @@ class KernelWriter {
   std::optional<std::int64_t> outcome();
 
  private:
-  const int bell_;
+  const int event_fd_;
   aio_context_t context_ = 0;
   bool was_slow_ = false;
-  Instant shunned_until_;
+  Instant disabled_until_;
 };
 
 }  // namespace weir::disk

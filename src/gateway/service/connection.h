@@ -1,28 +1,29 @@
 #pragma once
 
-#include "gateway/service/commons.h"
-#include "gateway/stomp/conversation.h"
+#include "gateway/service/shared_state.h"
+#include "gateway/stomp/protocol_handler.h"
 #include "runtime/tls/stream.h"
 
 namespace weir::gateway {
 
 /// Joins one conversation to its socket and to real native clients, and charges its tenant for what it uses.
-class Visit final : public client::Reactor::Actor,
-                    private client::Reactor::Supervisor,
-                    private stomp::Host,
-                    private Holder {
+class Connection final : public client::Reactor::Actor,
+                         private client::Reactor::Supervisor,
+                         private stomp::Environment,
+                         private ChargedConnection {
  public:
   struct Owner {
-    /// Must see to it that on_verdict() is called, unless the visit has gone by then.
+    /// Must see to it that on_auth_result() is called, unless the visit has gone by then.
     std::function<void(const std::string& credential)> authenticate;
     /// Must see to it that the visit is destroyed.
     std::function<void()> on_over;
   };
 
-  Visit(Commons& commons, accept::BySource::Id id, accept::Arrival& arrival, Instant now, Owner owner);
-  ~Visit() override;
+  Connection(SharedState& shared, accept::BySource::Id id, accept::AcceptedConnection& accepted, Instant now,
+             Owner owner);
+  ~Connection() override;
 
-  void on_verdict(const Error& verdict);
+  void on_auth_result(const Error& result);
 
  private:
   Instant turn(Instant now, int readable_fd) override;
@@ -34,7 +35,7 @@ class Visit final : public client::Reactor::Actor,
   bool linger(Instant now);
   void watch(std::uint32_t events);
 
-  TimeShare& time_share() { return tenant_ ? tenant_->time : commons_.strangers_time; }
+  TimeShare& time_share() { return tenant_ ? tenant_->time : shared_.unauthenticated_time; }
   // These are for its native clients' turns as well as its own.
   bool may_run(Actor& actor) override { return time_share().may_run(actor); }
   void on_ran(Duration taken) override;
@@ -42,32 +43,32 @@ class Visit final : public client::Reactor::Actor,
   Error check_room(std::size_t descriptors, std::size_t kept_bytes);
   void charge();
 
-  void authenticate(const std::string& credential, std::function<void(const Error&)> verdict) override;
-  Result<std::unique_ptr<stomp::Native>> dial(ClientOptions options) override;
-  void wake() override { commons_.reactor->wake(*this); }
+  void authenticate(const std::string& credential, std::function<void(const Error&)> done) override;
+  Result<std::unique_ptr<stomp::NativeClient>> dial(ClientOptions options) override;
+  void wake() override { shared_.reactor->wake(*this); }
   Error check_room_to_keep(std::size_t bytes) override { return check_room(0, bytes); }
   bool are_buffers_full() const override { return tenant_ && tenant_->are_buffers_full(); }
   void shed(const Error& why) override;
   std::string borrow_name() override;
   void return_name(std::string name) override { tenant_->spare_names.push_back(std::move(name)); }
-  void count(stomp::Happening happening) override;
+  void count(stomp::Counter counter) override;
 
-  Commons& commons_;
+  SharedState& shared_;
   const accept::BySource::Id id_;
   const accept::Source source_;
   os::Descriptor socket_;
   std::unique_ptr<tls::Stream> tls_;
   const Owner owner_;
 
-  TenantUse* tenant_ = nullptr;  ///< Null while it is a stranger.
-  std::string claimed_tenant_;   ///< Empty without security.
-  std::function<void(const Error&)> on_verdict_;
-  std::uint64_t bytes_from_stranger_ = 0, native_clients_ = 0;
+  TenantState* tenant_ = nullptr;  ///< Null while it is a stranger.
+  std::string claimed_tenant_;     ///< Empty without security.
+  std::function<void(const Error&)> on_auth_result_;
+  std::uint64_t unauthenticated_bytes_ = 0, native_clients_ = 0;
 
   std::uint32_t watched_ = 0;
-  bool is_drained_ = false, is_shut_ = false, is_shed_ = false;
-  Instant due_ = kNever, leave_at_ = kNever;
-  stomp::Conversation conversation_;
+  bool is_input_ended_ = false, is_output_ended_ = false, is_shed_ = false;
+  Instant due_ = kNever, close_at_ = kNever;
+  stomp::ProtocolHandler protocol_;
 };
 
 }  // namespace weir::gateway

@@ -1,23 +1,23 @@
 #pragma once
 
-#include "gateway/stomp/pulse.h"
+#include "gateway/stomp/heartbeats.h"
 #include "gateway/stomp/subscriptions.h"
 
 namespace weir::stomp {
 
 /// All that passes between one STOMP client and the cluster (docs/stomp.md). It has no sockets or clock:
 ///
-///     on_received() with whatever has come;  advance();  send line().output();  line().on_sent()
+///     on_received() with whatever has come;  advance();  send transport().output();  transport().on_sent()
 ///
 /// It outlasts the connection for a while, so that what the client had sent is still saved.
-class Conversation {
+class ProtocolHandler {
  public:
-  Conversation(Host& host, Instant now);
+  ProtocolHandler(Environment& environment, Instant now);
 
-  Line& line() { return caller_.line; }
+  Transport& transport() { return client_.transport; }
   void on_received(Bytes bytes, Instant now);
   /// Ends it with an ERROR frame.
-  void refuse(const Error& why) { caller_.fail(why); }
+  void refuse(const Error& why) { client_.fail(why); }
   /// Returns when it is next due. Never call it from a native client's callback.
   Instant advance(Instant now);
 
@@ -27,41 +27,41 @@ class Conversation {
   /// False while a frame waits for the cluster or for memory, which is how a fast publisher is held back.
   bool wants_input() const;
   /// The memory that its subscriptions take.
-  std::size_t kept_bytes() const { return caller_.kept_bytes; }
+  std::size_t kept_bytes() const { return client_.kept_bytes; }
   /// The memory that will be free again once the client has caught up and the cluster has answered.
   std::size_t buffered_bytes() const;
   /// Nothing remains but to send the output.
   bool is_over() const { return stage_ == Stage::over; }
 
  private:
-  enum class Stage : std::uint8_t { greeting, admitting, talking, parting, over };
+  enum class Stage : std::uint8_t { awaiting_connect, authenticating, connected, closing, over };
 
   void read_frames();
-  std::size_t partial_frame_bytes() const { return decoder_.partial_bytes() + caller_.line.input().size(); }
+  std::size_t partial_frame_bytes() const { return decoder_.partial_bytes() + client_.transport.input().size(); }
   Result<Step> handle(const Frame& frame, const Receipt& receipt);
   Result<Step> connect(const Frame& frame);
-  void welcome(Version version, const Pulse& pulse);
+  void send_connected(Version version, const Heartbeats& heartbeats);
   Result<Step> send(const Frame& frame, const Receipt& receipt);
   void open_publisher();
-  Instant keep_time();
-  void part(Receipt receipt);
+  Instant check_timers();
+  void begin_close(Receipt receipt);
   void finish();
 
-  Caller caller_;
-  Stage stage_ = Stage::greeting;
+  StompClient client_;
+  Stage stage_ = Stage::awaiting_connect;
   bool is_authenticated_ = false, is_admitted_ = false;
   bool has_room_for_large_frame_ = false;  ///< For the one that is arriving.
   Instant now_, deadline_;
-  Decoder decoder_{Version::v1_0, kStrangerLimits};
+  Decoder decoder_{Version::v1_0, kUnauthenticatedLimits};
   std::optional<Frame> waiting_;
-  Pulse pulse_;
+  Heartbeats heartbeats_;
   std::uint64_t written_before_ = 0;
-  Receipt farewell_;
+  Receipt disconnect_receipt_;
 
-  Subscriptions subscriptions_{caller_};
-  std::unique_ptr<Native> native_;  ///< Checks the credential, and publishes.
+  Subscriptions subscriptions_{client_};
+  std::unique_ptr<NativeClient> native_client_;  ///< Checks the credential, and publishes.
   client::PublisherChannel* publisher_ = nullptr;
-  std::deque<OwedReceipt> unanswered_;
+  std::deque<PendingReceipt> unanswered_;
   Event event_;
 };
 

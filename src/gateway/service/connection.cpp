@@ -1,0 +1,271 @@
+#include "gateway/service/connection.h"
+
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include "client/driver.h"
+#include "core/tenant/credential.h"
+#include "runtime/os/process.h"
+
+namespace weir::gateway {
+namespace {
+
+/// Read in one turn, so that a fast publisher keeps nobody waiting long.
+constexpr std::size_t kReadBytes = 64 << 10;
+/// Room for a WebSocket's handshake and a CONNECT frame. A stranger who sends more is hung up on.
+constexpr std::size_t kMostUnauthenticatedBytes = 3 * stomp::kUnauthenticatedLimits.head_bytes;
+/// A native client's connections to a broker or two, and the other end of one of them.
+constexpr std::size_t kDescriptorsPerClient = 2;
+/// What an idle connection or native client is reckoned to take, with its TLS state and spare buffers.
+constexpr std::size_t kIdleBytes = 32 << 10;
+constexpr Duration kLinger = 10s;
+
+bool should_retry() { return errno == EAGAIN || errno == EINTR; }
+
+class DriverClient final : public stomp::NativeClient {
+ public:
+  /// It is counted in `count` for as long as it lives.
+  DriverClient(std::shared_ptr<client::Driver> driver, TimeShare& time, std::uint64_t& count)
+      : driver_(std::move(driver)), time_(time), reservation_(count, 1) {}
+  ~DriverClient() override { time_.forget(*driver_); }
+
+  void wake() override { driver_->wake(); }
+  client::Core& core() override { return driver_->core(); }
+  std::size_t buffered_bytes() const override { return driver_->buffered_bytes(); }
+  std::size_t arriving_bytes() const override { return driver_->arriving_bytes(); }
+  std::size_t repeats_bytes() const override { return driver_->repeats_bytes(); }
+  void ask_before_reading(std::function<bool()> may_read) override { driver_->ask_before_reading(std::move(may_read)); }
+
+ private:
+  std::shared_ptr<client::Driver> driver_;
+  TimeShare& time_;
+  MemoryReservation reservation_;
+};
+
+}  // namespace
+
+Connection::Connection(SharedState& shared, accept::BySource::Id id, accept::AcceptedConnection& accepted, Instant now,
+                       Owner owner)
+    : shared_(shared),
+      id_(id),
+      source_(accepted.source),
+      socket_(std::move(accepted.socket)),
+      tls_(std::move(accepted.tls)),
+      owner_(std::move(owner)),
+      protocol_(*this, now) {
+  ++shared_.metrics.connections;
+  shared_.unauthenticated.add(source_, id_);
+  answer_to(*this);
+  protocol_.on_received(accepted.bytes, now);
+  wake();
+}
+
+Connection::~Connection() {
+  watch(0);
+  time_share().forget(*this);
+  shared_.unauthenticated.remove(source_, id_);
+  if (tenant_) {
+    tenant_->connections.erase(this);
+    shared_.tenants.charge(*tenant_, *this, {}, Instant::clock::now());
+  }
+  --shared_.metrics.connections;
+}
+
+void Connection::on_ran(Duration taken) {
+  time_share().spend(taken);
+  charge();
+}
+
+Instant Connection::turn(Instant now, int readable_fd) {
+  // Before the client is judged silent, look: a busy loop may not have got round to its socket.
+  if ((readable_fd >= 0 || now >= due_) && watched_ & EPOLLIN) read(now);
+  due_ = protocol_.advance(now);
+  if (write()) {
+    wake();  // There may be checkpoints to confirm now, or room for more messages.
+  } else {
+    protocol_.transport().trim();
+  }
+
+  const bool has_sent_too_much = !tenant_ && unauthenticated_bytes_ > kMostUnauthenticatedBytes && !on_auth_result_;
+  if (has_sent_too_much || (protocol_.is_over() && !linger(now))) {
+    owner_.on_over();
+    return kNever;
+  }
+  const bool wants_to_read = !is_input_ended_ && (protocol_.wants_input() || protocol_.is_over());
+  watch((wants_to_read ? EPOLLIN : 0u) | (has_to_write() ? EPOLLOUT : 0u));
+  return std::min(due_, close_at_);
+}
+
+void Connection::read(Instant now) {
+  Buffer& input = shared_.input;
+  input.clear();
+  const ssize_t count = receive(input);
+  if (count > 0 && !tenant_) unauthenticated_bytes_ += count;
+  if (count > 0) return protocol_.on_received(input.view(), now);
+  if (count < 0 && should_retry()) return;
+  is_input_ended_ = true;
+  protocol_.transport().on_hung_up();
+  if (count < 0) protocol_.transport().abort_output();
+}
+
+/// Returns as recv() does.
+ssize_t Connection::receive(Buffer& into) {
+  const std::size_t most = tenant_ ? kReadBytes : stomp::kUnauthenticatedLimits.head_bytes;
+  if (tls_) return tls_->receive(*socket_, into, most);
+  const ssize_t count = ::recv(*socket_, into.room(most), most, 0);
+  if (count > 0) into.commit(count);
+  return count;
+}
+
+/// Returns how many bytes went, or -1 if none ever will.
+ssize_t Connection::send(Buffer& from) {
+  if (tls_) return tls_->send(*socket_, from);
+  const ssize_t count = ::send(*socket_, from.data(), from.size(), MSG_NOSIGNAL);
+  if (count < 0) return should_retry() ? 0 : -1;
+  from.consume(count);
+  return count;
+}
+
+bool Connection::has_to_write() {
+  const Buffer& output = protocol_.transport().output();
+  return !is_output_ended_ && (tls_ ? tls_->has_to_send(output) : !output.empty());
+}
+
+/// Returns whether anything changed.
+bool Connection::write() {
+  if (!has_to_write()) return false;
+  stomp::Transport& transport = protocol_.transport();
+  const ssize_t count = send(transport.output());
+  if (count < 0) {
+    is_output_ended_ = true;
+    transport.abort_output();
+  } else {
+    transport.on_sent(tls_ ? tls_->outgoing().size() : 0);
+  }
+  return count != 0;
+}
+
+/// Closing a socket with input unread resets it, and the client might never see its ERROR. So let it close first.
+bool Connection::linger(Instant now) {
+  close_at_ = std::min(close_at_, now + kLinger);
+  if (!has_to_write() && !is_output_ended_) {
+    is_output_ended_ = true;
+    ::shutdown(*socket_, SHUT_WR);
+  }
+  return now < close_at_ && !(is_output_ended_ && is_input_ended_);
+}
+
+void Connection::watch(std::uint32_t events) {
+  shared_.reactor->watch(*socket_, *this, watched_, events);
+  watched_ = events;
+}
+
+void Connection::authenticate(const std::string& credential, std::function<void(const Error&)> done) {
+  // Many clients always send a passcode, which means nothing to a cluster without security.
+  if (!shared_.options.tls) return done(join_tenant());
+  claimed_tenant_ = tenant_of(credential);
+  on_auth_result_ = std::move(done);
+  owner_.authenticate(credential);
+}
+
+void Connection::on_auth_result(const Error& result) {
+  const Error outcome = result.code == Code::ok ? join_tenant() : result;
+  if (outcome.code != Code::ok) {
+    if (const auto line = shared_.refusal_log_limiter.pass(outcome.message, Instant::clock::now()))
+      os::log("stomp_client_turned_away", *line);
+  }
+  std::exchange(on_auth_result_, nullptr)(outcome);
+}
+
+/// One that is refused stays a stranger, so that the tenant is not charged while it lingers.
+Error Connection::join_tenant() {
+  TenantState& tenant = shared_.tenants.named(claimed_tenant_);
+  // The connection is of no use without its first native client.
+  if (Error error = shared_.tenants.check_room(tenant, 1 + kDescriptorsPerClient, 2 * kIdleBytes);
+      error.code != Code::ok) {
+    ++shared_.metrics.turned_away;
+    return error;
+  }
+  time_share().forget(*this);
+  shared_.unauthenticated.remove(source_, id_);
+  tenant_ = &tenant;
+  tenant.connections.insert(this);
+  charge();
+  return {};
+}
+
+Error Connection::check_room(std::size_t descriptors, std::size_t kept_bytes) {
+  charge();
+  Error error = shared_.tenants.check_room(*tenant_, descriptors, kept_bytes);
+  shared_.metrics.turned_away += error.code != Code::ok;
+  return error;
+}
+
+void Connection::charge() {
+  if (!tenant_) return;
+  const std::size_t buffered = protocol_.buffered_bytes() + (tls_ ? tls_->outgoing().bytes_held() : 0);
+  Usage now{.descriptors = 1 + native_clients_ * kDescriptorsPerClient,
+            .kept_bytes = (1 + native_clients_) * kIdleBytes + protocol_.kept_bytes()};
+  // What it could not shed goes when it does. Until then that limits the tenant's new connections, and slows no others.
+  if (is_shed_) {
+    now.kept_bytes += buffered;
+  } else {
+    now.buffered_bytes += buffered;
+  }
+  shared_.tenants.charge(*tenant_, *this, now, Instant::clock::now());
+}
+
+void Connection::shed(const Error& why) {
+  is_shed_ = true;
+  protocol_.shed(why);
+  charge();
+  ++shared_.metrics.cut_for_memory;
+  const std::string whose = tenant_->name.empty() ? "" : tenant_->name + ": ";
+  if (const auto line = shared_.shed_log_limiter.pass(whose + why.message, Instant::clock::now()))
+    os::log("stomp_connection_cut", *line);
+}
+
+Result<std::unique_ptr<stomp::NativeClient>> Connection::dial(ClientOptions wanted) {
+  if (Error error = check_room(kDescriptorsPerClient, kIdleBytes); error.code != Code::ok) return error;
+  ClientOptions options = shared_.options.cluster;
+  if (shared_.options.tls) options.credential = std::move(wanted.credential);
+  options.on_checkpoint = std::move(wanted.on_checkpoint);
+  options.on_unreachable = [&unreachable_brokers = shared_.metrics.unreachable_brokers](std::string_view address,
+                                                                                        std::string_view reason) {
+    unreachable_brokers.note(address, reason, Instant::clock::now());
+  };
+  std::shared_ptr<client::Driver> driver = client::Driver::make(shared_.reactor, std::move(options));
+  driver->keep_at_most(stomp::kSpareBytes);
+  driver->answer_to(*this);
+  return std::unique_ptr<stomp::NativeClient>(
+      std::make_unique<DriverClient>(std::move(driver), tenant_->time, native_clients_));
+}
+
+std::string Connection::borrow_name() {
+  // Tenants with public names share one set of them.
+  if (tenant_->spare_names.empty()) {
+    ++tenant_->names_made;
+    return fmt::format("stomp-{}-{}{}{}", shared_.options.broker, tenant_->names_made, tenant_->name.empty() ? "" : "-",
+                       tenant_->name);
+  }
+  std::string name = std::move(tenant_->spare_names.front());
+  tenant_->spare_names.pop_front();
+  return name;
+}
+
+void Connection::count(stomp::Counter counter) {
+  Metrics& metrics = shared_.metrics;
+  switch (counter) {
+    case stomp::Counter::event_taken:
+      ++metrics.events_taken;
+      break;
+    case stomp::Counter::message_sent:
+      ++metrics.messages_sent;
+      break;
+    case stomp::Counter::error_sent:
+      ++metrics.errors_sent;
+      break;
+  }
+}
+
+}  // namespace weir::gateway

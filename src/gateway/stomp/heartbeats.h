@@ -1,0 +1,46 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include "gateway/stomp/limits.h"
+
+namespace weir::stomp {
+
+/// Heart-beats, both ways. We go at whatever pace the client asks for, within reason.
+class Heartbeats {
+ public:
+  /// From a CONNECT frame's `heart-beat` header.
+  static std::optional<Heartbeats> negotiate(Bytes offer, Instant now) {
+    const std::size_t comma = offer.find(',');
+    if (comma == Bytes::npos) return std::nullopt;
+    const Bytes second = offer.substr(std::min(offer.find_first_not_of(' ', comma + 1), offer.size()));
+    const auto theirs = read_count(offer.substr(0, comma)), ours = read_count(second);
+    if (!theirs || !ours) return std::nullopt;
+    Heartbeats heartbeats;
+    heartbeats.theirs_ = clamp_interval(*theirs);
+    heartbeats.ours_ = clamp_interval(*ours);
+    heartbeats.last_received_ = heartbeats.last_sent_ = now;
+    return heartbeats;
+  }
+
+  /// For the CONNECTED frame.
+  std::string header_value() const { return fmt::format("{},{}", ours_.count(), theirs_.count()); }
+
+  void on_received(Instant now) { last_received_ = now; }
+  void on_sent(Instant now) { last_sent_ = now; }
+
+  /// Early, since some clients allow little for delay.
+  Instant send_due() const { return ours_ == 0ms ? kNever : last_sent_ + ours_ / 2; }
+  /// Late, since timers in browsers and interpreters often are.
+  Instant receive_deadline() const { return theirs_ == 0ms ? kNever : last_received_ + 2 * theirs_ + 1s; }
+
+ private:
+  static std::chrono::milliseconds clamp_interval(std::uint64_t ms) {
+    return 1ms * (ms == 0 ? 0 : std::clamp<std::uint64_t>(ms, kShortestHeartbeat.count(), kLongestHeartbeat.count()));
+  }
+
+  std::chrono::milliseconds ours_{}, theirs_{};
+  Instant last_received_, last_sent_;
+};
+
+}  // namespace weir::stomp

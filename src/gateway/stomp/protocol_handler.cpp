@@ -1,0 +1,249 @@
+#include "gateway/stomp/protocol_handler.h"
+
+#include "gateway/stomp/attributes.h"
+#include "gateway/stomp/selector.h"
+
+namespace weir::stomp {
+namespace {
+
+constexpr Bytes kVersionNames[] = {"1.0", "1.1", "1.2"};
+
+std::optional<Version> newest_of(Bytes accepted) {
+  std::string list = fmt::format(",{},", accepted);
+  std::erase(list, ' ');
+  for (const Version version : {Version::v1_2, Version::v1_1, Version::v1_0})
+    if (list.find(fmt::format(",{},", kVersionNames[raw(version)])) != std::string::npos) return version;
+  return std::nullopt;
+}
+
+Receipt receipt_of(const Frame& frame) { return Receipt(frame.find("receipt")); }
+
+Error check_kept_headers(const Frame& frame) {
+  for (const Bytes name : {Bytes("receipt"), kDestination, Bytes(frame.command == "SUBSCRIBE" ? "id" : "client-id")})
+    if (frame.find(name).value_or("").size() > kMostKeptHeaderBytes)
+      return {Code::invalid_request,
+              fmt::format("the {} header may have at most {} bytes", name, kMostKeptHeaderBytes)};
+  return {};
+}
+
+}  // namespace
+
+ProtocolHandler::ProtocolHandler(Environment& environment, Instant now)
+    : client_(environment), now_(now), deadline_(now + kConnectTimeout) {}
+
+void ProtocolHandler::on_received(Bytes bytes, Instant now) {
+  heartbeats_.on_received(now);
+  if (stage_ < Stage::closing) transport().on_received(bytes);
+}
+
+Instant ProtocolHandler::advance(Instant now) {
+  now_ = now;
+  if (stage_ == Stage::over) return kNever;
+  subscriptions_.advance(now);  // A frame may be waiting for a feed to go.
+  read_frames();
+  has_room_for_large_frame_ |=
+      !waiting_ && partial_frame_bytes() > kSmallFrameBytes && !client_.environment.are_buffers_full();
+  const Instant due = check_timers();
+  if (stage_ < Stage::closing && (client_.failure() || (transport().has_hung_up() && !waiting_))) begin_close({});
+  const Instant adapters_due = subscriptions_.advance(now);
+  const bool is_settled = subscriptions_.are_over() && (!publisher_ || publisher_->ended());
+  if (stage_ == Stage::closing && (is_settled || now >= deadline_)) finish();
+  return stage_ == Stage::over ? kNever : std::min({due, adapters_due, deadline_});
+}
+
+bool ProtocolHandler::wants_input() const {
+  const bool has_room =
+      has_room_for_large_frame_ || partial_frame_bytes() <= kSmallFrameBytes || stage_ >= Stage::closing;
+  return !waiting_ && has_room && !client_.transport.has_hung_up() && client_.transport.backlog() <= kMostBacklog;
+}
+
+std::size_t ProtocolHandler::buffered_bytes() const {
+  std::size_t bytes = client_.transport.buffered_bytes() + client_.receipt_bytes + subscriptions_.buffered_bytes();
+  bytes += decoder_.partial_bytes() + (waiting_ ? waiting_->bytes() : 0);
+  if (has_room_for_large_frame_) bytes += kLargeFrameBytes - std::min(kLargeFrameBytes, partial_frame_bytes());
+  if (native_client_) bytes += native_client_->buffered_bytes();
+  if (publisher_) bytes += publisher_->outbox().bytes();
+  return bytes;
+}
+
+void ProtocolHandler::shed(const Error& why) {
+  refuse(why);
+  transport().shed();
+  waiting_.reset();
+  decoder_ = Decoder(client_.version, kFrameLimits);
+  has_room_for_large_frame_ = false;
+  subscriptions_.advance(now_);  // After a failure the feeds throw away what they had queued.
+}
+
+void ProtocolHandler::read_frames() {
+  while (stage_ < Stage::closing && !client_.failure()) {
+    if (!waiting_) {
+      auto next = decoder_.next(transport().input());
+      if (!next) return client_.fail(next.error(), receipt_of(decoder_.partial()));
+      waiting_ = std::move(*next);
+      if (!waiting_) return;
+      has_room_for_large_frame_ = false;
+    }
+    const Receipt receipt = receipt_of(*waiting_);
+    const Result<Step> step = handle(*waiting_, receipt);
+    if (step && *step == Step::wait) return;
+    if (!step) client_.fail(step.error(), receipt);
+    waiting_.reset();
+  }
+}
+
+Result<Step> ProtocolHandler::handle(const Frame& frame, const Receipt& receipt) {
+  if (Error error = check_kept_headers(frame); error.code != Code::ok) return error;
+  const Bytes command = frame.command;
+  const bool is_connect = command == "CONNECT" || command == "STOMP";
+  if (is_connect != (stage_ != Stage::connected))
+    return Error{Code::protocol_error, "the first frame, and only the first, must be CONNECT or STOMP"};
+  if (is_connect) return connect(frame);
+  if (command == "BEGIN" || command == "COMMIT" || command == "ABORT" || frame.find("transaction"))
+    return Error{Code::invalid_request, "transactions are not supported"};
+  if (command == "SEND") return send(frame, receipt);
+  if (command == "SUBSCRIBE") return subscriptions_.subscribe(frame, receipt);
+  if (command == "UNSUBSCRIBE") return subscriptions_.unsubscribe(frame, receipt);
+  if (command == "ACK") return subscriptions_.acknowledge(frame, receipt);
+  if (command == "NACK")
+    return Error{Code::invalid_request, "NACK is not supported: resume a durable subscription to get a message again"};
+  if (command != "DISCONNECT") return Error{Code::protocol_error, "that is not a STOMP command"};
+  begin_close(receipt);
+  return Step::done;
+}
+
+Result<Step> ProtocolHandler::connect(const Frame& frame) {
+  const auto version = newest_of(frame.find("accept-version").value_or("1.0"));
+  if (!version) return Error{Code::protocol_error, "the supported versions of STOMP are 1.0, 1.1 and 1.2"};
+  const auto heartbeats = Heartbeats::negotiate(frame.find("heart-beat").value_or("0,0"), now_);
+  if (!heartbeats)
+    return Error{Code::protocol_error, "heart-beat must be two numbers of milliseconds, such as 1000,1000"};
+  if (is_admitted_) {
+    send_connected(*version, *heartbeats);
+    return Step::done;
+  }
+  if (stage_ == Stage::awaiting_connect) {
+    stage_ = Stage::authenticating;
+    client_.credential = frame.find("passcode").value_or("");
+    client_.client_id = frame.find("client-id").value_or("");
+    client_.environment.authenticate(client_.credential, [this](const Error& error) {
+      is_authenticated_ = error.code == Code::ok;
+      if (!is_authenticated_) client_.fail(error);
+      client_.environment.wake();
+    });
+  }
+  if (!is_authenticated_ || native_client_) return Step::wait;
+
+  auto native = client_.dial();
+  if (!native) return native.error();
+  native_client_ = std::move(*native);
+  // A broker replies to no question, even to refuse it, until it is ready and has room for the tenant.
+  native_client_->core().ask("{}", kConnectTimeout, [this](Result<std::string> reply) {
+    is_admitted_ = static_cast<bool>(reply);
+    if (reply) {
+      client_.environment.wake();
+    } else {
+      client_.fail(reply.error());
+    }
+  });
+  return Step::wait;
+}
+
+void ProtocolHandler::send_connected(Version version, const Heartbeats& heartbeats) {
+  stage_ = Stage::connected;
+  client_.version = version;
+  heartbeats_ = heartbeats;
+  deadline_ = kNever;
+  decoder_ = Decoder(client_.version, kFrameLimits);
+  const std::string name(kVersionNames[raw(version)]);
+  const Frame connected{"CONNECTED",
+                        {{"version", name}, {"heart-beat", heartbeats_.header_value()}, {"server", "Weir"}}};
+  client_.send(encode(connected, Version::v1_0));
+}
+
+Result<Step> ProtocolHandler::send(const Frame& frame, const Receipt& receipt) {
+  if (Error error = check_destination(frame.find(kDestination).value_or("")); error.code != Code::ok) return error;
+  for (const Bytes option : {"AMQ_SCHEDULED_DELAY", "AMQ_SCHEDULED_PERIOD", "AMQ_SCHEDULED_CRON"})
+    if (frame.find(option)) return Error{Code::invalid_request, "scheduled delivery is not supported"};
+  // Programs written for a single broker subscribe, send at once, and count on the subscription having come first.
+  if (subscriptions_.are_changing()) return Step::wait;
+  if (!publisher_) open_publisher();
+  if (publisher_->room() != Queued::yes) return Step::wait;
+  if (client_.environment.are_buffers_full() && !unanswered_.empty()) return Step::wait;
+  make_event(frame, event_);
+  native_client_->wake();
+  publisher_->publish(event_.bytes());
+  if (event_.bytes().size() > kSpareBytes) std::exchange(event_, Event());  // Assigning would keep the memory.
+  unanswered_.push_back(client_.reserve_receipt(receipt));
+  client_.environment.count(Counter::event_taken);
+  return Step::done;
+}
+
+void ProtocolHandler::open_publisher() {
+  const bool is_borrowed = client_.client_id.empty();
+  const auto on_answer = [this](const PublishAnswer& answer) {
+    client_.answer(unanswered_.front().receipt, answer.code, answer.message);
+    unanswered_.pop_front();
+  };
+  const auto on_ended = [this, is_borrowed](const Ending& ending) {
+    if (is_borrowed && ending.error.code != Code::fenced) client_.environment.return_name(publisher_->name());
+    if (ending.error.code == Code::closed) {
+      client_.environment.wake();
+    } else {
+      client_.fail(ending.error);
+    }
+  };
+  publisher_ = &native_client_->core().open_publisher(
+      {.name = is_borrowed ? client_.environment.borrow_name() : "stomp:" + name_part(client_.client_id),
+       .window_events = kMostUnanswered,
+       .window_bytes = kMostUnansweredBytes,
+       .on_answer = on_answer,
+       .on_ended = on_ended});
+}
+
+Instant ProtocolHandler::check_timers() {
+  if (stage_ < Stage::closing && now_ >= deadline_) {
+    client_.fail(stage_ == Stage::awaiting_connect ? Error{Code::protocol_error, "no CONNECT frame came in time"}
+                                                   : Error{Code::unavailable, "the cluster did not answer in time"});
+  }
+  if (transport().has_hung_up()) deadline_ = std::min(deadline_, now_ + kCloseTimeout);
+  if (stage_ != Stage::connected || !wants_input())
+    heartbeats_.on_received(now_);  // We cannot tell while we do not listen.
+  if (now_ >= heartbeats_.receive_deadline())
+    client_.fail({Code::unavailable, "the client's heart-beats have stopped"});
+
+  const bool is_heartbeat_due = now_ >= heartbeats_.send_due();
+  if (is_heartbeat_due && transport().written() == written_before_ && transport().backlog() == 0)
+    transport().send("\n");
+  if (transport().written() != written_before_ || is_heartbeat_due) heartbeats_.on_sent(now_);
+  written_before_ = transport().written();
+  return std::min(heartbeats_.send_due(), heartbeats_.receive_deadline());
+}
+
+void ProtocolHandler::begin_close(Receipt receipt) {
+  stage_ = Stage::closing;
+  deadline_ = now_ + kCloseTimeout;
+  subscriptions_.detach_all(/*is_listening=*/receipt.has_value());
+  disconnect_receipt_ = std::move(receipt);
+  waiting_.reset();
+  if (!publisher_) return;
+  native_client_->wake();
+  publisher_->close();
+}
+
+void ProtocolHandler::finish() {
+  if (!unanswered_.empty()) {
+    const std::string why = fmt::format("the last {} messages may or may not have been saved", unanswered_.size());
+    client_.fail({Code::unavailable, why}, disconnect_receipt_);
+  }
+  if (client_.failure()) {
+    transport().send(encode(*client_.failure(), client_.version));
+    client_.environment.count(Counter::error_sent);
+  } else {
+    client_.answer(disconnect_receipt_);
+  }
+  transport().close();
+  stage_ = Stage::over;
+}
+
+}  // namespace weir::stomp

@@ -1,0 +1,218 @@
+#include "gateway/stomp/session_adapter.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "gateway/stomp/attributes.h"
+#include "gateway/stomp/limits.h"
+
+namespace weir::stomp {
+namespace {
+/// Lets the last confirmations go out before a session is dropped. If they do not, there are only more repeats.
+constexpr Duration kConfirmationGrace = 20ms;
+}  // namespace
+
+Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client, std::string name, AckMode ack) {
+  std::unique_ptr<SessionAdapter> adapter(new SessionAdapter(client, std::move(name), ack));
+  SessionAdapter* const self = adapter.get();
+  const auto on_checkpoint = [self](Checkpoint checkpoint) { self->defer([=] { self->on_checkpoint(checkpoint); }); };
+  const auto on_answer = [self](const ChangeAnswer& answer) {
+    self->defer([self, op = answer.op, number = answer.id, outcome = Error{answer.code, std::string(answer.message)}] {
+      self->on_answer(op, number, outcome);
+    });
+  };
+  const auto on_ended = [self](const Ending& ending) { self->defer([=] { self->on_ended(ending); }); };
+  // Nobody can resume a temporary session, so there is no reason to hold its checkpoints back.
+  auto native = adapter->is_durable() ? client.dial(on_checkpoint) : client.dial();
+  if (!native) return native.error();
+  adapter->native_client_ = std::move(*native);
+  // In a burst all of a tenant's native clients may have their turns before any of their conversations has.
+  adapter->native_client_->ask_before_reading([self] {
+    self->update_pause();
+    return !self->is_paused_;
+  });
+  adapter->session_ =
+      &adapter->native_client_->core().open_session({.name = adapter->name_,
+                                                     .window_changes = kMostUnanswered,
+                                                     .window_bytes = kMostUnansweredBytes,
+                                                     .on_event = std::bind_front(&SessionAdapter::on_event, self),
+                                                     .on_answer = on_answer,
+                                                     .on_ended = on_ended});
+  return adapter;
+}
+
+void SessionAdapter::keep(SubscriptionId number, Subscription subscription) {
+  MemoryReservation reservation(client_.kept_bytes, subscription.bytes());
+  subscriptions_.insert_or_assign(number, Kept{std::move(subscription), std::move(reservation)});
+}
+
+SubscriptionId SessionAdapter::subscribe(Subscription subscription, Bytes filter, Receipt receipt) {
+  const SubscriptionId number = ++last_number_;
+  keep(number, std::move(subscription));
+  // A durable subscription may or may not exist. After both requests it does, with this filter, and there was no gap.
+  if (is_durable()) change(ChangeOp::subscribe, number, filter, {.may_exist = true});
+  change(is_durable() ? ChangeOp::modify : ChangeOp::subscribe, number, filter,
+         {client_.reserve_receipt(std::move(receipt))});
+  return number;
+}
+
+void SessionAdapter::replace(SubscriptionId number, std::string destination, Bytes filter, Receipt receipt) {
+  keep(number, {subscription(number).id, std::move(destination), subscription(number).ack});
+  change(ChangeOp::modify, number, filter, {client_.reserve_receipt(std::move(receipt))});
+}
+
+void SessionAdapter::unsubscribe(SubscriptionId number, Receipt receipt) {
+  if (!receipt) subscriptions_.erase(number);  // Otherwise messages go on up to the receipt.
+  change(ChangeOp::unsubscribe, number, {}, {client_.reserve_receipt(std::move(receipt))});
+}
+
+void SessionAdapter::change(ChangeOp op, SubscriptionId number, Bytes filter, Change change) {
+  const Queued queued = session().change(op, number, filter);
+  WEIR_CHECK(queued == Queued::yes);
+  changes_.push_back(std::move(change));
+}
+
+void SessionAdapter::detach(Receipt receipt, bool is_listening) {
+  if (is_detaching_) return;
+  is_detaching_ = true;
+  last_receipt_ = std::move(receipt);
+  is_forwarding_ = is_listening && is_durable() && acks_.mode() == AckMode::automatic;
+  session().close();
+}
+
+void SessionAdapter::erase(Receipt receipt) {
+  detach(std::move(receipt), /*is_listening=*/false);
+  is_erasing_ = true;
+  session().erase();
+}
+
+std::size_t SessionAdapter::buffered_bytes() const {
+  constexpr std::size_t kBytesOfDeferred = 256;
+  const std::size_t queued =
+      queue_.empty() ? 0 : queue_.bytes() + attributes_.size() + deferred_.size() * kBytesOfDeferred;
+  // A large frame counts from its start for the copies that will be made of it: in the queue, as an event and as
+  // output.
+  // A connection that has been cut must not go on counting for memory that it will never use.
+  const std::size_t reserved =
+      !client_.failure() && is_large_frame_arriving() ? 3 * native_client_->arriving_bytes() : 0;
+  return queued + reserved + acks_.bytes() + session_->outbox().bytes() + native_client_->buffered_bytes();
+}
+
+bool SessionAdapter::is_large_frame_arriving() const { return native_client_->arriving_bytes() > kSmallFrameBytes; }
+
+Instant SessionAdapter::advance(Instant now) {
+  drain_queue();
+  if (const auto safe = acks_.take_safe(client_.transport.sent())) native_client_->core().confirm(*safe);
+  update_pause();
+  repeats_reservation_ = MemoryReservation(client_.kept_bytes, native_client_->repeats_bytes());
+
+  // A clean close needs everything confirmed. Failing that the session is dropped, and the rest comes again next time.
+  const bool is_stuck = acks_.is_incomplete() || (client_.transport.is_closed() && acks_.is_holding_back());
+  if (is_durable() && is_detaching_ && !is_erasing_ && is_stuck)
+    abandon_at_ = std::min(abandon_at_, now + kConfirmationGrace);
+  if (now >= abandon_at_) on_ended({{Code::closed}});
+  return abandon_at_;
+}
+
+void SessionAdapter::on_checkpoint(Checkpoint checkpoint) {
+  acks_.on_checkpoint(checkpoint, client_.transport.written());
+  client_.environment.wake();
+}
+
+void SessionAdapter::on_event(const Delivery& delivery) {
+  queue_.push(delivery);
+  // The conversation's turn may be some way off.
+  if (queue_.bytes() > kPauseAtBacklog) pause(true);
+  client_.environment.wake();
+}
+
+void SessionAdapter::update_pause() {
+  // A large frame that has begun to arrive is finished, since nothing else would free its memory.
+  const bool must_save_memory = client_.environment.are_buffers_full() && !is_large_frame_arriving();
+  // A feed that only reads on in order to close waits for memory too, since many connections may end at once.
+  pause(must_save_memory || (!queue_.empty() && can_forward()));
+}
+
+void SessionAdapter::pause(bool is_paused) {
+  if (is_paused_ == is_paused) return;
+  is_paused_ = is_paused;
+  native_client_->core().pause_reading(is_paused);
+}
+
+void SessionAdapter::defer(std::function<void()> callback) {
+  deferred_.push_back({queue_.pushed(), std::move(callback)});
+  client_.environment.wake();
+}
+
+bool SessionAdapter::is_client_behind() const {
+  return client_.transport.backlog() >= kPauseAtBacklog || acks_.outstanding() >= kPauseAtUnacknowledged;
+}
+
+void SessionAdapter::drain_queue() {
+  // Copies for subscriptions that have gone make no frames, so the backlog alone would not end a long turn.
+  constexpr int kMostCopiesInATurn = 4096;
+  for (int copies = 0;; ++copies) {
+    for (; !deferred_.empty() && deferred_.front().after_copies <= queue_.popped(); deferred_.pop_front())
+      deferred_.front().callback();
+    if (queue_.empty()) break;
+    if (!can_forward()) {
+      acks_.on_dropped();
+      queue_.clear();
+    } else if (is_client_behind()) {
+      return;
+    } else if (copies >= kMostCopiesInATurn) {
+      return client_.environment.wake();
+    } else {
+      forward(queue_.pop());
+    }
+  }
+  queue_.trim();
+  if (attributes_.capacity() > kSpareBytes) std::string().swap(attributes_);
+}
+
+void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
+  const EventView event = copy.event;
+  if (copy.is_first) {
+    message_id_ = fmt::format("{}:{}", copy.publisher, copy.number);
+    attributes_.clear();
+    write_attributes(attributes_, client_.version, event);
+  }
+  const auto found = subscriptions_.find(copy.subscription);
+  if (found == subscriptions_.end()) return;
+  const Subscription& subscription = found->second.subscription;
+  const Bytes payload = event.payload();
+  std::string frame = "MESSAGE\n";
+  frame.reserve(256 + attributes_.size() + payload.size());
+  const auto header = [&](Bytes name, Bytes value) { write_header(frame, client_.version, name, value); };
+  header("subscription", subscription.id);
+  header("message-id", message_id_);
+  if (subscription.ack != AckMode::automatic) header("ack", message_id_ + ' ' + subscription.id);
+  if (!event.find(kDestination)) header(kDestination, subscription.destination);
+  header("content-length", std::to_string(payload.size()));
+  frame.append(attributes_).append(1, '\n').append(payload).append(1, '\0');
+  client_.send(frame);
+  client_.environment.count(Counter::message_sent);
+  acks_.on_forwarded(message_id_);
+}
+
+void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& outcome) {
+  const Change change = std::move(changes_.front());
+  changes_.pop_front();
+  if (op == ChangeOp::unsubscribe) subscriptions_.erase(number);
+  if (!change.may_exist) return client_.answer(change.pending.receipt, outcome.code, outcome.message);
+  if (outcome.code != Code::duplicate_subscription && outcome.code != Code::ok)
+    client_.fail(outcome, changes_.front().pending.receipt);
+}
+
+void SessionAdapter::on_ended(const Ending& ending) {
+  if (is_over_) return;
+  is_over_ = true;
+  const bool is_as_asked = is_detaching_ && ending.error.code == Code::closed;
+  if (is_as_asked) {
+    client_.answer(last_receipt_);
+  } else {
+    client_.fail(ending.error);
+  }
+}
+
+}  // namespace weir::stomp
