@@ -18,7 +18,7 @@ inline os::Address address_of(Service service, const os::Address& base) {
   return {base.host, static_cast<std::uint16_t>(base.port + raw(service))};
 }
 
-/// A broker as an operator names it.
+/// A broker's name and location, as the operator configured them.
 struct BrokerSpec {
   std::string name;
   std::uint32_t site = 0;
@@ -35,15 +35,15 @@ struct BrokerSpec {
   }
 };
 
-/// The settings that only the shell has. Each needs a line in tools/deploy/tuning.cpp, which does not compile without
-/// it.
+/// The settings that the runtime uses and the core does not. Each needs a line in tools/deploy/tuning.cpp, which does
+/// not compile without it.
 struct RuntimeSettings {
   std::uint32_t turn_pace_us = 1000;  ///< Least time between the turns of a busy event loop.
   std::uint32_t socket_writer_writes =
       12;                             ///< A turn with this many clients or peers to write to leaves that to a thread.
   std::uint32_t strain_percent = 70;  ///< A loop that works for more of the time lets events go first.
   std::uint32_t client_pace_us = 12'000;  ///< Least time between writes to clients, when there are many to write to.
-  std::uint64_t stomp_bytes = 1 << 30;    ///< Of the STOMP gateway's connections, subscriptions and buffers.
+  std::uint64_t stomp_bytes = 1 << 30;    ///< The limit on the STOMP gateway's memory.
   bool flush_on_thread = false;           ///< Every flush goes through the disk's thread.
   std::uint32_t brokers_on_host = 1;      ///< They share the machine's memory, unless `memory_limit` is set.
 };
@@ -55,14 +55,14 @@ struct Security {
   std::string operator_hash;
 };
 
-/// All that one broker's process is told.
+/// The whole configuration of one broker process.
 struct Config {
   BrokerSpec broker;
   std::string listen_host;
   std::filesystem::path data;
   std::string cluster = "weir";   ///< Sets this cluster's keys apart from others' in the same etcd.
   std::vector<os::Address> etcd;  ///< Nearest first.
-  Membership founders;            ///< No members if the broker may only join a cluster that exists.
+  Membership founders;            ///< Empty if the broker may only join a cluster that exists.
   Tuning tuning;
   std::optional<Security> security;
   bool insecure = false;  ///< It may listen beyond loopback even without security.

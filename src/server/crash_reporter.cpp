@@ -13,7 +13,7 @@ namespace weir::server {
 namespace {
 
 constexpr int kTickSignal = SIGVTALRM;
-/// Of processor time.
+/// The interval, in processor time, at which progress is checked.
 constexpr Duration kTick = 10ms;
 constexpr Duration kSendTimeout = 5s;
 constexpr std::size_t kSignalStackBytes = 256 << 10;
@@ -96,7 +96,7 @@ void CrashReporter::on_fatal_signal(int number, siginfo_t* info, void*) {
   CrashReporter& self = *the_reporter;
   const bool is_a_fault = info->si_code > 0;
   const bool is_our_own = is_a_fault || (info->si_code == SI_TKILL && info->si_pid == getpid());
-  // Whichever filter asks for the last of the memory is not to blame for that, unless it has been at it for long.
+  // A filter that happens to be running when memory runs out is not blamed, unless it has also hung.
   const bool is_blameless =
       self.is_out_of_memory_ && (self.ticks_without_progress_.load() * kTick < self.options_.hang ||
                                  self.progress_at_tick_ != self.options_.progress());
@@ -105,7 +105,8 @@ void CrashReporter::on_fatal_signal(int number, siginfo_t* info, void*) {
     const Instant deadline = Instant::clock::now() + kSendTimeout;
     while (self.crash_.is_pending && Instant::clock::now() < deadline) poll(nullptr, 0, 1);
   }
-  // The process now dies as it would have without us. A fault happens again when this returns.
+  // Restore the previous handler and let the process die. A fault recurs when this returns, but any other signal must
+  // be raised again.
   sigaction(number, &self.actions_before_[std::ranges::find(kFatalSignals, number) - kFatalSignals.begin()], nullptr);
   if (!is_a_fault) raise(number);
 }

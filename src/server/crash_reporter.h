@@ -19,15 +19,14 @@
 
 namespace weir::server {
 
-/// If the broker crashes or hangs in the middle of one filter, this tells the broker that would take that filter's
-/// session over, so that it does not do the same. A crash anywhere else, or a signal from another process, is not
+/// Reports a crash or a hang inside one filter to the broker that would take over the filter's session, so that the
+/// same filter does not bring that broker down too. A crash anywhere else, or a signal from another process, is not
 /// reported.
 ///
-/// Signal handlers on the broker's thread only copy the session's name. A thread of this class's own sends it. A crash
-/// waits for that, for a few seconds at most, with its sockets still open, so the report arrives before the failover
-/// begins.
+/// Signal handlers on the broker's thread only copy the report, and a separate thread sends it. A crashing process
+/// waits a few seconds at most for that, with its sockets still open, so the report arrives before failover begins.
 ///
-/// It must be made and destroyed on the broker's thread, and a process may have only one at a time.
+/// The broker process owns it. It must be created and destroyed on the broker's thread, and there may be only one.
 class CrashReporter {
  public:
   struct Options {
@@ -35,9 +34,10 @@ class CrashReporter {
     std::function<std::optional<Suspect>()> suspect;
     /// Rises whenever the broker begins or finishes a filter. Called in those handlers too, and on another thread.
     std::function<std::uint64_t()> progress;
-    /// One filter that takes so much processor time has hung. A process that is paused or starved uses none.
+    /// A filter that uses this much processor time has hung. A process that is paused or starved uses none.
     Duration hang{};
-    /// One that takes so long by the clock is reported as stalled, since the failover may come before the verdict.
+    /// A filter that takes this long by the clock is reported as stalled, since failover may begin before it is known
+    /// to have hung.
     Duration stall{};
     std::optional<os::Endpoint> source;
     tls::Context tls;
@@ -51,7 +51,7 @@ class CrashReporter {
 
   /// A copy of a Suspect that needs no heap.
   struct PendingReport {
-    CrashReport report;  ///< Its name is a view of `text`, as the address is.
+    CrashReport report;  ///< The session's name in it is a view of `text`, and so is `address`.
     Bytes address;
     std::array<char, 2048> text;
     std::uint64_t progress = 0;
@@ -76,7 +76,7 @@ class CrashReporter {
 
   std::array<struct sigaction, kFatalSignals.size()> actions_before_{};
   std::new_handler new_handler_before_ = nullptr;
-  std::vector<char> signal_stack_;  ///< So that a stack overflow can be reported.
+  std::vector<char> signal_stack_;  ///< Handlers run on this, so that a stack overflow can be reported.
   stack_t signal_stack_before_{};
   std::optional<timer_t> timer_;
   sem_t wake_;

@@ -34,7 +34,7 @@ void Endpoints::answer(std::shared_ptr<const http::Server::Request> request, htt
   });
 }
 
-/// Anyone may ask, and a report takes the event loop a while to make, so one answer serves for a moment.
+/// The answer is cached briefly, because the endpoint needs no credential and a report costs the event loop some time.
 void Endpoints::answer_readiness(http::Server::Respond respond) {
   const auto answer = [this, respond] { respond(is_ready_ ? Response{200, "ready\n"} : Response{503, "not ready\n"}); };
   const Instant now = Instant::clock::now();

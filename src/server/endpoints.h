@@ -9,8 +9,8 @@
 
 namespace weir::server {
 
-/// What operators and their monitors ask over HTTP. Everything is answered from within a turn, so an answer also shows
-/// that the event loop is alive.
+/// The HTTP endpoints for operators and monitoring. The broker process owns it. Requests are handled within a turn, so
+/// a reply also shows that the event loop is alive.
 class Endpoints {
  public:
   /// Broker::ask.
@@ -22,7 +22,7 @@ class Endpoints {
   Endpoints(Ask ask, Authenticate authenticate, ClientOptions own_broker)
       : ask_(std::move(ask)), authenticate_(std::move(authenticate)), console_(std::move(own_broker)) {}
 
-  /// Call it on the loop's thread. All but /healthz and /readyz takes the right to administer.
+  /// This must be called on the loop's thread. Every path but /healthz and /readyz needs the right to administer.
   void answer(std::shared_ptr<const http::Server::Request> request, http::Server::Respond respond);
 
  private:
@@ -36,7 +36,7 @@ class Endpoints {
   Instant readiness_known_until_;
 };
 
-/// Adds what the process, its event loop and its gateway have done to a broker's report.
+/// Adds the metrics of the process, its event loop, its acceptor and its gateway to a broker's report.
 void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acceptor, const gateway::Metrics& stomp,
                          boost::json::object& report);
 

@@ -5,7 +5,7 @@
 
 namespace weir::server {
 
-/// Refuses a broker that would be open to other machines without security, unless it has been told to be.
+/// Loads the TLS contexts. Fails if a broker without security would listen beyond loopback, unless `insecure` is set.
 Result<net::TlsContexts> prepare_security(const Config& config);
 
 }  // namespace weir::server

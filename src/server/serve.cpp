@@ -22,7 +22,7 @@
 namespace weir::server {
 namespace {
 
-/// What can be refused to a broker, and so is got before anything starts.
+/// The folder lock and the listening sockets. Acquiring them can fail, so it is done before anything starts.
 struct Resources {
   os::Descriptor folder, client, peer, http, stomp;
 };
@@ -42,8 +42,8 @@ Result<Resources> acquire_resources(const Config& config) {
   return resources;
 }
 
-/// A process that was killed a moment ago looks dead to its supervisor while its other threads hold its ports and
-/// folder.
+/// Retries for a while, because a process that was just killed looks dead to its supervisor while its other threads
+/// still hold its ports and folder.
 Result<Resources> acquire_resources_with_retries(const Config& config) {
   const Instant give_up = Instant::clock::now() + 3s;
   for (;; std::this_thread::sleep_for(20ms)) {
@@ -55,7 +55,7 @@ Result<Resources> acquire_resources_with_retries(const Config& config) {
 /// The gateway's share of the files that the process may have open.
 std::size_t files_for_stomp() { return os::raise_open_file_limit() / 4; }
 
-/// Those that are kept from the client port: for peers, HTTP, newcomers, the disk and etcd.
+/// The descriptors that clients may not use. They are for peers, HTTP, pending connections, the disk and etcd.
 std::size_t files_in_reserve() {
   return std::min<std::size_t>((os::raise_open_file_limit() - files_for_stomp()) / 2, 1024);
 }
@@ -67,15 +67,16 @@ net::TcpNetwork::Options network_options(const Tuning& tuning, const os::Descrip
           .most_connections = files - reserve,
           .more_for_peers = reserve * 5 / 16,
           .client_pace = 1us * tuning.client_pace_us,
-          .most_extra_client_rest = tuning.heartbeat * 2 / 3,  // Or clients might take it for silence.
+          .most_extra_client_rest = tuning.heartbeat * 2 / 3,  // Clients might take a longer gap for silence.
           .socket_writer_writes = tuning.socket_writer_writes,
           .most_unread_bytes = 2 * tuning.client_backlog_bytes,
           .tls = std::move(tls)};
 }
 
-/// A third is left for the logs' index, STOMP, the allocator's spare memory, the kernel's buffers and etcd. Where very
-/// many brokers share a machine, a few of them need far more than the rest, so a share is never less than one busy
-/// broker needs. A setting that is beyond what the process can really have would protect nothing, so it is lowered.
+/// Works out the broker's memory limit. A third of the available memory is left for the logs' index, STOMP, the
+/// allocator's spare memory, the kernel's buffers and etcd. When many brokers share a machine, a few need far more than
+/// the rest, so a share is never less than one busy broker needs. A configured limit above what the process can have
+/// would protect nothing, so it is lowered.
 Settings with_memory_limit(const Tuning& tuning) {
   constexpr std::uint64_t kLeastShare = 512 << 20;
   const std::uint64_t usable = os::available_memory() / 3 * 2;
@@ -86,7 +87,7 @@ Settings with_memory_limit(const Tuning& tuning) {
   return settings;
 }
 
-/// The gateway keeps its own limit. Shedding a tenant's native sessions for what another holds there would not help.
+/// The gateway's memory is excluded because it has its own limit, and shedding native sessions would not free it.
 std::uint64_t memory_besides_stomp(const gateway::Metrics& stomp) {
   const std::uint64_t all = os::memory_in_use();
   return all - std::min(all, stomp.held_bytes.load());
@@ -97,7 +98,7 @@ std::uint64_t memory_for_stomp(const Tuning& tuning) {
   return std::min(tuning.stomp_bytes, std::max(with_memory_limit(tuning).memory_limit / 4, kLeast));
 }
 
-/// Newcomers may have the files that established connections are not using, and a part of the reserve in any case.
+/// Pending connections may use the descriptors that established ones are not using, and an eighth of the reserve.
 accept::Acceptor::Options acceptor_options(const net::TcpNetwork& network, const gateway::Metrics& stomp) {
   static constexpr std::size_t kMostPending = 32'768;
   const std::size_t reserve = files_in_reserve(), shared = os::raise_open_file_limit() - reserve;
@@ -126,7 +127,8 @@ BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, 
           .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
 }
 
-/// It calls from the address that the broker does, so that a firewall treats the two alike.
+/// Options for a native client inside this process. It uses the broker's source address, so that a firewall treats the
+/// two alike.
 ClientOptions as_own_client(const Config& config, const net::TcpNetwork::Options& network) {
   return {.servers = {config.broker.address.text()},
           .ca = config.security ? config.security->files.authority : "",
@@ -155,7 +157,8 @@ CrashReporter::Options reporter_options(const Tuning& tuning, const net::TcpNetw
           .tls = network.tls.as_client};
 }
 
-/// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
+/// Connects a Broker to real sockets, files and etcd, and owns them all. The loop is declared first, and so is
+/// destroyed last, because the other members' threads post to it.
 class BrokerProcess final : public loop::Protocol {
  public:
   BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
@@ -202,14 +205,15 @@ class BrokerProcess final : public loop::Protocol {
     return all;
   }
 
-  /// From the HTTP server's thread. The request is never copied, since a stranger may have made it large.
+  /// Runs on the HTTP server's thread. The request is never copied, since an unauthenticated client may have made it
+  /// large.
   void answer_http(http::Server::Request request, http::Server::Respond respond) {
     loop_.post([this, respond, shared = std::make_shared<const http::Server::Request>(std::move(request))] {
       endpoints_.answer(shared, respond);
     });
   }
 
-  /// From the gateway's thread.
+  /// Runs on the gateway's thread.
   void authenticate(std::string credential, std::function<void()> on_started, std::function<void(Error)> done) {
     loop_.post([=, this] {
       on_started();
@@ -220,7 +224,7 @@ class BrokerProcess final : public loop::Protocol {
   directory::Runtime runtime_for_directory(const Config& config, std::optional<std::uint64_t> labelled) {
     const auto label = [&config, labelled](std::uint64_t cluster) {
       if (labelled) return;
-      // A full disk is no reason to stay away. The next start tries again.
+      // The broker can run without a label, as when the disk is full. The next start tries again.
       if (const auto error = disk::write_label(config.data, {.cluster = cluster, .broker = config.broker.name}))
         os::log("folder_unlabelled", error->message);
     };
@@ -252,7 +256,7 @@ class BrokerProcess final : public loop::Protocol {
 
 std::atomic<loop::EventLoop*> running_loop;
 
-/// A broker recovers from any kind of exit, so stopping in good order is a courtesy that gets only a short time.
+/// A broker recovers from any kind of exit, so an orderly stop gets only two seconds. A second signal exits at once.
 void on_stop_signal(int) {
   loop::EventLoop* loop = running_loop.exchange(nullptr);
   if (!loop) _exit(0);
@@ -268,7 +272,8 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
   const auto cluster = disk::check_label(config.data, config.broker.name);
   if (!cluster) return cluster.error();
   const net::TcpNetwork::Options network = network_options(config.tuning, resources->peer, tls);
-  const os::ExitHelper exit_helper(*resources->folder);  // No successor may load the folder while a write is under way.
+  // It keeps the folder locked until any write in progress has ended.
+  const os::ExitHelper exit_helper(*resources->folder);
   const os::LoggingInBackground logging;
   BrokerProcess process(config, std::move(*resources), network, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.broker.name,
@@ -287,7 +292,7 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
 
 std::optional<Error> serve(const Config& config) {
   for (const int number : {SIGINT, SIGTERM, SIGALRM}) std::signal(number, on_stop_signal);
-  // Or a native client in this process, calling for a stranger with no credential, would use ours.
+  // Otherwise a native client that acts for a STOMP client without a credential would use the process's own.
   for (const char* variable : {"WEIR_CREDENTIAL", "WEIR_CA"}) unsetenv(variable);
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();

@@ -10,9 +10,10 @@
 namespace weir::gateway {
 namespace {
 
-/// Read in one turn, so that a fast publisher keeps nobody waiting long.
+/// At most this much is read in one turn, so that a fast publisher does not delay others.
 constexpr std::size_t kReadBytes = 64 << 10;
-/// Room for a WebSocket's handshake and a CONNECT frame. A stranger who sends more is hung up on.
+/// This is enough for a WebSocket handshake and a CONNECT frame. A client that sends more before it has authenticated
+/// is disconnected.
 constexpr std::size_t kMostUnauthenticatedBytes = 3 * stomp::kUnauthenticatedLimits.head_bytes;
 /// A native client's connections to a broker or two, and the other end of one of them.
 constexpr std::size_t kDescriptorsPerClient = 2;
@@ -77,7 +78,7 @@ void Connection::on_ran(Duration taken) {
 }
 
 Instant Connection::turn(Instant now, int readable_fd) {
-  // Before the client is judged silent, look: a busy loop may not have got round to its socket.
+  // Read before checking a deadline, since a busy loop may not yet have noticed that the client sent something.
   if ((readable_fd >= 0 || now >= due_) && watched_ & EPOLLIN) read(now);
   due_ = protocol_.advance(now);
   if (write()) {
@@ -117,7 +118,7 @@ ssize_t Connection::receive(Buffer& into) {
   return count;
 }
 
-/// Returns how many bytes went, or -1 if none ever will.
+/// Returns the number of bytes sent, or -1 if the connection is broken.
 ssize_t Connection::send(Buffer& from) {
   if (tls_) return tls_->send(*socket_, from);
   const ssize_t count = ::send(*socket_, from.data(), from.size(), MSG_NOSIGNAL);
@@ -145,7 +146,8 @@ bool Connection::write() {
   return count != 0;
 }
 
-/// Closing a socket with input unread resets it, and the client might never see its ERROR. So let it close first.
+/// Waits for the client to close first, and returns false when the wait is over. Closing a socket with unread input
+/// resets it, and the client might then never see its ERROR frame.
 bool Connection::linger(Instant now) {
   close_at_ = std::min(close_at_, now + kLinger);
   if (!has_to_write() && !is_output_ended_) {
@@ -177,7 +179,7 @@ void Connection::on_auth_result(const Error& result) {
   std::exchange(on_auth_result_, nullptr)(outcome);
 }
 
-/// One that is refused stays a stranger, so that the tenant is not charged while it lingers.
+/// A connection that is refused still counts as unauthenticated, so that the tenant is not charged while it lingers.
 Error Connection::join_tenant() {
   TenantState& tenant = shared_.tenants.named(claimed_tenant_);
   // The connection is of no use without its first native client.
@@ -206,7 +208,8 @@ void Connection::charge() {
   const std::size_t buffered = protocol_.buffered_bytes() + (tls_ ? tls_->outgoing().bytes_held() : 0);
   Usage now{.descriptors = 1 + native_clients_ * kDescriptorsPerClient,
             .kept_bytes = (1 + native_clients_) * kIdleBytes + protocol_.kept_bytes()};
-  // What it could not shed goes when it does. Until then that limits the tenant's new connections, and slows no others.
+  // Buffers that survive shedding are freed when the connection ends. Until then they count as kept memory, which
+  // limits the tenant's new connections but does not slow its existing ones.
   if (is_shed_) {
     now.kept_bytes += buffered;
   } else {

@@ -6,16 +6,17 @@
 
 namespace weir::gateway {
 
-/// Joins one conversation to its socket and to real native clients, and charges its tenant for what it uses.
+/// One STOMP client's connection. It does the I/O for a ProtocolHandler, creates its native clients, and charges the
+/// tenant for the time, memory and descriptors that they use. The gateway's loop owns it.
 class Connection final : public client::Reactor::Actor,
                          private client::Reactor::Supervisor,
                          private stomp::Environment,
                          private ChargedConnection {
  public:
   struct Owner {
-    /// Must see to it that on_auth_result() is called, unless the visit has gone by then.
+    /// Must arrange for on_auth_result() to be called, unless the connection has been destroyed by then.
     std::function<void(const std::string& credential)> authenticate;
-    /// Must see to it that the visit is destroyed.
+    /// Must arrange for the connection to be destroyed.
     std::function<void()> on_over;
   };
 
@@ -60,7 +61,7 @@ class Connection final : public client::Reactor::Actor,
   std::unique_ptr<tls::Stream> tls_;
   const Owner owner_;
 
-  TenantState* tenant_ = nullptr;  ///< Null while it is a stranger.
+  TenantState* tenant_ = nullptr;  ///< Null until the client has authenticated.
   std::string claimed_tenant_;     ///< Empty without security.
   std::function<void(const Error&)> on_auth_result_;
   std::uint64_t unauthenticated_bytes_ = 0, native_clients_ = 0;

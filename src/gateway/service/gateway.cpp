@@ -21,7 +21,7 @@ std::string tls_required_reply() {
 
 }  // namespace
 
-/// Lets callers in, and owns their visits.
+/// The gateway's thread. It takes connections from the acceptor and owns them.
 class Gateway::Loop final : public client::Reactor::Actor {
  public:
   Loop(Options options, Metrics& metrics) : shared_{std::move(options), metrics} {
@@ -74,7 +74,8 @@ class Gateway::Loop final : public client::Reactor::Actor {
     return kNever;
   }
 
-  /// Arrivals wait while earlier ones are being attended to, or a crowd of honest callers would evict each other.
+  /// New connections wait while earlier ones are being served. Otherwise a burst of honest clients would evict each
+  /// other.
   void take_accepted(Instant now) {
     for (int count = 0; count < kAcceptsPerRound && !accepted_.empty(); ++count, accepted_.pop_front()) {
       if (shared_.unauthenticated_time.has_waiters() || queued_authentications_ > shared_.most_unauthenticated / 2)

@@ -17,25 +17,27 @@ struct Metrics {
 };
 
 struct Options {
-  /// Asks the broker whether a credential is good. It is called on the gateway's thread, and may answer on any.
-  /// The verdict comes with `on_started` if the broker knows the credential, and otherwise once etcd has answered.
+  /// Asks the broker whether a credential is valid. It is called on the gateway's thread, and may call back on any.
+  /// `on_started` is called when the broker begins the check. `done` follows at once if the broker knows the
+  /// credential, and otherwise when etcd has answered.
   using Authenticate =
       std::function<void(std::string credential, std::function<void()> on_started, std::function<void(Error)> done)>;
 
   std::string broker;     ///< The name of the broker that it runs in.
   ClientOptions cluster;  ///< How to reach that broker as a native client.
-  tls::Context tls;       ///< For callers, if the cluster is secure.
+  tls::Context tls;       ///< For STOMP clients, if the cluster is secure.
   Authenticate authenticate;
   std::size_t most_descriptors = 0, most_bytes = 0;
 };
 
-/// Serves STOMP on a thread of its own. To the broker beside it, it is only some more native clients.
+/// Serves STOMP on its own thread. The broker process owns it. It reaches the cluster only through native clients, so
+/// it needs nothing from the broker but the checking of credentials.
 class Gateway {
  public:
   Gateway(Options options, Metrics& metrics);
   ~Gateway();
 
-  /// For an Acceptor, which passes each connection to this gateway once it has said something.
+  /// Makes a listener for an Acceptor, which hands a connection to this gateway once its first bytes have arrived.
   accept::Listener listener(os::Descriptor socket);
 
  private:

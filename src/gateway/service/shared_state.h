@@ -8,15 +8,15 @@
 
 namespace weir::gateway {
 
-/// What all of a gateway's visits share.
+/// The state that all of a gateway's connections share. The gateway's loop owns it, and only its thread uses it.
 struct SharedState {
   Options options;
   Metrics& metrics;
   std::shared_ptr<client::Reactor> reactor = std::make_shared<client::Reactor>();
-  Buffer input;  ///< Where every visit reads to.
+  Buffer input;  ///< Every connection reads into this buffer.
 
-  /// Visits that have not authenticated. They are bounded in number and size, so are charged to nobody, and together
-  /// they have the time of one tenant. Their descriptors are kept apart from the tenants'.
+  /// The connections that have not authenticated. Their number and size are bounded, so they are charged to no tenant,
+  /// and they have their own descriptors. Together they get as much time as one tenant.
   accept::BySource unauthenticated;
   TimeShare unauthenticated_time;
   const std::size_t most_unauthenticated = std::min<std::size_t>(options.most_descriptors / 8, 2048);

@@ -6,7 +6,7 @@
 namespace weir::gateway {
 namespace {
 
-/// Going on wakes all of a tenant's connections, so it is not done at every chance.
+/// Resuming a tenant wakes all its connections, so it is considered only this often.
 constexpr Duration kReviewInterval = 10ms;
 
 void wake_all(const TenantState& tenant) {

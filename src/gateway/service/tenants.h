@@ -10,20 +10,20 @@
 
 namespace weir::gateway {
 
-/// What one connection, or all of a tenant's, hold of the gateway.
+/// The gateway's resources that one connection uses, or all of a tenant's connections.
 struct Usage {
   std::size_t descriptors = 0;
   std::size_t kept_bytes = 0;      ///< For connections and subscriptions, for as long as they last.
   std::size_t buffered_bytes = 0;  ///< On their way to or from the cluster.
 };
 
-/// A connection, as the accounts see it.
+/// The interface through which Tenants charges, slows and ends a connection.
 class ChargedConnection {
  public:
   virtual ~ChargedConnection() = default;
-  /// Its tenant's buffers have become full, or are no longer.
+  /// Called when the tenant's buffers become full, and when they have drained.
   virtual void wake() = 0;
-  /// It must end, and from now on be charged for no buffers.
+  /// The connection must end, and must be charged for no buffers by the time that this returns.
   virtual void shed(const Error& why) = 0;
 
   Usage usage;
@@ -37,7 +37,8 @@ struct TenantState {
   Instant full_since = kNever;  ///< Set while its buffers are full.
   TimeShare time;
 
-  /// Each publisher's name counts against the tenant's quota, so it is given no more than it has had in use at once.
+  /// Publishers' names are reused, because each counts against the tenant's quota. So no more are made than the tenant
+  /// has had in use at once.
   std::size_t names_made = 0;
   std::deque<std::string> spare_names;
 
@@ -52,22 +53,22 @@ struct TenantState {
 /// connections are ended only if that has not happened after a while, or if the whole gateway is far over its limit.
 class Tenants {
  public:
-  /// How long a tenant's connections wait for those of them that hold its buffers.
+  /// How long a tenant's buffers may stay full before its largest connections are ended.
   static constexpr Duration kTimeout = 5s;
 
   /// Half of `most_bytes` is for what is kept. Tenants are slowed within a quarter, and the last quarter is for what is
   /// already on its way by then.
   Tenants(std::size_t most_descriptors, std::size_t most_bytes, bool is_secure);
 
-  /// The tenant stays where it is for the life of the gateway.
+  /// The reference is valid for the life of the gateway.
   TenantState& named(const std::string& name);
   std::map<std::string, TenantState>& all() { return tenants_; }
 
-  /// Says why not, if the tenant may not have so much more.
+  /// Returns an error if the tenant may not use this much more.
   Error check_room(const TenantState& tenant, std::size_t descriptors, std::size_t kept_bytes) const;
-  /// Notes what one of the tenant's holders has now.
+  /// Records the current usage of one of the tenant's connections.
   void charge(TenantState& tenant, ChargedConnection& connection, const Usage& usage, Instant now);
-  /// Lets tenants go on whose buffers have drained, and sheds connections if it must. Returns when it is next due.
+  /// Resumes tenants whose buffers have drained, and sheds connections if it must. Returns when it is next due.
   Instant review(Instant now);
 
   std::size_t descriptors() const { return descriptors_.used(); }

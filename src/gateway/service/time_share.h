@@ -9,16 +9,16 @@
 
 namespace weir::gateway {
 
-/// One tenant's share of the gateway's thread. Time is dealt in rounds, and a tenant gets the same slice of each
-/// however many connections it has. When that is spent, its connections and their native clients wait in line for a
-/// later round, and whatever it overspent is taken from those. A round lasts only while someone has work, so a tenant
-/// that is alone loses nothing. This is deficit round robin. It has no clock: its owner says how long each turn took.
+/// One tenant's share of the gateway's thread, by deficit round robin. A tenant gets the same slice of each round
+/// however many connections it has. Once that is spent, its connections and their native clients queue for a later
+/// round, and any excess is taken from later slices. A round lasts only while some tenant has work, so a tenant that is
+/// alone loses nothing. It has no clock: its owner says how long each turn took.
 class TimeShare {
  public:
   using Actor = client::Reactor::Actor;
   static constexpr Duration kSlice = 1ms;
 
-  /// Whether the actor may take a turn now. If not it is in line, and a later round wakes it.
+  /// Returns whether the actor may take a turn now. If not, it is queued, and a later round wakes it.
   bool may_run(Actor& actor) {
     const auto position = positions_.find(&actor);
     const bool is_queued = position != positions_.end();
@@ -32,7 +32,7 @@ class TimeShare {
 
   void spend(Duration time) { spent_ += time; }
 
-  /// Wakes those at the head of the line, unless the tenant is still in debt.
+  /// Wakes the actors at the head of the queue, unless the tenant has already spent this round's slice.
   void begin_round(const std::function<void(Actor&)>& wake) {
     spent_ -= std::min(spent_, kSlice);
     std::size_t woken = 0;
@@ -42,7 +42,7 @@ class TimeShare {
     }
   }
 
-  /// Must come before the actor is destroyed.
+  /// This must be called before the actor is destroyed.
   void forget(Actor& actor) {
     if (const auto position = positions_.extract(&actor)) queue_.erase(position.mapped());
   }
@@ -50,7 +50,7 @@ class TimeShare {
   bool has_waiters() const { return !queue_.empty(); }
 
  private:
-  /// More than a slice has time for.
+  /// This is more actors than can run in one slice.
   static constexpr std::size_t kMostWoken = 128;
 
   struct Waiter {

@@ -9,8 +9,9 @@
 
 namespace weir::gateway {
 
-/// The brokers that STOMP clients are waiting for, because the gateway can reach them by no path. The gateway's thread
-/// writes it, and the broker's reads it for its report. Clients repeat their complaints, so an old one is dropped.
+/// The brokers that STOMP clients are waiting for, because the gateway cannot reach them by any path. The gateway's
+/// thread writes it, and the broker's thread reads it for its status. Native clients repeat their reports for as long
+/// as the problem lasts, so an old report expires.
 class UnreachableBrokers {
  public:
   static constexpr Duration kLifetime = 5s;

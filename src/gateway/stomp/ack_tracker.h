@@ -12,8 +12,9 @@ namespace weir::stomp {
 /// A SUBSCRIBE frame's `ack` header.
 enum class AckMode : std::uint8_t { automatic, cumulative, individual };
 
-/// Works out which checkpoints of a durable subscription may be confirmed: those before which every message has left
-/// this process and, unless acknowledgement is automatic, has been acknowledged.
+/// Works out which checkpoints of a durable subscription may be confirmed. With automatic acknowledgement, every
+/// message before the checkpoint must have left this process. Otherwise every one must have been acknowledged. A
+/// SessionAdapter owns it.
 class AckTracker {
  public:
   explicit AckTracker(AckMode mode) : mode_(mode) {}
@@ -25,11 +26,11 @@ class AckTracker {
   /// An id that is unknown, or was acknowledged before, changes nothing.
   void on_acknowledged(const std::string& message_id);
 
-  /// The latest that has become safe since the last call.
+  /// Returns the latest checkpoint that has become safe to confirm since the last call.
   std::optional<Checkpoint> take_safe(std::uint64_t bytes_sent);
 
   AckMode mode() const { return mode_; }
-  /// Messages from the oldest unacknowledged one on.
+  /// The number of messages from the oldest unacknowledged one onward.
   std::size_t outstanding() const { return window_.size(); }
   /// Roughly the memory that they take.
   std::size_t bytes() const { return window_.size() * (96 + (window_.empty() ? 0 : window_.back().size())); }
@@ -46,7 +47,7 @@ class AckTracker {
   AckMode mode_;
   bool has_dropped_ = false;
   std::uint64_t finished_ = 0;                               ///< How many messages come before the window.
-  std::deque<std::string> window_;                           ///< Their ids.
+  std::deque<std::string> window_;                           ///< The ids of the outstanding messages.
   std::unordered_map<Bytes, std::uint64_t> unacknowledged_;  ///< Ids in the window, and their places in the order.
   std::deque<PendingCheckpoint> checkpoints_;
 };

@@ -7,7 +7,7 @@
 namespace weir::stomp {
 namespace {
 
-/// Headers that speak of the frame and not of the event.
+/// These headers describe the frame and not the event.
 bool is_reserved(Bytes name) {
   constexpr Bytes kReserved[] = {"content-length", "receipt", "subscription", "message-id", "ack"};
   return std::ranges::find(kReserved, name) != std::end(kReserved);

@@ -7,14 +7,14 @@
 
 namespace weir::stomp {
 
-/// The deliveries that a feed has read from the cluster and not yet made into MESSAGE frames. One event may become
-/// 65,536 frames, so it waits here as compactly as it came, and its copies are taken out one at a time as the client
-/// makes room. What the queue holds is therefore never much more than what was read.
+/// The deliveries that have been read from the cluster and not yet made into MESSAGE frames. A SessionAdapter owns it.
+/// One event may become 65,536 frames, so it is stored once, and its copies are taken out one at a time as the client
+/// makes room. The queue therefore never holds much more than was read.
 class DeliveryQueue {
  public:
   /// One event for one subscription. The views last until the next pop() or trim().
   struct Copy {
-    bool is_first = false;  ///< Of its event.
+    bool is_first = false;  ///< It is the first copy of its event.
     Bytes publisher;
     std::uint64_t number = 0;
     EventView event;

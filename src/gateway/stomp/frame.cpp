@@ -76,7 +76,7 @@ Result<std::optional<Frame>> Decoder::next(Buffer& input) {
   return whole;
 }
 
-/// Where `wanted` is, or the size of the input if it has not come.
+/// Returns the index of `wanted`, or the size of the input if it has not arrived.
 std::size_t Decoder::seek(Bytes input, char wanted) {
   searched_ = std::min(input.find(wanted, searched_), input.size());
   return searched_;

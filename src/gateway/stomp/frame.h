@@ -9,7 +9,7 @@
 
 namespace weir::stomp {
 
-/// They differ in how headers are escaped. The frames that agree on a version are themselves written as in 1.0.
+/// The versions differ in how headers are escaped. CONNECT and CONNECTED frames are always written as in 1.0.
 enum class Version : std::uint8_t { v1_0, v1_1, v1_2 };
 
 struct Header {
@@ -32,7 +32,8 @@ struct FrameLimits {
   std::size_t headers, head_bytes, body_bytes;
 };
 
-/// Takes frames from a stream that arrives in pieces of any size, in time linear in its length.
+/// Decodes frames from a stream that arrives in pieces of any size, in time linear in its length. Every call must be
+/// given the same buffer, since the decoder remembers how far it has searched.
 class Decoder {
  public:
   Decoder(Version version, FrameLimits limits) : version_(version), limits_(limits) {}

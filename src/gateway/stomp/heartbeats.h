@@ -6,10 +6,11 @@
 
 namespace weir::stomp {
 
-/// Heart-beats, both ways. We go at whatever pace the client asks for, within reason.
+/// The heartbeat timers of one connection, in both directions. ProtocolHandler owns it. The intervals are those that
+/// the client asks for, within fixed limits.
 class Heartbeats {
  public:
-  /// From a CONNECT frame's `heart-beat` header.
+  /// Reads a CONNECT frame's `heart-beat` header. Returns nothing if it is malformed.
   static std::optional<Heartbeats> negotiate(Bytes offer, Instant now) {
     const std::size_t comma = offer.find(',');
     if (comma == Bytes::npos) return std::nullopt;
@@ -23,15 +24,15 @@ class Heartbeats {
     return heartbeats;
   }
 
-  /// For the CONNECTED frame.
+  /// The `heart-beat` header for the CONNECTED frame.
   std::string header_value() const { return fmt::format("{},{}", ours_.count(), theirs_.count()); }
 
   void on_received(Instant now) { last_received_ = now; }
   void on_sent(Instant now) { last_sent_ = now; }
 
-  /// Early, since some clients allow little for delay.
+  /// We send at half the interval, since some clients allow little for delay.
   Instant send_due() const { return ours_ == 0ms ? kNever : last_sent_ + ours_ / 2; }
-  /// Late, since timers in browsers and interpreters often are.
+  /// We wait for more than twice the interval, since timers in browsers and interpreters often fire late.
   Instant receive_deadline() const { return theirs_ == 0ms ? kNever : last_received_ + 2 * theirs_ + 1s; }
 
  private:

@@ -9,11 +9,11 @@
 
 namespace weir::stomp {
 
-/// Until a credential has been accepted, and after.
+/// The limits on a frame before CONNECTED has been sent, and after.
 inline constexpr FrameLimits kUnauthenticatedLimits{.headers = 64, .head_bytes = 16 << 10, .body_bytes = 1 << 10};
 inline constexpr FrameLimits kFrameLimits{kMaxAttributes + 8, kMaxSelectorBytes + (64 << 10), kMaxEventBytes};
 
-/// Of the headers that are kept: receipts, ids and destinations.
+/// The limit on each header that is stored: receipts, ids and destinations.
 inline constexpr std::size_t kMostKeptHeaderBytes = 512;
 inline constexpr std::size_t kMostSubscriptions = 65'536, kMostDurables = 64;
 
@@ -24,7 +24,7 @@ inline constexpr std::size_t kMostUnanswered = 16'384, kMostUnansweredBytes = 4 
 // brokers keep what it is owed.
 inline constexpr std::size_t kPauseAtBacklog = 64 << 10, kPauseAtUnacknowledged = 10'000;
 
-/// Messages alone never come to this, but receipts can. Beyond it the connection is not read.
+/// Beyond this much unsent output the connection is not read. Only receipts can reach it, since messages pause earlier.
 inline constexpr std::size_t kMostBacklog = 8 << 20;
 
 /// A frame that has grown beyond this is counted as if it had the greatest size, so that it can always be finished.

@@ -39,7 +39,7 @@ void ProtocolHandler::on_received(Bytes bytes, Instant now) {
 Instant ProtocolHandler::advance(Instant now) {
   now_ = now;
   if (stage_ == Stage::over) return kNever;
-  subscriptions_.advance(now);  // A frame may be waiting for a feed to go.
+  subscriptions_.advance(now);  // A frame may be waiting for a session to close.
   read_frames();
   has_room_for_large_frame_ |=
       !waiting_ && partial_frame_bytes() > kSmallFrameBytes && !client_.environment.are_buffers_full();
@@ -72,7 +72,7 @@ void ProtocolHandler::shed(const Error& why) {
   waiting_.reset();
   decoder_ = Decoder(client_.version, kFrameLimits);
   has_room_for_large_frame_ = false;
-  subscriptions_.advance(now_);  // After a failure the feeds throw away what they had queued.
+  subscriptions_.advance(now_);  // After a failure the adapters discard their queues.
 }
 
 void ProtocolHandler::read_frames() {
@@ -137,7 +137,8 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
   auto native = client_.dial();
   if (!native) return native.error();
   native_client_ = std::move(*native);
-  // A broker replies to no question, even to refuse it, until it is ready and has room for the tenant.
+  // A broker answers no request, even an invalid one, until it is ready and has room for the tenant. So any reply shows
+  // that the client can be admitted.
   native_client_->core().ask("{}", kConnectTimeout, [this](Result<std::string> reply) {
     is_admitted_ = static_cast<bool>(reply);
     if (reply) {
@@ -208,7 +209,7 @@ Instant ProtocolHandler::check_timers() {
   }
   if (transport().has_hung_up()) deadline_ = std::min(deadline_, now_ + kCloseTimeout);
   if (stage_ != Stage::connected || !wants_input())
-    heartbeats_.on_received(now_);  // We cannot tell while we do not listen.
+    heartbeats_.on_received(now_);  // Silence does not count while we are not reading.
   if (now_ >= heartbeats_.receive_deadline())
     client_.fail({Code::unavailable, "the client's heart-beats have stopped"});
 

@@ -5,23 +5,24 @@
 
 namespace weir::stomp {
 
-/// All that passes between one STOMP client and the cluster (docs/stomp.md). It has no sockets or clock:
+/// The STOMP protocol for one connection (docs/stomp.md). It turns frames into requests of native clients, and their
+/// results into frames. It has no sockets or clock, so its owner, a gateway::Connection, drives it:
 ///
 ///     on_received() with whatever has come;  advance();  send transport().output();  transport().on_sent()
 ///
-/// It outlasts the connection for a while, so that what the client had sent is still saved.
+/// It keeps running for a while after the client disconnects, so that what the client had sent is still saved.
 class ProtocolHandler {
  public:
   ProtocolHandler(Environment& environment, Instant now);
 
   Transport& transport() { return client_.transport; }
   void on_received(Bytes bytes, Instant now);
-  /// Ends it with an ERROR frame.
+  /// Ends the connection with an ERROR frame.
   void refuse(const Error& why) { client_.fail(why); }
   /// Returns when it is next due. Never call it from a native client's callback.
   Instant advance(Instant now);
 
-  /// Ends it as refuse() does, and frees at once what it was holding for the client.
+  /// Ends the connection as refuse() does, and frees its buffers at once.
   void shed(const Error& why);
 
   /// False while a frame waits for the cluster or for memory, which is how a fast publisher is held back.
@@ -50,7 +51,7 @@ class ProtocolHandler {
   StompClient client_;
   Stage stage_ = Stage::awaiting_connect;
   bool is_authenticated_ = false, is_admitted_ = false;
-  bool has_room_for_large_frame_ = false;  ///< For the one that is arriving.
+  bool has_room_for_large_frame_ = false;  ///< Memory is reserved for the frame that is arriving.
   Instant now_, deadline_;
   Decoder decoder_{Version::v1_0, kUnauthenticatedLimits};
   std::optional<Frame> waiting_;

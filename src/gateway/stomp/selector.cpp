@@ -56,7 +56,7 @@ struct Pattern {
   }
 };
 
-/// Empty if any destination will do, or none.
+/// Returns an empty condition for a wildcard that matches every event, even one without a destination.
 Result<std::string> condition_on(Bytes destination) {
   if (destination == "*" || destination == ">" || destination == "/topic/>") return std::string();
   const Pattern pattern(destination);
@@ -70,7 +70,7 @@ Result<std::string> condition_on(Bytes destination) {
     return Error{Code::invalid_request, "a destination with wildcards must be UTF-8 text"};
   if (pattern.has_tail)
     return fmt::format("({} OR {} = {})", like, kDestination, quoted(destination.substr(0, destination.size() - 2)));
-  // With no dot to spare, no % can have swallowed one.
+  // A % could match a dot, so destinations with more segments than the pattern are excluded.
   std::string one_segment_more = "%";
   for (std::size_t dots = 0; dots < pattern.segments; ++dots) one_segment_more += ".%";
   return fmt::format("{} AND {} NOT LIKE '{}'", like, kDestination, one_segment_more);

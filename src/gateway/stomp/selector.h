@@ -10,7 +10,7 @@ namespace weir::stomp {
 /// The native filter for a SUBSCRIBE frame's destination and selector, which may be empty.
 Result<std::string> filter_for(Bytes destination, Bytes selector);
 
-/// Refuses what promises more than a topic does, such as a queue.
+/// Refuses a destination that is missing or is not a single topic, such as a queue or a list.
 Error check_destination(Bytes destination);
 
 }  // namespace weir::stomp

@@ -26,7 +26,7 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
   auto native = adapter->is_durable() ? client.dial(on_checkpoint) : client.dial();
   if (!native) return native.error();
   adapter->native_client_ = std::move(*native);
-  // In a burst all of a tenant's native clients may have their turns before any of their conversations has.
+  // In a burst, all of a tenant's native clients may run before any protocol handler does, so check before each read.
   adapter->native_client_->ask_before_reading([self] {
     self->update_pause();
     return !self->is_paused_;
@@ -90,9 +90,8 @@ std::size_t SessionAdapter::buffered_bytes() const {
   constexpr std::size_t kBytesOfDeferred = 256;
   const std::size_t queued =
       queue_.empty() ? 0 : queue_.bytes() + attributes_.size() + deferred_.size() * kBytesOfDeferred;
-  // A large frame counts from its start for the copies that will be made of it: in the queue, as an event and as
-  // output.
-  // A connection that has been cut must not go on counting for memory that it will never use.
+  // From its first byte, a large frame is charged for the three copies that will be made of it: in the queue, as an
+  // event and as output. A failed connection will never make them, so it is not charged.
   const std::size_t reserved =
       !client_.failure() && is_large_frame_arriving() ? 3 * native_client_->arriving_bytes() : 0;
   return queued + reserved + acks_.bytes() + session_->outbox().bytes() + native_client_->buffered_bytes();
@@ -121,7 +120,7 @@ void SessionAdapter::on_checkpoint(Checkpoint checkpoint) {
 
 void SessionAdapter::on_event(const Delivery& delivery) {
   queue_.push(delivery);
-  // The conversation's turn may be some way off.
+  // Pause now, since the protocol handler may not run for a while.
   if (queue_.bytes() > kPauseAtBacklog) pause(true);
   client_.environment.wake();
 }
@@ -129,7 +128,7 @@ void SessionAdapter::on_event(const Delivery& delivery) {
 void SessionAdapter::update_pause() {
   // A large frame that has begun to arrive is finished, since nothing else would free its memory.
   const bool must_save_memory = client_.environment.are_buffers_full() && !is_large_frame_arriving();
-  // A feed that only reads on in order to close waits for memory too, since many connections may end at once.
+  // A session that is read only in order to close also waits for memory, since many connections may end at once.
   pause(must_save_memory || (!queue_.empty() && can_forward()));
 }
 

@@ -17,15 +17,17 @@ struct Subscription {
   std::size_t bytes() const { return 256 + 2 * id.size() + destination.size(); }
 };
 
-/// One native session, whose deliveries become MESSAGE frames. A connection has one temporary feed for all its plain
-/// subscriptions, and one for each durable subscription. Each is a native client of its own, since checkpoints and
-/// pauses belong to a client, and one subscription's missing ACKs must not hold up the others.
+/// Adapts one native session to STOMP: subscriptions become changes, and deliveries become MESSAGE frames.
+/// The Subscriptions object owns one temporary adapter for all of a connection's plain subscriptions, and one for each
+/// durable subscription. Each has its own native client, because checkpoints and pauses apply to a whole client, and
+/// one subscription's missing ACKs must not hold up the others.
 ///
-/// Frames are made only as the client takes them. Until then deliveries wait in a queue, the session's other news waits
-/// in its place among them, and the session is not read, so that the brokers keep the rest.
+/// Frames are made only as fast as the client reads them. Until then deliveries wait in a queue, the session's other
+/// callbacks are deferred so that they keep their order among them, and the session is not read, so that the brokers
+/// keep the rest.
 class SessionAdapter {
  public:
-  /// With an empty name it is temporary. Fails if the host has no room.
+  /// With an empty name the session is temporary. Fails if there is no room for another native client.
   static Result<std::unique_ptr<SessionAdapter>> open(StompClient& client, std::string name, AckMode ack);
 
   // ---- Changes. Each needs has_room(). ----
@@ -38,9 +40,10 @@ class SessionAdapter {
 
   void acknowledge(const std::string& message_id) { acks_.on_acknowledged(message_id); }
 
-  // ---- The end. A temporary session is deleted either way. ----
+  // ---- Closing. A temporary session is deleted either way. ----
 
-  /// A client that `is_listening` until the receipt gets all up to the point from which it will resume.
+  /// Closes the session. A client that `is_listening` until the receipt, on a durable subscription with automatic
+  /// acknowledgement, first gets every message up to the point from which it will resume.
   void detach(Receipt receipt, bool is_listening);
   void erase(Receipt receipt);
 
@@ -54,7 +57,7 @@ class SessionAdapter {
   bool is_durable() const { return !name_.empty(); }
   bool is_detaching() const { return is_detaching_; }
   bool is_over() const { return is_over_; }
-  /// Whether a change is under way that will finish with no word from the client.
+  /// Whether a change is in progress that can finish without an ACK from the client.
   bool is_changing() const { return !is_detaching_ && !changes_.empty() && acks_.outstanding() == 0; }
 
  private:
@@ -66,7 +69,7 @@ class SessionAdapter {
     Subscription subscription;
     MemoryReservation reservation;
   };
-  /// Something that the session said, to be acted on once so many copies have left the queue.
+  /// A callback from the session, which runs once `after_copies` copies have left the queue.
   struct Deferred {
     std::uint64_t after_copies;
     std::function<void()> callback;

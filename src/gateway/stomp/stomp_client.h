@@ -13,9 +13,9 @@ namespace weir::stomp {
 class NativeClient {
  public:
   virtual ~NativeClient() = default;
-  /// Must go with any work queued on a channel, so that a turn follows.
+  /// This must be called whenever work is queued on a channel, so that a turn follows.
   virtual void wake() = 0;
-  /// Wakes it too.
+  /// This also wakes the client.
   virtual client::Core& core() = 0;
   // These are as in client::Driver.
   virtual std::size_t buffered_bytes() const { return 0; }
@@ -24,30 +24,29 @@ class NativeClient {
   virtual void ask_before_reading(std::function<bool()> /*may_read*/) {}
 };
 
-/// What is counted for operators.
+/// The metrics that a ProtocolHandler increments.
 enum class Counter : std::uint8_t { event_taken, message_sent, error_sent };
 
-/// What a conversation needs of the world.
+/// What a ProtocolHandler needs from outside itself. gateway::Connection implements it.
 class Environment {
  public:
   virtual ~Environment() = default;
 
-  /// Finds out which tenant is calling, before anything is spent on it. The verdict may come at once, or between turns.
+  /// Identifies the tenant, before any resources are spent on it. `done` may be called at once, or between turns.
   virtual void authenticate(const std::string& /*credential*/, std::function<void(const Error&)> done) { done({}); }
-  /// Fills in where the cluster is. Fails if there is no room for another client.
+  /// Creates a native client, adding the cluster's address to `options`. Fails if there is no room for another.
   virtual Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) = 0;
-  /// Asks for Conversation::advance() to be called soon.
+  /// Asks for ProtocolHandler::advance() to be called soon.
   virtual void wake() = 0;
 
-  /// Says why not, if the connection may not keep so many bytes more for its subscriptions.
+  /// Returns an error if the connection may not keep this many more bytes for its subscriptions.
   virtual Error check_room_to_keep(std::size_t /*bytes*/) { return {}; }
   /// While the tenant's buffers are full, its connections finish what they have begun, and take in little else.
   virtual bool are_buffers_full() const { return false; }
 
   virtual void count(Counter) {}
 
-  /// The cluster remembers every publisher's name for ever, so a tenant's callers without names of their own take
-  /// turns.
+  /// Lends a publisher's name to a client that has no `client-id`. Names are reused because the cluster remembers each.
   virtual std::string borrow_name() = 0;
   virtual void return_name(std::string name) = 0;
 };
@@ -63,7 +62,8 @@ struct PendingReceipt {
   MemoryReservation reservation;
 };
 
-/// The STOMP client, as the parts of a conversation see it.
+/// What is known about one STOMP client, and the means of replying to it. ProtocolHandler owns it and shares it with
+/// its Subscriptions and SessionAdapters. Only the first failure is kept.
 class StompClient {
  public:
   explicit StompClient(Environment& environment) : environment(environment) {}
@@ -72,9 +72,9 @@ class StompClient {
 
   void send(Bytes frame);
   PendingReceipt reserve_receipt(Receipt receipt);
-  /// A RECEIPT if the code is `ok` and one was asked for. Any other code fails the conversation.
+  /// Sends a RECEIPT if the code is `ok` and one was asked for. Any other code fails the connection.
   void answer(const Receipt& receipt, Code code = Code::ok, Bytes message = {});
-  /// The conversation winds up, and its last frame is the ERROR for the first failure.
+  /// Makes the connection close. Its last frame is the ERROR for the first failure.
   void fail(const Error& error, const Receipt& receipt = {});
   const std::optional<Frame>& failure() const { return failure_; }
 
@@ -82,7 +82,7 @@ class StompClient {
   Transport transport;
   Version version = Version::v1_0;
   std::string client_id, credential;
-  /// Totals of loans: for subscriptions, and for receipts that are owed.
+  /// The memory reserved for subscriptions, and for pending receipts.
   std::uint64_t kept_bytes = 0, receipt_bytes = 0;
 
  private:

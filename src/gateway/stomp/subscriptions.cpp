@@ -152,7 +152,7 @@ Instant Subscriptions::advance(Instant now) {
     }
     return adapter->is_over();
   });
-  // The feeds share the room in the connection's output, so they take turns to go first.
+  // The adapters share the room in the connection's output, so they take turns to go first.
   if (client_.transport.written() != written && !adapters_.empty())
     adapters_.splice(adapters_.end(), adapters_, adapters_.begin());
   return due;

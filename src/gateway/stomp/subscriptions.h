@@ -6,10 +6,11 @@
 
 namespace weir::stomp {
 
-/// What became of a frame. One that must wait is offered again, and holds up all behind it.
+/// The outcome of handling a frame. A frame that must wait is offered again, and blocks those behind it.
 enum class Step : std::uint8_t { done, wait };
 
-/// One connection's subscriptions, by the ids that the client chose, and the feeds that serve them.
+/// One connection's subscriptions, by the ids that the client chose. ProtocolHandler owns it, and it owns the adapters
+/// of the native sessions that serve them. Every live subscription refers to one of those adapters.
 class Subscriptions {
  public:
   explicit Subscriptions(StompClient& client) : client_(client) {}
@@ -17,7 +18,7 @@ class Subscriptions {
   Result<Step> subscribe(const Frame& frame, const Receipt& receipt);
   Result<Step> unsubscribe(const Frame& frame, const Receipt& receipt);
   Result<Step> acknowledge(const Frame& frame, const Receipt& receipt);
-  /// See Feed::leave().
+  /// See SessionAdapter::detach().
   void detach_all(bool is_listening);
 
   /// Returns when it is next due.
@@ -35,7 +36,7 @@ class Subscriptions {
 
   Result<Step> replace(SubscriptionRef ref, const Frame& frame, const Receipt& receipt);
   Result<Step> erase(const std::string& name, const Receipt& receipt);
-  /// Of the session for a durable subscription. Empty if the frame names none.
+  /// Returns the session name of a durable subscription, which is empty if the frame names none.
   Result<std::string> durable_name(const Frame& frame) const;
   Result<SessionAdapter*> open(const std::string& name, AckMode ack);
   SessionAdapter* find(const std::string& name) const;

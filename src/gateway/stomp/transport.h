@@ -4,27 +4,27 @@
 
 namespace weir::stomp {
 
-/// Carries STOMP over one connection, bare or in a WebSocket. The first byte tells which: no command starts as GET
-/// does.
+/// Carries STOMP over one connection, either directly or inside a WebSocket. The first byte tells which, since no STOMP
+/// command starts with the G of GET. StompClient owns it. It does no I/O.
 class Transport {
  public:
   // ---- Toward the socket ----
 
   void on_received(Bytes bytes);
-  /// The client will say no more, though it may still be listening.
+  /// The client will send no more, though it may still be reading.
   void on_hung_up() { has_hung_up_ = true; }
-  /// Nothing more can be sent, though there may be more to read.
+  /// Discards the output and closes, as after a failed write. There may still be input to read.
   void abort_output();
-  /// To be consumed as it is sent.
+  /// The owner of the socket consumes this as it sends it.
   Buffer& output() { return output_; }
-  /// Says how much of what was consumed is still in this process, as with TLS it may be.
+  /// Records a send. `kept_back` is how much of the consumed output is still in this process, in TLS's buffer.
   void on_sent(std::size_t kept_back) { sent_ = written_ - std::min<std::uint64_t>(written_, backlog() + kept_back); }
 
-  // ---- Toward the conversation ----
+  // ---- Toward the protocol handler ----
 
   Buffer& input() { return input_; }
   const Buffer& input() const { return input_; }
-  /// A whole frame or a heart-beat. Once the line is closed it is thrown away.
+  /// Sends a whole frame or a heartbeat. It is discarded if the transport is closed.
   void send(Bytes frame);
   void close();
 

@@ -29,6 +29,7 @@ void write(Buffer& out, Opcode opcode, Bytes payload);
 void write_message(Buffer& out, Bytes payload);
 void write_close(Buffer& out, Status status);
 
+/// Decodes a client's WebSocket frames from a stream that arrives in pieces of any size. Transport owns it.
 class Unframer {
  public:
   struct Outcome {
@@ -45,7 +46,7 @@ class Unframer {
 
   Opcode opcode_ = Opcode::continuation;
   std::uint64_t remaining_ = 0;
-  std::array<char, 4> mask_{};  ///< Turned so that its first byte goes with the next of the payload.
+  std::array<char, 4> mask_{};  ///< Rotated so that its first byte applies to the next byte of payload.
   bool in_frame_ = false, in_message_ = false;
   Buffer control_;
 };

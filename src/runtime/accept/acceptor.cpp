@@ -16,11 +16,11 @@ namespace {
 using Id = BySource::Id;
 
 constexpr std::size_t kReadBytes = 16 << 10;
-/// Of a handshake and an opening message together. It bounds both the memory and the work that a caller can cause.
+/// The limit on a handshake and a first message together. It bounds the memory and the work that a client can cause.
 constexpr std::size_t kMostBytes = 48 << 10;
-/// A port's callers are not served while so many of its arrivals have not been taken.
+/// A port's pending connections are not served while this many of its accepted ones have not been taken.
 constexpr std::size_t kMostUntaken = 512;
-/// With so many in line, some will have given up, and it pays to look before doing the work of a handshake.
+/// In a queue this long some clients will have given up, so it pays to check before doing the work of a handshake.
 constexpr std::size_t kLongQueue = 64;
 constexpr int kAcceptsPerPass = 128, kStepsPerPass = 64;
 constexpr Duration kLongestPass = 1ms, kAcceptPause = 20ms;
@@ -40,9 +40,9 @@ class Acceptor::Loop {
  private:
   struct Port {
     Listener listener;
-    /// Shared with each arrival, since one may outlive the acceptor.
+    /// Shared with each accepted connection, since one may outlive the acceptor.
     std::shared_ptr<std::atomic<std::size_t>> untaken = std::make_shared<std::atomic<std::size_t>>();
-    Instant accept_at = kNever;  ///< Set while callers may be waiting in the kernel's queue.
+    Instant accept_at = kNever;  ///< Set while connections may be waiting in the kernel's queue.
   };
   struct PendingConnection {
     AcceptedConnection accepted;
@@ -74,12 +74,13 @@ class Acceptor::Loop {
   os::Inbox stop_event_;
   std::atomic<bool> is_stopping_ = false;
 
-  /// To epoll, a port is known by its index, the bell by the number after, and callers by all higher numbers.
+  /// A port's epoll tag is its index, the stop event's is the next number, and connections have all higher numbers.
   Id last_id_;
   std::map<Id, PendingConnection> pending_;
   std::set<std::pair<Instant, Id>> deadlines_;
   BySource all_pending_, handshaking_;
-  /// Those with bytes to read. Callers that we have heard before have their own line, so that handshakes get finished.
+  /// The connections that have bytes to read. Those that have been read before have their own queue, so that handshakes
+  /// in progress get finished.
   BySource unread_queue_, started_queue_;
   Buffer input_;
   os::LogLimiter tls_log_limiter_;
@@ -123,7 +124,7 @@ Instant Acceptor::Loop::next_due(Instant now, bool is_stuck) const {
   Instant due = deadlines_.empty() ? now + 1h : deadlines_.begin()->first;
   for (const Port& port : ports_) due = std::min(due, port.accept_at);
   if (unread_queue_.empty() && started_queue_.empty()) return due;
-  // Poll while stuck: no event tells us when an arrival has been taken.
+  // Poll while stuck: no event tells us when an accepted connection has been taken.
   return std::min(due, is_stuck ? now + 1ms : now);
 }
 
@@ -140,7 +141,7 @@ void Acceptor::Loop::wait_for_input(Instant until) {
       PendingConnection& pending = found->second;
       const bool is_new = pending.begun_at == kNever;
       (is_new ? unread_queue_ : started_queue_).add(pending.accepted.source, id);
-      // The wait for its first turn is not the caller's fault, however long a crowd makes it.
+      // The timeout is suspended while the connection waits to be served, since that delay is not the client's fault.
       if (is_new) set_deadline(id, pending, kNever);
     }
   }
@@ -153,7 +154,7 @@ void Acceptor::Loop::accept_from(Port& port, Instant now) {
                                   SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket && errno == ECONNABORTED) continue;
     if (!socket) {
-      // When out of descriptors or memory, leave the callers in the kernel's queue for a while.
+      // When out of descriptors or memory, leave connections in the kernel's queue for a while.
       const bool is_failure = errno != EAGAIN;
       metrics_.accept_failures += is_failure;
       port.accept_at = is_failure ? now + kAcceptPause : kNever;
@@ -171,7 +172,8 @@ void Acceptor::Loop::accept_from(Port& port, Instant now) {
   }
 }
 
-/// Arrivals that have not been taken hold descriptors too, but are kept to half of the room.
+/// Evicts pending connections beyond the capacity. Accepted connections that have not been taken hold descriptors too,
+/// but serve_one() keeps them to about half of the capacity.
 void Acceptor::Loop::make_room() {
   std::size_t room = options_.capacity();
   for (const Port& port : ports_) room -= std::min<std::size_t>(room, *port.untaken);
@@ -181,11 +183,11 @@ void Acceptor::Loop::make_room() {
   }
 }
 
-/// Returns whether anyone was served.
+/// Returns whether any connection was served.
 bool Acceptor::Loop::serve(Instant now) {
   bool has_served = false;
   for (int step = 0; step < kStepsPerPass && !(unread_queue_.empty() && started_queue_.empty()); ++step) {
-    // A handshake takes one step from the first line and one or two from the other, which must keep up.
+    // A handshake needs one step from the unread queue and up to two from the other, which is therefore served twice.
     for (BySource* queue : {&started_queue_, &started_queue_, &unread_queue_})
       if (!queue->empty()) has_served |= serve_one(*queue, now);
     if (Instant::clock::now() - now >= kLongestPass) break;
@@ -228,7 +230,8 @@ bool Acceptor::Loop::make_room_for_handshake(const Source& source, Instant now) 
   return true;
 }
 
-/// Takes one step of the caller's handshake or opening message. Then the caller is dropped, handed over or watched.
+/// Takes one step of the handshake or the first message, and then drops the connection, hands it over or waits for
+/// more.
 void Acceptor::Loop::read(Id id, PendingConnection& pending) {
   AcceptedConnection& accepted = pending.accepted;
   tls::Stream* const tls = accepted.tls.get();

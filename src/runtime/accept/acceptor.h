@@ -12,24 +12,24 @@
 
 namespace weir::accept {
 
-/// A connection that has finished its TLS handshake and sent its opening message. Whoever takes it moves the socket and
-/// the stream out and lets go of the rest, which tells the acceptor that it has been taken.
+/// A connection that has finished its TLS handshake and sent its first message. The receiver moves the socket and the
+/// stream out, and then drops its reference, which tells the acceptor that the connection has been taken.
 struct AcceptedConnection {
   os::Descriptor socket;
   std::unique_ptr<tls::Stream> tls;  ///< Null for plain TCP. It has nothing waiting to be sent.
-  std::string bytes;                 ///< All that the caller has said so far, decrypted.
+  std::string bytes;                 ///< Everything received so far, decrypted.
   Source source;
 };
 
-/// What a caller's first bytes amount to.
+/// Whether a connection's first bytes hold a whole message.
 enum class FirstMessage : std::uint8_t { incomplete, complete, garbage };
 
-/// One port. Its functions are called on the acceptor's thread.
+/// One listening port. Its functions are called on the acceptor's thread.
 struct Listener {
   os::Descriptor socket;
   tls::Context tls;
-  std::string client_kind;         ///< Who calls this port, for the log: "a client", for one.
-  std::string reply_to_plaintext;  ///< Sent to a caller who does not speak TLS, if the port needs it.
+  std::string client_kind;         ///< Names this port's clients in the log, as in "a client".
+  std::string reply_to_plaintext;  ///< Sent to a client that does not speak TLS, if the port needs it.
   std::function<FirstMessage(Bytes)> check_first_message;
   std::function<void(std::shared_ptr<AcceptedConnection>)> on_accepted;
 };
@@ -39,23 +39,25 @@ struct Metrics {
   std::atomic<std::uint64_t> waiting, evicted, accept_failures, tls_failures, dropped_for_garbage, dropped_for_silence;
 };
 
-/// Accepts the connections to all of a broker's ports, and keeps each until it has finished its handshake and sent its
-/// opening message. It has a thread of its own, so however many strangers call, they take at most one processor, and
-/// none of the time of the threads that serve established connections.
+/// Accepts connections on all of a process's ports, and holds each as *pending* until it has finished its handshake and
+/// sent its first message. It has its own thread, so a flood of connections takes at most one processor and no time
+/// from the threads that serve established ones. The process owns it, and must destroy it before the objects that its
+/// listeners call.
 ///
-/// Both its time and its room are shared fairly between sources (by_source.h). A caller is dropped when its time is up,
-/// or when room is short and its source has the most.
+/// Its time and its capacity are shared fairly between sources (by_source.h). A pending connection is dropped when it
+/// times out, or when the acceptor is full and its source has the most.
 class Acceptor {
  public:
   struct Options {
-    /// How many connections may wait here, which is whatever descriptors the rest of the process can spare.
+    /// How many connections may be pending, which depends on the descriptors that the rest of the process can spare.
     std::function<std::size_t()> capacity;
-    /// To say something, and then as long again to finish. It is enough for a handshake over a slow and lossy path.
+    /// A client has this long to send its first bytes, and as long again to finish. That is enough for a handshake over
+    /// a slow and lossy path.
     Duration timeout = 10s;
-    /// Of those that wait, how many may have begun a handshake, which takes tens of KiB.
+    /// How many pending connections may have begun a TLS handshake, each of which takes tens of KiB.
     std::size_t most_handshakes = 4096;
-    /// A handshake younger than this gives way only to a source that has fewer. Otherwise a crowd of honest callers
-    /// could each evict an earlier one, and none would finish.
+    /// A handshake younger than this is evicted only for a source that has fewer. Otherwise, in a burst of honest
+    /// clients each could evict an earlier one, and none would finish.
     Duration grace = 3s;
   };
 

@@ -19,7 +19,7 @@ namespace {
   return condition();
 }
 
-/// Says only as much as the test lets it.
+/// A TLS client that the test drives one step at a time.
 struct Client {
   os::Descriptor socket;
   std::unique_ptr<tls::Stream> tls;
@@ -41,7 +41,7 @@ struct Client {
   }
 };
 
-/// One TLS port, whose opening message is a line.
+/// One TLS port, whose first message is a line of text.
 class AcceptorTest : public testing::Test {
  protected:
   AcceptorTest() {

@@ -10,18 +10,17 @@
 
 namespace weir::accept {
 
-/// Where a connection comes from, from the coarsest to the finest: the port that it called, the caller's network (a /24
-/// or a /48), and the caller's host (an IPv4 address or a /64).
+/// Where a connection comes from, from the coarsest level to the finest: the port that it dialled, the client's network
+/// (a /24 or a /48), and the client's host (an IPv4 address or a /64).
 using Source = std::array<std::uint64_t, 3>;
 
 Source source_of(std::uint64_t port, const os::Endpoint& remote);
 
-/// A set of connections, grouped by source, which says whom to serve next and whom to drop first so that one source
-/// cannot crowd out another. Ports share evenly, then the networks that call a port, then the hosts in a network. So it
-/// gains an attacker nothing to use every address of its network.
+/// A set of connections, grouped by source. It chooses which to serve next and which to drop first, so that one source
+/// cannot starve another. Ports get equal shares, then the networks within a port, then the hosts within a network, so
+/// an attacker gains nothing by using every address of its network.
 ///
-/// Its owner numbers connections in the order in which they come, and adds and removes each at most once at a time. It
-/// does no I/O.
+/// The owner must number connections in order of arrival, and must not add one that is already present. It does no I/O.
 class BySource {
  public:
   using Id = std::uint64_t;
@@ -35,14 +34,14 @@ class BySource {
 
   /// The oldest connection of the source that has the most. The set must not be empty.
   Id first_to_drop() const;
-  /// The newest connection of the source whose turn it is. It stays in the set, and the turn passes on. The newest is
-  /// chosen because under overload it is the one whose caller is least likely to have given up.
+  /// Returns the newest connection of the next source in round-robin order, and leaves it in the set. Under overload
+  /// the newest is the one whose client is least likely to have given up.
   Id next_to_serve();
   /// Whether `one` would still have fewer connections than `other` if it had one more.
   bool has_clearly_fewer(const Source& one, const Source& other) const;
 
  private:
-  /// Minus the count, the oldest id, and the key. The least is that of the part which is to lose a connection first.
+  /// The negated count, the oldest id, and the key. The part with the lowest rank loses a connection first.
   using Rank = std::tuple<std::int64_t, Id, std::uint64_t>;
 
   /// All the connections, or those of one port, network or host. Only the root is ever empty.

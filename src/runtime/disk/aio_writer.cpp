@@ -36,8 +36,9 @@ bool AioWriter::start(int file, const Write& write) {
   request.aio_offset = write.byte_offset;
   request.aio_flags = IOCB_FLAG_RESFD;
   request.aio_resfd = event_fd_;
-  // Some file systems make the caller wait after all, and any may when its device is overloaded. That is allowed a
-  // hundredth of the caller's time. Time alone proves nothing, since the processor may have been taken away.
+  // io_submit blocks on some file systems, and on any whose device is overloaded. If it blocked, AIO is disabled for
+  // 100 times as long, so that blocking takes at most 1% of the caller's time. A slow call may only have been
+  // preempted, so voluntary context switches are what count.
   const long slept = was_slow_ ? times_slept() : 0;
   const bool started = syscall(SYS_io_submit, context_, 1, &requests) == 1;
   const Duration taken = Instant::clock::now() - began;

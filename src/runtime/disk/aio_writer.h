@@ -9,10 +9,11 @@
 
 namespace weir::disk {
 
-/// Has the kernel make one write at a time while the caller goes on (Linux AIO), so that no thread need be woken.
+/// Makes one write at a time with Linux AIO, so that the caller continues and no other thread has to be woken. FileDisk
+/// owns it. The memory of a write must stay unchanged until outcome() has reported it.
 class AioWriter {
  public:
-  /// `bell` is an eventfd, which is rung at the end of each write.
+  /// `event_fd` is signalled when each write completes.
   explicit AioWriter(int event_fd);
   AioWriter(const AioWriter&) = delete;
   /// Waits for the write under way.
@@ -20,7 +21,7 @@ class AioWriter {
 
   /// Returns false if the write must be made in some other way. The file should be open for direct I/O.
   [[nodiscard]] bool start(int file, const Write& write);
-  /// Once the write has ended: the bytes written, or minus the error's number.
+  /// Returns the bytes written or a negated errno, or nothing while the write is in progress.
   std::optional<std::int64_t> outcome();
 
  private:

@@ -6,7 +6,7 @@ namespace weir::disk {
 namespace {
 
 constexpr Duration kHousekeepingInterval = 250ms;
-/// A broker is busy if it appends so much between tendings.
+/// A broker counts as busy if it appends this much in one housekeeping interval.
 constexpr std::uint64_t kBusyBytes = 64 << 10;
 
 }  // namespace
@@ -44,7 +44,7 @@ void FileDisk::flush(std::uint64_t token) {
 }
 
 void FileDisk::remove(std::uint64_t segment) {
-  // What has been appended may be what replaces this segment.
+  // Pending appends may hold the data that replaces this segment, so the removal must wait for them.
   if (executor_ == Executor::none && appends_.empty()) return post_removal(segment);
   next_.removals.push_back(segment);
   if (executor_ == Executor::none) begin_batch();

@@ -7,20 +7,23 @@
 
 namespace weir::disk {
 
-/// The Disk as files in one folder. All that has been asked for is done as one round, and the next begins when it ends.
-/// The usual round, a single write into space that is ready, is left to the kernel; the others go to a thread.
-/// On a full disk everything waits, in order, until there is room.
+/// Implements Disk with one file for each segment, all in one folder. The broker process owns it, and only the event
+/// loop's thread calls it.
+///
+/// Requests are gathered into a batch, and one batch is in progress at a time. The usual batch is a single write into
+/// space that is already allocated, which goes to the kernel's AIO. Any other batch goes to a worker thread. While the
+/// disk is full, all requests wait in order.
 class FileDisk final : public Disk {
  public:
   struct Options {
-    int event_fd;  ///< An eventfd, rung when take_flushed() should be called.
+    int event_fd;  ///< An eventfd that is signalled when take_flushed() should be called.
     std::uint64_t segment_bytes;
     bool always_on_thread = false;
-    std::size_t recent_bytes = 32 << 20;  ///< So much of what was last written is read from memory.
+    std::size_t recent_bytes = 32 << 20;  ///< This much of the latest data is read from memory.
   };
 
   FileDisk(os::Descriptor folder, Options options);
-  /// Finishes what was asked, unless the disk is full.
+  /// Finishes all outstanding requests, unless the disk is full.
   ~FileDisk() override;
 
   std::vector<std::uint64_t> segments() override { return writer_.found_at_start(); }
@@ -32,13 +35,13 @@ class FileDisk final : public Disk {
   void flush(std::uint64_t token) override;
   std::uint64_t free_bytes() const override { return free_bytes_; }
 
-  /// The token of a flush that has ended since the last call. Never waits.
+  /// Returns the token of a flush that has completed since the last call. It never waits.
   std::optional<std::uint64_t> take_flushed();
 
  private:
   struct Batch {
     std::vector<Write> writes;
-    std::vector<std::uint64_t> removals;  ///< Made after the writes, and nobody waits for them.
+    std::vector<std::uint64_t> removals;  ///< They follow the writes, and the flush does not wait for them.
     std::optional<std::uint64_t> token;
     bool is_busy = false;
   };
@@ -49,7 +52,7 @@ class FileDisk final : public Disk {
   bool has_batch_ended();
   void post_removal(std::uint64_t segment);
 
-  // On the thread:
+  // These two run on the worker thread.
   bool write_when_there_is_room(const Write& write);
   void do_housekeeping();
 
@@ -58,10 +61,10 @@ class FileDisk final : public Disk {
   SegmentReader reader_;
   RecentPages recent_;
 
-  std::vector<std::pair<std::uint64_t, Buffer>> appends_;  ///< Of the next round.
+  std::vector<std::pair<std::uint64_t, Buffer>> appends_;  ///< They belong to the next batch.
   Batch next_, current_;
   Executor executor_ = Executor::none;
-  SegmentWriter::Space ready_;  ///< The thread's to change while it has the round.
+  SegmentWriter::Space ready_;  ///< The worker may change this while it has the batch.
   Instant next_housekeeping_;
   std::uint64_t bytes_this_interval_ = 0, bytes_last_interval_ = 0;
 

@@ -38,7 +38,7 @@ class FileDiskTest : public testing::Test {
     return flushed;
   }
 
-  /// As the next process would see it.
+  /// Reads the file as a restarted process would see it.
   std::string file_of(std::uint64_t segment) {
     std::ifstream file(folder / segment_file_name(segment));
     return {std::istreambuf_iterator<char>(file), {}};

@@ -12,7 +12,7 @@ namespace {
 
 constexpr const char* kFileName = "label";
 
-/// This must stay as it is in every format, or a build would take another's label for damage.
+/// This layout must be the same in every format, or one version would treat another's label as damaged.
 std::string text_of(const Label& label) {
   const std::string text =
       fmt::format("format {}\ncluster {:016x}\nbroker {}\n", label.format, label.cluster, label.broker);

@@ -7,8 +7,8 @@
 
 namespace weir::disk {
 
-/// A small file in a data folder that says whose it is. Logs and offsets have the same numbers in every cluster, so
-/// nothing in the journal itself would keep a stranger's from passing for an old copy of our own.
+/// A small file in a data folder that names the cluster and the broker that own it. Every cluster numbers its logs and
+/// offsets alike, so without the label another cluster's journal could be mistaken for an old copy of ours.
 struct Label {
   /// Rises whenever a journal can no longer be read as it was written.
   static constexpr std::uint32_t kFormat = 3;

@@ -11,7 +11,7 @@
 
 namespace weir::disk {
 
-/// Direct I/O wants addresses, offsets and lengths in multiples of this.
+/// Direct I/O needs addresses, byte offsets and lengths to be multiples of this.
 inline constexpr std::size_t kBlockBytes = 4096;
 
 /// Whole blocks of one segment, to be written at once.
@@ -22,24 +22,26 @@ struct Write {
   std::uint64_t end() const { return byte_offset + length; }
 };
 
-/// The newest bytes of the newest segments. The device takes them straight from here, and since that bypasses the
-/// kernel's cache, so do readers.
+/// Aligned buffers that hold the most recently appended bytes. FileDisk owns it. Direct writes are made from these
+/// buffers and bypass the kernel's page cache, so they also serve as the cache for readers. A page is reused only after
+/// all of it has been taken for writing.
 class RecentPages {
  public:
   static constexpr std::size_t kPageBytes = 256 << 10;
 
   explicit RecentPages(std::size_t keep_bytes) : keep_pages_(keep_bytes / kPageBytes + 1) {}
 
-  /// Not while the last writes taken are still being made.
+  /// This must not be called while the writes from the last take_writes() are in progress.
   void append(std::uint64_t segment, Bytes bytes);
-  /// All that has been appended since the last call. A partly filled block ends in zeros, and comes again next time.
-  /// What it held is then written over with the same bytes, so a torn write leaves them whole (docs/disk.md).
+  /// Returns writes for everything appended since the last call. A partly filled block is padded with zeros and is
+  /// written again next time. Its earlier contents are then overwritten with the same bytes, so a torn write cannot
+  /// damage them (docs/disk.md).
   std::vector<Write> take_writes();
 
   bool holds(std::uint64_t segment, std::uint64_t byte_offset) const {
     return find(segment, byte_offset) != pages_.end();
   }
-  /// Up to `length` bytes, from a place that it holds.
+  /// Returns up to `length` bytes. holds() must be true of the first.
   std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) const;
   /// Readers no longer find this segment.
   void forget(std::uint64_t segment);

@@ -8,7 +8,7 @@
 namespace weir::disk {
 namespace {
 
-/// A flush may have to wait behind one piece.
+/// Pieces are small because a flush may have to wait for the device to read one.
 constexpr std::uint64_t kPieceBytes = 512 << 10, kPiecesAhead = 8;
 /// After this long the kernel may have dropped a piece again.
 constexpr Duration kAssumeCachedFor = 30s;
@@ -22,11 +22,11 @@ std::uint64_t size_of(const os::Descriptor& file) {
   return fstat(*file, &status) == 0 ? status.st_size : 0;
 }
 
-/// Errors are left for the read that follows to meet.
+/// Errors are ignored here, since the real read will report them.
 void bring_into_cache(int folder, std::uint64_t segment, std::uint64_t byte_offset) {
   thread_local std::string ignored(kPieceBytes, '\0');
   const os::Descriptor file = open_segment(folder, segment);
-  posix_fadvise(*file, 0, 0, POSIX_FADV_RANDOM);  // Or the kernel would read further, in larger steps.
+  posix_fadvise(*file, 0, 0, POSIX_FADV_RANDOM);  // This turns off the kernel's own, larger, read-ahead.
   [[maybe_unused]] const ssize_t count = pread(*file, ignored.data(), kPieceBytes, byte_offset);
 }
 
@@ -34,7 +34,7 @@ void bring_into_cache(int folder, std::uint64_t segment, std::uint64_t byte_offs
 
 std::string SegmentReader::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
   if (!file_ || segment_ != segment) {
-    file_ = {};  // First, so that there is a descriptor to be had.
+    file_ = {};  // Close it first, in case the process is out of descriptors.
     file_ = open_segment(folder_, segment);
     segment_ = segment;
     file_bytes_ = 0;

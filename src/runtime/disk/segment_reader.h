@@ -10,14 +10,15 @@
 
 namespace weir::disk {
 
-/// Reads segment files through the kernel's cache, which a thread fills ahead of those who ask.
+/// Reads segment files through the kernel's page cache, which a worker thread fills ahead of the reads so that the
+/// event loop does not wait for the disk. FileDisk owns it, and only the loop's thread calls it.
 class SegmentReader {
  public:
   explicit SegmentReader(int folder) : folder_(folder) {}
 
-  /// Bytes that cannot be read are, to the caller, a segment that has been cut short.
+  /// A read error is logged, and looks to the caller like a truncated segment.
   std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
-  /// Whether these bytes have lately been fetched. Sends for them if not, and in any case for what follows.
+  /// Returns whether these bytes were recently prefetched, and starts prefetching them if not. It also reads ahead.
   bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
   /// The number of the request that the thread is working on, or zero.
   std::uint64_t read_in_progress() const {
@@ -41,10 +42,10 @@ class SegmentReader {
   std::uint64_t segment_ = 0, file_bytes_ = 0;
 
   std::map<Piece, Request> requests_;
-  Piece ahead_of_;  ///< The last that was read ahead of.
+  Piece ahead_of_;  ///< The piece from which the last read-ahead started.
   std::uint64_t requested_ = 0;
   std::atomic<std::uint64_t> fetched_ = 0;
-  std::optional<Worker> worker_;  ///< Most brokers never need it.
+  std::optional<Worker> worker_;  ///< It is started on demand, since most brokers never need it.
 };
 
 }  // namespace weir::disk

@@ -12,8 +12,8 @@
 namespace weir::disk {
 namespace {
 
-/// A snapshot frees dozens of segments at once. A disk that is told to discard them all does nothing else meanwhile,
-/// for anyone, so they are kept to be written over.
+/// A snapshot frees dozens of segments at once. Deleting them all would keep the device busy with discards and stall
+/// every writer, so their files are kept and overwritten.
 constexpr std::size_t kMostSpares = 64;
 constexpr Duration kSpareLife = 1min;
 constexpr std::uint64_t kLeastAllocation = 256 << 10, kMostAllocation = 1 << 20;
@@ -23,7 +23,7 @@ std::string spare_file_name(std::uint64_t segment) { return fmt::format("{:016x}
 
 bool disk_is_full() { return errno == ENOSPC || errno == EDQUOT; }
 
-/// After a failed write or sync nobody knows what the file holds. The next process will read it and find out.
+/// After a failed write or fsync the file's contents are unknown, so the process exits and its successor reads them.
 void exit_unless(bool succeeded, std::string_view doing) {
   if (succeeded) return;
   os::log_now("disk_failed", os::last_error(doing).message);
@@ -73,10 +73,11 @@ bool SegmentWriter::open_segment(std::uint64_t segment) {
   if (!file_ && (disk_is_full() || errno == EMFILE || errno == ENFILE)) return false;
   exit_unless(bool(file_), "cannot create " + name);
   segment_ = segment;
-  posix_fadvise(*file_, 0, 0, POSIX_FADV_DONTNEED);  // Or each direct write would have to, for its own part.
+  posix_fadvise(*file_, 0, 0, POSIX_FADV_DONTNEED);  // Drop cached pages now, or each direct write would have to.
   is_direct_ = fcntl(*file_, F_SETFL, O_DIRECT) == 0;
   allocated_ = lseek(*file_, 0, SEEK_END);
-  // Before anything is overwritten, or a power cut could bring the file back, spoiled, under its old name.
+  // The rename must be durable before anything is overwritten. Otherwise a power cut could bring the file back under
+  // its old name with damaged contents.
   folder_dirty_ = true;
   sync_folder();
   return true;
@@ -117,7 +118,8 @@ void SegmentWriter::remove(std::uint64_t segment) {
   if (segment == segment_) file_ = {};
   folder_dirty_ = true;
   const std::string name = segment_file_name(segment);
-  // Without ballast, space is short. A file from an earlier process may hold records under any number.
+  // If the ballast is gone, space is short. A file from an earlier process is not reused, since it may hold records of
+  // any segment number.
   const bool keep = ballast_ && spares_.size() < kMostSpares && !std::ranges::binary_search(found_, segment);
   if (keep && renameat(*folder_, name.c_str(), *folder_, spare_file_name(segment).c_str()) == 0) {
     spares_.push_back({segment, Instant::clock::now()});

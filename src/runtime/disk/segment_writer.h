@@ -11,13 +11,15 @@ namespace weir::disk {
 
 std::string segment_file_name(std::uint64_t segment);
 
-/// Writes segment files in one folder, and waits as long as that takes. Any error but a full disk ends the process.
+/// Writes and removes the segment files of one folder, with blocking calls. FileDisk owns it and makes those calls on
+/// its worker thread. Any error other than a full disk ends the process.
 ///
 /// A flush is quickest when it changes none of the file system's own records (journal/disk.md), so a removed segment's
 /// file is kept for a later segment to overwrite, and a new file is allocated ahead of its contents.
 class SegmentWriter {
  public:
-  /// Where anyone may write directly, with no more ado. Such a write survives a power cut once it has ended.
+  /// The allocated part of the open segment, which AIO may write without going through this class. The file is opened
+  /// with O_DSYNC, so such a write is durable once it completes.
   struct Space {
     int file = -1;
     std::uint64_t segment = 0, bytes = 0;
@@ -34,15 +36,16 @@ class SegmentWriter {
   /// Returns false if the disk is full. The same call must then be made again before any other write.
   /// A busy broker's file is given all its space at once.
   [[nodiscard]] bool write(const Write& write, bool is_busy);
-  /// Good until the next write.
+  /// The result is valid until the next write.
   Space ready_space() const { return is_direct_ ? Space{*file_, segment_, allocated_} : Space{}; }
-  /// Judges a write by its outcome, a count of bytes or minus an error's number. If not whole, it is to be made again.
+  /// `outcome` is a count of bytes or a negated errno. If this returns false, the write must be made again.
   static bool is_complete(const Write& write, std::int64_t outcome);
   void remove(std::uint64_t segment);
 
-  /// Gives up all space that holds no segment.
+  /// Frees the ballast and the spare files.
   void free_spare_space();
-  /// Call it now and then. Returns the bytes that are free.
+  /// Deletes spare files that are old or take too much space, and restores the ballast. It should be called regularly.
+  /// Returns the free bytes on the disk.
   std::uint64_t do_housekeeping(Instant now);
 
  private:
@@ -61,8 +64,8 @@ class SegmentWriter {
   const std::uint64_t segment_bytes_;
   std::vector<std::uint64_t> found_;
   std::deque<Spare> spares_;
-  /// A nameless file that holds some space back. Removals wait behind appends, so a disk that has filled up can only
-  /// be emptied if a little more can still be written.
+  /// An unlinked file that reserves some space. Removals wait behind appends, so a full disk can be emptied only if a
+  /// little more can still be written.
   os::Descriptor ballast_;
 
   os::Descriptor file_;

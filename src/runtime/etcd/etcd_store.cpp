@@ -25,7 +25,7 @@ void EtcdStore::swap(std::string key, Revision expected, std::string bytes, Writ
 void EtcdStore::submit(Operation operation) {
   const std::string_view key = std::string_view(operation.key).substr(options_.prefix.size());
   Transactions& queue = is_name_key(key) ? name_transactions_ : transactions_;
-  // The callback only visits the other thread: it is neither copied nor destroyed there.
+  // The callback is only moved on the other thread. It is neither copied nor destroyed there.
   http_.run([&queue, operation = std::move(operation)]() mutable { queue.add(std::move(operation)); });
 }
 

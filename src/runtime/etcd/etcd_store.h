@@ -8,19 +8,20 @@
 
 namespace weir::etcd {
 
-/// The Store: etcd, reached through its JSON gateway on a thread of its own.
+/// Implements Store with etcd's JSON gateway. The broker process owns it. All I/O happens on the HTTP client's thread,
+/// and results come back to the owner's thread through `post`.
 class EtcdStore final : public Store {
  public:
   struct Options {
     std::vector<os::Address> members;  ///< Nearest first.
     std::string prefix;                ///< Put before every key, so that clusters can share an etcd. Not empty.
     std::optional<os::Endpoint> source;
-    /// Has a task run on the caller's thread. It is called from another.
+    /// Runs a task on the owner's thread. It is called from the HTTP client's thread.
     std::function<void(std::function<void()>)> post;
     Members::Notice notice;  ///< Also called from another thread.
     tls::Context tls;
-    /// The first of the consecutive IDs that tell these writes from all others, also from those that the same broker
-    /// made before it last started. So it should be random.
+    /// The first of the consecutive writer IDs that this process uses. They must differ from those of every other
+    /// process, including this broker's earlier ones, so it should be random.
     std::uint64_t writer = 0;
   };
 
@@ -43,8 +44,7 @@ class EtcdStore final : public Store {
   Writer unused_writer_;
   http::Client http_;
   Members members_;
-  /// Clients' names come in crowds, so they have a queue and transactions of their own, and nothing else waits for
-  /// them.
+  /// Name bindings come in bursts, so they have their own queue, and other operations do not wait behind them.
   Transactions transactions_, name_transactions_;
   std::list<Watch> watches_;
 };

@@ -7,7 +7,7 @@
 namespace weir::etcd {
 namespace {
 
-/// An election may swallow a transaction, so members are asked again. A late answer to any round still counts.
+/// A transaction may be lost in an election, so members are asked again. A late answer to any round still counts.
 constexpr int kRounds = 5;
 constexpr Duration kBetweenRounds = 1s, kTimeout = kRounds * kBetweenRounds;
 

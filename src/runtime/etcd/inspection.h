@@ -7,10 +7,10 @@
 
 namespace weir::etcd {
 
-/// One test of every member of etcd, for `weir status`. A member works if it has a leader, raises no alarm, and gets a
-/// transaction committed. It answers that only once it has applied all that came before, so one that lags fails too.
+/// One health check of every etcd member, for `weir status`. A member is healthy if it has a leader, raises no alarm,
+/// and commits a transaction. It replies to that only after applying all earlier ones, so a lagging member fails too.
 ///
-/// Lives on the HTTP client's thread, and is kept alive by its own requests and timers.
+/// It runs on the HTTP client's thread, and its own requests and timers keep it alive.
 class Inspection : public std::enable_shared_from_this<Inspection> {
  public:
   using Done = std::function<void(std::vector<DirectoryMember>)>;
@@ -22,7 +22,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 
  private:
   struct Finding {
-    std::string trouble = "does not answer";  ///< What will be said of the member if nothing more is heard.
+    std::string trouble = "does not answer";  ///< This is reported if the member sends nothing more.
     int failed_calls = 0;
     bool is_final = false;
   };

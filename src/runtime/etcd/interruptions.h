@@ -5,11 +5,11 @@
 
 namespace weir::etcd {
 
-/// Counts the moments at which etcd may have gone back in time without this process being able to tell.
+/// Counts the moments at which etcd may have lost writes without this process noticing. Members owns it.
 ///
 /// etcd loses confirmed writes only through an election in which a restarted member votes. The election changes the
-/// Raft term, but a restored cluster can arrive at the old term again. So it also counts when a request fails at a
-/// member that was answering, as one on a connection to a dead process does, and when a member answers that was not.
+/// Raft term, but a restored cluster can reach the old term again. So the count also rises with the first answer after
+/// a member that was answering has failed, as a restarted one does, and with the first answer from another member.
 class Interruptions {
  public:
   void note_failure(std::size_t member) {

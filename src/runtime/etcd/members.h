@@ -7,9 +7,9 @@
 
 namespace weir::etcd {
 
-/// Keeps track of the nearest etcd member that works, by asking it a question every second. A watch is silent both
-/// when nothing happens and when its member is frozen or cut off, and this is how the two are told apart.
-/// Lives on the HTTP client's thread.
+/// Tracks the nearest etcd member that works, by checking its status every second. A watch is silent both when nothing
+/// changes and when its member is frozen or partitioned, and these checks tell the two apart. EtcdStore owns it, and it
+/// runs on the HTTP client's thread.
 class Members {
  public:
   using Notice = std::function<void(std::string_view what, std::string_view detail)>;
@@ -20,7 +20,7 @@ class Members {
   std::size_t size() const { return addresses_.size(); }
   const os::Address& operator[](std::size_t index) const { return addresses_[index % size()]; }
   std::size_t current() const { return current_; }
-  /// Whoever sends a request to a member tells this how it went.
+  /// Any code that sends a request to a member must record the outcome here.
   Interruptions& interruptions() { return interruptions_; }
 
   /// How long the last check that was answered took.
@@ -30,7 +30,7 @@ class Members {
 
   /// Starts the regular checks.
   void keep_checking();
-  /// Checks the current member without waiting for its turn.
+  /// Checks the current member now, without waiting for the next regular check.
   void check();
 
  private:

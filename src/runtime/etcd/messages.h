@@ -18,9 +18,10 @@ struct Operation {
   Store::Done done;
 };
 
-/// Who sends a transaction. One that has a swap also writes two keys under the prefix: `writers/ID`, whose revision is
-/// then that of this writer's latest write, and `last-writer`, from which any reader learns the newest write of all.
-/// It does nothing unless `writers/ID` is just as the writer left it, so that key never rises past a lost write.
+/// The identity under which a transaction is sent. A transaction with a swap also writes two keys under the prefix:
+/// `writers/ID`, whose revision is then that of this writer's latest write, and `last-writer`, from which any reader
+/// learns the newest write of all. The transaction does nothing unless `writers/ID` is at revision `last_write`, so
+/// that key's revision never rises past a lost write.
 struct Writer {
   std::string prefix;
   std::uint64_t id = 0;

@@ -39,7 +39,7 @@ void TransactionSender::probe(std::size_t member) {
       self->members_.interruptions().note_failure(member);
       return self->later(kProbeRetry, [self, member] { self->probe(member); });
     }
-    // The transaction's own answer may be just behind, the more so the busier etcd is.
+    // The transaction's own response may be just behind the probe's, and further behind the busier etcd is.
     const Duration grace = std::min<Duration>(Instant::clock::now() - sent, 100ms);
     self->later(grace, [self, member] { self->send(member); });
   };

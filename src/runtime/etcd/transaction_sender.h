@@ -4,15 +4,17 @@
 
 namespace weir::etcd {
 
-/// Gets one transaction to etcd, whichever member is dead, frozen or cut off, yet sends it again only on evidence that
-/// it was lost: sending again on a timer makes a busy etcd collapse (journal/etcd.md).
+/// Sends one transaction to etcd, even if some member is dead, frozen or partitioned. It resends only on evidence that
+/// the transaction was lost, because resending on a timer makes a busy etcd collapse (journal/etcd.md).
 ///
-/// The evidence is a linearizable read, sent to every member once the transaction is late. Such a read waits for all
-/// writes accepted before it, so a member that answers one while the transaction is still unanswered has most likely
-/// never heard of it, and has also shown that it works.
+/// The evidence comes from a probe: a linearizable read, sent to every member once the transaction is late. Such a read
+/// waits for all writes accepted before it. So a member that answers a probe while the transaction is still unanswered
+/// has most likely never received it, and has also shown that it works.
+///
+/// It runs on the HTTP client's thread, and its own requests and timers keep it alive.
 class TransactionSender : public std::enable_shared_from_this<TransactionSender> {
  public:
-  /// Returns whether the response was good, which ends the delivery.
+  /// Returns whether the response was valid, in which case sending stops.
   using HandleResponse = std::function<bool(std::size_t member, std::string_view response)>;
 
   TransactionSender(http::Client& http, Members& members, std::string request, HandleResponse handle_response)
@@ -24,7 +26,7 @@ class TransactionSender : public std::enable_shared_from_this<TransactionSender>
  private:
   void probe_all();
   void probe(std::size_t member);
-  /// Runs `step` after a delay, unless the delivery has ended or has been sent again by then.
+  /// Runs `step` after a delay, unless sending has stopped or another attempt has been made by then.
   void later(Duration delay, std::function<void()> step);
   void cancel_probes();
 

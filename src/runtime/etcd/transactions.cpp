@@ -13,7 +13,7 @@ constexpr std::size_t kMostBytes = 256 << 10;
 constexpr std::size_t kMostBatchesInFlight = 2;
 
 constexpr Duration kQuick = 250ms, kSlow = 1s;
-/// For an operation to wait in the queue, and again for its answer. It is about etcd's own limit.
+/// An operation may wait this long in the queue, and as long again for its answer. It is about etcd's own limit.
 constexpr Duration kTimeout = 5s;
 
 }  // namespace
@@ -30,7 +30,7 @@ void Transactions::add(Operation operation) {
   schedule_sending();
 }
 
-/// Not at once, so that operations already on their way to this thread can join.
+/// Sending is deferred so that operations already posted to this thread can join the batch.
 void Transactions::schedule_sending() {
   if (is_sending_scheduled_) return;
   is_sending_scheduled_ = true;

@@ -8,11 +8,11 @@
 
 namespace weir::etcd {
 
-/// Gathers gets and swaps into transactions. Operations on one key are done one at a time, in order.
-/// Lives on the HTTP client's thread.
+/// Batches gets and swaps into etcd transactions. Operations on the same key are done one at a time, in order.
+/// EtcdStore owns it, and it runs on the HTTP client's thread.
 class Transactions {
  public:
-  /// Is given operations with their answers, side by side.
+  /// Receives finished operations, and their answers in the same order.
   using Finished = std::function<void(std::vector<Operation>, std::vector<Store::Answer>)>;
 
   /// `unused` is a writer that has never written. Whoever takes it raises its ID, so queues may share it.
@@ -44,7 +44,8 @@ class Transactions {
   http::Client& http_;
   Members& members_;
   Writer& unused_writer_;
-  /// Each has had the answer to its last transaction. One that got none cannot know its last write, and is dropped.
+  /// These writers have had a response to their last transaction. One that got none cannot know the revision of its
+  /// last write, and is never used again.
   std::vector<Writer> idle_writers_;
   Finished finished_;
   std::list<Waiting> waiting_;
@@ -52,7 +53,8 @@ class Transactions {
   std::size_t batches_in_flight_ = 0;
   bool is_sending_scheduled_ = false;
   std::optional<std::size_t> last_responder_;
-  /// Shrinks when etcd is slow, so that all brokers together never queue more than it can do within our patience.
+  /// This shrinks when etcd is slow, so that the brokers together do not queue more than it can do before they time
+  /// out.
   std::size_t batch_limit_ = kLeastBatchLimit;
 };
 

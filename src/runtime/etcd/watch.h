@@ -5,8 +5,8 @@
 
 namespace weir::etcd {
 
-/// Follows the keys under one prefix for ever. Every start, the first too, reads all the keys and then watches
-/// from there, so a lost member, a compaction and an etcd that has gone back need no handling of their own. Lives on
+/// Watches the keys under one prefix. Each start reads all the keys and then watches from that revision, so a lost
+/// member, a compaction and an etcd that has lost writes need no special handling. EtcdStore owns it, and it runs on
 /// the HTTP client's thread.
 class Watch {
  public:

@@ -42,7 +42,8 @@ bool is_resident(void* block) {
          std::ranges::all_of(pages, [](auto page) { return page & 1; });
 }
 
-/// What we are handed is what the main thread would be handed next, so touching and freeing is all it takes.
+/// jemalloc gives this thread the blocks that the main thread would get next, so it is enough to allocate them, fault
+/// them in and free them.
 void prefault() {
   std::array<void*, kPrefaultBlocks> blocks;
   for (void*& block : blocks) block = mallocx(kPrefaultBlockBytes, kFlags);
@@ -78,8 +79,8 @@ void drop_whole_huge_pages(void* block, std::size_t bytes) {
 
 }  // namespace
 
-// Left alone, jemalloc gives back any gap that has lain free a while, which breaks up its huge page, and does not use
-// the gap again while it has memory that was freed later. Here all free memory goes straight to one list, untouched.
+// By default jemalloc purges any range that has been free for a while, which splits its huge page, and it prefers more
+// recently freed memory to that range. These hooks make it keep all free memory, unpurged, in one list.
 void keep_what_is_freed() {
   if (!mallctl) return;
   static extent_hooks_t ours;
@@ -102,7 +103,7 @@ void keep_what_is_freed() {
 void give_back_spare() {
   const std::size_t allocated = os::allocated_bytes();
   if (!mallocx || os::resident_bytes() < allocated + allocated / 4 + kSpareBlocksKept * kSpareBlockBytes) return;
-  // As many as would fill the heap to its greatest extent. Any that lie beyond it are only addresses.
+  // Allocate enough blocks to fill the heap to its peak size. Any beyond that take only address space.
   std::vector<void*> blocks((std::max(os::peak_resident_bytes(), allocated) - allocated) / kSpareBlockBytes);
   for (void*& block : blocks) block = mallocx(kSpareBlockBytes, kFlags);
   for (std::size_t i = 0; i < blocks.size() && blocks[i]; ++i) {

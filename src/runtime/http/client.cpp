@@ -27,7 +27,7 @@ struct Client::State {
   std::thread thread;
 };
 
-/// One request and its response. Whatever it is waiting for keeps it alive.
+/// One request and its response. Its pending completion handlers keep it alive.
 class Client::Exchange : public std::enable_shared_from_this<Exchange> {
  public:
   Exchange(State& state, Request request, Done done)

@@ -9,8 +9,8 @@
 
 namespace weir::http {
 
-/// Makes HTTP requests on a thread of its own, reusing connections. Callbacks run on that thread, never from inside a
-/// call, and only run() and stop() may be called from another.
+/// An HTTP client with its own thread, which reuses connections. Callbacks run on that thread, and never from inside a
+/// call. Other threads, including the owner's, may call only run() and stop().
 class Client {
  public:
   struct Request {
@@ -18,13 +18,13 @@ class Client {
     std::string target;
     std::string body;                     ///< POST if there is one, otherwise GET.
     Duration timeout = Duration::zero();  ///< For the whole exchange. Zero: no limit.
-    /// For a response without end: is given each line of the body as it arrives.
+    /// For a streaming response. It receives each line of the body as it arrives.
     std::function<void(std::string_view line)> on_line;
     bool is_get = false;  ///< GET even though there is a body.
   };
   /// The status is 0 if no whole response came.
   using Done = std::function<void(int status, std::string_view body)>;
-  /// Abandons a request if it is still going. Nothing more is heard of it.
+  /// Cancels a request if it is still in progress. Its callbacks are not called afterwards.
   using Cancel = std::function<void()>;
 
   /// Connections are made from `source`, if given.

@@ -21,7 +21,7 @@ using boost::system::error_code;
 
 namespace {
 
-/// Of those that have authenticated, and as many again of those that have not.
+/// The limit applies separately to authenticated and to unauthenticated connections.
 constexpr std::size_t kMostConnections = 128;
 constexpr std::size_t kMostBodyBytes = 1 << 20;
 constexpr Duration kClientTimeout = 10s;
@@ -184,7 +184,7 @@ void Server::State::take(accept::AcceptedConnection& accepted) {
 }
 
 void Server::State::make_room(const accept::BySource& among) {
-  // An open visit always has its timer running, which keeps it alive.
+  // An open connection always has its timer running, which keeps it alive.
   if (among.size() > kMostConnections) std::shared_ptr(connections.at(among.first_to_drop()))->close();
 }
 

@@ -8,9 +8,9 @@
 
 namespace weir::http {
 
-/// Answers HTTP requests on a thread of its own. Connections are limited in number, size and time. When there are
-/// too many, the oldest of the source that has the most is closed. Those that have authenticated are counted apart, so
-/// strangers cannot close them.
+/// An HTTP server with its own thread, on which it calls the handler. It limits the number of connections, the size of
+/// requests and the time that they take. When there are too many connections, it closes the oldest of the source that
+/// has the most. Authenticated connections are counted separately, so unauthenticated ones cannot evict them.
 class Server {
  public:
   struct Request {
@@ -24,14 +24,14 @@ class Server {
     std::string body;
     std::string content_type = "text/plain; charset=utf-8";
   };
-  /// May be called from any thread and at any time. After a few seconds without it the caller is told 503.
+  /// Any thread may call this, at any time. If it has not been called after a few seconds, the client gets a 503.
   using Respond = std::function<void(Response)>;
   using Handler = std::function<void(Request, Respond)>;
 
   explicit Server(Handler handler);
   ~Server();
 
-  /// For an Acceptor, which passes each connection to this server once the head of its first request has come.
+  /// Makes a listener for an Acceptor, which hands a connection over once the head of its first request has arrived.
   accept::Listener listener(os::Descriptor socket, tls::Context tls);
 
  private:

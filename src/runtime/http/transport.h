@@ -20,7 +20,7 @@ class Transport {
   Socket& socket() { return socket_; }
   executor_type get_executor() { return socket_.get_executor(); }
 
-  /// Shakes hands, if `context` is for TLS, and calls `done` with an error code. Only a caller names a `host`.
+  /// Does the handshake, if `context` is for TLS, and calls `done` with an error code. Only a client names a `host`.
   template <class Done>
   void secure(const tls::Context& context, const std::string& host, Done done) {
     if (!context) return done(boost::system::error_code());

@@ -13,7 +13,7 @@ namespace {
 constexpr std::uint64_t kInboxTag = 0;
 static_assert(kInboxTag < net::TcpNetwork::kFirstTag);
 
-/// Long enough that peers may come to doubt this broker, so the log should say why.
+/// A turn this long may make peers suspect that the broker is dead, so it is logged.
 constexpr Duration kStall = 200ms;
 
 /// An event waits for several turns but only two beats, so turns slow down less than beats do.
@@ -73,7 +73,7 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   const Instant start = Instant::clock::now();
   protocol.begin_turn(start);
   if (has_tasks) inbox_.run_all();
-  // Clients wait for a regular turn, or there would be no pace at all: each answer would start the next round.
+  // Clients are read only in regular turns. Otherwise every reply would bring a new request and defeat the pacing.
   network_.report_input(protocol, /*from_clients=*/!is_early_);
   const Instant read = Instant::clock::now();
   const Instant next = protocol.end_turn();

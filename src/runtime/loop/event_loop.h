@@ -11,7 +11,7 @@
 
 namespace weir::loop {
 
-/// What the loop drives. The calls mean what Broker's do.
+/// What the event loop drives. The calls mean the same as those of Broker.
 class Protocol : public net::Receiver {
  public:
   virtual void begin_turn(Instant now) = 0;
@@ -20,7 +20,9 @@ class Protocol : public net::Receiver {
   virtual bool awaits_the_disk() const { return false; }
 };
 
-/// The one thread that owns a broker's state: wait, take in all that has happened, write once to each connection.
+/// The event loop of a broker. In each turn it waits, runs the tasks that other threads have posted, passes the
+/// network's input to the protocol, lets the protocol work, and writes the output. The broker process owns it. The
+/// thread that calls run() is the only one that touches the broker's state.
 class EventLoop {
  public:
   EventLoop(net::TcpNetwork::Options network, Duration pace, double strain_limit = 1);
@@ -30,11 +32,11 @@ class EventLoop {
   const Strain& strain() const { return strain_; }
   const Durations& turns() const { return turns_; }
 
-  /// From any thread. The task runs within a turn.
+  /// Any thread may call this. The task runs within a turn.
   void post(os::Inbox::Task task) { inbox_.post(std::move(task)); }
-  /// An eventfd that brings on a turn when it is rung.
+  /// An eventfd. Writing to it causes a turn.
   int event_fd() const { return inbox_.event_fd(); }
-  /// From any thread, or a signal handler.
+  /// Any thread or signal handler may call this.
   void stop();
 
   void run(Protocol& protocol);
@@ -42,7 +44,7 @@ class EventLoop {
   Instant turn(Protocol& protocol, Instant due);
 
  private:
-  /// Returns false if it was cut short by something that events are waiting for.
+  /// Returns false if the rest was cut short by an expedited socket or by the inbox, which signals the end of a flush.
   bool rest_until(Instant end, const Protocol& protocol);
 
   net::Poller poller_;
@@ -52,7 +54,7 @@ class EventLoop {
   Strain strain_;
   Instant last_turn_ended_ = Instant::clock::now();
   std::vector<pollfd> awaited_;
-  bool is_early_ = false;  ///< The latest turn came before its time, for the sake of events that were waiting.
+  bool is_early_ = false;  ///< The latest turn ran early because events were waiting for its input.
   Durations turns_;
   std::atomic<bool> stopping_ = false;
 };

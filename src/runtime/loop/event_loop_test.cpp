@@ -22,7 +22,7 @@ std::string framed(Bytes body) {
   return std::string(out.view());
 }
 
-/// For a loop that is both the caller and the server.
+/// Makes contexts for a loop that is both the TLS client and the TLS server.
 net::TlsContexts make_tls() {
   const tls::Identity authority = tls::make_authority("test"), own = *tls::issue(authority, "a1", {"127.0.0.1"});
   const std::string stem = testing::TempDir() + "weir-loop-" + std::to_string(getpid());
@@ -36,7 +36,7 @@ net::TlsContexts make_tls() {
   return made;
 }
 
-/// One loop that dials itself, and notes all that it is told.
+/// One loop that connects to itself and records everything that it receives.
 class EventLoopTest : public testing::Test, public Protocol {
  protected:
   void start(net::TcpNetwork::Options options = {}, Duration pace = 0us) {

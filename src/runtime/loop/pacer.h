@@ -6,13 +6,13 @@
 
 namespace weir::loop {
 
-/// Spaces out the turns of a busy loop, so that each write carries more. A loop that has been idle has a few turns in
-/// hand, enough for one request's whole exchange to run undelayed.
+/// Spaces out the turns of a busy event loop, so that each write carries more. EventLoop owns it. A loop that has been
+/// idle may take a few turns without delay, which is enough for one request and its reply.
 class Pacer {
  public:
   explicit Pacer(Duration pace) : pace_(pace) {}
 
-  /// A loop that is told to stretch its pace has no turns in hand.
+  /// While the pace is stretched, no turn is free of delay.
   void on_turn(Instant start, double stretch = 1) {
     if (stretch > kNoticeableStretch)
       next_ = start + std::chrono::duration_cast<Duration>(stretch * pace_);
@@ -20,7 +20,7 @@ class Pacer {
       next_ = std::clamp(next_, start - kTurnsInHand * pace_, start) + pace_;
   }
   Instant next_turn() const { return next_; }
-  /// For a loop whose input can wait a little longer, though not what is `due`.
+  /// The next turn of a loop whose input can wait one more interval. Work that is `due` sooner brings it forward.
   Instant next_leisurely_turn(Instant due) const { return std::clamp(due, next_, next_ + pace_); }
 
  private:

@@ -6,8 +6,9 @@
 
 namespace weir::loop {
 
-/// Tells how short of processor time a loop is. There are two ways to be, with different remedies. If its own work
-/// fills a processor, some of that must wait. If it queues for one, everyone gains from fewer and fuller packets.
+/// Measures how short of processor time an event loop is. EventLoop owns it. There are two causes, with different
+/// remedies. If the loop's own work fills a processor, some of that work must be put off. If the loop waits for a
+/// processor, the whole machine gains from fewer and fuller packets.
 class Strain {
  public:
   explicit Strain(double limit) : limit_(limit) {}
@@ -25,14 +26,14 @@ class Strain {
     return {working_.just_now > limit_, (1 + 2 * crowding) * (is_surge ? 1 + crowding / 2 : 1)};
   }
 
-  /// Whether it can afford extra turns, and still see a burst through.
+  /// Whether the loop can afford extra turns and still have capacity for a burst.
   bool has_time_to_spare() const { return working_.usually < 0.4; }
 
  private:
   static constexpr Duration kAnyTimerIsLateBy = 100us;
   static constexpr double kFullyCrowded = 0.04;
 
-  /// Of the loop's time.
+  /// A fraction of the loop's time, as a short and a long moving average.
   struct Share {
     double just_now = 0, usually = 0;
 

@@ -6,8 +6,9 @@
 
 namespace weir::net {
 
-/// Output buffers, lent for as long as a connection has something to send. An idle connection thus holds no memory,
-/// and a busy one does not grow a buffer afresh every turn.
+/// A pool of output buffers, which TcpNetwork owns. A connection holds one only while it has something to send, so an
+/// idle connection uses no memory and a busy one does not grow a new buffer every turn. The pool frees a buffer that is
+/// very large or that would take it over its limit.
 class BufferPool {
  public:
   Buffer take() {

@@ -9,8 +9,10 @@ namespace weir::net {
 /// Decides how long to rest between rounds of writes to clients. A write costs as much as hundreds of deliveries, so
 /// the more clients there are to write to, the less often.
 ///
-/// With hundreds, the writes would take all the processor time there is, and starve the work that they are for. So when
-/// they spend longer queueing for a processor than on one, the rests grow, by up to `most_extra`.
+/// With hundreds of clients, the writes could take all the processor time and starve the work that produces them. So
+/// when the writing thread waits for a processor longer than it runs, the rests grow, by up to `most_extra`.
+///
+/// TcpNetwork owns it. It has no clock.
 class ClientPace {
  public:
   ClientPace(Duration pace, Duration most_extra) : pace_(pace), most_extra_(most_extra) {}
@@ -33,7 +35,7 @@ class ClientPace {
   using Seconds = std::chrono::duration<double>;
 
   static constexpr double kFew = 80, kMany = 240;
-  /// Time queued for each unit of time run.
+  /// These are ratios of the time spent waiting for a processor to the time spent running.
   static constexpr double kBearable = 1, kUnbearable = 3, kMostInOneRound = 6;
   static constexpr Seconds kMemory = 200ms;
 

@@ -11,7 +11,8 @@ bool Connection::receive(Buffer& into, std::size_t most) {
     return count < 0 && errno == EAGAIN && !broken;
   }
   if (!tls) into.commit(count);
-  // A short read has emptied the socket, which saves asking again. But an end that came with the bytes is still there.
+  // A short read means that the socket is empty, which saves a system call to find that out. But if the other side has
+  // closed, one more read is needed to report the end of the stream.
   readable = static_cast<std::size_t>(count) == most || hung_up || broken;
   return true;
 }

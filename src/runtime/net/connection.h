@@ -7,23 +7,23 @@
 
 namespace weir::net {
 
-/// One socket and the bytes on their way in and out. receive() and send() are the only places where bytes cross to
-/// the kernel, and so the only ones that know of TLS.
+/// One socket, with its input and output buffers. TcpNetwork owns it and uses it only on the event loop's thread.
+/// receive() and send() hide whether the connection uses TLS.
 struct Connection {
   ConnectionId id{};
   Buffer output;
   Port port = Port::client;
-  os::Descriptor socket;  ///< Empty while a host name is being resolved.
-  Buffer input;           ///< Only what could not be reported when read: part of a frame, or frames after a pause.
+  os::Descriptor socket;             ///< Empty while a host name is being resolved.
+  Buffer input;                      ///< Bytes not yet reported: part of a frame, or frames that a pause held back.
   std::unique_ptr<tls::Stream> tls;  ///< Null for plain TCP.
 
-  std::size_t with_socket_writer = 0;  ///< Bytes that go before `output`.
+  std::size_t with_socket_writer = 0;  ///< Bytes handed to the SocketWriter, which precede `output`.
 
-  bool readable = false;  ///< The kernel may hold bytes, or an end, that it will not announce again.
+  bool readable = false;  ///< There may be input or an end of stream that epoll will not report again.
   bool writable = false;  ///< The kernel took all of the last write, or has since announced room.
   bool hung_up = false;   ///< The other side will send no more.
   bool broken = false;    ///< Nothing more can be sent.
-  bool closed = false;    ///< The protocol is done with it, and it goes when the turn ends.
+  bool closed = false;    ///< It has been closed, and is destroyed at its next write.
   bool paused = false;
   bool unreported = false;  ///< `input` may hold whole frames.
   bool queued_to_read = false, queued_to_write = false;
@@ -34,7 +34,7 @@ struct Connection {
   /// Appends one read of at most `most` bytes. Returns false at the end of the stream.
   bool receive(Buffer& into, std::size_t most);
 
-  /// One write of as much of `output` as the kernel takes. Returns how much that was.
+  /// Writes as much of `output` as the kernel takes, and returns the number of bytes sent.
   std::size_t send();
 };
 

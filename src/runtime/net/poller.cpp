@@ -14,10 +14,10 @@ bool Poller::add(int descriptor, std::uint32_t events, std::uint64_t tag) {
 }
 
 std::span<const epoll_event> Poller::wait(Instant deadline) {
-  // A peer's heartbeat must not queue behind thousands of clients, so take all that there is.
+  // The array grows when it was filled, so that a peer's heartbeat does not wait behind thousands of clients.
   if (full_) events_.resize(2 * events_.size());
   int count;
-  do {  // Being stopped and continued interrupts the wait; a turn that then saw no input would find every peer silent.
+  do {  // SIGSTOP and SIGCONT interrupt the wait. Retry, or the turn would see no input and think every peer silent.
     const Instant now = Instant::clock::now();
     count = wait_for(std::clamp(deadline, now, now + 1h) - now);
   } while (count < 0 && errno == EINTR);
@@ -31,7 +31,7 @@ int Poller::wait_for(Duration timeout) {
     const timespec fine{timeout / 1s, timeout % 1s / 1ns};
     const int count = epoll_pwait2(*epoll_, events_.data(), events_.size(), &fine, nullptr);
     if (count >= 0 || errno == EINTR) return count;
-    has_fine_timeouts_ = false;  // Before Linux 5.11, or refused by a container's filter.
+    has_fine_timeouts_ = false;  // The kernel is older than 5.11, or seccomp forbids the call.
   }
   const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
   return epoll_wait(*epoll_, events_.data(), events_.size(), milliseconds);

@@ -10,7 +10,8 @@
 
 namespace weir::net {
 
-/// An edge-triggered epoll set: a descriptor is reported once each time that it becomes readable or writable.
+/// An edge-triggered epoll set, which EventLoop owns. It reports a descriptor once each time that it becomes readable
+/// or writable.
 class Poller {
  public:
   Poller();

@@ -12,26 +12,29 @@
 
 namespace weir::net {
 
-/// A thread that makes one round of socket writes at a time, while the event loop goes on. Writing to dozens of clients
-/// or children is a quarter of a busy edge's or relay's work, and the only part that shares nothing with the rest.
+/// A thread that writes to a batch of sockets while the event loop continues. Writing to dozens of clients or children
+/// is a quarter of a busy edge's or relay's work, and it shares no state with the rest.
+///
+/// TcpNetwork owns one for each Port. It fills batch(), calls start_batch(), and once is_busy() is false reads the
+/// results from batch() and clears it.
 class SocketWriter {
  public:
   struct PendingWrite {
     ConnectionId connection;
-    int socket;        ///< It must stay open until the round has been collected, and so must `tls`.
+    int socket;        ///< This and `tls` must stay valid until the batch has been collected.
     tls::Stream* tls;  ///< Null for plain TCP.
-    Buffer bytes;      ///< Afterwards, what has not been sent,
-    Buffer encrypted;  ///< which comes after this, if it has been encrypted but not sent.
+    Buffer bytes;      ///< What to send. Afterwards it holds what was neither sent nor encrypted.
+    Buffer encrypted;  ///< Afterwards, what was encrypted but not sent. It precedes `bytes`.
     std::size_t sent = 0;
     bool is_full = false, is_broken = false;
   };
 
   ~SocketWriter();
 
-  // These three only while the socket writer is not out.
+  // These four may be called only while is_busy() is false.
   std::vector<PendingWrite>& batch() { return batch_; }
   os::ThreadMeter::Reading last_batch_times() const { return last_batch_times_; }
-  /// From when it is given some until they have been collected.
+  /// True from when writes are added until their results have been collected.
   bool has_batch() const { return !batch_.empty(); }
   void start_batch();
 
@@ -49,8 +52,9 @@ class SocketWriter {
   std::atomic<bool> is_busy_ = false;
   bool is_stopping_ = false;
   std::mutex mutex_;
-  std::condition_variable wake_;  ///< Waiting on an atomic begins by yielding, which on a busy machine takes long.
-  std::thread thread_;            ///< Started when first needed.
+  /// An atomic's wait() is not used because it begins by yielding, which takes long on a busy machine.
+  std::condition_variable wake_;
+  std::thread thread_;  ///< Started when first needed.
 };
 
 }  // namespace weir::net

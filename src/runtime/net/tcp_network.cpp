@@ -1,4 +1,4 @@
-// The network: making connections, and reading them.
+// The half of TcpNetwork that makes connections and reads from them.
 
 #include "runtime/net/tcp_network.h"
 
@@ -9,9 +9,9 @@ namespace weir::net {
 namespace {
 
 constexpr std::size_t kReadBytes = 256 << 10;
-/// A longer remainder is not worth copying to the shared buffer and back.
+/// A partial frame longer than this is not worth copying to the shared buffer and back.
 constexpr std::size_t kShortRemainderBytes = 32 << 10;
-/// So that strangers cannot make a broker hold much for them.
+/// This limits the memory that a connection can use before it has authenticated.
 constexpr std::size_t kMostHelloBytes = 4 << 10;
 
 accept::FirstMessage check_first_frame(Bytes bytes) {
@@ -59,7 +59,7 @@ void TcpNetwork::attach(Connection& connection, os::Descriptor socket) {
 ConnectionId TcpNetwork::dial_for_client(std::string_view address) {
   const bool has_room = connections() < options_.most_connections;
   counters_.turned_away += !has_room;
-  return dial(has_room ? address : "", Port::client);  // A call to no address fails at once.
+  return dial(has_room ? address : "", Port::client);  // Dialling an empty address fails at once.
 }
 
 ConnectionId TcpNetwork::dial(std::string_view text, Port port) {
@@ -117,7 +117,7 @@ void TcpNetwork::take_accepted(Port port, Receiver& receiver) {
     connection.writable = connection.unreported = true;
     attach(connection, std::move(accepted->socket));
     receiver.on_accepted(connection.id, port);
-    // Read at once, so that strangers never take the place of established clients in the queue.
+    // Read it now, so that a new connection's first frame does not take an established client's place in the queue.
     if (!connection.closed) read(connection, receiver);
     if (!connection.closed) queue_to_read(connection);
   }
@@ -182,7 +182,7 @@ void TcpNetwork::pause_input(ConnectionId id, bool paused) {
   queue_to_read(*connection);
 }
 
-/// Requests make answers, so a client that does not read must not be able to go on asking.
+/// Every request adds a reply to the output, so a client that is not reading its replies is not read either.
 bool TcpNetwork::is_input_suspended(const Connection& connection) const {
   return connection.paused || (connection.port == Port::client && connection.backlog() > options_.most_unread_bytes);
 }
@@ -230,11 +230,11 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
     shared_input_.append(connection.input.view());
     connection.input.release();
   }
-  // What a pause held back is reported before any more is read, or pausing would not bound memory.
+  // Frames that a pause held back are reported before more is read. Otherwise pausing would not bound memory.
   if (!connection.unreported) {
     const std::size_t before = bytes.size();
     if (!connection.receive(bytes, kReadBytes)) return drop(connection, receiver);
-    if (connection.tls && connection.has_to_send()) output(connection.id);  // The handshake has moved on.
+    if (connection.tls && connection.has_to_send()) output(connection.id);  // TLS has a message of its own to send.
     ++counters_.reads;
     counters_.bytes_read += bytes.size() - before;
   }
@@ -247,7 +247,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
   if (connection.input.empty()) connection.input.release();
 }
 
-/// Consumes the frames that it reports. Returns false if what follows them is no frame.
+/// Consumes the frames that it reports. Returns false if the bytes after them cannot be a valid frame.
 bool TcpNetwork::report_frames(Connection& connection, Buffer& bytes, Receiver& receiver) {
   const std::size_t limit = connection.port == Port::peer ? wire::kMaxPeerFrameBytes : wire::kMaxClientFrameBytes;
   Bytes rest = bytes.view(), frame;

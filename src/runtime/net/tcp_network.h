@@ -18,7 +18,7 @@
 
 namespace weir::net {
 
-/// Who is told what arrives. The calls mean what Broker's do.
+/// Receives the network's input. The calls mean the same as those of Broker.
 class Receiver {
  public:
   virtual ~Receiver() = default;
@@ -27,18 +27,21 @@ class Receiver {
   virtual void on_closed(ConnectionId connection) = 0;
 };
 
-/// The Network over TCP. In a turn each connection is read at most once and written at most once, peers first.
+/// Implements Network over TCP. EventLoop owns it, and only the loop's thread may call it, except where a method says
+/// otherwise. In a turn it serves peers before clients, and limits how much it reads from each connection, so that no
+/// connection can starve another.
 class TcpNetwork final : public Network {
  public:
   struct Options {
     std::optional<os::Endpoint> source;  ///< Where outgoing connections come from.
-    /// Clients are turned away beyond this, and peers a little later, so that the disk and etcd still get descriptors.
+    /// Clients are refused beyond `most_connections`, and peers beyond `more_for_peers` more, so that descriptors
+    /// remain for the disk and etcd.
     std::size_t most_connections = 1000, more_for_peers = 0;
-    /// Once a turn has spent this long on clients' input, the rest of them go first in the next.
-    /// New connections may take half as long again.
+    /// A turn stops reading from clients after this long, and the next turn starts with those that it missed. New
+    /// connections may take half as long again.
     Duration client_read_budget = 2ms;
     Duration client_pace = 12ms;  ///< Least time between writes to clients, when there are many to write to.
-    Duration most_extra_client_rest = 100ms;  ///< When the machine cannot keep up with those writes.
+    Duration most_extra_client_rest = 100ms;  ///< Added when the machine cannot keep up with those writes.
     std::size_t socket_writer_writes = 12;
     std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
     TlsContexts tls;
@@ -54,23 +57,23 @@ class TcpNetwork final : public Network {
 
   TcpNetwork(Poller& poller, os::Inbox& inbox, Options options) : poller_(poller), inbox_(inbox), options_(options) {}
 
-  /// For an Acceptor, which passes each connection to this network once its first frame has come.
+  /// Makes a listener for an Acceptor, which hands a connection to this network once its first frame has arrived.
   accept::Listener listener(os::Descriptor socket, Port port);
 
   // A turn calls these three in this order.
   void on_poll_event(const epoll_event& event);
   void report_input(Receiver& receiver, bool from_clients = true);
-  /// Clients may be left for a later turn.
+  /// Writes to peers. Writes to clients may be put off to a later turn.
   void send_output(Instant now);
 
-  /// When a turn is needed even if the poller says nothing. In the past if there is input left over.
-  /// Clients' input does not count before `clients_turn`.
+  /// Returns when a turn is needed even if the poller reports nothing. That is in the past if input is left over. Input
+  /// from clients does not count before `clients_turn`.
   Instant due(Instant clients_turn = {}) const;
-  /// Those that the last turn asked to hear from at once.
+  /// The sockets for which the last turn called expedite().
   const std::vector<int>& expedited_sockets() const { return expedited_sockets_; }
 
   const Counters& counters() const { return counters_; }
-  /// From any thread.
+  /// Any thread may call this.
   std::size_t connections() const { return connections_; }
 
   ConnectionId dial(std::string_view address) override { return dial(address, Port::peer); }
@@ -85,11 +88,12 @@ class TcpNetwork final : public Network {
   void close(ConnectionId connection) override;
 
  private:
-  /// A connection's id is a serial number above its place in `slots_`.
+  /// A connection's id has a serial number in its high bits and its index in `slots_` in the low bits, so finding a
+  /// connection needs no hashing, and a stale id never matches a reused slot.
   static constexpr int kSlotBits = 24;
   static std::size_t slot_of(ConnectionId id) { return raw(id) & ((1 << kSlotBits) - 1); }
 
-  /// Null once it is closed.
+  /// Returns null if the connection has been closed.
   Connection* find(ConnectionId id) const;
   Connection& add(Port port);
   ConnectionId dial(std::string_view address, Port port);
@@ -109,9 +113,9 @@ class TcpNetwork final : public Network {
   void queue_to_write(Connection& connection);
   void write_queued(Port port);
   void write(Connection& connection);
-  /// Returns false if it had better be written here.
+  /// Returns false if the connection should be written on this thread instead.
   bool hand_to_socket_writer(Connection& connection);
-  /// Returns false if it is still out.
+  /// Returns false if the socket writer is still busy.
   bool collect_from_socket_writer(Port port, Instant now);
 
   Poller& poller_;
@@ -120,7 +124,7 @@ class TcpNetwork final : public Network {
   os::Resolver resolver_;
   std::array<std::deque<std::shared_ptr<accept::AcceptedConnection>>, 2> accepted_;  ///< By port.
 
-  /// An id is a serial number above the index of its slot, so finding a connection takes no hashing.
+  /// Null where the slot is free.
   std::vector<std::unique_ptr<Connection>> slots_;
   std::vector<std::uint32_t> free_slots_;
   std::uint64_t serial_ = 0;
@@ -135,7 +139,8 @@ class TcpNetwork final : public Network {
   Instant next_client_writes_, next_collection_ = kNever;
   Counters counters_;
   os::LogLimiter tls_log_limiter_;
-  std::array<SocketWriter, 2> socket_writers_;  ///< By port. Last, so that they are back before any socket closes.
+  /// By port. They are declared last so that their threads end before any socket closes.
+  std::array<SocketWriter, 2> socket_writers_;
 };
 
 }  // namespace weir::net

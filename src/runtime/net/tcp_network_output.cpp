@@ -1,4 +1,4 @@
-// The network: writing, on this thread or by way of the socket writer.
+// The half of TcpNetwork that writes, either on the event loop's thread or through a SocketWriter.
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kSocketWriterPoll = 200us;
 constexpr std::size_t kMostHandedOverBytes = 1 << 20;
 
-/// Leaves `earlier` as a spare.
+/// Puts the bytes of `earlier` in front of those of `later`. Afterwards `earlier` is good only as a spare buffer.
 void prepend(Buffer& earlier, Buffer& later) {
   if (earlier.empty()) return;
   earlier.append(later.view());
@@ -46,7 +46,7 @@ Duration TcpNetwork::unacknowledged_for(ConnectionId id) const {
   socklen_t size = sizeof info;
   if (!connection || !connection->socket || ::getsockopt(*connection->socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
     return {};
-  // While the other side's window is shut, acknowledgements are rare but nothing is resent.
+  // Only retransmissions count. While the receive window is closed, acknowledgements are rare but nothing is wrong.
   return info.tcpi_retransmits > 0 ? 1ms * info.tcpi_last_ack_recv : 0ms;
 }
 
@@ -73,11 +73,11 @@ void TcpNetwork::send_output(Instant now) {
 
 bool TcpNetwork::hand_to_socket_writer(Connection& connection) {
   SocketWriter& socket_writer = socket_writers_[raw(connection.port)];
-  // One that is far behind is left to this thread, so that its backlog is never copied.
+  // A connection with a large backlog is written on this thread, so that the backlog is never copied.
   if (connection.closed || connection.broken || !connection.writable || connection.output.empty() ||
       connection.output.size() > kMostHandedOverBytes || (connection.tls && !connection.tls->outgoing().empty()))
     return false;
-  // Cleared now and not afterwards, or the kernel's word that there is room again could be overwritten.
+  // `writable` is cleared before the write, since clearing it afterwards could erase an EPOLLOUT that came meanwhile.
   connection.queued_to_write = connection.writable = false;
   connection.with_socket_writer = connection.output.size();
   socket_writer.batch().push_back(
@@ -114,7 +114,7 @@ void TcpNetwork::write_queued(Port port) {
     std::erase_if(queue, [this](Connection* next) { return hand_to_socket_writer(*next); });
     if (socket_writer.has_batch()) socket_writer.start_batch();
   }
-  // One that is with the socket writer keeps its place in the queue, and its socket, until the socket writer is back.
+  // A connection that is with the socket writer stays queued, and so stays open, until its batch has been collected.
   std::erase_if(queue, [this](Connection* next) {
     const bool is_on_this_thread = !next->with_socket_writer;
     if (is_on_this_thread) write(*next);

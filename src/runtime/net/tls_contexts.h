@@ -4,11 +4,11 @@
 
 namespace weir::net {
 
-/// How a broker meets each kind of party. All are plain TCP in a cluster without security.
+/// The TLS contexts of one broker. In a cluster without security all are empty, which means plain TCP.
 struct TlsContexts {
-  tls::Context for_clients;  ///< On every port but the peers'.
+  tls::Context for_clients;  ///< For connections accepted on any port but the peers'.
   tls::Context for_peers;
-  tls::Context as_client;  ///< To peers and to etcd.
+  tls::Context as_client;  ///< For connections to peers and to etcd.
 };
 
 }  // namespace weir::net

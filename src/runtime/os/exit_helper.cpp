@@ -30,7 +30,7 @@ int ExitHelper::wait_for_parent_exit(void* argument) {
 }
 
 ExitHelper::ExitHelper([[maybe_unused]] int held) {
-#ifndef WEIR_SANITIZED  // Sanitizers take any clone for a fork.
+#ifndef WEIR_SANITIZED  // Sanitizers treat every clone() as a fork().
   int ends[2];
   if (pipe2(ends, O_CLOEXEC) != 0) return;
   const Descriptor reading(ends[0]);

@@ -8,12 +8,12 @@ namespace weir::os {
 
 /// Makes this process's sockets close the moment that it dies, which is how its peers learn of a crash.
 ///
-/// Linux takes down a dead process's memory before it closes its files, and that takes most of 100 ms if it has used
-/// AIO. The work falls to the last process that has the memory, so this starts one that shares it and does nothing
-/// but outlive us. If it cannot be started, sockets merely close later.
+/// Linux frees a dead process's memory before it closes its files, which takes most of 100 ms if the process has used
+/// AIO. That work falls to the last process that shares the memory, so this class starts a child that shares it and
+/// only waits for its parent to exit. If the child cannot be started, sockets merely close later.
 class ExitHelper {
  public:
-  /// The descriptor `held` is kept open until the memory is gone, and with it any write that was under way.
+  /// The child keeps the descriptor `held` open until the memory has been freed, by when any AIO write has ended.
   explicit ExitHelper(int held);
   ~ExitHelper();
 

@@ -11,14 +11,15 @@
 
 namespace weir::os {
 
-/// How other threads get work done on the thread of an event loop.
+/// A queue through which other threads run tasks on an event loop's thread. The loop owns it and polls event_fd(). When
+/// that is readable it must call clear_notification() and then run_all(), in that order, or a task could be missed.
 class Inbox {
  public:
   using Task = std::function<void()>;
 
   Inbox() : event_fd_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) { WEIR_CHECK(event_fd_); }
 
-  /// Readable from when it is rung until it is hushed.
+  /// The descriptor is readable from notify() until clear_notification().
   int event_fd() const { return *event_fd_; }
 
   /// Safe in a signal handler.

@@ -9,11 +9,11 @@
 
 namespace weir::os {
 
-/// Keeps a kind of log line that anyone can cause from filling the log. A few may come at once, and then one a second.
-/// Each kind has its own limiter, used from one thread.
+/// Limits the rate of a kind of log line that any client can cause, to a short burst and then one a second. Each kind
+/// has its own limiter, which only one thread uses.
 class LogLimiter {
  public:
-  /// What to log, which also says how many lines were left out before it. Nothing if this one is to be left out.
+  /// Returns the text to log, with a count of the lines suppressed before it, or nothing if this line is suppressed.
   std::optional<std::string> pass(std::string_view detail, Instant now) {
     if (paid_until_ > now + (kBurst - 1) * kInterval) {
       ++left_out_;

@@ -82,7 +82,7 @@ std::size_t peak_resident_bytes() {
 
 std::size_t allocated_bytes() {
   if (!mallctl) return 0;
-  std::uint64_t epoch = 0;  // Writing any has the metrics brought up to date.
+  std::uint64_t epoch = 0;  // Writing any value to "epoch" refreshes jemalloc's statistics.
   mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch);
   std::size_t bytes = 0, size = sizeof bytes;
   mallctl("stats.allocated", &bytes, &size, nullptr, 0);

@@ -14,9 +14,9 @@ Error last_error(std::string_view doing);
 
 /// Writes one line to stderr, after the time in UTC. Any thread may call it.
 void log(std::string_view what, std::string_view detail);
-/// The same, but it has been written when this returns. It is for a process's last words.
+/// As log(), but the line has been written when this returns. It is for a process that is about to exit.
 void log_now(std::string_view what, std::string_view detail);
-/// The line that those would write.
+/// Formats a line as log() would write it.
 std::string log_line(std::string_view what, std::string_view detail);
 
 /// While this exists, log() never waits (runtime/os/background_log.h). It must outlive every other thread that logs.
@@ -30,7 +30,7 @@ class LoggingInBackground {
 /// Raises the limit on open files as far as is allowed, and returns it.
 std::size_t raise_open_file_limit();
 
-/// Of all this process's threads, in the kernel and out of it.
+/// The processor time of all this process's threads, in user and kernel mode.
 std::chrono::microseconds processor_time();
 std::size_t resident_bytes();
 std::size_t peak_resident_bytes();

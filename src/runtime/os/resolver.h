@@ -7,8 +7,8 @@
 
 namespace weir::os {
 
-/// Turns host names into endpoints without making the caller wait. A name once known is answered from memory and
-/// refreshed behind, so a DNS outage cannot delay a failover.
+/// Resolves host names without blocking the caller. A name that has been resolved once is answered from a cache and
+/// refreshed in the background, so a DNS outage cannot delay a failover. Any thread may call it.
 class Resolver {
  public:
   using Done = std::function<void(std::optional<Endpoint>)>;
@@ -20,7 +20,7 @@ class Resolver {
   /// The endpoint, if the host is numeric or has been resolved before.
   std::optional<Endpoint> known(const Address& address);
 
-  /// Calls `done` on another thread, which it must leave at once.
+  /// Calls `done` on another thread with a lock held, so `done` must return quickly and must not call the resolver.
   void resolve(const Address& address, Done done);
 
  private:

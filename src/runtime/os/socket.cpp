@@ -20,7 +20,7 @@ Result<Endpoint> look_up(const Address& address, int flags) {
   if (const int failure = getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found)) {
     return Error{Code::unavailable, "cannot resolve " + address.host + ": " + gai_strerror(failure)};
   }
-  // IPv4 if there is a choice, so that the listener and its callers choose alike.
+  // Prefer IPv4, so that a listener and its clients choose the same address.
   const addrinfo* chosen = found;
   while (chosen && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
   if (!chosen) chosen = found;

@@ -41,8 +41,8 @@ struct Endpoint {
 /// Accepted sockets inherit the listener's options.
 Result<Descriptor> listen_on(const Address& address);
 
-/// Not yet connected. It is bound to `source`, if `target` can be reached from there, so that firewalls can tell
-/// brokers on one machine apart. Empty on failure.
+/// Makes a socket that is not yet connected. It is bound to `source`, if `target` can be reached from there, so that
+/// firewalls can tell brokers on one machine apart. The result is empty on failure.
 Descriptor socket_toward(const Endpoint& target, const std::optional<Endpoint>& source);
 
 Address local_address(const Descriptor& socket);

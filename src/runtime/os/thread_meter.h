@@ -5,7 +5,7 @@
 
 namespace weir::os {
 
-/// Tells how the thread that made it has fared with the scheduler.
+/// Measures how long the thread that created it has run, and how long it has waited for a processor.
 class ThreadMeter {
  public:
   struct Reading {
@@ -13,7 +13,7 @@ class ThreadMeter {
   };
 
   ThreadMeter();
-  /// Since the last call. All zero if the kernel does not say.
+  /// Returns the times since the last call. They are zero if the kernel does not report them.
   Reading take();
 
  private:

@@ -15,8 +15,8 @@ struct Identity {
 /// A new authority, good for ten years.
 Identity make_authority(const std::string& name);
 
-/// An identity with which to be any of `hosts`, which are names or IP addresses, and also to call others.
-/// It is good for two years.
+/// Issues a certificate that is valid for two years, both for a TLS client and for a server at any of `hosts`, which
+/// are names or IP addresses.
 Result<Identity> issue(const Identity& authority, const std::string& name, const std::vector<std::string>& hosts);
 
 }  // namespace weir::tls

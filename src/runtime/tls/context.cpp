@@ -14,7 +14,7 @@ Error unusable(const std::filesystem::path& file) {
 }
 
 void choose_protocols(SSL_CTX* native) {
-  SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);  // As far as etcd 3.4 goes. Weir's own ends agree on 1.3.
+  SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);  // etcd 3.4 has nothing newer. Weir's own connections use 1.3.
   SSL_CTX_set_cipher_list(native, "ECDHE+AESGCM:ECDHE+CHACHA20");
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384");
   // Connections last for hours, so resumption would save nothing.

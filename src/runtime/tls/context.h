@@ -10,18 +10,19 @@ struct ssl_ctx_st;
 
 namespace weir::tls {
 
-/// Paths of PEM files. One who only calls others may have no certificate and key.
+/// Paths of PEM files. A client may leave the certificate and the key empty.
 struct Files {
   std::filesystem::path authority, certificate, key;
 };
 
-/// Whom to trust and whom to be. Cheap to copy, and usable from any thread. A default one stands for plain TCP.
+/// The trusted authority and our own certificate, for one side of TLS. It is cheap to copy, and any thread may use it.
+/// A default-constructed one means plain TCP.
 class Context {
  public:
   enum class Side {
     client,         ///< Checks the server's certificate, and shows its own if it has one.
-    server,         ///< Asks callers for no certificate.
-    mutual_server,  ///< Talks only to callers with a certificate from the authority.
+    server,         ///< Does not ask clients for a certificate.
+    mutual_server,  ///< Accepts only clients with a certificate from the authority.
   };
 
   Context() = default;
@@ -29,7 +30,7 @@ class Context {
 
   explicit operator bool() const { return native_ != nullptr; }
 
-  /// OpenSSL's state for one connection, which the caller must free. A caller names the `host` that it means to reach.
+  /// Creates OpenSSL's state for one connection, which the caller must free. A client names the `host` that it expects.
   ssl_st* begin(const std::string& host = {}) const;
 
  private:
@@ -37,7 +38,7 @@ class Context {
   Side side_ = Side::client;
 };
 
-/// Why OpenSSL last failed on this thread. Forgets it too.
+/// Returns why OpenSSL failed on this thread, and clears its error queue.
 std::string take_error();
 
 }  // namespace weir::tls

@@ -10,7 +10,7 @@ namespace weir::tls {
 namespace {
 
 constexpr std::size_t kRecordBytes = 16 << 10;
-/// Sealed at a time: enough to fill a socket in few calls, and little enough to be still in the cache when it is sent.
+/// This much is encrypted at a time. It fills a socket in few calls, and is still in the cache when it is sent.
 constexpr std::size_t kBatchBytes = 256 << 10;
 /// An empty buffer keeps no more memory than this.
 constexpr std::size_t kKeptBytes = 32 << 10;
@@ -20,7 +20,7 @@ bool could_be_tls(Bytes first) { return (first[0] == 21 || first[0] == 22) && (f
 
 }  // namespace
 
-/// OpenSSL reads from incoming_ and writes to sink_, which saves a copy each way over its own memory pipes.
+/// OpenSSL reads from incoming_ and writes to sink_, which saves a copy each way compared with its memory BIOs.
 BIO* Stream::make_bio(Stream& stream) {
   static BIO_METHOD* const method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "weir");
@@ -74,8 +74,8 @@ bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
     over_ = peer_is_plain_ = true;
     failure_ = "the other side does not speak TLS";
   }
-  ERR_clear_error();  // Or one that the application left on this thread would be taken for ours.
-  // OpenSSL reads no further than the record in hand, and there is room for all of that, so it never sits on one.
+  ERR_clear_error();  // An error that the application left on this thread must not be taken for ours.
+  // OpenSSL reads one record at a time, and there is room for a whole one, so it never keeps plaintext back.
   for (incoming_ = encrypted; !over_ && !incoming_.empty();) {
     const int count = SSL_read(ssl_, plain.room(kRecordBytes), kRecordBytes);
     if (count > 0) {
@@ -121,7 +121,7 @@ ssize_t Stream::receive(int socket, Buffer& plain, std::size_t most) {
   if (count <= 0) return count;
   const std::size_t before = plain.size();
   if (decrypt(Bytes(into, count), plain)) return count;
-  // Last words come first. The socket then turns readable again, to report the end.
+  // Plaintext that preceded the end is returned first. The shutdown makes the socket readable again, to report the end.
   shutdown(socket, SHUT_RD);
   return plain.size() > before ? count : 0;
 }

@@ -11,8 +11,8 @@ struct bio_st;
 
 namespace weir::tls {
 
-/// One end of a TLS connection. It turns bytes into bytes and keeps back none that could be used, so a loop that knows
-/// when a socket is ready needs to know nothing more. The handshake happens along the way.
+/// One end of a TLS connection, owned together with its socket. It never holds back plaintext that could be delivered,
+/// so an event loop needs to watch only the socket. The handshake happens within the ordinary calls.
 class Stream {
  public:
   explicit Stream(const Context& context, const std::string& host = {});
@@ -22,13 +22,14 @@ class Stream {
 
   // ---- Without I/O ----
 
-  /// Takes what came from the other side, and appends what it says to `plain`. Returns false once the stream is over.
+  /// Decrypts bytes from the other side, and appends the plaintext to `plain`. Returns false once the stream has ended.
   bool decrypt(Bytes encrypted, Buffer& plain);
   /// Moves up to `most` bytes from `plain` to outgoing(). Until the handshake is done it moves none.
   void encrypt(Buffer& plain, std::size_t most);
-  /// Moves all of `plain` to `sealed`, which must be sent before anything that is later in outgoing(). Moves none if
-  /// something is there already, or the handshake is not done. Returns false if the stream is broken.
-  /// Only this may be called by a second thread, while the first neither seals, sends nor changes outgoing().
+  /// Encrypts all of `plain` into `encrypted`, which must be sent before anything later added to outgoing(). It does
+  /// nothing if outgoing() is not empty or the handshake is not done. Returns false if the stream is broken. This is
+  /// the only method that a second thread may call, and meanwhile the first must not encrypt, send or change
+  /// outgoing().
   bool encrypt_into(Buffer& plain, Buffer& encrypted);
   /// What is ready for the other side. decrypt() may add to it too.
   Buffer& outgoing() { return outgoing_; }
@@ -38,15 +39,15 @@ class Stream {
 
   /// One recv() of at most `most` bytes, passed to decrypt(). Returns what recv() did, but 0 once the stream is over.
   ssize_t receive(int socket, Buffer& plain, std::size_t most);
-  /// Seals and sends until nothing is left or the socket is full. Returns the bytes sent, or -1 if it is broken.
+  /// Encrypts and sends until nothing is left or the socket is full. Returns the bytes sent, or -1 if it is broken.
   ssize_t send(int socket, Buffer& plain);
 
   /// Whether send() would have anything to do.
   bool has_to_send(const Buffer& plain) const { return !outgoing_.empty() || (established_ && !plain.empty()); }
   bool is_established() const { return established_; }
-  /// Hands OpenSSL's state to one who will do its own I/O, and must free it. The stream is of no more use.
+  /// Hands OpenSSL's state to the caller, which must free it. The stream cannot be used afterwards.
   ssl_st* release() { return std::exchange(ssl_, nullptr); }
-  /// Why the stream is over. Empty if it is not, or if the other side just said goodbye.
+  /// Why the stream failed. It is empty if the stream is still open or was closed cleanly.
   const std::string& failure() const { return failure_; }
   /// The other side's certificate is not from our authority, or not for the host that we meant.
   bool distrusts_peer() const;
