@@ -31,7 +31,7 @@ class SocketWriter {
 
   ~SocketWriter();
 
-  // These four may be called only while is_busy() is false.
+  // While is_busy() is true, only has_batch() and is_busy() may be called.
   std::vector<PendingWrite>& batch() { return batch_; }
   os::ThreadMeter::Reading last_batch_times() const { return last_batch_times_; }
   /// True from when writes are added until their results have been collected.
