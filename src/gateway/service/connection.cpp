@@ -34,7 +34,7 @@ class DriverClient final : public stomp::NativeClient {
   client::Core& core() override { return driver_->core(); }
   std::size_t buffered_bytes() const override { return driver_->buffered_bytes(); }
   std::size_t arriving_bytes() const override { return driver_->arriving_bytes(); }
-  std::size_t repeats_bytes() const override { return driver_->repeats_bytes(); }
+  std::size_t dedup_table_bytes() const override { return driver_->dedup_table_bytes(); }
   void ask_before_reading(std::function<bool()> may_read) override { driver_->ask_before_reading(std::move(may_read)); }
 
  private:
@@ -56,7 +56,7 @@ Connection::Connection(SharedState& shared, accept::BySource::Id id, accept::Acc
       protocol_(*this, now) {
   ++shared_.metrics.connections;
   shared_.unauthenticated.add(source_, id_);
-  answer_to(*this);
+  set_supervisor(*this);
   protocol_.on_received(accepted.bytes, now);
   wake();
 }
@@ -174,7 +174,7 @@ void Connection::on_auth_result(const Error& result) {
   const Error outcome = result.code == Code::ok ? join_tenant() : result;
   if (outcome.code != Code::ok) {
     if (const auto line = shared_.refusal_log_limiter.pass(outcome.message, Instant::clock::now()))
-      os::log("stomp_client_turned_away", *line);
+      os::log("stomp_client_refused", *line);
   }
   std::exchange(on_auth_result_, nullptr)(outcome);
 }
@@ -225,7 +225,7 @@ void Connection::shed(const Error& why) {
   ++shared_.metrics.cut_for_memory;
   const std::string whose = tenant_->name.empty() ? "" : tenant_->name + ": ";
   if (const auto line = shared_.shed_log_limiter.pass(whose + why.message, Instant::clock::now()))
-    os::log("stomp_connection_cut", *line);
+    os::log("stomp_connection_dropped", *line);
 }
 
 Result<std::unique_ptr<stomp::NativeClient>> Connection::dial(ClientOptions wanted) {
@@ -238,8 +238,8 @@ Result<std::unique_ptr<stomp::NativeClient>> Connection::dial(ClientOptions want
     unreachable_brokers.note(address, reason, Instant::clock::now());
   };
   std::shared_ptr<client::Driver> driver = client::Driver::make(shared_.reactor, std::move(options));
-  driver->keep_at_most(stomp::kSpareBytes);
-  driver->answer_to(*this);
+  driver->set_idle_buffer_limit(stomp::kSpareBytes);
+  driver->set_supervisor(*this);
   return std::unique_ptr<stomp::NativeClient>(
       std::make_unique<DriverClient>(std::move(driver), tenant_->time, native_clients_));
 }
