@@ -82,18 +82,21 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"bytes_read", counters.bytes_read},
                    {"bytes_written", counters.bytes_written},
                    {"accepted", counters.accepted},
-                   {"refused", counters.turned_away},
+                   {"refused", counters.refused},
                    {"accept_failures", acceptor.accept_failures.load()},
-                   {"pending_connections", acceptor.waiting.load()},
+                   {"pending_connections", acceptor.pending.load()},
                    {"pending_connections_evicted", acceptor.evicted.load()},
                    {"tls_failures", counters.tls_failures + acceptor.tls_failures},
-                   {"dropped_for_bad_input", counters.dropped_for_garbage + acceptor.dropped_for_garbage},
-                   {"dropped_for_timeout", acceptor.dropped_for_silence.load()}};
-  report["stomp"] =
-      json::object{{"connections", stomp.connections.load()},     {"accepted", stomp.accepted.load()},
-                   {"refused", stomp.turned_away.load()},         {"events_taken", stomp.events_taken.load()},
-                   {"messages_sent", stomp.messages_sent.load()}, {"errors_sent", stomp.errors_sent.load()},
-                   {"held_bytes", stomp.held_bytes.load()},       {"dropped_for_memory", stomp.cut_for_memory.load()}};
+                   {"dropped_for_bad_input", counters.dropped_for_bad_input + acceptor.dropped_for_bad_input},
+                   {"dropped_for_timeout", acceptor.dropped_for_timeout.load()}};
+  report["stomp"] = json::object{{"connections", stomp.connections.load()},
+                                 {"accepted", stomp.accepted.load()},
+                                 {"refused", stomp.refused.load()},
+                                 {"events_taken", stomp.events_taken.load()},
+                                 {"messages_sent", stomp.messages_sent.load()},
+                                 {"errors_sent", stomp.errors_sent.load()},
+                                 {"held_bytes", stomp.held_bytes.load()},
+                                 {"dropped_for_memory", stomp.dropped_for_memory.load()}};
   if (json::value* problems = report.if_contains("problems")) {
     for (const std::string& problem : stomp.unreachable_brokers.problems(Instant::clock::now()))
       problems->as_array().emplace_back(problem);

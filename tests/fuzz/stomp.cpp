@@ -83,7 +83,11 @@ void run_connection(Bytes stream, std::size_t piece) {
   SilentCluster cluster;
   Instant now{1h};
   ProtocolHandler protocol(cluster, now);
-  const auto turn = [&] { protocol.advance(now), cluster.turn(), protocol.advance(now); };
+  const auto turn = [&] {
+    protocol.advance(now);
+    cluster.turn();
+    protocol.advance(now);
+  };
   for (std::size_t at = 0; at < stream.size(); at += piece, now += 1ms, turn())
     protocol.on_received(stream.substr(at, piece), now);
   protocol.transport().on_hung_up();

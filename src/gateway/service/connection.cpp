@@ -185,7 +185,7 @@ Error Connection::join_tenant() {
   // The connection is of no use without its first native client.
   if (Error error = shared_.tenants.check_room(tenant, 1 + kDescriptorsPerClient, 2 * kIdleBytes);
       error.code != Code::ok) {
-    ++shared_.metrics.turned_away;
+    ++shared_.metrics.refused;
     return error;
   }
   time_share().forget(*this);
@@ -199,7 +199,7 @@ Error Connection::join_tenant() {
 Error Connection::check_room(std::size_t descriptors, std::size_t kept_bytes) {
   charge();
   Error error = shared_.tenants.check_room(*tenant_, descriptors, kept_bytes);
-  shared_.metrics.turned_away += error.code != Code::ok;
+  shared_.metrics.refused += error.code != Code::ok;
   return error;
 }
 
@@ -222,7 +222,7 @@ void Connection::shed(const Error& why) {
   is_shed_ = true;
   protocol_.shed(why);
   charge();
-  ++shared_.metrics.cut_for_memory;
+  ++shared_.metrics.dropped_for_memory;
   const std::string whose = tenant_->name.empty() ? "" : tenant_->name + ": ";
   if (const auto line = shared_.shed_log_limiter.pass(whose + why.message, Instant::clock::now()))
     os::log("stomp_connection_dropped", *line);

@@ -91,7 +91,7 @@ class Gateway::Loop final : public client::Reactor::Actor {
                                   .on_over = std::bind_front(&Loop::remove, this, id)};
     connections_.emplace(id, std::make_unique<Connection>(shared_, id, accepted, now, owner));
     if (shared_.unauthenticated.size() <= shared_.most_unauthenticated) return;
-    ++shared_.metrics.turned_away;
+    ++shared_.metrics.refused;
     remove(shared_.unauthenticated.first_to_drop());
   }
 

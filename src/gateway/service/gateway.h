@@ -11,8 +11,8 @@ namespace weir::gateway {
 
 /// Written by the gateway's thread, and read by any.
 struct Metrics {
-  std::atomic<std::uint64_t> connections, accepted, turned_away, events_taken, messages_sent, errors_sent;
-  std::atomic<std::uint64_t> descriptors, held_bytes, cut_for_memory;
+  std::atomic<std::uint64_t> connections, accepted, refused, events_taken, messages_sent, errors_sent;
+  std::atomic<std::uint64_t> descriptors, held_bytes, dropped_for_memory;
   UnreachableBrokers unreachable_brokers;
 };
 

@@ -103,7 +103,7 @@ Instant SessionAdapter::advance(Instant now) {
   drain_queue();
   if (const auto safe = acks_.take_safe(client_.transport.sent())) native_client_->core().confirm(*safe);
   update_pause();
-  repeats_reservation_ = MemoryReservation(client_.kept_bytes, native_client_->dedup_table_bytes());
+  dedup_reservation_ = MemoryReservation(client_.kept_bytes, native_client_->dedup_table_bytes());
 
   // A clean close needs everything confirmed. Failing that the session is dropped, and the rest comes again next time.
   const bool is_stuck = acks_.is_incomplete() || (client_.transport.is_closed() && acks_.is_holding_back());

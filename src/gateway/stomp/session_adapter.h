@@ -103,8 +103,8 @@ class SessionAdapter {
   client::SessionChannel* session_ = nullptr;
   std::map<SubscriptionId, Kept> subscriptions_;
   SubscriptionId last_number_ = 0;
-  std::deque<Change> changes_;             ///< Unanswered, in order.
-  MemoryReservation repeats_reservation_;  ///< For the native client's table of what it has had from each publisher.
+  std::deque<Change> changes_;           ///< Unanswered, in order.
+  MemoryReservation dedup_reservation_;  ///< For the native client's table of what it has had from each publisher.
   DeliveryQueue queue_;
   std::deque<Deferred> deferred_;
   std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.

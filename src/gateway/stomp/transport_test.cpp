@@ -66,7 +66,7 @@ TEST(Transport, ClosesOnAFrameThatBreaksTheRules) {
   }
 }
 
-TEST(Transport, TurnsAwayARequestThatNeverEnds) {
+TEST(Transport, RefusesARequestThatNeverEnds) {
   Transport transport;
   transport.on_received("GET /" + std::string(20'000, 'x'));
   EXPECT_TRUE(transport.is_closed());

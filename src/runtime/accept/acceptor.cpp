@@ -112,10 +112,10 @@ void Acceptor::Loop::run() {
       if (port.accept_at <= now) accept_from(port, now);
     const bool has_served = serve(now);
     while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
-      ++metrics_.dropped_for_silence;
+      ++metrics_.dropped_for_timeout;
       drop(deadlines_.begin()->second);
     }
-    metrics_.waiting = pending_.size();
+    metrics_.pending = pending_.size();
     due = next_due(now, /*is_stuck=*/!has_served);
   }
 }
@@ -258,7 +258,7 @@ void Acceptor::Loop::read(Id id, PendingConnection& pending) {
       can_carry_data ? port_of(pending).listener.check_first_message(accepted.bytes) : FirstMessage::incomplete;
   if (first_message == FirstMessage::complete) return hand_over(id, pending);
   if (first_message == FirstMessage::garbage || pending.bytes_read > kMostBytes) {
-    ++metrics_.dropped_for_garbage;
+    ++metrics_.dropped_for_bad_input;
     return drop(id);
   }
   if (!watch(EPOLL_CTL_MOD, socket, EPOLLIN | EPOLLONESHOT, id)) drop(id);

@@ -36,7 +36,8 @@ struct Listener {
 
 /// Written by the acceptor's thread, and read by any.
 struct Metrics {
-  std::atomic<std::uint64_t> waiting, evicted, accept_failures, tls_failures, dropped_for_garbage, dropped_for_silence;
+  std::atomic<std::uint64_t> pending, evicted, accept_failures, tls_failures, dropped_for_bad_input,
+      dropped_for_timeout;
 };
 
 /// Accepts connections on all of a process's ports, and holds each as *pending* until it has finished its handshake and

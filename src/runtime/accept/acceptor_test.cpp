@@ -144,7 +144,7 @@ TEST_F(AcceptorTest, AFirstMessageThatNeverEndsIsCutShort) {
   Client endless = begin_handshake("127.0.0.1");
   endless.send(std::string(100'000, 'x'));
   EXPECT_TRUE(eventually([&] { return endless.has_been_dropped(); }));
-  EXPECT_EQ(metrics_.dropped_for_garbage, 1);
+  EXPECT_EQ(metrics_.dropped_for_bad_input, 1);
 }
 
 TEST_F(AcceptorTest, AcceptingResumesAfterDescriptorsRanOut) {

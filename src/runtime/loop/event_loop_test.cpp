@@ -272,9 +272,9 @@ TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAnIdleClientIsNot) {
       run_until([&] { return closed.contains(garbage) && closed.contains(late_garbage) && closed.contains(silent); }));
   EXPECT_FALSE(closed.contains(valid));
   EXPECT_EQ(accepted.size(), 2);
-  EXPECT_EQ(metrics.dropped_for_garbage, 1);
-  EXPECT_EQ(network().counters().dropped_for_garbage, 1);
-  EXPECT_EQ(metrics.dropped_for_silence, 1);
+  EXPECT_EQ(metrics.dropped_for_bad_input, 1);
+  EXPECT_EQ(network().counters().dropped_for_bad_input, 1);
+  EXPECT_EQ(metrics.dropped_for_timeout, 1);
 }
 
 TEST_F(EventLoopTest, AFloodingClientDoesNotStarveAnother) {
@@ -290,7 +290,7 @@ TEST_F(EventLoopTest, AFloodingClientDoesNotStarveAnother) {
   EXPECT_LT(frames[flood_in].size(), 10'000);
 }
 
-TEST_F(EventLoopTest, ClientsBeyondTheLimitAreTurnedAway) {
+TEST_F(EventLoopTest, ClientsBeyondTheLimitAreRefused) {
   start({.most_connections = 2});
   connect();
   const ConnectionId extra = network().dial(address.text());

@@ -58,7 +58,7 @@ void TcpNetwork::attach(Connection& connection, os::Descriptor socket) {
 
 ConnectionId TcpNetwork::dial_for_client(std::string_view address) {
   const bool has_room = connections() < options_.most_connections;
-  counters_.turned_away += !has_room;
+  counters_.refused += !has_room;
   return dial(has_room ? address : "", Port::client);  // Dialling an empty address fails at once.
 }
 
@@ -106,7 +106,7 @@ void TcpNetwork::take_accepted(Port port, Receiver& receiver) {
     const std::shared_ptr<accept::AcceptedConnection> accepted = std::move(queue.front());
     queue.pop_front();
     if (connections() >= options_.most_connections + (port == Port::peer ? options_.more_for_peers : 0)) {
-      ++counters_.turned_away;
+      ++counters_.refused;
       continue;
     }
     ++counters_.accepted;
@@ -239,7 +239,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
     counters_.bytes_read += bytes.size() - before;
   }
   if (!report_frames(connection, bytes, receiver)) {
-    ++counters_.dropped_for_garbage;
+    ++counters_.dropped_for_bad_input;
     return drop(connection, receiver);
   }
   connection.unreported = is_input_suspended(connection) && !bytes.empty();

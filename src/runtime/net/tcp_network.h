@@ -49,7 +49,7 @@ class TcpNetwork final : public Network {
 
   struct Counters {
     std::uint64_t reads = 0, writes = 0, bytes_read = 0, bytes_written = 0;
-    std::uint64_t accepted = 0, turned_away = 0, dropped_for_garbage = 0, tls_failures = 0;
+    std::uint64_t accepted = 0, refused = 0, dropped_for_bad_input = 0, tls_failures = 0;
   };
 
   /// Poller tags below this are free for others.
