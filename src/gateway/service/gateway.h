@@ -3,7 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "gateway/service/stalls.h"
+#include "gateway/service/unreachable_brokers.h"
 #include "runtime/accept/acceptor.h"
 #include "weir/client_options.h"
 
@@ -11,36 +11,38 @@ namespace weir::gateway {
 
 /// Written by the gateway's thread, and read by any.
 struct Metrics {
-  std::atomic<std::uint64_t> connections, accepted, turned_away, events_taken, messages_sent, errors_sent;
-  std::atomic<std::uint64_t> descriptors, held_bytes, cut_for_memory;
-  Stalls stalls;
+  std::atomic<std::uint64_t> connections, accepted, refused, events_taken, messages_sent, errors_sent;
+  std::atomic<std::uint64_t> descriptors, held_bytes, dropped_for_memory;
+  UnreachableBrokers unreachable_brokers;
 };
 
 struct Options {
-  /// Asks the broker whether a credential is good. It is called on the gateway's thread, and may answer on any.
-  /// The verdict comes with `on_seen` if the broker knows the credential, and otherwise once etcd has answered.
+  /// Asks the broker whether a credential is valid. It is called on the gateway's thread, and may call back on any.
+  /// `on_started` is called when the broker begins the check. `done` follows at once if the broker knows the
+  /// credential, and otherwise when etcd has answered.
   using Authenticate =
-      std::function<void(std::string credential, std::function<void()> on_seen, std::function<void(Error)> verdict)>;
+      std::function<void(std::string credential, std::function<void()> on_started, std::function<void(Error)> done)>;
 
   std::string broker;     ///< The name of the broker that it runs in.
   ClientOptions cluster;  ///< How to reach that broker as a native client.
-  tls::Context tls;       ///< For callers, if the cluster is secure.
+  tls::Context tls;       ///< For STOMP clients, if the cluster is secure.
   Authenticate authenticate;
   std::size_t most_descriptors = 0, most_bytes = 0;
 };
 
-/// Serves STOMP on a thread of its own. To the broker beside it, it is only some more native clients.
+/// Serves STOMP on its own thread. The broker process owns it. It reaches the cluster only through native clients, so
+/// it needs nothing from the broker but the checking of credentials.
 class Gateway {
  public:
   Gateway(Options options, Metrics& metrics);
   ~Gateway();
 
-  /// For an Acceptor, which passes each connection to this gateway once it has said something.
+  /// Makes a listener for an Acceptor, which hands a connection to this gateway once its first bytes have arrived.
   accept::Listener listener(os::Descriptor socket);
 
  private:
-  class Porter;
-  std::unique_ptr<Porter> porter_;
+  class Loop;
+  std::unique_ptr<Loop> loop_;
 };
 
 }  // namespace weir::gateway
