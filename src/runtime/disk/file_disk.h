@@ -1,26 +1,29 @@
 #pragma once
 
 #include "ports/disk.h"
-#include "runtime/disk/kernel_writer.h"
+#include "runtime/disk/aio_writer.h"
 #include "runtime/disk/segment_reader.h"
 #include "runtime/disk/segment_writer.h"
 
 namespace weir::disk {
 
-/// The Disk as files in one folder. All that has been asked for is done as one round, and the next begins when it ends.
-/// The usual round, a single write into space that is ready, is left to the kernel; the others go to a thread.
-/// On a full disk everything waits, in order, until there is room.
+/// Implements Disk with one file for each segment, all in one folder. The broker process owns it, and only the event
+/// loop's thread calls it.
+///
+/// Requests are gathered into a batch, and one batch is in progress at a time. The usual batch is a single write into
+/// space that is already allocated, which goes to the kernel's AIO. Any other batch goes to a worker thread. While the
+/// disk is full, all requests wait in order.
 class FileDisk final : public Disk {
  public:
   struct Options {
-    int bell;  ///< An eventfd, rung when take_flushed() should be called.
+    int event_fd;  ///< An eventfd that is signalled when take_flushed() should be called.
     std::uint64_t segment_bytes;
     bool always_on_thread = false;
-    std::size_t recent_bytes = 32 << 20;  ///< So much of what was last written is read from memory.
+    std::size_t recent_bytes = 32 << 20;  ///< This much of the latest data is read from memory.
   };
 
   FileDisk(os::Descriptor folder, Options options);
-  /// Finishes what was asked, unless the disk is full.
+  /// Finishes all outstanding requests, unless the disk is full.
   ~FileDisk() override;
 
   std::vector<std::uint64_t> segments() override { return writer_.found_at_start(); }
@@ -32,43 +35,43 @@ class FileDisk final : public Disk {
   void flush(std::uint64_t token) override;
   std::uint64_t free_bytes() const override { return free_bytes_; }
 
-  /// The token of a flush that has ended since the last call. Never waits.
+  /// Returns the token of a flush that has completed since the last call. It never waits.
   std::optional<std::uint64_t> take_flushed();
 
  private:
-  struct Round {
+  struct Batch {
     std::vector<Write> writes;
-    std::vector<std::uint64_t> removals;  ///< Made after the writes, and nobody waits for them.
+    std::vector<std::uint64_t> removals;  ///< They follow the writes, and the flush does not wait for them.
     std::optional<std::uint64_t> token;
     bool is_busy = false;
   };
-  enum class With { nobody, kernel, thread };
+  enum class Executor { none, aio, thread };
 
-  void begin_round();
-  void give_round_to_thread();
-  bool has_round_ended();
-  void give_removal(std::uint64_t segment);
+  void begin_batch();
+  void post_batch_to_thread();
+  bool has_batch_ended();
+  void post_removal(std::uint64_t segment);
 
-  // On the thread:
+  // These two run on the worker thread.
   bool write_when_there_is_room(const Write& write);
-  void tend();
+  void do_housekeeping();
 
-  const int bell_;
+  const int event_fd_;
   SegmentWriter writer_;
   SegmentReader reader_;
   RecentPages recent_;
 
-  std::vector<std::pair<std::uint64_t, Buffer>> appends_;  ///< Of the next round.
-  Round next_, round_;
-  With with_ = With::nobody;
-  SegmentWriter::Space ready_;  ///< The thread's to change while it has the round.
-  Instant next_tending_;
-  std::uint64_t bytes_since_tending_ = 0, bytes_before_tending_ = 0;
+  std::vector<std::pair<std::uint64_t, Buffer>> appends_;  ///< They belong to the next batch.
+  Batch next_, current_;
+  Executor executor_ = Executor::none;
+  SegmentWriter::Space ready_;  ///< The worker may change this while it has the batch.
+  Instant next_housekeeping_;
+  std::uint64_t bytes_this_interval_ = 0, bytes_last_interval_ = 0;
 
   std::atomic<bool> thread_is_done_ = false, stopping_ = false;
   bool gave_up_ = false;
   std::atomic<std::uint64_t> free_bytes_;
-  std::optional<KernelWriter> kernel_;
+  std::optional<AioWriter> aio_;
   Worker worker_;
 };
 

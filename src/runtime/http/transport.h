@@ -20,7 +20,7 @@ class Transport {
   Socket& socket() { return socket_; }
   executor_type get_executor() { return socket_.get_executor(); }
 
-  /// Shakes hands, if `context` is for TLS, and calls `done` with an error code. Only a caller names a `host`.
+  /// Does the handshake, if `context` is for TLS, and calls `done` with an error code. Only a client names a `host`.
   template <class Done>
   void secure(const tls::Context& context, const std::string& host, Done done) {
     if (!context) return done(boost::system::error_code());
@@ -33,14 +33,20 @@ class Transport {
 
   template <class Buffers, class Done>
   void async_read_some(const Buffers& into, Done&& done) {
-    tls_ ? tls_->async_read_some(into, std::forward<Done>(done))
-         : socket_.async_read_some(into, std::forward<Done>(done));
+    if (tls_) {
+      tls_->async_read_some(into, std::forward<Done>(done));
+    } else {
+      socket_.async_read_some(into, std::forward<Done>(done));
+    }
   }
 
   template <class Buffers, class Done>
   void async_write_some(const Buffers& from, Done&& done) {
-    tls_ ? tls_->async_write_some(from, std::forward<Done>(done))
-         : socket_.async_write_some(from, std::forward<Done>(done));
+    if (tls_) {
+      tls_->async_write_some(from, std::forward<Done>(done));
+    } else {
+      socket_.async_write_some(from, std::forward<Done>(done));
+    }
   }
 
  private:
