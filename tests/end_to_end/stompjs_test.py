@@ -41,7 +41,7 @@ class StompJs(SecureTest):
         self.up_secure(brokers=2, sites=2)
         self.run_node("wss", NODE_EXTRA_CA_CERTS=self.ca, WEIR_PASSCODE=self.tenant("add", "acme", "--rights", "publish,subscribe"))
         wait_until(lambda: self.metric("connections") == 0, "the connections to end")
-        expected = {"connections_accepted_total": 10, "turned_away_total": 0, "sends_total": 7, "messages_total": 5,
+        expected = {"connections_accepted_total": 10, "connections_refused_total": 0, "sends_total": 7, "messages_total": 5,
                     "errors_total": 2}
         self.assertEqual({name: self.metric(name) for name in expected}, expected)
 
