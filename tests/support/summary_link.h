@@ -28,8 +28,17 @@ struct Link {
   std::size_t send(const std::function<void()>& after_each = [] {}) {
     std::size_t puts = 0, drops = 0;
     summary->take_changes(
-        [&](EntryId id, const Term& term) { WEIR_CHECK(drops == 0), put(id, term), ++puts, after_each(); },
-        [&](EntryId id) { drop(id), ++drops, after_each(); });
+        [&](EntryId id, const Term& term) {
+          WEIR_CHECK(drops == 0);
+          put(id, term);
+          ++puts;
+          after_each();
+        },
+        [&](EntryId id) {
+          drop(id);
+          ++drops;
+          after_each();
+        });
     return puts + drops;
   }
 
@@ -41,7 +50,10 @@ struct Link {
 
   /// Works until nothing is left to narrow, moving `now` along.
   void settle(Instant& now) {
-    for (Instant next = now; next != kNever; send()) now = next, next = summary->work(now);
+    for (Instant next = now; next != kNever; send()) {
+      now = next;
+      next = summary->work(now);
+    }
   }
 
   bool admits(const Event& event) const {

@@ -20,7 +20,8 @@ TEST(Bound, AConfinedFilterAcceptsWhatBothDo) {
     for (const Event& event : events) {
       const bool allowed = outer_filter.accepts(event.view()), wanted = inner_filter.accepts(event.view());
       ASSERT_EQ(confined.accepts(event.view()), allowed && wanted);
-      accepted += allowed && wanted, kept_out += wanted && !allowed;
+      accepted += allowed && wanted;
+      kept_out += wanted && !allowed;
     }
   }
   EXPECT_GT(accepted, 1000u);

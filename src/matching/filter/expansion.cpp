@@ -45,7 +45,11 @@ bool differ_in_one_set(const Term& a, const Term& b) {
   });
 }
 
-bool is_one_step(Bytes steps) { return !steps.empty() && (Step::take(steps), steps.empty()); }
+bool is_one_step(Bytes steps) {
+  if (steps.empty()) return false;
+  Step::take(steps);
+  return steps.empty();
+}
 
 class Expander {
  public:
@@ -96,9 +100,11 @@ class Expander {
       case Op::member:
         return narrow_to_members(terms, step);
       case Op::range:
-        return step.type == Facet::number ? narrow_to_numbers(terms, step) : narrow_to_strings(terms, step);
+        if (step.type == Facet::number) return narrow_to_numbers(terms, step);
+        return narrow_to_strings(terms, step);
       case Op::like:
-        return step.negated ? narrow_to_type(terms, step) : narrow_to_pattern(terms, step);
+        if (step.negated) return narrow_to_type(terms, step);
+        return narrow_to_pattern(terms, step);
     }
   }
 
@@ -152,7 +158,8 @@ class Expander {
       if (step.type != Facet::boolean) return narrow_to_type(terms, step);
       for (const bool value : {false, true})
         if (!members.contains(Literal::of(value))) set.keys.push_back(value);
-      return set.keys.empty() ? terms.clear() : require(terms, std::move(set));
+      if (set.keys.empty()) return terms.clear();
+      return require(terms, std::move(set));
     }
     set.keys.reserve(members.size());
     for (std::size_t i = 0; i < members.size(); ++i) {
@@ -241,9 +248,14 @@ class Expander {
   /// False if the term can no longer accept anything.
   bool intersect(Term& term, Constraint&& added) {
     const auto held = std::ranges::lower_bound(term.constraints, added.dimension, {}, &Constraint::dimension);
-    if (held == term.constraints.end() || held->dimension != added.dimension)
-      return term.constraints.insert(held, std::move(added)), true;
-    if (added.dimension.facet == Facet::infix) return exact_ = false, true;  // One string can hold both.
+    if (held == term.constraints.end() || held->dimension != added.dimension) {
+      term.constraints.insert(held, std::move(added));
+      return true;
+    }
+    if (added.dimension.facet == Facet::infix) {  // One string can hold both.
+      exact_ = false;
+      return true;
+    }
     if (!held->is_set() && !added.is_set()) {
       held->interval = {std::max(held->interval.low, added.interval.low),
                         std::min(held->interval.high, added.interval.high)};

@@ -50,7 +50,8 @@ Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled) {
 
 Result<Filter> Filter::parse(Bytes selector) {
   thread_local Buffer term, remainder;  // Never large, since a plain selector is not.
-  term.clear(), remainder.clear();
+  term.clear();
+  remainder.clear();
   if (encode_if_plain(selector, term, remainder)) return Filter(term.view(), remainder.view());
   Buffer program;
   if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;

@@ -85,7 +85,9 @@ void Lexer::read_word() {
       case folded("is"): return Token::is;
       case folded("null"): return Token::null;
       case folded("true"):
-      case folded("false"): return value_ = Literal::of(word == folded("true")), Token::literal;
+      case folded("false"): 
+        value_ = Literal::of(word == folded("true"));
+        return Token::literal;
       default: return Token::name;
         // clang-format on
     }
@@ -137,7 +139,10 @@ void Lexer::read_quoted(char quote) {
   bool doubled = false;
   for (++at_; peek() != quote || peek(1) == quote; ++at_) {
     if (at_ >= text_.size()) return fail(start_, "this quote is never closed");
-    if (peek() == quote) doubled = true, ++at_;
+    if (peek() == quote) {
+      doubled = true;
+      ++at_;
+    }
   }
   Bytes inside = text_.substr(start_ + 1, at_++ - start_ - 1);
   if (doubled) {
@@ -152,7 +157,9 @@ void Lexer::read_quoted(char quote) {
 void Lexer::read_symbol() {
   const auto is = [&](Bytes symbol, Token token) {
     if (peek() != symbol[0] || (symbol.size() > 1 && peek(1) != symbol[1])) return false;
-    return at_ += symbol.size(), token_ = token, true;
+    at_ += symbol.size();
+    token_ = token;
+    return true;
   };
   if (!(is(",", Token::comma) || is("(", Token::open) || is(")", Token::close) || is("=", Token::equal) ||
         is("<>", Token::unequal) || is("<=", Token::at_most) || is("<", Token::less) || is(">=", Token::at_least) ||

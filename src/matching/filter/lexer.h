@@ -45,7 +45,11 @@ class Lexer {
   const Literal& value() const { return value_; }
 
   void advance();
-  bool take(Token token) { return token_ == token && (advance(), true); }
+  bool take(Token token) {
+    if (token_ != token) return false;
+    advance();
+    return true;
+  }
 
   void fail(std::size_t place, std::string_view problem, Code code = Code::invalid_filter);
   const Error& error() const { return error_; }

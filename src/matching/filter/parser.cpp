@@ -100,7 +100,8 @@ class Parser {
     const bool below = (comparison == Token::less || comparison == Token::at_most) != negated;
     const bool closed = (comparison == Token::at_most || comparison == Token::at_least) != negated;
     Range range{.low = value, .high = value};
-    (below ? range.high_end : range.low_end) = closed ? Range::End::closed : Range::End::open;
+    Range::End& end = below ? range.high_end : range.low_end;
+    end = closed ? Range::End::closed : Range::End::open;
     within(attribute, range);
   }
 
@@ -195,7 +196,11 @@ class Parser {
     Step::close(out_, opened);
   }
 
-  bool expect(Token token, std::string_view problem) { return lexer_.take(token) || (fail(problem), false); }
+  bool expect(Token token, std::string_view problem) {
+    if (lexer_.take(token)) return true;
+    fail(problem);
+    return false;
+  }
   void fail(std::string_view problem) { lexer_.fail(lexer_.place(), problem); }
   bool exceeds(std::size_t count, std::size_t limit, std::string_view what) {
     if (count > limit) lexer_.fail(lexer_.place(), fmt::format("more than {} {}", limit, what), Code::filter_too_large);

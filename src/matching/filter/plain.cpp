@@ -58,9 +58,13 @@ class PlainReader {
       case Token::at_most:
         return read_number(high);
       case Token::greater:
-        return read_number(low) && (low = std::nextafter(low, kInfinity), true);
+        if (!read_number(low)) return false;
+        low = std::nextafter(low, kInfinity);
+        return true;
       case Token::less:
-        return read_number(high) && (high = std::nextafter(high, -kInfinity), true);
+        if (!read_number(high)) return false;
+        high = std::nextafter(high, -kInfinity);
+        return true;
       default:
         return false;
     }
@@ -103,7 +107,10 @@ class PlainReader {
     Key* const first = keys_.data() + keys_.size();
     for (const Literal& member : members_) keys_.push_back(member.key());
     Key* last = keys_.data() + keys_.size();
-    if (last - first > 1) std::sort(first, last), last = std::unique(first, last);
+    if (last - first > 1) {
+      std::sort(first, last);
+      last = std::unique(first, last);
+    }
     return {reinterpret_cast<const char*>(first), (last - first) * sizeof(Key)};
   }
 
@@ -119,7 +126,9 @@ class PlainReader {
 bool encode_if_plain(Bytes selector, Buffer& term, Buffer& remainder) {
   if (selector.size() > kMostBytes) return false;
   PlainReader reader(selector, remainder);
-  return reader.read() && (reader.encode(term), true);
+  if (!reader.read()) return false;
+  reader.encode(term);
+  return true;
 }
 
 }  // namespace weir

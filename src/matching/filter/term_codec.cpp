@@ -54,8 +54,14 @@ void ConstraintView::encode(Buffer& out) const {
   to = std::copy(attribute.begin(), attribute.end(), to);
   *to++ = static_cast<char>(static_cast<int>(facet) | is_set * kIsSet | has_low * kHasLow | has_high * kHasHigh);
   if (has_length(facet)) *to++ = static_cast<char>(length);
-  if (has_low) store(to, interval.low), to += sizeof(double);
-  if (has_high) store(to, interval.high), to += sizeof(double);
+  if (has_low) {
+    store(to, interval.low);
+    to += sizeof(double);
+  }
+  if (has_high) {
+    store(to, interval.high);
+    to += sizeof(double);
+  }
   if (is_set) to = std::copy(keys.begin(), keys.end(), store_varint(to, keys.size() / sizeof(Key)));
   out.commit_to(to);
 }

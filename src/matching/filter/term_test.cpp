@@ -35,7 +35,8 @@ TEST(Term, NoEventContradictsCoversOverlapsOrHull) {
     ASSERT_TRUE(covers(both, a) && covers(both, b));
     ASSERT_TRUE(decodes(a) && decodes(both));
     const bool a_covers = covers(a, b), overlap = overlaps(a, b);
-    covered += a_covers, apart += !overlap;
+    covered += a_covers;
+    apart += !overlap;
     const Filter filter = Filter::of(both);
     for (const Event& event : events) {
       const bool in_a = a.accepts(event.view()), in_b = b.accepts(event.view());

@@ -23,7 +23,10 @@ class Bucket {
   Tree& tree(LayoutId layout) {
     for (Tree& tree : trees())
       if (tree.layout == layout) return tree;
-    if (empty()) return only_.layout = layout, only_;
+    if (empty()) {
+      only_.layout = layout;
+      return only_;
+    }
     resize(trees().size() + 1);
     return several().back() = {key(), 0, layout};
   }

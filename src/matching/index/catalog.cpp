@@ -8,7 +8,9 @@ namespace {
 
 void assign_columns(Layout& layout, GateSlots& slots, std::span<const Use> uses) {
   static constexpr const Positions *kSpare = &Positions::kZero, *kPassing = &Positions::kBeyondAll;
-  layout.positions.fill(&kSpare), layout.signs.fill(1), slots.fill(0);
+  layout.positions.fill(&kSpare);
+  layout.signs.fill(1);
+  slots.fill(0);
   Geometry& geometry = layout.geometry;
   for (const Role role : {Role::band, Role::floor, Role::ceiling, Role::required}) {
     for (std::size_t i = 0; i < uses.size(); ++i) {
@@ -27,7 +29,8 @@ void assign_columns(Layout& layout, GateSlots& slots, std::span<const Use> uses)
   }
   for (std::size_t i = 0; i < uses.size(); ++i) {
     if (uses[i].role != Role::ticked) continue;
-    layout.positions[layout.first_columns[i] = geometry.columns++] = &kPassing;
+    layout.first_columns[i] = geometry.columns;
+    layout.positions[geometry.columns++] = &kPassing;
     layout.ballots.push_back(layout.axes[i]->ballot.get());
   }
   // It is by their bounds that a search tells the lanes in use from the rest.
@@ -57,7 +60,8 @@ bool serves(const Layout& layout, std::span<const Use> uses) {
 
 constexpr Positions all_at(float position) {
   Positions positions;
-  positions.rounded.fill(position), positions.exact.fill(position);
+  positions.rounded.fill(position);
+  positions.exact.fill(position);
   return positions;
 }
 
@@ -101,8 +105,13 @@ Layout& Catalog::find_or_add_layout(std::span<const Use> uses) {
 }
 
 Layout& Catalog::add_layout(std::span<const Use> uses) {
-  if (free_ids_.empty()) free_ids_.push_back(layouts_.size()), layouts_.emplace_back(), gate_slots_.emplace_back();
-  Layout& layout = *(layouts_[free_ids_.back()] = std::make_unique<Layout>());
+  if (free_ids_.empty()) {
+    free_ids_.push_back(layouts_.size());
+    layouts_.emplace_back();
+    gate_slots_.emplace_back();
+  }
+  layouts_[free_ids_.back()] = std::make_unique<Layout>();
+  Layout& layout = *layouts_[free_ids_.back()];
   layout.id = free_ids_.back();
   free_ids_.pop_back();
   layout.signature = signature_.view();
@@ -162,15 +171,23 @@ Axis& Catalog::acquire(const Use& use) {
   Axis* axis = find(*use.dimension, use.origin);
   if (!axis) {
     auto& attribute = attributes_[use.dimension->attribute];
-    if (!attribute) attribute = std::make_unique<Attribute>(), attribute->serial = ++version_;
+    if (!attribute) {
+      attribute = std::make_unique<Attribute>();
+      attribute->serial = ++version_;
+    }
     axis = attribute->axes.emplace_back(std::make_unique<Axis>(*use.dimension, use.origin, pool_)).get();
-    if (!free_slots_.empty() && use.dimension->facet != Facet::presence)
-      axis->slot = free_slots_.back(), free_slots_.pop_back();
+    if (!free_slots_.empty() && use.dimension->facet != Facet::presence) {
+      axis->slot = free_slots_.back();
+      free_slots_.pop_back();
+    }
   }
   ++axis->layouts;
   axis->placing_layouts += is_placing(use.role);
   if (use.role == Role::ticked) {
-    if (!axis->ballot) axis->ballot = std::make_unique<Ballot>(), balloted_.push_back(axis);
+    if (!axis->ballot) {
+      axis->ballot = std::make_unique<Ballot>();
+      balloted_.push_back(axis);
+    }
     ++axis->ballot->layouts;
   }
   return *axis;
@@ -178,12 +195,18 @@ Axis& Catalog::acquire(const Use& use) {
 
 void Catalog::release(Axis& axis, Role role) {
   axis.placing_layouts -= is_placing(role);
-  if (role == Role::ticked && --axis.ballot->layouts == 0) axis.ballot.reset(), std::erase(balloted_, &axis);
+  if (role == Role::ticked && --axis.ballot->layouts == 0) {
+    axis.ballot.reset();
+    std::erase(balloted_, &axis);
+  }
   if (--axis.layouts > 0) return;
   if (axis.slot) free_slots_.push_back(axis.slot);
   const auto attribute = attributes_.find(axis.dimension.attribute);
   std::erase_if(attribute->second->axes, [gone = &axis](const auto& sibling) { return sibling.get() == gone; });
-  if (attribute->second->axes.empty()) attributes_.erase(attribute), ++version_;
+  if (attribute->second->axes.empty()) {
+    attributes_.erase(attribute);
+    ++version_;
+  }
 }
 
 }  // namespace weir::match

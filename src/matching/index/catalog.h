@@ -34,7 +34,10 @@ struct alignas(64) Positions {
   std::array<float, Matches::kMostEvents> rounded;
   std::array<double, Matches::kMostEvents> exact;
 
-  void set(std::size_t event, double position) { rounded[event] = static_cast<float>(exact[event] = position); }
+  void set(std::size_t event, double position) {
+    exact[event] = position;
+    rounded[event] = static_cast<float>(position);
+  }
 
   static const Positions kNowhere, kZero, kBeyondAll;
 };

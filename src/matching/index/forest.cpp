@@ -88,22 +88,30 @@ std::size_t Forest::choose_child(const Tree& tree, Geometry& geometry, Node& nod
 void Forest::descend(std::span<Descent> descents, Geometry& geometry, const Row& row) {
   const std::size_t columns = geometry.columns;
   for (auto& [tree, beside, node, overwrote] : descents)
-    if (node && node != tree->root && !encloses(at(node), row)) prefetch_node(pool_, node = at(node).parent, columns);
+    if (node && node != tree->root && !encloses(at(node), row)) {
+      node = at(node).parent;
+      prefetch_node(pool_, node, columns);
+    }
   for (auto& [tree, beside, node, overwrote] : descents) {
     for (std::size_t c = 0; c < kGateColumns; ++c) tree->gate[c] = std::min(tree->gate[c], row[c]);
-    if (!node || (!is_leaf(node) && node != tree->root && !encloses(at(node), row)))
-      prefetch_node(pool_, node = tree->root, columns, tree->root_capacity);
+    if (!node || (!is_leaf(node) && node != tree->root && !encloses(at(node), row))) {
+      node = tree->root;
+      prefetch_node(pool_, node, columns, tree->root_capacity);
+    }
   }
 
-  for (bool moved = true; std::exchange(moved, false);)
+  for (bool moved = true; moved;) {
+    moved = false;
     for (auto& [tree, beside, node, overwrote] : descents) {
       if (is_leaf(node)) continue;
       Node& inner = at(node);
       const std::size_t lane = choose_child(*tree, geometry, inner, row);
-      prefetch_node(pool_, node = inner.links()[lane], columns);
+      node = inner.links()[lane];
+      prefetch_node(pool_, node, columns);
       for (std::size_t c = 0; c < columns; ++c) inner.column(c)[lane] = std::min(inner.column(c)[lane], row[c]);
       moved = true;
     }
+  }
 }
 
 void Forest::overwrite(Tree& tree, Node& leaf, std::uint32_t handle, const Lane& lane) {
@@ -137,8 +145,12 @@ void Forest::split(Tree& tree, Geometry& geometry, Node& node, const Lane& added
   const auto for_each_leaving = [&](auto act) {
     for (unsigned rest = leaving; rest; rest &= rest - 1) act(lanes[std::countr_zero(rest)].entry);
   };
-  for_each_leaving(
-      [&](Entry entry) { node.height ? prefetch_line(&at(entry.link)) : records_.prefetch(entry.handle()); });
+  for_each_leaving([&](Entry entry) {
+    if (node.height > 0)
+      prefetch_line(&at(entry.link));
+    else
+      records_.prefetch(entry.handle());
+  });
   clear_lanes(node);
   for (std::size_t i = 0; i < lanes.size(); ++i) append_lane(leaving >> i & 1 ? sibling : node, lanes[i]);
   if (node.height == 0) for_each_leaving([&](Entry entry) { records_[entry.handle()].prefetch_leaves(); });
@@ -186,7 +198,11 @@ void Forest::erase(Tree& tree, Geometry& geometry, Node& leaf, std::uint32_t han
   const bool was_least = holds_a_least_bound(leaf, lane);
   remove_lane(leaf, lane);
   if (leaf.parent && leaf.count < kSparsestLeaf) return dissolve(tree, geometry, leaf);
-  if (leaf.count == 0) return tree.root = 0, free_node(leaf);
+  if (leaf.count == 0) {
+    tree.root = 0;
+    free_node(leaf);
+    return;
+  }
   if (was_least) tighten(tree, &leaf);
   if (leaf.capacity > kSmallestRoot && leaf.count <= leaf.capacity / 4) resize_root(tree, leaf.capacity / 2);
 }
@@ -242,7 +258,9 @@ Node& Forest::make_node(const Tree& tree, std::size_t columns, std::size_t capac
   const Pool::Line first = pool_.allocate(before + Pool::lines_for(Node::searched_bytes(columns, capacity)));
   const NodeId id = 2 * (first + before) + (height == 0);
   Node& node = *new (&at(id)) Node{.key = tree.key, .id = id, .layout = tree.layout};
-  node.columns = columns, node.capacity = capacity, node.height = height;
+  node.columns = columns;
+  node.capacity = capacity;
+  node.height = height;
   clear_lanes(node);
   return node;
 }

@@ -10,10 +10,15 @@ namespace weir::match {
 class Hurdle {
  public:
   /// Ask once for each group.
-  bool is_up() { return groups_down_ == 0 || (--groups_down_, false); }
+  bool is_up() {
+    if (groups_down_ == 0) return true;
+    --groups_down_;
+    return false;
+  }
 
   void count(std::size_t tried, std::size_t passed) {
-    tried_ += tried, passed_ += passed;
+    tried_ += tried;
+    passed_ += passed;
     if (tried_ < kSample) return;
     if (3 * passed_ > 2 * tried_) groups_down_ = kGroupsDown;
     tried_ = passed_ = 0;

@@ -57,8 +57,10 @@ class Twins {
     Held& held = replaced ? held_[*replaced] : held_.emplace_back(Held{.tag = next_tag_++});
     held.filter = as_term ? Filter::of(terms[0]) : filter;
     for (Index& index : indexes_) {
-      if (replaced)
-        as_term ? index.replace(held.handle, terms[0]) : index.replace(held.handle, filter);
+      if (replaced && as_term)
+        index.replace(held.handle, terms[0]);
+      else if (replaced)
+        index.replace(held.handle, filter);
       else if (!as_term && held_.size() > 1 && held.tag % 2)
         held.handle = index.add_beside(held_[held.tag % (held_.size() - 1)].handle, filter, held.tag);
       else
@@ -85,7 +87,8 @@ class Twins {
       ASSERT_EQ(index.size(), held_.size());
       ASSERT_EQ(matches(index, event.bytes()), found) << "the order must not depend on the processor";
     }
-    std::ranges::sort(found), std::ranges::sort(expected);
+    std::ranges::sort(found);
+    std::ranges::sort(expected);
     ASSERT_EQ(found, expected);
   }
 
@@ -265,7 +268,8 @@ TEST(Index, HoldsFiltersThatAcceptEverythingOrNothing) {
   Index index;
   const Index::Handle all = index.add(Filter::everything(), 1), none = index.add(Filter(), 2);
   EXPECT_THAT(matches(index, Event().bytes()), ElementsAre(1));
-  index.remove(all), index.remove(none);
+  index.remove(all);
+  index.remove(none);
   EXPECT_THAT(matches(index, Event().bytes()), IsEmpty());
 }
 

@@ -32,7 +32,8 @@ struct Sse2 {
         passed = _mm_and_ps(passed, _mm_cmple_ps(bounds, value));
         tied = _mm_or_ps(tied, _mm_cmpeq_ps(bounds, value));
       }
-      lanes.passed |= _mm_movemask_ps(passed) << first, lanes.tied |= _mm_movemask_ps(tied) << first;
+      lanes.passed |= _mm_movemask_ps(passed) << first;
+      lanes.tied |= _mm_movemask_ps(tied) << first;
     }
     return lanes;
   }

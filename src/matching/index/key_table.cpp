@@ -36,14 +36,16 @@ Bucket& KeyTable::find_or_add(Key key) {
   if (Bucket& found = find(key); !found.empty()) return found;
   const std::uint64_t hash = hash_of(key);
   while (segment_of(hash)->size >= (mask_ + 1) * 5 / 8) grow(hash);
-  count_in(key), ++size_;
+  count_in(key);
+  ++size_;
   return find(key) = Bucket(key);
 }
 
 // Closes the gap with later buckets that were pushed past it, so that there are no tombstones.
 void KeyTable::erase(Bucket& bucket) {
   Segment* segment = segment_of(hash_of(bucket.key()));
-  --segment->size, --size_;
+  --segment->size;
+  --size_;
   Bucket* slots = segment->slots();
   std::size_t gap = &bucket - slots;
   for (std::size_t at = (gap + 1) & mask_; !slots[at].empty(); at = (at + 1) & mask_) {

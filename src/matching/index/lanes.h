@@ -27,7 +27,8 @@ inline void read_lane(Node& node, std::size_t at, Lane& lane) {
 inline Entry entry_at(Node& leaf, std::size_t at) { return {leaf.links()[at], leaf.notes()[at]}; }
 
 inline void write_entry(Node& leaf, std::size_t at, Entry entry) {
-  leaf.links()[at] = entry.link, leaf.notes()[at] = entry.note;
+  leaf.links()[at] = entry.link;
+  leaf.notes()[at] = entry.note;
 }
 
 inline void write_lane(Node& node, std::size_t at, const Lane& lane) {

@@ -74,7 +74,10 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
   settle_doubts(matches);
   matches.events_ = count_;
   readout_.clear();
-  search_.probes.clear(), search_.inner.clear(), search_.leaves.clear(), search_.hits.clear();
+  search_.probes.clear();
+  search_.inner.clear();
+  search_.leaves.clear();
+  search_.hits.clear();
 }
 
 // Writes the probe and its visit whether or not the gate is open, as a branch on that could not be foreseen.
@@ -94,8 +97,10 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
     passed = _mm_and_ps(passed, _mm_cmpord_ps(more, more));
   }
   const bool open = _mm_movemask_ps(passed) == 0xf;
-  probe->layout = &layout, probe->event = event;
-  probe->columns = layout.geometry.columns, probe->capacity = tree.root_capacity;
+  probe->layout = &layout;
+  probe->event = event;
+  probe->columns = layout.geometry.columns;
+  probe->capacity = tree.root_capacity;
 
   Scratch<Visit>& queue = is_leaf(tree.root) ? search_.leaves : search_.inner;
   Visit* visit = queue.room(1);
@@ -145,7 +150,10 @@ void Lookup::heed_ticks() {
 
 void Lookup::break_ties() {
   Hit **first = hits_.room(search_.hits.size()), **end = first;
-  for (Hit& hit : search_.hits) *end = &hit, end += hit.tied != 0;
+  for (Hit& hit : search_.hits) {
+    *end = &hit;
+    end += hit.tied != 0;
+  }
   end = std::remove_if(first, end, [&](const Hit* hit) { return is_unrounded(search_.probes[hit->visit.probe]); });
 
   for (const Hit* hit : std::span(first, end)) {
@@ -163,9 +171,14 @@ void Lookup::collect(Matches& matches) {
   std::array<std::uint32_t, Matches::kMostEvents + 1> places;
   std::fill_n(places.begin(), count_ + 1, 0);
   std::fill_n(matches.starts_.begin(), count_ + 1, 0);
-  for (const Hit& hit : search_.hits) ++places[hit.event + 1], matches.starts_[hit.event + 1] += count_lanes(hit.lanes);
-  for (std::size_t event = 0; event < count_; ++event)
-    places[event + 1] += places[event], matches.starts_[event + 1] += matches.starts_[event];
+  for (const Hit& hit : search_.hits) {
+    ++places[hit.event + 1];
+    matches.starts_[hit.event + 1] += count_lanes(hit.lanes);
+  }
+  for (std::size_t event = 0; event < count_; ++event) {
+    places[event + 1] += places[event];
+    matches.starts_[event + 1] += matches.starts_[event];
+  }
   while (observer_ && count_ > 1 && matches.starts_[count_] > kMostObservedMatches) --count_;
   const std::size_t hits = places[count_];
   Hit** sorted = hits_.room(search_.hits.size());
@@ -181,8 +194,10 @@ void Lookup::collect(Matches& matches) {
 // after the one before. Places before the first wrap round, and so fall outside the span.
 void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step) {
   if (step < handles.size()) records_.prefetch(handles[step]);
-  if ((step -= kChecksApart) < handles.size()) records_[handles[step]].prefetch_check();
-  if ((step -= kChecksApart) < handles.size()) records_[handles[step]].check.prefetch_long_remainder();
+  step -= kChecksApart;
+  if (step < handles.size()) records_[handles[step]].prefetch_check();
+  step -= kChecksApart;
+  if (step < handles.size()) records_[handles[step]].check.prefetch_long_remainder();
 }
 
 // The gap between samples varies, so that no order of filters can have one tenant's work put down to another.
@@ -217,7 +232,10 @@ void Lookup::settle_doubts(Matches& matches) {
   Scratch<std::uint32_t>& tags = matches.tags_;
   if (std::accumulate(tags.begin(), tags.end(), 0u, std::bit_or()) < Entry::kDoubtful) return;
   std::uint32_t *first = doubtful_.room(tags.size()), *end = first;
-  for (const std::uint32_t link : tags) *end = link - Entry::kDoubtful, end += link >= Entry::kDoubtful;
+  for (const std::uint32_t link : tags) {
+    *end = link - Entry::kDoubtful;
+    end += link >= Entry::kDoubtful;
+  }
   const std::span<const std::uint32_t> handles(first, end);
   for (std::size_t step = 0; step < 3 * kChecksApart; ++step) prefetch_checks(handles, step);
 

@@ -35,7 +35,8 @@ struct Odds {
   [[gnu::always_inline]] void of(Bound bound, Number& odds) const {
     Number width = Number{} + 1, distance = width, low, high;
     for (std::size_t column = 0; column < geometry.first_threshold(); column += 2) {
-      bound(column, low), bound(column + 1, high);
+      bound(column, low);
+      bound(column + 1, high);
       width *= (-high - low) + kLeastWidth;
     }
     for (std::size_t column = geometry.first_threshold(); column < geometry.bounded(); ++column) {

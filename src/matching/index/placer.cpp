@@ -94,13 +94,19 @@ void Placer::place_row(Layout& layout, std::span<const Key> keys, Lane& lane, Li
     counterparts = &records_[like.handle].leaves()[placed];
   std::array<Forest::Descent, Forest::kTogether> descents;
   // A new tree can move others, whose addresses must then be taken again.
-  for (bool planted = true; std::exchange(planted, false);)
+  for (bool planted = true; planted;) {
+    planted = false;
     for (std::size_t i = 0; i < keys.size(); ++i) {
       Tree& tree = bucket_for(layout, keys[i]).tree(layout.id);
-      if (!tree.root) forest_.plant(tree, layout.geometry), ++layout.trees, planted = true;
+      if (!tree.root) {
+        forest_.plant(tree, layout.geometry);
+        ++layout.trees;
+        planted = true;
+      }
       const Node* beside = counterparts && counterparts[i] ? &node_at(pool_, counterparts[i]) : nullptr;
       descents[i] = {&tree, beside && beside->layout == layout.id && beside->key == keys[i] ? beside->id : 0};
     }
+  }
   forest_.insert(std::span(descents).first(keys.size()), layout.geometry, lane, like);
   for (std::size_t i = 0; i < keys.size(); ++i)
     if (descents[i].overwrote) counterparts[i] = 0;

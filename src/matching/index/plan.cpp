@@ -82,7 +82,8 @@ void Plan::choose_ticked(const Term& term, const Constraint* anchor, const Catal
 }
 
 void Plan::assign_roles(const Term& term, const Constraint* anchor, const Catalog& catalog) {
-  uses_.clear(), used_.clear();
+  uses_.clear();
+  used_.clear();
   exact = true;
   std::size_t columns = ticked_.empty() ? 0 : kMostBallots;
   for (const Constraint& constraint : term.constraints) {
@@ -110,7 +111,10 @@ void Plan::add_ticked(const Catalog& catalog) {
     used_.push_back(set == ticked_.end() ? nullptr : *set);
     if (set != ticked_.end()) ticked_.erase(set);
   }
-  for (const Constraint* set : ticked_) uses_.push_back({&set->dimension, Role::ticked}), used_.push_back(set);
+  for (const Constraint* set : ticked_) {
+    uses_.push_back({&set->dimension, Role::ticked});
+    used_.push_back(set);
+  }
 }
 
 void Plan::fill_ticks(const Constraint* set, Ballot& ballot, std::size_t column) {

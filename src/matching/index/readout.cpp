@@ -32,7 +32,8 @@ void Readout::read(std::span<const EventView> events) {
 
 void Readout::clear() {
   for (Axis* axis : axes_) axis->positions = axis->absent();
-  axes_.clear(), seeks_.clear();
+  axes_.clear();
+  seeks_.clear();
 }
 
 // Names are read once for each run of events that have the same shape.
@@ -75,7 +76,8 @@ template <class Visit>
   if (dimension.facet == Facet::number) {
     for_each_value(Facet::number, [](const EventView& event, Sighting at, Key& key) {
       const std::uint64_t cell = event.cell(at.index);
-      return key = number_key(at.type == Type::real ? number_of(cell) : static_cast<std::int64_t>(cell)), true;
+      key = number_key(at.type == Type::real ? number_of(cell) : static_cast<std::int64_t>(cell));
+      return true;
     });
   } else if (dimension.facet == Facet::text) {
     for_each_value(Facet::text, [](const EventView& event, Sighting at, Key& key) {
@@ -86,9 +88,13 @@ template <class Visit>
   } else {
     for_each_value(dimension.facet, [&](const EventView& event, Sighting at, Key& key) {
       // A string has many infixes, so this says only where it is. A column can but require that it is there.
-      if (dimension.facet == Facet::infix) return key = at.index, true;
+      if (dimension.facet == Facet::infix) {
+        key = at.index;
+        return true;
+      }
       const auto found = key_of(event.value(at.index, at.type), dimension.facet, dimension.length);
-      return key = found.value_or(0), found.has_value();
+      key = found.value_or(0);
+      return found.has_value();
     });
   }
 }
@@ -133,7 +139,10 @@ void Readout::seek(Axis& axis, const Attribute& attribute) {
 void Readout::sift(Axis& axis, std::size_t earlier_seeks) {
   const std::span<Seek> seeks(seeks_.begin() + earlier_seeks, seeks_.end());
   std::size_t kept = 0;
-  for (const Seek seek : seeks) seeks[kept] = seek, kept += seek.cursor.passes_sieve();
+  for (const Seek seek : seeks) {
+    seeks[kept] = seek;
+    kept += seek.cursor.passes_sieve();
+  }
   for (const Seek& seek : seeks.first(kept)) prefetch_line_far(seek.cursor.slots + seek.cursor.home);
   seeks_.commit_to(seeks.data() + kept);
   axis.sieve.count(seeks.size(), kept);

@@ -28,29 +28,48 @@ class alignas(32) Record {
     const std::size_t lines = Pool::lines_for((kHead + rows) * sizeof(NodeId));
     const Pool::Line line = lines * Pool::kLineBytes <= Pool::kMaxBlockBytes ? pool.allocate(lines) : 0;
     NodeId* larger = line ? reinterpret_cast<NodeId*>(pool[line]) : new NodeId[lines * kWordsInALine];
-    larger[kSize] = leaves().size(), larger[kCapacity] = lines * kWordsInALine - kHead, larger[kLine] = line;
+    larger[kSize] = leaves().size();
+    larger[kCapacity] = lines * kWordsInALine - kHead;
+    larger[kLine] = line;
     std::ranges::copy(leaves(), larger + kHead);
     drop_leaves(pool);
-    many_ = larger, count_ = kMany;
+    many_ = larger;
+    count_ = kMany;
   }
   void drop_leaves(Pool& pool) {
-    if (has_many()) many_[kLine] ? pool.free(many_[kLine], (kHead + many_[kCapacity]) / kWordsInALine) : delete[] many_;
+    if (has_many()) {
+      if (many_[kLine])
+        pool.free(many_[kLine], (kHead + many_[kCapacity]) / kWordsInALine);
+      else
+        delete[] many_;
+    }
     count_ = 0;
   }
   /// Room must have been reserved.
-  void push(NodeId leaf) { (has_many() ? many_[kHead + many_[kSize]++] : few_[count_++]) = leaf; }
+  void push(NodeId leaf) {
+    if (has_many())
+      many_[kHead + many_[kSize]++] = leaf;
+    else
+      few_[count_++] = leaf;
+  }
   NodeId pop() { return has_many() ? many_[kHead + --many_[kSize]] : few_[--count_]; }
 
   void moved(Entry entry, NodeId from, NodeId to) {
     const std::span<NodeId> all = leaves();
     const bool is_placed = entry.is_doubtful() && entry.place() < all.size() && all[entry.place()] == from;
-    (is_placed ? all[entry.place()] : *std::ranges::find(all, from)) = to;
+    NodeId& listed = is_placed ? all[entry.place()] : *std::ranges::find(all, from);
+    listed = to;
   }
 
   /// Takes all that `other` has, once this record has dropped its own leaves.
   void take(Record& other) {
-    check = std::move(other.check), tag = other.tag, doubt = other.doubt;
-    other.has_many() ? void(many_ = other.many_) : void(std::ranges::copy(other.few_, few_));
+    check = std::move(other.check);
+    tag = other.tag;
+    doubt = other.doubt;
+    if (other.has_many())
+      many_ = other.many_;
+    else
+      std::ranges::copy(other.few_, few_);
     count_ = std::exchange(other.count_, 0);
   }
 
@@ -60,7 +79,12 @@ class alignas(32) Record {
   bool upholds(EventView event) const {
     return doubt == Doubt::none || (doubt == Doubt::remainder ? check.confirms(event) : check.accepts(event));
   }
-  void prefetch_check() const { doubt == Doubt::remainder ? check.prefetch_remainder() : check.prefetch(); }
+  void prefetch_check() const {
+    if (doubt == Doubt::remainder)
+      check.prefetch_remainder();
+    else
+      check.prefetch();
+  }
 
   Filter check;           ///< Has the last word, if there is any doubt.
   std::uint32_t tag = 0;  ///< In a free record, the next free handle.
@@ -110,7 +134,8 @@ class Records {
     const bool reused = live_++ < issued_;
     const std::uint32_t handle = reused ? first_free_ : issue();
     Record& record = (*this)[handle];
-    first_free_ = std::exchange(record.tag, tag);
+    first_free_ = record.tag;
+    record.tag = tag;
     record.live = true;
     prefetch(first_free_);
     return handle;
@@ -119,8 +144,10 @@ class Records {
   void release(std::uint32_t handle) {
     Record& record = (*this)[handle];
     record.drop_leaves(pool_);
-    std::construct_at((std::destroy_at(&record), &record));
-    record.tag = std::exchange(first_free_, handle);
+    std::destroy_at(&record);
+    std::construct_at(&record);
+    record.tag = first_free_;
+    first_free_ = handle;
     --live_;
   }
 

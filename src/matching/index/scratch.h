@@ -23,7 +23,10 @@ class Scratch {
     return end_;
   }
   void commit_to(T* end) { end_ = end; }
-  void push(const T& item) { *room(1) = item, ++end_; }
+  void push(const T& item) {
+    *room(1) = item;
+    ++end_;
+  }
   void clear() { end_ = begin(); }
 
  private:

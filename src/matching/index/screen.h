@@ -37,7 +37,10 @@ class Screen {
 
  private:
   void set(const Axis& axis, float value) {
-    if (axis.slot) values_[axis.slot] = value, values_[axis.slot + 1] = -value;
+    if (axis.slot) {
+      values_[axis.slot] = value;
+      values_[axis.slot + 1] = -value;
+    }
   }
 
   const Catalog& catalog_;

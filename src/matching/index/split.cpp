@@ -55,8 +55,11 @@ unsigned choose_split(const Overflow& rows, const Odds& odds) {
     const Order order = order_by(rows, column);
     const Costs front = part_costs(rows, order.begin(), odds), back = part_costs(rows, order.rbegin(), odds);
     for (const std::size_t size : kSizes)
-      if (const double cost = front[size] + back[kRows - size]; cost < best_cost)
-        best_cost = cost, best_order = order, best_size = size;
+      if (const double cost = front[size] + back[kRows - size]; cost < best_cost) {
+        best_cost = cost;
+        best_order = order;
+        best_size = size;
+      }
   }
   unsigned part = 0;
   for (std::size_t i = best_size; i < kRows; ++i) part |= 1u << best_order[i];

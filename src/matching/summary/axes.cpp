@@ -79,7 +79,9 @@ Sketch Axes::sketch(const Demands& term) {
     count(axis, demand.keys);
     const double share = demand.keys.size() / axis.values;
     if (!axis.is_key || std::pair(share, demand.axis) > std::pair(best_share, sketch.key_axis)) continue;
-    best_share = share, sketch.key_axis = demand.axis, sketch.keys = demand.keys;
+    best_share = share;
+    sketch.key_axis = demand.axis;
+    sketch.keys = demand.keys;
   }
   for (const Demand& demand : term)
     if (demand.axis != sketch.key_axis || !has_choices(demand.axis)) add_side(sketch.box, demand);
@@ -183,7 +185,8 @@ void Axes::choose_keys() {
   double keys = 0;
   for (const std::size_t index : order) {
     Axis& axis = axes_[index];
-    axis.is_key = (keys += axis.values) <= max_keys_;
+    keys += axis.values;
+    axis.is_key = keys <= max_keys_;
     if (axis.is_key) finest_key_ = axis.values;
   }
   for (Axis& axis : axes_) axis.is_key &= !is_weak(axis);

@@ -32,14 +32,21 @@ int Box::bands() const {
 
 void Box::insert(AxisId axis, Side side) {
   int at = kMaxSides - 1;
-  for (; at > 0 && axes[at - 1] > axis; --at) axes[at] = axes[at - 1], sides[at] = sides[at - 1];
-  axes[at] = axis, sides[at] = side;
+  for (; at > 0 && axes[at - 1] > axis; --at) {
+    axes[at] = axes[at - 1];
+    sides[at] = sides[at - 1];
+  }
+  axes[at] = axis;
+  sides[at] = side;
 }
 
 void Box::erase(AxisId axis) {
   int at = find(axis);
   if (at < 0) return;
-  for (; at + 1 < kMaxSides; ++at) axes[at] = axes[at + 1], sides[at] = sides[at + 1];
+  for (; at + 1 < kMaxSides; ++at) {
+    axes[at] = axes[at + 1];
+    sides[at] = sides[at + 1];
+  }
   axes[at] = kNoAxis;
 }
 

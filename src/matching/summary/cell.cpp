@@ -40,7 +40,10 @@ Cell::Entry& Cell::widen(const Claim& claim, const Context& context) {
   const double claimed = context.axes.extent(claim.padded);
   for (Entry& entry : entries_) {
     const double wasted = waste(context.axes, entry.box, claim.padded, claimed);
-    if (!nearest || wasted < least) nearest = &entry, least = wasted;
+    if (!nearest || wasted < least) {
+      nearest = &entry;
+      least = wasted;
+    }
   }
   if (!nearest) return open(claim.padded, context);
   const Box stretched = hull(nearest->box, claim.padded);
@@ -57,7 +60,8 @@ void Cell::witness(const Claim& claim, Entry& cover, const Context& context) {
   // A lone entry may have stood for a broad member, so it is always worth a look. The choice holds for the whole sweep.
   const bool is_grouping = witnessed_++ == 0 ? context.regrouping || entries_.size() == 1 : !groups_.empty();
   if (!cover.needed) {
-    cover.need = claim.padded, cover.needed = true;
+    cover.need = claim.padded;
+    cover.needed = true;
   } else if (!cover.need.covers(claim.padded)) {
     cover.need = hull(cover.need, claim.padded);
   }
@@ -92,14 +96,16 @@ void Cell::regroup(const Context& context) {
   for (const Box& group : groups_) {
     const auto heir = std::ranges::find_if(entries_, [&](const Entry& e) { return !e.needed && e.box.covers(group); });
     Entry& entry = heir != entries_.end() ? *heir : open(group, context);
-    entry.need = group, entry.needed = true;
+    entry.need = group;
+    entry.needed = true;
   }
 }
 
 void Cell::settle(const Context& context, Cell* retired) {
   if (worth_regrouping(context)) regroup(context);
   std::vector<Box>().swap(groups_);
-  population_ = std::exchange(witnessed_, 0), arrivals_ = 0;
+  population_ = std::exchange(witnessed_, 0);
+  arrivals_ = 0;
 
   const auto tolerated = [&](const Box& need) {
     return slack_for(need, {retired != nullptr, context.relayed}, context.axes, context.tuning) *

@@ -43,7 +43,10 @@ class Cell {
     Box need;               ///< The hull of those members, padded.
 
     void release(Ledger& ledger) {
-      if (withheld) ledger.release(id), withheld = false;
+      if (withheld) {
+        ledger.release(id);
+        withheld = false;
+      }
     }
   };
 

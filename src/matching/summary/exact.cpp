@@ -102,21 +102,28 @@ void ExactSummary::uproot(PieceId id) {
   while (piece.first_child != kNone) {
     const PieceId child = piece.first_child;
     detach(child);
-    parent != kNone ? attach(child, parent) : plant(child, term_of(child, planted_));
+    if (parent != kNone)
+      attach(child, parent);
+    else
+      plant(child, term_of(child, planted_));
   }
   pieces_.erase(id);
 }
 
 void ExactSummary::attach(PieceId id, PieceId parent) {
   Piece& child = pieces_[id];
-  child.parent = parent, child.previous = kNone;
+  child.parent = parent;
+  child.previous = kNone;
   child.next = std::exchange(pieces_[parent].first_child, id);
   if (child.next != kNone) pieces_[child.next].previous = id;
 }
 
 void ExactSummary::detach(PieceId id) {
   Piece& child = pieces_[id];
-  (child.previous != kNone ? pieces_[child.previous].next : pieces_[child.parent].first_child) = child.next;
+  if (child.previous != kNone)
+    pieces_[child.previous].next = child.next;
+  else
+    pieces_[child.parent].first_child = child.next;
   if (child.next != kNone) pieces_[child.next].previous = child.previous;
   child.parent = kNone;
 }
@@ -131,7 +138,8 @@ ExactSummary::Outline ExactSummary::outline_of(const Term& term) {
       outlined_.push_back(constraint.dimension);
     }
     const Interval range = range_of(constraint);
-    outline.limits[2 * at] = coarse(range.low), outline.limits[2 * at + 1] = coarse(-range.high);
+    outline.limits[2 * at] = coarse(range.low);
+    outline.limits[2 * at + 1] = coarse(-range.high);
   }
   return outline;
 }

@@ -12,7 +12,8 @@ class FloodSummary final : public Summary {
   Member add(const Filter&) override { return add(Term{}); }
   Member add(const Term&) override {
     if (!entry_) entry_ = ledger_.open(0);
-    return ++members_, 0;
+    ++members_;
+    return 0;
   }
   void replace(Member, const Term&) override {}
   void remove(Member) override { --members_; }
@@ -24,7 +25,10 @@ class FloodSummary final : public Summary {
   }
 
   Instant work(Instant) override {
-    if (members_ == 0 && entry_) ledger_.close(*entry_), entry_.reset();
+    if (members_ == 0 && entry_) {
+      ledger_.close(*entry_);
+      entry_.reset();
+    }
     return kNever;
   }
 

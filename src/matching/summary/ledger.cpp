@@ -15,14 +15,20 @@ void Ledger::close(EntryId id) {
 EntryId Ledger::change(EntryId id, Pending how) {
   const Record& record = records_[id];
   if (!record.shown || record.pending == how) return id;
-  if (record.pending == Pending::nothing) return mark(id, how), id;
+  if (record.pending == Pending::nothing) {
+    mark(id, how);
+    return id;
+  }
   close(id);
   return open(record.owner);
 }
 
 void Ledger::mark(EntryId id, Pending how) {
   Record& record = records_[id];
-  if (record.pending == Pending::nothing || record.pending == Pending::withheld) changed_.push_back(id), ++changes_;
+  if (record.pending == Pending::nothing || record.pending == Pending::withheld) {
+    changed_.push_back(id);
+    ++changes_;
+  }
   record.pending = how;
 }
 
@@ -32,13 +38,17 @@ void Ledger::take_changes(const Render& render, const Summary::Put& put, const S
       Record& record = records_[id];
       if (record.pending != group) continue;
       put(id, render(record.owner, id));
-      record.pending = Pending::nothing, record.shown = true;
+      record.pending = Pending::nothing;
+      record.shown = true;
       ++counters_.puts;
     }
   }
   for (const EntryId id : changed_) {
     if (records_[id].pending != Pending::drop) continue;
-    if (records_[id].shown) drop(id), ++counters_.drops;
+    if (records_[id].shown) {
+      drop(id);
+      ++counters_.drops;
+    }
     records_.erase(id);
   }
   changed_.clear();

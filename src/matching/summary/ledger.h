@@ -23,7 +23,10 @@ class Ledger {
   EntryId open(Owner owner) { return release(open_withheld(owner)); }
   /// The receiver hears nothing of this entry until it is released, however often it changes.
   EntryId open_withheld(Owner owner);
-  EntryId release(EntryId id) { return mark(id, Pending::widening), id; }
+  EntryId release(EntryId id) {
+    mark(id, Pending::widening);
+    return id;
+  }
   [[nodiscard]] EntryId widen(EntryId id) { return change(id, Pending::widening); }
   [[nodiscard]] EntryId narrow(EntryId id) { return change(id, Pending::narrowing); }
   void close(EntryId id);

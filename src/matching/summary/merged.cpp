@@ -73,7 +73,10 @@ void MergedSummary::read_news() {
 }
 
 /// Reading the news changes nothing that a caller could tell, and no summary is itself a constant.
-const MergedSummary& MergedSummary::current() const { return const_cast<MergedSummary&>(*this).read_news(), *this; }
+const MergedSummary& MergedSummary::current() const {
+  const_cast<MergedSummary&>(*this).read_news();
+  return *this;
+}
 
 Claim MergedSummary::claim_of(const Sketch& sketch, bool is_broad) const {
   return {sketch.box, padded(sketch.box, slack_for(sketch.box, {is_broad, is_relaying_}, axes_, tuning_))};
@@ -99,10 +102,16 @@ void MergedSummary::lodge_claims(Member member, bool is_new) {
     const bool is_broad = sketch.key_axis == kNoAxis && !tile;
     Claim claim = claim_of(sketch, is_broad);
     held.keyless |= is_broad;
-    if (!held.wide) wide_ += held.wide = axes_.is_wide(sketch.box);
+    if (!held.wide) {
+      held.wide = axes_.is_wide(sketch.box);
+      wide_ += held.wide;
+    }
     effort_ += kTermEffort + kBoxEffort * broad.entries().size();
     if (broad_outline_.covers(claim.exact) && broad.find_cover(claim)) continue;
-    if (is_broad) broad.widen(claim, context(kBroad)).release(ledger_), outline_broad();
+    if (is_broad) {
+      broad.widen(claim, context(kBroad)).release(ledger_);
+      outline_broad();
+    }
     claim.hidden = !is_new && cells_[kRetired].find_cover(claim);
     claim.behind_sweep = behind_sweep;
     sketch.keys.for_each([&](Key key) { errands_.push_back({{sketch.key_axis, key}, std::uint32_t(claims_.size())}); });
@@ -120,7 +129,9 @@ void MergedSummary::outline_broad() {
 void MergedSummary::run_errands(bool is_new) {
   for (Errand& errand : errands_) {
     const auto found = keyed_.find(errand.key);
-    if (found != keyed_.end()) prefetch(&cells_[errand.cell = found->second], sizeof(Cell));
+    if (found == keyed_.end()) continue;
+    errand.cell = found->second;
+    prefetch(&cells_[errand.cell], sizeof(Cell));
   }
   for (const Errand& errand : errands_) cells_[errand.cell].prefetch();
   for (Errand& errand : errands_) {
@@ -140,7 +151,10 @@ void MergedSummary::cover_under_key(Errand& errand) {
   // At the bound on entries, a new key value is left to the broad ones.
   const bool is_keyed = errand.cell != kBroad;
   Claim claim = claims_[errand.claim];
-  if (is_keyed && errand.key.axis != kNoAxis) claim.exact.erase(errand.key.axis), claim.padded.erase(errand.key.axis);
+  if (is_keyed && errand.key.axis != kNoAxis) {
+    claim.exact.erase(errand.key.axis);
+    claim.padded.erase(errand.key.axis);
+  }
 
   Cell& cell = cells_[errand.cell];
   Cell::Entry* entry = cell.find_cover(claim);
@@ -190,7 +204,8 @@ Instant MergedSummary::work(Instant now) {
   if (now < due()) return due();
   read_news();
   if (step_ == Step::idle) {
-    ++sweeps_, --sweeps_owed_;
+    ++sweeps_;
+    --sweeps_owed_;
     has_lost_wide_ = false;
     next_sweep_ = now + tuning_.sweep_period;
     begin(Step::fitting_broad);
@@ -208,11 +223,14 @@ void MergedSummary::advance() {
   effort_ += kSlotEffort;
   switch (step_) {
     case Step::fitting_broad:
-      return cursor_ < members_.end() ? witness_if_keyless(cursor_++) : settle_broad();
+      if (cursor_ < members_.end()) return witness_if_keyless(cursor_++);
+      return settle_broad();
     case Step::covering_members:
-      return cursor_ < members_.end() ? cover_next_members() : begin(Step::fitting_keyed);
+      if (cursor_ < members_.end()) return cover_next_members();
+      return begin(Step::fitting_keyed);
     case Step::fitting_keyed:
-      return cursor_ < cells_.end() ? settle_keyed(cursor_++) : finish_sweep();
+      if (cursor_ < cells_.end()) return settle_keyed(cursor_++);
+      return finish_sweep();
     case Step::idle:
       return;
   }

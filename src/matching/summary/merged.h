@@ -87,7 +87,10 @@ class MergedSummary final : public Summary {
   Ledger::Render renderer() const;
 
   void advance();
-  void begin(Step step) { step_ = step, cursor_ = step == Step::fitting_keyed ? kFirstKeyed : 0; }
+  void begin(Step step) {
+    step_ = step;
+    cursor_ = step == Step::fitting_keyed ? kFirstKeyed : 0;
+  }
   void cover_next_members();
   void witness_if_keyless(Member member);
   void settle_broad();

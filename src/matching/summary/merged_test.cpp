@@ -108,9 +108,11 @@ TEST(MergedSummary, TellsWhenARareWideMemberLeaves) {
       others.push_back(link.add(fmt::format("room = 'r{}'{}", i, is_rare ? " AND size BETWEEN 100 AND 101" : "")));
     const auto wide = link.add("room = 'r0' AND size > 0");
     link.settle(now);
-    link.summary->remove(others[0]), link.send();
+    link.summary->remove(others[0]);
+    link.send();
     EXPECT_FALSE(link.summary->has_lost_a_wide_member());
-    link.summary->remove(wide), link.send();
+    link.summary->remove(wide);
+    link.send();
     EXPECT_EQ(link.summary->has_lost_a_wide_member(), is_rare);
     link.settle(now);
     EXPECT_FALSE(link.summary->has_lost_a_wide_member());
@@ -225,7 +227,8 @@ TEST_P(Uncovering, IsPacedAndTightThroughTwoLevelsWithinTenSeconds) {
     const int low = 1000 + i * 7919 % 997;
     edge.add(fmt::format("room = 'r{}' AND size BETWEEN {} AND {}", one_room ? 7 : i % 10'000, low, low + 5));
   }
-  edge.send(), relay.send();
+  edge.send();
+  relay.send();
   ASSERT_EQ(relay.received.size(), 1u);
 
   // The worst moment: a sweep has only just counted the broad filter in.

@@ -18,9 +18,16 @@ void pack(Buffer& out, const ConstraintView& view, Axes& axes) {
              has_high = !is_set && view.interval.high != Interval{}.high;
   char* to = out.room(1 + sizeof axis + sizeof(Interval) + view.keys.size());
   *to++ = kPresent | is_set * kIsSet | has_low * kHasLow | has_high * kHasHigh;
-  store(to, axis), to += sizeof axis;
-  if (has_low) store(to, view.interval.low), to += sizeof(double);
-  if (has_high) store(to, view.interval.high), to += sizeof(double);
+  store(to, axis);
+  to += sizeof axis;
+  if (has_low) {
+    store(to, view.interval.low);
+    to += sizeof(double);
+  }
+  if (has_high) {
+    store(to, view.interval.high);
+    to += sizeof(double);
+  }
   if (is_set) to = std::copy(view.keys.begin(), view.keys.end(), store_varint(to, view.keys.size() / sizeof(Key)));
   out.commit_to(to);
 }
@@ -44,7 +51,10 @@ PackedTerms::PackedTerms(const Term& term, Axes& axes, Buffer& scratch) {
 void PackedTerms::keep(Bytes bytes) {
   size_ = bytes.size();
   char* to = inline_.data();
-  if (!is_inline()) store(inline_.data(), to = new char[size_]);
+  if (!is_inline()) {
+    to = new char[size_];
+    store(inline_.data(), to);
+  }
   store_bytes(to, bytes);
 }
 
