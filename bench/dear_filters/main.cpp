@@ -32,7 +32,7 @@ void measure(std::string_view name, std::size_t string_bytes, const Selector& se
   event.set("note", std::string(string_bytes, 'a')).set("size", std::int64_t{-1});
   const double heap_before = heap_bytes();
   Index index;
-  const auto summary = make_summary("merged", /*is_edges=*/true);
+  const auto summary = make_summary("merged", /*for_edge=*/true);
   Cost total;
   Work work_if_all_are_reached = 0, work_to_load = 0;
   double loading = 0;

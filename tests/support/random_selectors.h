@@ -1,7 +1,7 @@
 #pragma once
 
-// For tests: random selectors of every shape, each with its meaning worked out in the most obvious way, and random
-// events drawn from the same few values, so that most of them lie on some bound.
+// Generates random selectors of every shape, each with a naive reference evaluator, and random events. Both draw on the
+// same few values, so that most events lie on some bound.
 
 #include <fmt/format.h>
 

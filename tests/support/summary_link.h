@@ -1,6 +1,7 @@
 #pragma once
 
-// For tests: a summary together with the receiver at the other end of its link.
+// Pairs a summary with a model of the parent that receives its entries, so that a test can see what the parent would
+// forward.
 
 #include <algorithm>
 #include <map>

@@ -19,7 +19,7 @@ Result<Bound> Bound::parse(Bytes selector) {
 Result<Filter> Bound::confine(Bytes selector) const {
   auto alone = Filter::parse(selector);
   if (!alone || program_.empty()) return alone;
-  // Most filters ask for nothing beyond the bound, and then need not carry a copy of it.
+  // Most filters already lie within the restriction, and then need not carry a copy of it.
   const auto is_within = [&](const Term& term) {
     return std::ranges::any_of(exact_terms_, [&](const Term& allowed) { return covers(allowed, term); });
   };

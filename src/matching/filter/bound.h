@@ -6,22 +6,23 @@
 
 namespace weir {
 
-/// A selector that other filters are confined to. A default one confines nothing.
+/// A selector that limits what other filters may accept. A tenant's account holds its entitlement as one. It does not
+/// change once parsed, and a default one limits nothing.
 class Bound {
  public:
-  /// An empty selector gives the default.
+  /// An empty selector gives the default, which limits nothing.
   static Result<Bound> parse(Bytes selector);
 
   bool accepts(EventView event) const { return program_.empty() || filter_.accepts(event); }
 
-  /// The filter that accepts what both `selector` and this bound do. The two are joined as programs and not as text,
-  /// so no selector can break out, and errors point into the caller's own words.
+  /// Compiles a filter that accepts only what both `selector` and this restriction do. The two are joined as programs
+  /// and not as text, so that no selector can escape the restriction, and errors point into the caller's own text.
   Result<Filter> confine(Bytes selector) const;
 
  private:
   Filter filter_;
   std::string program_;
-  std::vector<Term> exact_terms_;  ///< None if its terms accept more than it does.
+  std::vector<Term> exact_terms_;  ///< Empty if the terms accept more than the filter does.
 };
 
 }  // namespace weir

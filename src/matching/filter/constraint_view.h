@@ -5,7 +5,8 @@
 
 namespace weir {
 
-/// A Constraint read in place, so that a filter can be tested while it stays encoded.
+/// A Constraint that is read in place, so that a filter can be tested while it stays encoded. It points into the bytes
+/// or the Constraint that it was made from, which must outlive it.
 struct ConstraintView {
   Bytes attribute;
   Facet facet = Facet::number;

@@ -18,15 +18,16 @@ constexpr std::uint64_t kBytesOfASubscription = 192;
 constexpr std::uint64_t kCopiesOfTheText = 4;
 /// The index and the summaries file a term under each value of one of its sets.
 constexpr std::uint64_t kBytesOfAKey = 160;
-/// The index also multiplies a term's small sets out, into at most kMostRows rows.
-constexpr std::uint64_t kBytesOfARow = 48, kMostRows = 32;
+/// The index also multiplies a term's small sets out, into at most kMaxRows rows.
+constexpr std::uint64_t kBytesOfARow = 48, kMaxRows = 32;
 constexpr std::uint64_t kBytesOfAConstraint = 32;
-/// Compiling takes a nanosecond or two for each thing that it handles. Beyond this many, each counts as a byte.
+/// Compiling takes a nanosecond or two for each key or constraint that it handles. Each one beyond this many counts as
+/// a byte.
 constexpr std::size_t kOrdinarilyHandled = 2048;
 /// Sizes are rounded up to this, so that most modifies leave a session's total as it was, and it need not be logged.
-constexpr std::uint64_t kGrain = 64;
+constexpr std::uint64_t kSizeGranularity = 64;
 
-/// Starting a check is mostly waiting for memory.
+/// Starting to run a filter mostly consists of cache misses.
 constexpr Work kWorkToStartACheck = 80;
 constexpr Work kWorkOfAConstraint = 5, kWorkOfAStep = 15, kWorkToPrepareASearch = 200;
 
@@ -77,19 +78,19 @@ Footprint::Footprint(Bytes encoded_terms, Bytes remainder, std::size_t handled)
 }
 
 void Footprint::add_term(Reader& in) {
-  std::uint64_t most_keys = 1, rows = 1;
+  std::uint64_t max_keys = 1, rows = 1;
   bool is_selective = false;
   for (std::uint64_t count = in.varint(); count > 0; --count) {
     const ConstraintView constraint = ConstraintView::read(in);
     const std::uint64_t keys = std::max<std::size_t>(constraint.keys.size() / sizeof(Key), 1);
-    most_keys = std::max(most_keys, keys);
-    rows = std::min(rows * keys, kMostRows);
+    max_keys = std::max(max_keys, keys);
+    rows = std::min(rows * keys, kMaxRows);
     is_selective |= rules_events_out(constraint);
     bytes_ += kBytesOfAConstraint;
     check_work_ += kWorkOfAConstraint * std::bit_width(keys);
     if (constraint.facet == Facet::infix) scans_ += std::bit_width(keys);
   }
-  bytes_ += kBytesOfAKey * most_keys + kBytesOfARow * (std::max(rows, most_keys) - most_keys);
+  bytes_ += kBytesOfAKey * max_keys + kBytesOfARow * (std::max(rows, max_keys) - max_keys);
   is_selective_ &= is_selective;
   ++terms_;
 }
@@ -144,7 +145,7 @@ Cost Footprint::cost(std::size_t text_bytes) const {
     work = work - ordinary + (ordinary + kSelectiveDiscount - 1) / kSelectiveDiscount;
   }
   const std::uint64_t bytes = cost_of_text(text_bytes).bytes + bytes_;
-  return {(bytes + kGrain - 1) / kGrain * kGrain, work};
+  return {(bytes + kSizeGranularity - 1) / kSizeGranularity * kSizeGranularity, work};
 }
 
 }  // namespace weir

@@ -20,19 +20,20 @@ inline constexpr Work kMostWorkOfAFilter = 250'000;
 /// Quotas are charged before any event is seen, so they assume strings of this length.
 inline constexpr std::size_t kAssumedStringBytes = 256;
 
-/// What one filter, or the sum of many, counts for against a tenant's quotas.
+/// The amount that one filter, or the sum of many, counts against a tenant's quotas.
 struct Cost {
-  /// Of its text in the logs, and of its compiled form in the index and the summaries. One that is unusually slow to
-  /// compile counts as larger, since each broker that takes its session over has to compile it again.
+  /// The size of its text in the logs, and of its compiled form in the index and the summaries. A filter that is
+  /// unusually slow to compile counts as larger, since each broker that takes its session over compiles it again.
   std::uint64_t bytes = 0;
-  Work work = 0;  ///< For one event.
+  Work work = 0;  ///< The work of matching it against one event.
 
   Cost& operator+=(const Cost& other);
   Cost& operator-=(const Cost& other);
   bool operator==(const Cost&) const = default;
 
-  /// Only for one filter: compiling it, putting it into the index and the summary, and later taking it out. A large
-  /// filter may have values that no other has, each of which also has to be sent upstream and indexed there.
+  /// The work of compiling one filter, adding it to the index and the summary, and later removing it. It means nothing
+  /// for a sum. A large filter may have values that no other has, each of which is also sent upstream and indexed
+  /// there.
   Work work_to_load() const {
     constexpr std::uint64_t kOrdinaryBytes = 16 << 10;
     return bytes <= kOrdinaryBytes ? 2 * bytes : 8 * bytes - 6 * kOrdinaryBytes;
@@ -46,7 +47,8 @@ class Footprint {
   /// The arguments are the two parts of a Filter, and Expansion::handled.
   Footprint(Bytes encoded_terms, Bytes remainder, std::size_t handled);
 
-  /// For running the filter on an event that the index could not decide, whose longest string has that many bytes.
+  /// The work of running the filter on an event that the index could not decide, and whose longest string has that many
+  /// bytes.
   Work work_to_check(std::size_t string_bytes) const { return check_work_ + Work{scans_} * string_bytes; }
   /// Whether work_to_check() depends on its argument.
   bool scans_strings() const { return scans_ > 0; }
@@ -65,15 +67,15 @@ class Footprint {
   bool is_exact_ = true;      ///< There is no remainder.
 };
 
-/// What is left of a filter's terms without their values: which attributes they test, and in what way. Filters that
-/// are made from one template have one form.
+/// A filter's terms without their values: which attributes they test, and in what way. Filters that are made from one
+/// template have the same form.
 struct Form {
   std::uint64_t hash = 0;
   std::uint32_t terms = 0;
 };
 Form form_of(Bytes encoded_terms);
 
-/// What a selector counts for if it is not compiled, as when it is malformed.
+/// The cost of a selector that is not compiled, such as a malformed one.
 Cost cost_of_text(std::size_t text_bytes);
 
 }  // namespace weir

@@ -35,7 +35,7 @@ TEST(Cost, AFilterThatEveryEventReachesCountsInFull) {
   EXPECT_GT(cost_of("y = 1 OR x <> 1").work, cost_of("x <> 1").work);
 }
 
-TEST(Cost, ALongCheckCannotHideBehindABound) {
+TEST(Cost, ALongCheckIsExpensiveEvenInASelectiveFilter) {
   const std::string tests = "(" + repeated(2000, "s LIKE '%_{}_%'", " OR ") + ")";
   EXPECT_GT(cost_of("x > 0 AND " + tests).work, kMostWorkOfAFilter);
   EXPECT_LT(cost_of(repeated(kMaxSelectorComparisons, "x <> {}", " AND ")).work, kMostWorkOfAFilter);

@@ -31,7 +31,8 @@ bool all_admitted(const Keys& keys, const Constraint& by, bool expected) {
   return std::all_of(keys.begin(), keys.end(), [&](Key key) { return view.admits(key) == expected; });
 }
 
-/// If `strings` spells its strings out, they can be tried on any other facet of the attribute.
+/// Tests each string of a set against another facet of the attribute. This is possible only if the keys hold the
+/// strings themselves and not their hashes.
 bool all_hold(const Constraint& strings, const Constraint& test, bool expected) {
   const ConstraintView view = ConstraintView::of(test);
   return strings.dimension.facet == Facet::text && std::ranges::all_of(strings.keys, [&](const Key& key) {
@@ -40,7 +41,7 @@ bool all_hold(const Constraint& strings, const Constraint& test, bool expected) 
          });
 }
 
-/// Whether `strings` spells its strings out, and none of them reads as a number or boolean that passes `test`.
+/// Whether the keys of `strings` are all unhashed, and none of them reads as a number or boolean that passes `test`.
 bool no_reading_holds(const Constraint& strings, const Constraint& test) {
   return strings.dimension.facet == Facet::text && std::ranges::all_of(strings.keys, [&](const Key& key) {
            const std::optional<Bytes> text = text_of(key);

@@ -18,6 +18,7 @@ namespace weir {
 /// bytes, which are hashed, and integers beyond 2^53, which are rounded.
 using Key = std::uint64_t;
 
+/// The aspect of an attribute that a constraint tests. Each comment ends with the kinds of constraint that it allows.
 enum class Facet : std::uint8_t {
   number,    ///< An integer or a double, as the nearest double. Sets or intervals.
   text,      ///< A whole string. Sets.
@@ -52,7 +53,8 @@ inline Key number_key(double number) { return std::bit_cast<Key>(number + 0.0); 
 inline double number_of(Key key) { return std::bit_cast<double>(key); }
 
 Key hashed_key(Bytes text);
-/// A plain key is the very cell that an event holds for that string. Its reads overlap, so as not to go byte by byte.
+/// The key of a short string equals the cell that an event holds for it. The loads overlap, to avoid a loop over the
+/// bytes.
 inline Key text_key(Bytes text) {
   const std::size_t size = text.size();
   if (size > kMaxPlainKeyBytes) return hashed_key(text);

@@ -16,7 +16,8 @@ using namespace event_format;
   return {Code::invalid_event, fmt::format("attribute '{}' {}", name, problem)};
 }
 
-/// Spots a repeated name. Nearly all names are cleared by one bit, without being compared with another.
+/// Detects a repeated attribute name. A small Bloom filter shows nearly every name to be new, without a string
+/// comparison.
 class NameSet {
  public:
   bool add(Bytes name) {

@@ -15,15 +15,15 @@ using Terms = std::vector<Term>;
 
 // Each length is a dimension that an index must probe for every event, so there should not be many.
 constexpr std::size_t kMaxAffixBytes = 64;
-// One of these is probed at every place in a string.
+// An infix of each length in use is looked up at every position in a string, so only these lengths are used.
 constexpr std::size_t kInfixLengths[] = {16, 11, 7, 5, 4, 3, 2, 1, 0};
 
 /// The most keys and constraints that multiplying out may yield, and may handle on the way.
 constexpr std::size_t kMaxWeight = 2 * kMaxSelectorMembers, kMaxWork = 16 * kMaxWeight;
 
 /// Within those, a program may yield a modest amount and about two copies of each of its literals.
-std::size_t most_weight_for(Bytes program) { return std::min(kMaxWeight, 2048 + program.size() / 6); }
-std::size_t most_work_for(Bytes program) { return std::min(kMaxWork, 32'768 + 128 * program.size()); }
+std::size_t max_weight_for(Bytes program) { return std::min(kMaxWeight, 2048 + program.size() / 6); }
+std::size_t max_work_for(Bytes program) { return std::min(kMaxWork, 32'768 + 128 * program.size()); }
 
 std::size_t weight(const Term& term) {
   std::size_t sum = 1;
@@ -51,28 +51,29 @@ bool is_one_step(Bytes steps) {
   return steps.empty();
 }
 
+/// Performs one attempt of expand(), within limits on the number of terms, their size and the work done.
 class Expander {
  public:
-  Expander(Bytes program, std::size_t most_terms)
+  Expander(Bytes program, std::size_t max_terms)
       : program_(program),
-        most_terms_(most_terms),
-        most_weight_(most_weight_for(program)),
-        most_work_(most_work_for(program)),
-        terms_that_fit_(most_terms) {}
+        max_terms_(max_terms),
+        max_weight_(max_weight_for(program)),
+        max_work_(max_work_for(program)),
+        terms_that_fit_(max_terms) {}
 
   Expansion run() {
     Expansion expansion{Terms(1)};
     expansion.terms[0].constraints.reserve(4);
     narrow_by_each(expansion, program_);
-    expansion.handled = std::min(work_, most_work_);
+    expansion.handled = std::min(work_, max_work_);
     return expansion;
   }
 
-  /// Less than `most_terms` if run() left a set out because there were too many terms to copy it into.
+  /// Less than `max_terms` if run() left a set out because there were too many terms to copy it into.
   std::size_t terms_that_fit() const { return terms_that_fit_; }
 
  private:
-  /// Terms only ever narrow, so once they say a step exactly they always will.
+  /// Later steps only narrow the terms, so a step that the terms express exactly never needs to go in the remainder.
   void narrow_by_each(Expansion& expansion, Bytes steps) {
     while (!steps.empty()) {
       const Bytes from = steps;
@@ -120,10 +121,10 @@ class Expander {
   }
 
   void add_choice(Terms& choices, Term term) {
-    if (!afford(weight(choices) + weight(term) * choices.size())) return choices.assign(1, Term{});
+    if (!charge_work(weight(choices) + weight(term) * choices.size())) return choices.assign(1, Term{});
     auto partner = std::ranges::find_if(choices, [&](const Term& other) { return differ_in_one_set(other, term); });
     if (partner == choices.end()) {
-      if (choices.size() < most_terms_) return choices.push_back(std::move(term));
+      if (choices.size() < max_terms_) return choices.push_back(std::move(term));
       exact_ = false;
       partner = std::ranges::max_element(choices, {}, [&](const Term& other) {
         const auto shared = std::ranges::count_if(term.constraints, [&](auto& c) { return !!other.find(c.dimension); });
@@ -135,8 +136,8 @@ class Expander {
 
   void multiply(Terms& terms, Terms choices) {
     const auto product_weight = [&] { return weight(terms) * choices.size() + weight(choices) * terms.size(); };
-    if (!afford(std::min(product_weight(), most_weight_) + weight(choices) * choices.size())) return;
-    while (choices.size() > 1 && (terms.size() * choices.size() > most_terms_ || product_weight() > most_weight_)) {
+    if (!charge_work(std::min(product_weight(), max_weight_) + weight(choices) * choices.size())) return;
+    while (choices.size() > 1 && (terms.size() * choices.size() > max_terms_ || product_weight() > max_weight_)) {
       exact_ = false;
       const Term last = std::move(choices.back());
       choices.pop_back();
@@ -172,7 +173,7 @@ class Expander {
     require(terms, std::move(set));
   }
 
-  /// A negation passes nearly every value of its type, so little is lost by saying no more than that.
+  /// A negation passes nearly every value of its type, so the term requires only the type and loses little.
   void narrow_to_type(Terms& terms, const Step& step) {
     exact_ = false;
     require(terms, {{std::string(step.attribute), step.type == Facet::number ? Facet::number : Facet::order}});
@@ -190,7 +191,7 @@ class Expander {
     require(terms, {{std::string(step.attribute), Facet::number}, {}, interval});
   }
 
-  /// Strings between two ends begin as both ends do, and are told apart by the bytes after that.
+  /// A string between two bounds starts with their common prefix, and is ordered by the bytes after that.
   void narrow_to_strings(Terms& terms, const Step& step) {
     exact_ = false;
     const Range range = Range::read(step);
@@ -233,12 +234,12 @@ class Expander {
   void require(Terms& terms, Constraint constraint) {
     if (constraint.interval.low > constraint.interval.high) return terms.clear();
     const std::size_t copies = terms.size() * constraint.keys.size();
-    if (terms.size() > 1 && weight(terms) + copies > most_weight_ && copies > kMaxTerms) {
+    if (terms.size() > 1 && weight(terms) + copies > max_weight_ && copies > kMaxTerms) {
       exact_ = false;
-      terms_that_fit_ = std::clamp<std::size_t>(most_weight_ / constraint.keys.size() / 2, 1, terms_that_fit_);
+      terms_that_fit_ = std::clamp<std::size_t>(max_weight_ / constraint.keys.size() / 2, 1, terms_that_fit_);
       return;
     }
-    if (!afford(weight(terms) + copies)) return;
+    if (!charge_work(weight(terms) + copies)) return;
     if (terms.size() != 1)
       std::erase_if(terms, [&](Term& term) { return !intersect(term, Constraint(constraint)); });
     else if (!intersect(terms[0], std::move(constraint)))
@@ -268,15 +269,16 @@ class Expander {
     return !keys.empty();
   }
 
-  /// Bounds the time that a hostile selector can take.
-  bool afford(std::size_t work) {
+  /// Counts work against the limit, which bounds the time that a hostile selector can take. Returns false once it is
+  /// exceeded.
+  bool charge_work(std::size_t work) {
     work_ += work;
-    exact_ &= work_ <= most_work_;
-    return work_ <= most_work_;
+    exact_ &= work_ <= max_work_;
+    return work_ <= max_work_;
   }
 
   const Bytes program_;
-  const std::size_t most_terms_, most_weight_, most_work_;
+  const std::size_t max_terms_, max_weight_, max_work_;
   std::size_t terms_that_fit_;
   bool exact_ = true;
   std::size_t work_ = 0;
@@ -288,7 +290,7 @@ Expansion expand(Bytes program) {
   Expander first(program, kMaxTerms);
   Expansion expansion = first.run();
   if (first.terms_that_fit() == kMaxTerms) return expansion;
-  // A large set rules out far more events than a few alternatives do, so it is the alternatives that give way.
+  // A large set rules out far more events than a few alternatives do, so try again with fewer terms and keep the set.
   Expansion second = Expander(program, first.terms_that_fit()).run();
   second.handled += expansion.handled;
   return second;

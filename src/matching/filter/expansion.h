@@ -7,14 +7,15 @@
 
 namespace weir {
 
+/// A selector in disjunctive normal form. It accepts an event if some term does and the remainder does too.
 struct Expansion {
   std::vector<Term> terms;
-  Buffer remainder;         ///< A program that says whatever the terms do not. Empty if they are exact.
+  Buffer remainder;         ///< A program for the conditions that the terms leave out. Empty if the terms are exact.
   std::size_t handled = 0;  ///< How many keys and constraints were handled on the way, which is what takes the time.
 };
 
-/// Multiplies a program out into at most kMaxTerms terms that cover it. Whatever does not fit is rounded outward,
-/// and kept as the remainder. Both the size of the result and the time taken are in proportion to the program's size.
+/// Converts a program into at most kMaxTerms terms that cover it. A condition that does not fit is widened in the terms
+/// and kept in the remainder. Both the size of the result and the time taken are proportional to the program's size.
 Expansion expand(Bytes program);
 
 }  // namespace weir

@@ -49,7 +49,7 @@ Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled) {
 }
 
 Result<Filter> Filter::parse(Bytes selector) {
-  thread_local Buffer term, remainder;  // Never large, since a plain selector is not.
+  thread_local Buffer term, remainder;  // These stay small, because plain selectors are limited in size.
   term.clear();
   remainder.clear();
   if (encode_if_plain(selector, term, remainder)) return Filter(term.view(), remainder.view());

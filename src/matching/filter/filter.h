@@ -19,7 +19,9 @@ inline constexpr std::size_t kMaxPatternBytes = 1024;
 inline constexpr std::size_t kMaxSelectorMembers = 32'768;  ///< In all of a selector's IN lists together.
 inline constexpr std::size_t kMaxTerms = 32;
 
-/// A compiled selector (docs/selectors.md). Immutable, and cheap to copy: copies share one small block of memory.
+/// A compiled selector (docs/selectors.md). It consists of *terms*, which indexes and summaries understand, and a
+/// *remainder* of the conditions that the terms leave out. It accepts an event if some term does and the remainder does
+/// too. It is immutable and cheap to copy: copies share one small block of memory.
 class Filter {
  public:
   /// Accepts nothing, and has no terms.
@@ -44,19 +46,20 @@ class Filter {
   /// Whether the terms also accept nothing else.
   bool terms_are_exact() const;
 
-  /// What its costs are worked out from.
+  /// The measurements from which its costs are worked out.
   Footprint footprint() const { return code_ ? load<Footprint>(code_.get()) : Footprint(); }
 
   /// The length of the longest of the event's strings that this filter may have to search.
   std::size_t longest_string_searched(EventView event) const;
 
-  /// A quicker accepts(), for an event that one of the terms is known to accept.
+  /// Runs only the remainder. This equals accepts() for an event that one of the terms is known to accept.
   bool confirms(EventView event) const;
 
-  /// Starts to load what confirms() will need: a little at first, and some time later whatever is left.
+  /// These prefetch what confirms() needs. The first loads the start of the block, and the second, called some time
+  /// later, the rest of the remainder.
   void prefetch_remainder() const { weir::prefetch(code_.get(), kUsualRemainderBytes); }
   void prefetch_long_remainder() const;
-  /// Starts to load the terms.
+  /// Prefetches what accepts() needs.
   void prefetch() const {
     if (code_) weir::prefetch(code_.get(), kUsualBytes);
   }
@@ -68,8 +71,7 @@ class Filter {
   Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled = 0);
   static Filter compile(Bytes program);
 
-  /// The Footprint, two sizes, a program (program.h) for the *remainder* that the terms do not say, and the encoded
-  /// terms.
+  /// Holds the Footprint, two sizes, the remainder as a program (program.h), and the encoded terms.
   std::shared_ptr<const char[]> code_;
 };
 

@@ -22,7 +22,7 @@ constexpr auto kContinuesName = [] {
 }();
 constexpr auto continues_name = [](char c) { return kContinuesName[static_cast<std::uint8_t>(c)]; };
 
-/// A short word, without its case, as one number to switch on.
+/// Packs a short word, ignoring case, into a number that a switch can use.
 constexpr std::uint64_t folded(Bytes word) {
   std::uint64_t number = 0;
   for (const char c : word) number = number << 8 | static_cast<std::uint8_t>(c | 0x20);
@@ -97,13 +97,13 @@ void Lexer::read_word() {
 /// Up to 15 digits are a whole number that a double holds exactly, as it does the power of ten. One division then
 /// rounds correctly.
 bool Lexer::read_short_number() {
-  constexpr std::size_t kMostDigits = 15;
+  constexpr std::size_t kMaxDigits = 15;
   double digits = 0, scale = 1;
   std::size_t length = 0;
-  for (; is_digit(peek(length)) && length < kMostDigits; ++length) digits = digits * 10 + (peek(length) - '0');
+  for (; is_digit(peek(length)) && length < kMaxDigits; ++length) digits = digits * 10 + (peek(length) - '0');
   if (length == 0) return false;
   if (peek(length) == '.')
-    for (++length; is_digit(peek(length)) && length <= kMostDigits; ++length, scale *= 10)
+    for (++length; is_digit(peek(length)) && length <= kMaxDigits; ++length, scale *= 10)
       digits = digits * 10 + (peek(length) - '0');
   if (continues_name(peek(length))) return false;
   at_ += length;

@@ -33,15 +33,15 @@ enum class Token : std::uint8_t {
   null,
 };
 
-/// Splits a selector into tokens, and keeps its first error. After an error there is only Token::end, so a parser
-/// unwinds by itself and need check just once, at the finish.
+/// Splits a selector into tokens, and keeps the first error. After an error it yields only Token::end, so a parser
+/// unwinds by itself and needs to check for errors only once, at the end. The text must outlive the lexer.
 class Lexer {
  public:
   explicit Lexer(Bytes text) : text_(text) { advance(); }
 
   Token token() const { return token_; }
   std::size_t place() const { return start_; }
-  /// Of a literal, or in `text` of a name. Strings last as long as the lexer.
+  /// The value of a literal token. For a name token, its `text` is the name. Strings last as long as the lexer.
   const Literal& value() const { return value_; }
 
   void advance();

@@ -6,14 +6,16 @@
 
 namespace weir {
 
-/// Of the terms that it is shown, keeps the one that comes nearest to accepting an event, so that a person can see why
-/// the event did not get through. A miss on a range counts as nearer than a miss on a set of values.
+/// Finds, among the terms that it is given, the one that comes nearest to accepting an event, so that `weir explain`
+/// can show why the event did not get through. A miss on a range counts as nearer than a miss on a set of values. The
+/// event's bytes must outlive it.
 class Nearest {
  public:
   /// Compared in this order.
   struct Distance {
     std::size_t sets = 0, ranges = 0;  ///< How many of each are missed.
-    double gap = 0;                    ///< To the ranges, each relative to the size of the numbers involved.
+    /// The sum of the distances to the missed ranges, each relative to the size of the numbers involved.
+    double gap = 0;
     friend auto operator<=>(const Distance&, const Distance&) = default;
   };
 

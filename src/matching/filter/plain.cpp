@@ -9,9 +9,10 @@
 namespace weir {
 namespace {
 
-constexpr std::size_t kMostBytes = 8 << 10, kMostConstraints = 12, kMostKeys = 128;
+constexpr std::size_t kMaxBytes = 8 << 10, kMaxConstraints = 12, kMaxKeys = 128;
 constexpr double kInfinity = Interval::kInfinity;
 
+/// Reads one selector for encode_if_plain(), into arrays of fixed size.
 class PlainReader {
  public:
   PlainReader(Bytes selector, Buffer& remainder) : lexer_(selector), remainder_(remainder) {}
@@ -32,7 +33,7 @@ class PlainReader {
   bool read_constraint() {
     ConstraintView constraint{lexer_.value().text};
     if (constraint.attribute.empty() || constraint.attribute.size() > kMaxAttributeNameBytes) return false;
-    if (!lexer_.take(Token::name) || !read_test(constraint) || constraints_.size() == kMostConstraints) return false;
+    if (!lexer_.take(Token::name) || !read_test(constraint) || constraints_.size() == kMaxConstraints) return false;
     const auto place = std::ranges::lower_bound(constraints_, constraint.attribute, {}, &ConstraintView::attribute);
     if (place != constraints_.end() && place->attribute == constraint.attribute) return false;
     constraints_.insert(place, constraint);
@@ -76,7 +77,7 @@ class PlainReader {
   }
 
   bool read_member() {
-    if (keys_.size() + members_.size() == kMostKeys) return false;
+    if (keys_.size() + members_.size() == kMaxKeys) return false;
     members_.push_back(lexer_.value());
     return members_.back().type == members_.front().type && lexer_.take(Token::literal);
   }
@@ -116,15 +117,15 @@ class PlainReader {
 
   Lexer lexer_;
   Buffer& remainder_;
-  boost::container::static_vector<Literal, kMostKeys> members_;                    ///< Of the set being read.
-  boost::container::static_vector<ConstraintView, kMostConstraints> constraints_;  ///< Ascending by attribute.
-  boost::container::static_vector<Key, kMostKeys> keys_;
+  boost::container::static_vector<Literal, kMaxKeys> members_;                    ///< Of the set being read.
+  boost::container::static_vector<ConstraintView, kMaxConstraints> constraints_;  ///< Ascending by attribute.
+  boost::container::static_vector<Key, kMaxKeys> keys_;
 };
 
 }  // namespace
 
 bool encode_if_plain(Bytes selector, Buffer& term, Buffer& remainder) {
-  if (selector.size() > kMostBytes) return false;
+  if (selector.size() > kMaxBytes) return false;
   PlainReader reader(selector, remainder);
   if (!reader.read()) return false;
   reader.encode(term);

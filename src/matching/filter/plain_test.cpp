@@ -12,12 +12,12 @@
 namespace weir {
 namespace {
 
-/// Parentheses mean nothing, but send a selector the long way.
+/// Parentheses do not change a selector's meaning, but make it miss the fast path.
 bool is_plain_and_compiled_alike(const std::string& selector) {
   Buffer term, remainder, program;
   if (!encode_if_plain(selector, term, remainder)) return false;
-  const Result<Filter> long_way = Filter::parse("(" + selector + ")");
-  EXPECT_TRUE(long_way && long_way->encoded_terms() == term.view()) << selector;
+  const Result<Filter> parsed = Filter::parse("(" + selector + ")");
+  EXPECT_TRUE(parsed && parsed->encoded_terms() == term.view()) << selector;
   EXPECT_EQ(parse_selector(selector, program).code, Code::ok) << selector;
   EXPECT_EQ(expand(program.view()).remainder.view(), remainder.view()) << selector;
   return true;

@@ -20,7 +20,7 @@ struct StepHeader {
 
 /// A literal takes this much in a table. The text of strings follows the table.
 constexpr std::size_t kSlotBytes = 12;
-/// These are quicker to try in turn than to search.
+/// Up to this many strings are quicker to compare in turn than to search.
 constexpr std::size_t kFewTexts = 8;
 
 void write_table(Buffer& out, std::span<const Literal> literals) {
@@ -52,13 +52,14 @@ bool passes_test(const Step& step, const EventView& event) {
     if (step.op == Op::present) return !step.negated;
     const Literal value =
         at.type() == Type::string ? Literal{.text = event.text(at.index())} : Literal::of((*at).value);
-    if (value.type == step.type) return holds(step, value) != step.negated;  // If not, a second value may be.
+    // A second value may have the right type.
+    if (value.type == step.type) return holds(step, value) != step.negated;
   }
   return step.op == Op::present && step.negated;
 }
 
-/// Whether all the steps pass or, if `any`, one of them. Flattened, as handing a Step or a Literal over in memory
-/// stalls.
+/// Whether all the steps pass or, if `any`, one of them. Its callees are inlined, because passing a Step or a Literal
+/// through memory stalls the processor.
 [[gnu::flatten]] bool pass(Bytes steps, bool any, const EventView& event) {
   while (!steps.empty()) {
     const Step step = Step::take(steps);

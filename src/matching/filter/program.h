@@ -1,7 +1,8 @@
 #pragma once
 
-// A program is a selector as a flat run of steps, with every NOT pushed down into the tests. That disposes of
-// three-valued logic: a test, negated or not, fails when it is unknown, and AND and OR need only ask what is true.
+// A program is a selector as a flat sequence of steps, with every NOT pushed down into the tests. That removes the need
+// for three-valued logic: a test, negated or not, fails when its result is unknown, and AND and OR only ask what is
+// true.
 
 #include <compare>
 #include <span>
@@ -14,13 +15,14 @@ namespace weir {
 
 enum class Op : std::uint8_t {
   all,      ///< The operand is steps, all of which must pass.
-  any,      ///< The same, of which one must.
+  any,      ///< The operand is steps, one of which must pass.
   present,  ///< No operand.
   member,   ///< The operand is Members.
   range,    ///< The operand is a Range.
   like,     ///< The operand is a compiled pattern.
 };
 
+/// One step of a program, read in place.
 struct Step {
   Op op;
   bool negated = false;
@@ -39,7 +41,7 @@ struct Step {
 struct Literal {
   Facet type = Facet::text;
   double nearest = 0;         ///< A number's nearest double, or 0 or 1 for a boolean.
-  std::int32_t residual = 0;  ///< What rounding took from an integer.
+  std::int32_t residual = 0;  ///< An integer minus its nearest double.
   Bytes text;
 
   static Literal of(const Value& value);
@@ -50,7 +52,7 @@ struct Literal {
   friend std::partial_ordering operator<=>(const Literal&, const Literal&) = default;
 };
 
-/// Literals of one type, sorted, read in place.
+/// The operand of Op::member: sorted literals of one type. It reads them in place, so the program must outlive it.
 class Members {
  public:
   /// Sorts `literals`.
@@ -66,6 +68,7 @@ class Members {
   Bytes bytes_;
 };
 
+/// The operand of Op::range.
 struct Range {
   enum class End : std::uint8_t { none, open, closed };
   End low_end = End::none, high_end = End::none;

@@ -12,7 +12,7 @@
 
 namespace weir {
 
-/// Includes both ends. `x > 5` starts at the double that follows 5.
+/// A range of numbers that includes both ends. `x > 5` starts at the double that follows 5.
 struct Interval {
   static constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
@@ -23,7 +23,7 @@ struct Interval {
   friend bool operator==(Interval, Interval) = default;
 };
 
-/// Ascending as integers, without repeats.
+/// The values of a set, ascending as integers and without repeats.
 using Keys = boost::container::small_vector<Key, 2>;
 
 /// Requires that an event has a value on a dimension, and that it is one of `keys` or, if there are none, in
@@ -37,7 +37,7 @@ struct Constraint {
   friend bool operator==(const Constraint&, const Constraint&) = default;
 };
 
-/// A box in the space of events: all of its constraints must hold. With none, it accepts every event.
+/// A conjunction: it accepts an event if all of its constraints hold. With none, it accepts every event.
 struct Term {
   std::vector<Constraint> constraints;  ///< Ascending by dimension, at most one on each.
 
@@ -58,7 +58,7 @@ bool overlaps(const Term& a, const Term& b);
 /// A term that covers both: their shared dimensions, with sets united and intervals stretched.
 Term hull(const Term& a, const Term& b);
 
-/// Reads like a selector. A hashed string shows as #1f0c...
+/// Writes a term for people to read, much like a selector. A hashed string shows as #1f0c...
 std::string to_text(const Term& term);
 
 void encode_term(Buffer& out, const Term& term);

@@ -13,7 +13,8 @@ namespace {
 
 constexpr std::uint8_t kFacetMask = 7, kIsSet = 8, kHasLow = 16, kHasHigh = 32;
 
-/// More than any selector yields. Each costs the reader a hundred bytes, and the sender as few as three.
+/// No selector yields this many. The limit is needed because each takes a hundred bytes decoded, and as few as three
+/// encoded.
 constexpr std::size_t kMaxConstraints = 16'384;
 
 bool has_length(Facet facet) { return facet >= Facet::prefix; }
@@ -24,7 +25,7 @@ bool is_key_of_some_text(Key key) {
   return !text || text_key(*text) == key;
 }
 
-bool is_sound(const Constraint& constraint) {
+bool is_valid(const Constraint& constraint) {
   const auto& [attribute, facet, length] = constraint.dimension;
   const Keys& keys = constraint.keys;
   if (attribute.empty()) return false;
@@ -105,7 +106,7 @@ void read_term(Reader& in, Term& term) {
 bool decode_term(Reader& in, Term& term) {
   read_term(in, term);
   const auto& constraints = term.constraints;
-  if (!std::ranges::all_of(constraints, is_sound) ||
+  if (!std::ranges::all_of(constraints, is_valid) ||
       std::ranges::adjacent_find(constraints, std::greater_equal{}, &Constraint::dimension) != constraints.end())
     in.fail();
   return in.ok();

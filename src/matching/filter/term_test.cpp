@@ -57,7 +57,7 @@ TEST(Term, SeesAcrossTheFacetsOfOneAttribute) {
   EXPECT_FALSE(overlaps(term("x > 1"), term("x <= 1")));
 }
 
-TEST(Term, RefusesUnsoundBytes) {
+TEST(Term, RefusesInvalidBytes) {
   const Dimension x{"x"}, y{"y"};
   EXPECT_FALSE(decodes({{{y}, {x}}}));
   EXPECT_FALSE(decodes({{{x}, {x}}}));

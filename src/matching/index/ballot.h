@@ -11,14 +11,14 @@ namespace weir::match {
 /// A set of an axis's values, as bits. It fits a column, where it reads as a small float that every event passes.
 using Ticks = std::uint32_t;
 
-/// Gives each value of an axis that has few a bit, so that a set of them takes one column and not a row for each.
-/// Values that come too late for a bit of their own share a few.
+/// A value bitmap for an axis that has few values. Each value gets a bit, so that a set of them takes one column and
+/// not a row for each. Values beyond the first kOwnBits share a few bits. The Axis owns it.
 class Ballot {
  public:
   static constexpr std::size_t kOwnBits = 24, kSharedBits = 5;
   static constexpr Ticks kAbsent = 1 << (kOwnBits + kSharedBits), kAnything = 2 * kAbsent - 1;
 
-  /// Whether no value passes these that was not ticked.
+  /// Whether the set uses no shared bit, and so accepts only its own values.
   static bool is_exact(Ticks ticks) { return ticks >> kOwnBits == 0; }
 
   Ticks tick_for(Key key) const {

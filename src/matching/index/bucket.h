@@ -7,8 +7,8 @@
 
 namespace weir::match {
 
-/// The trees of one key, one for each layout. Most often there is just one, which is then held in place.
-/// Plain data, so that tables can move it about: its owner calls destroy().
+/// The trees of one key, one for each layout. Most often there is just one, which is then stored inline. A bucket is
+/// trivially copyable so that hash tables can move it, and so its owner must call destroy().
 class Bucket {
  public:
   Bucket() = default;
@@ -45,12 +45,13 @@ class Bucket {
  private:
   static constexpr LayoutId kSeveral = (1 << 27) - 1;
 
-  /// Where they are is kept in place of the gate.
-  std::span<Tree> several() const { return std::bit_cast<std::span<Tree>>(only_.gate); }
+  /// With several trees, their span is stored in the bytes of the inline tree's bounding box.
+  std::span<Tree> several() const { return std::bit_cast<std::span<Tree>>(only_.box); }
 
   void resize(std::size_t count) {
     Bucket old = *this;
-    if (count > 1) only_ = {key(), ~NodeId{}, kSeveral, 0, std::bit_cast<Gate>(std::span(new Tree[count], count))};
+    if (count > 1)
+      only_ = {key(), ~NodeId{}, kSeveral, 0, std::bit_cast<BoundingBox>(std::span(new Tree[count], count))};
     std::copy_n(old.trees().begin(), std::min(count, old.trees().size()), count > 1 ? several().data() : &only_);
     old.destroy();
   }

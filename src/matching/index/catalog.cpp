@@ -6,25 +6,26 @@
 namespace weir::match {
 namespace {
 
-void assign_columns(Layout& layout, GateSlots& slots, std::span<const Use> uses) {
+void assign_columns(Layout& layout, ScreenIndexes& screen_indexes, std::span<const Use> uses) {
   static constexpr const Positions *kSpare = &Positions::kZero, *kPassing = &Positions::kBeyondAll;
   layout.positions.fill(&kSpare);
   layout.signs.fill(1);
-  slots.fill(0);
+  screen_indexes.fill(0);
   Geometry& geometry = layout.geometry;
-  for (const Role role : {Role::band, Role::floor, Role::ceiling, Role::required}) {
+  for (const Role role : {Role::band, Role::lower_bound, Role::upper_bound, Role::required}) {
     for (std::size_t i = 0; i < uses.size(); ++i) {
       if (uses[i].role != role) continue;
       const auto add_column = [&](float sign) {
         layout.positions[geometry.columns] = &layout.axes[i]->positions;
-        if (geometry.columns < slots.size()) slots[geometry.columns] = layout.axes[i]->slot + (sign < 0);
+        if (geometry.columns < screen_indexes.size())
+          screen_indexes[geometry.columns] = layout.axes[i]->screen_index + (sign < 0);
         layout.signs[geometry.columns++] = sign;
       };
       layout.first_columns[i] = geometry.columns;
-      if (role != Role::ceiling) add_column(1);
-      if (role == Role::ceiling || role == Role::band) add_column(-1);
+      if (role != Role::upper_bound) add_column(1);
+      if (role == Role::upper_bound || role == Role::band) add_column(-1);
       geometry.bands += role == Role::band;
-      geometry.thresholds += role == Role::floor || role == Role::ceiling;
+      geometry.thresholds += role == Role::lower_bound || role == Role::upper_bound;
     }
   }
   for (std::size_t i = 0; i < uses.size(); ++i) {
@@ -33,7 +34,7 @@ void assign_columns(Layout& layout, GateSlots& slots, std::span<const Use> uses)
     layout.positions[geometry.columns++] = &kPassing;
     layout.ballots.push_back(layout.axes[i]->ballot.get());
   }
-  // It is by their bounds that a search tells the lanes in use from the rest.
+  // A search tells used slots from unused ones by their bounds, so there must be at least one column.
   geometry.columns = std::max<std::uint8_t>(geometry.columns, 1);
 }
 
@@ -67,23 +68,24 @@ constexpr Positions all_at(float position) {
 
 }  // namespace
 
-constinit const Positions Positions::kNowhere = all_at(kUnusedLane), Positions::kZero = all_at(0),
+constinit const Positions Positions::kNowhere = all_at(kUnusedSlot), Positions::kZero = all_at(0),
                           Positions::kBeyondAll = all_at(kInfinity);
 
-void Variety::observe(Key key) {
-  ++shown_;
+void CardinalityEstimator::observe(Key key) {
+  ++observed_;
   const std::uint64_t hash = scramble(key + 1);
   std::uint32_t& least = least_[hash % least_.size()];
   least = std::min<std::uint32_t>(least, hash >> 32);
 }
 
-double Variety::estimate() const {
+double CardinalityEstimator::estimate() const {
   const double slots = least_.size(), sum = std::accumulate(least_.begin(), least_.end(), std::uint64_t{1}) * 0x1p-32;
   return 1 + slots * slots / sum - slots;
 }
 
 Catalog::Catalog(Pool& pool) : pool_(pool) {
-  for (std::size_t slot = kSlots - 2; slot > 0; slot -= 2) free_slots_.push_back(slot);
+  for (std::size_t screen_index = kScreenValues - 2; screen_index > 0; screen_index -= 2)
+    free_screen_indexes_.push_back(screen_index);
 }
 
 Layout& Catalog::layout(std::span<const Use> uses) {
@@ -108,7 +110,7 @@ Layout& Catalog::add_layout(std::span<const Use> uses) {
   if (free_ids_.empty()) {
     free_ids_.push_back(layouts_.size());
     layouts_.emplace_back();
-    gate_slots_.emplace_back();
+    screen_indexes_.emplace_back();
   }
   layouts_[free_ids_.back()] = std::make_unique<Layout>();
   Layout& layout = *layouts_[free_ids_.back()];
@@ -122,7 +124,7 @@ Layout& Catalog::add_layout(std::span<const Use> uses) {
     layout.roles.push_back(use.role);
   }
   layout.first_columns.resize(uses.size());
-  assign_columns(layout, gate_slots_[layout.id], uses);
+  assign_columns(layout, screen_indexes_[layout.id], uses);
   assign_anchor(layout, uses);
   return layout;
 }
@@ -156,7 +158,7 @@ Axis* Catalog::find(const Dimension& dimension, double origin) const {
 // Subtracting is exact within a factor of two, and further off it still keeps numbers outside the band.
 double Catalog::origin_for(const Dimension& dimension, Interval band) const {
   constexpr double kNarrow = 0x1p-18, kNear = 0x1p-6;
-  constexpr std::size_t kMostOrigins = 4;
+  constexpr std::size_t kMaxOrigins = 4;
   const double width = band.high - band.low, size = std::abs(band.low);
   if (dimension.facet != Facet::number || !(width > 0 && width < kNarrow * size)) return 0;
   std::size_t origins = 0;
@@ -164,7 +166,7 @@ double Catalog::origin_for(const Dimension& dimension, Interval band) const {
     if (std::abs(band.low - axis->origin) < kNear * size) return axis->origin;
     origins += axis->origin != 0;
   }
-  return origins < kMostOrigins ? band.low : 0;
+  return origins < kMaxOrigins ? band.low : 0;
 }
 
 Axis& Catalog::acquire(const Use& use) {
@@ -176,9 +178,9 @@ Axis& Catalog::acquire(const Use& use) {
       attribute->serial = ++version_;
     }
     axis = attribute->axes.emplace_back(std::make_unique<Axis>(*use.dimension, use.origin, pool_)).get();
-    if (!free_slots_.empty() && use.dimension->facet != Facet::presence) {
-      axis->slot = free_slots_.back();
-      free_slots_.pop_back();
+    if (!free_screen_indexes_.empty() && use.dimension->facet != Facet::presence) {
+      axis->screen_index = free_screen_indexes_.back();
+      free_screen_indexes_.pop_back();
     }
   }
   ++axis->layouts;
@@ -200,7 +202,7 @@ void Catalog::release(Axis& axis, Role role) {
     std::erase(balloted_, &axis);
   }
   if (--axis.layouts > 0) return;
-  if (axis.slot) free_slots_.push_back(axis.slot);
+  if (axis.screen_index) free_screen_indexes_.push_back(axis.screen_index);
   const auto attribute = attributes_.find(axis.dimension.attribute);
   std::erase_if(attribute->second->axes, [gone = &axis](const auto& sibling) { return sibling.get() == gone; });
   if (attribute->second->axes.empty()) {

@@ -16,17 +16,17 @@
 namespace weir::match {
 
 /// Estimates how many different keys it has been shown, from the smallest hashes among them.
-class Variety {
+class CardinalityEstimator {
  public:
-  Variety() { least_.fill(UINT32_MAX); }
+  CardinalityEstimator() { least_.fill(UINT32_MAX); }
   void observe(Key key);
   double estimate() const;
   /// Whether it has been shown keys often enough for a low estimate to mean that there are few.
-  bool is_settled() const { return shown_ >= 256; }
+  bool is_reliable() const { return observed_ >= 256; }
 
  private:
   std::array<std::uint32_t, 16> least_;
-  std::uint64_t shown_ = 0;
+  std::uint64_t observed_ = 0;
 };
 
 /// Where each of a group of events lies on an axis. NaN, which passes no bound, for one that has no value there.
@@ -42,10 +42,11 @@ struct alignas(64) Positions {
   static const Positions kNowhere, kZero, kBeyondAll;
 };
 
-/// Where a Screen keeps an event's position on an axis, with its negation in the next. Slot zero passes every bound.
-using Slot = std::uint8_t;
-inline constexpr std::size_t kSlots = 256;
-using GateSlots = std::array<Slot, kGateColumns>;
+/// The index at which a Screen keeps an event's position on an axis. The negated position follows it. Index zero passes
+/// every bound.
+using ScreenIndex = std::uint8_t;
+inline constexpr std::size_t kScreenValues = 256;
+using ScreenIndexes = std::array<ScreenIndex, kBoxColumns>;
 
 struct Layout;
 
@@ -60,22 +61,24 @@ struct Axis {
     return dimension.facet == Facet::presence ? &Positions::kZero : &Positions::kNowhere;
   }
 
-  const Positions* positions;  ///< Of the events being matched, or else absent().
-  double origin;               ///< What numbers are measured from. See Catalog::origin_for().
-  Slot slot = 0;               ///< Stays zero if there were none left, or if even an absent attribute has a position.
-  Hurdle gates, sieve;         ///< Before the look for a key: those of the layouts in `anchored`, and that of `keyed`.
+  const Positions* positions;    ///< The positions of the events being matched, or else absent().
+  double origin;                 ///< What numbers are measured from. See Catalog::origin_for().
+  ScreenIndex screen_index = 0;  ///< Stays zero if there were none left, or if even an absent attribute has a position.
+  /// These decide whether to run two tests before a key lookup: the bounding boxes of the layouts in `anchored`, and
+  /// the Bloom filter of `keyed`.
+  Hurdle box_test, sieve;
   std::vector<const Layout*> anchored;
   std::size_t layouts = 0;
-  std::size_t placing_layouts = 0;  ///< Those that use it for bounds.
+  std::size_t placing_layouts = 0;  ///< How many of the layouts use it for bounds.
   Bucket unkeyed;                   ///< Rows that have no set to anchor them, but need some value on this axis.
   KeyTable keyed;                   ///< Rows anchored at one key of this axis.
   Dimension dimension;
-  Variety variety;
-  std::unique_ptr<Ballot> ballot;  ///< While some layout has a column of its ticks.
+  CardinalityEstimator cardinality;
+  std::unique_ptr<Ballot> ballot;  ///< Exists while some layout has a column of its ticks.
 };
 
-/// Says that a run of the events being matched have an attribute, and where.
-struct Sighting {
+/// Records that a run of the events being matched have an attribute, and at which index.
+struct Occurrence {
   std::uint8_t first, end;
   Type type;
   std::uint16_t index;
@@ -83,20 +86,20 @@ struct Sighting {
 
 /// A name that some filter in the index uses.
 struct Attribute {
-  Scratch<Sighting> sightings;
+  Scratch<Occurrence> occurrences;
   std::vector<std::unique_ptr<Axis>> axes;
   std::uint64_t serial;
 };
 
 /// How one constraint of a term is held.
 enum class Role : std::uint8_t {
-  key,       ///< Its keys choose the buckets.
-  band,      ///< Two columns.
-  floor,     ///< One column.
-  ceiling,   ///< One column, negated.
-  required,  ///< One column that any value passes.
-  ticked,    ///< One column of Ticks, which only leaves heed.
-  unheld,    ///< Left to the filter's own check.
+  key,          ///< Its keys choose the buckets.
+  band,         ///< Two columns.
+  lower_bound,  ///< One column.
+  upper_bound,  ///< One column, negated.
+  required,     ///< One column that any value passes.
+  ticked,       ///< One column of Ticks, which is tested only in leaves.
+  unindexed,    ///< It has no column, so the filter itself must be run.
 };
 
 struct Use {
@@ -110,9 +113,9 @@ struct Layout {
   /// For each column, where to find the events' values, and what to multiply them by. Spare columns hold zeros.
   std::array<const Positions* const*, kMaxColumns> positions;
   Row signs;
-  Gate gate = {kInfinity, kInfinity, kInfinity, kInfinity};  ///< Of every row that it ever held.
+  BoundingBox box = {kInfinity, kInfinity, kInfinity, kInfinity};  ///< Encloses every row that the layout ever held.
   Geometry geometry;
-  bool has_residuals = false;  ///< Whether any bound that it ever held was more than a float.
+  bool has_residuals = false;  ///< Whether any bound that it ever held was not exactly a float.
   LayoutId id = 0;
   Axis* anchor = nullptr;  ///< Null if an event with no attributes at all could match.
   bool keyed = false;
@@ -125,7 +128,8 @@ struct Layout {
   std::string signature;
 };
 
-/// The axes and layouts in use. Names come from clients, so each is forgotten with the last row that needs it.
+/// Owns the attributes, axes and layouts that one Index uses. AttributeCache come from clients, so each is forgotten
+/// with the last row that needs it, or memory would grow without limit.
 class Catalog {
  public:
   explicit Catalog(Pool& pool);
@@ -133,7 +137,7 @@ class Catalog {
 
   Layout& layout(std::span<const Use> uses);
   Layout& operator[](LayoutId id) const { return *layouts_[id]; }
-  GateSlots gate_slots(LayoutId id) const { return gate_slots_[id]; }
+  ScreenIndexes screen_indexes(LayoutId id) const { return screen_indexes_[id]; }
   /// For a layout that has no trees left.
   void forget(Layout& layout);
 
@@ -171,9 +175,9 @@ class Catalog {
   ByName<std::unique_ptr<Attribute>> attributes_;
   ByName<Layout*> by_signature_;
   std::vector<std::unique_ptr<Layout>> layouts_;
-  std::vector<GateSlots> gate_slots_;  ///< Apart from the layouts, so that they stay in the cache.
+  std::vector<ScreenIndexes> screen_indexes_;  ///< Apart from the layouts, so that they stay in the cache.
   std::vector<LayoutId> free_ids_;
-  std::vector<Slot> free_slots_;
+  std::vector<ScreenIndex> free_screen_indexes_;
   std::vector<Axis*> balloted_;
   Layout* latest_ = nullptr;
   Bucket everywhere_;

@@ -6,7 +6,7 @@
 
 namespace weir::match {
 
-/// Some of a group of events, a bit for each.
+/// A subset of the group of events being matched, as a bitmap.
 class EventSet {
  public:
   bool has(std::size_t event) const { return words_[event / 64] >> event % 64 & 1; }
@@ -16,17 +16,17 @@ class EventSet {
       for (std::uint64_t bits = words_[word]; bits; bits &= bits - 1) visit(64 * word + std::countr_zero(bits));
   }
 
-  /// Adds those of the first `count` events that pass a gate, four at a time.
-  void admit(const Layout& layout, const Gate& gate, std::size_t count) {
+  /// Adds those of the first `count` events that lie in the bounding box. It tests four at a time.
+  void admit(const Layout& layout, const BoundingBox& box, std::size_t count) {
     for (std::size_t base = 0; base < count; base += 64) {
       const std::size_t end = std::min<std::size_t>(64, count - base);
       std::uint64_t open = 0;
       for (std::size_t first = 0; first < end; first += 4) {
         __m128 passed = _mm_castsi128_ps(_mm_set1_epi8(-1));
 #pragma GCC unroll 4
-        for (std::size_t c = 0; c < kGateColumns; ++c) {
+        for (std::size_t c = 0; c < kBoxColumns; ++c) {
           const __m128 values = _mm_load_ps(&(*layout.positions[c])->rounded[base + first]) * layout.signs[c];
-          passed = _mm_and_ps(passed, _mm_cmple_ps(_mm_set1_ps(gate[c]), values));
+          passed = _mm_and_ps(passed, _mm_cmple_ps(_mm_set1_ps(box[c]), values));
         }
         open |= std::uint64_t(_mm_movemask_ps(passed)) << first;
       }

@@ -5,11 +5,11 @@
 
 namespace weir::match {
 
-/// Keeps the score of a cheap test that is put before a dear one. While it stops too little to pay, it is left out of
-/// most groups of events.
+/// Decides whether a cheap pre-filter is worth running before an expensive lookup. While the pre-filter rejects less
+/// than a third of what it tests, it is skipped for most groups of events. An Axis owns it.
 class Hurdle {
  public:
-  /// Ask once for each group.
+  /// Whether to run the pre-filter. Call it once for each group of events.
   bool is_up() {
     if (groups_down_ == 0) return true;
     --groups_down_;

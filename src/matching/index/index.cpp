@@ -12,16 +12,17 @@ struct Index::Parts {
   explicit Parts(const Kernels& kernels)
       : placer(pool, catalog, records, kernels), lookup(pool, catalog, records, kernels) {}
 
-  Handle add(const auto& filter_or_term, std::uint32_t tag, Placer::Like like) {
+  Handle add(const auto& filter_or_term, std::uint32_t tag, Placer::Hint hint) {
     const Handle handle = records.acquire(tag);
-    placer.place(handle, filter_or_term, like);
+    placer.place(handle, filter_or_term, hint);
     return handle;
   }
 
-  /// The old rows stay long enough to show the new ones where to go, and to hand on their tag.
+  /// The new rows are inserted before the old ones are removed, so that the old ones can serve as a hint and supply the
+  /// tag.
   void replace(Handle handle, const auto& filter_or_term) {
-    const Handle interim = add(filter_or_term, /*tag=*/0, Forest::Likeness{handle, true});
-    placer.displace(handle);
+    const Handle interim = add(filter_or_term, /*tag=*/0, TreeWriter::Hint{handle, true});
+    placer.remove_rows(handle);
     placer.transfer(interim, handle);
     records.release(interim);
   }
@@ -43,7 +44,7 @@ Index::~Index() = default;
 Index::Handle Index::add(const Filter& filter, std::uint32_t tag) { return parts_->add(filter, tag, {}); }
 Index::Handle Index::add(const Term& term, std::uint32_t tag) { return parts_->add(term, tag, {}); }
 Index::Handle Index::add_beside(Handle like, const Filter& filter, std::uint32_t tag) {
-  return parts_->add(filter, tag, Forest::Likeness{like, false});
+  return parts_->add(filter, tag, TreeWriter::Hint{like, false});
 }
 
 void Index::replace(Handle handle, const Filter& filter) { parts_->replace(handle, filter); }
@@ -53,7 +54,7 @@ void Index::prefetch(std::span<const Handle> handles) { parts_->placer.prefetch(
 
 void Index::remove(Handle handle) {
   WEIR_CHECK(parts_->records.is_live(handle));
-  parts_->placer.displace(handle);
+  parts_->placer.remove_rows(handle);
   parts_->records.release(handle);
 }
 

@@ -16,11 +16,15 @@ namespace match {
 struct Kernels;
 }
 
-/// Finds the filters that accept an event. Single-threaded. It keeps what it needs of all that it is given, so the
-/// caller need keep nothing alive. The same calls give the same handles, and the same matches in the same order.
+/// Finds the filters that accept an event. An edge keeps its subscriptions in one, and a parent of flows its children's
+/// summary entries. Each term of a filter is stored under the values of its most selective set, in a hash table, and
+/// there in an R-tree of its other constraints. If that does not decide a match, the filter itself is run.
+///
+/// It is single-threaded and deterministic: the same calls give the same handles, and the same matches in the same
+/// order. It copies what it needs, so the caller need keep nothing alive.
 class Index {
  public:
-  /// Small, and used again after remove().
+  /// Identifies a filter in the index. Handles are small numbers, and are reused after remove().
   using Handle = std::uint32_t;
 
   Index();
@@ -30,6 +34,7 @@ class Index {
   Index& operator=(Index&&) noexcept;
   ~Index();
 
+  /// `tag` is any number of the caller's, which match() reports for this filter.
   Handle add(const Filter& filter, std::uint32_t tag);
   Handle add(const Term& term, std::uint32_t tag);
 
@@ -42,7 +47,7 @@ class Index {
 
   void remove(Handle handle);
 
-  /// Loads what it will take to add beside, replace or remove these handles. A change is mostly a chain of cache
+  /// Prefetches what it will take to add beside, replace or remove these handles. A change is mostly a chain of cache
   /// misses, and this lets the chains of a dozen or two overlap. Numbers that are not handles are ignored.
   void prefetch(std::span<const Handle> handles);
 
@@ -55,9 +60,9 @@ class Index {
   void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer = nullptr);
 
   std::size_t size() const;
-  /// Of trees, tables and records. Filters themselves are not counted.
+  /// The memory of its trees, tables and records. Filters themselves are not counted.
   std::size_t memory_bytes() const;
-  /// What it has freed, and keeps for later filters.
+  /// The memory that it has reserved for later filters.
   std::size_t spare_bytes() const;
 
  private:

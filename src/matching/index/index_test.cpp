@@ -19,9 +19,9 @@ Tags matches(Index& index, Bytes event) {
 }
 
 /// Puts an index for each instruction set, and a linear scan, through the same changes.
-class Twins {
+class DifferentialTest {
  public:
-  explicit Twins(std::uint64_t seed) : random(seed) {
+  explicit DifferentialTest(std::uint64_t seed) : random(seed) {
     for (const match::Kernels& kernels : match::usable_kernels()) indexes_.emplace_back(kernels);
   }
 
@@ -99,16 +99,16 @@ class Twins {
 };
 
 TEST(Index, AgreesWithALinearScanOnEveryShapeOfFilter) {
-  Twins twins(1);
-  auto& random = twins.random;
-  twins.run(
+  DifferentialTest test(1);
+  auto& random = test.random;
+  test.run(
       1500, [&] { return random.selector(random.below(4)).text; }, [&] { return random.event(); });
 }
 
 TEST(Index, AgreesWithALinearScanWhenTreesAreDeep) {
-  Twins twins(2);
-  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
-  twins.run(
+  DifferentialTest test(2);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(test.random.below(limit)); };
+  test.run(
       8000,
       [&] {
         const auto low = any(200) - 100;
@@ -121,19 +121,19 @@ TEST(Index, AgreesWithALinearScanWhenTreesAreDeep) {
 }
 
 TEST(Index, AgreesWithALinearScanWhenKeysAreMany) {
-  Twins twins(3);
-  const auto key = [&] { return fmt::format("key-{}", twins.random.below(4000)); };
-  twins.run(
-      4000, [&] { return fmt::format("k IN ('{}', '{}'){}", key(), key(), twins.random.below(3) ? "" : " AND x > 0"); },
+  DifferentialTest test(3);
+  const auto key = [&] { return fmt::format("key-{}", test.random.below(4000)); };
+  test.run(
+      4000, [&] { return fmt::format("k IN ('{}', '{}'){}", key(), key(), test.random.below(3) ? "" : " AND x > 0"); },
       [&] { return Event().set("k", key()).set("x", 1); });
 }
 
 TEST(Index, AgreesWithALinearScanWhenOneKeyHasFiltersOfManyForms) {
-  Twins twins(5);
-  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
+  DifferentialTest test(5);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(test.random.below(limit)); };
   constexpr int kAttributes = 150;  // More than a screen has room for.
   const char* tests[] = {"> 5", "< 5", "BETWEEN 3 AND 6", "IS NULL", "IN (1, 2, 7)", "<> 4"};
-  twins.run(
+  test.run(
       1500,
       [&] {
         std::string selector = fmt::format("k = {}", any(3));
@@ -150,10 +150,10 @@ TEST(Index, AgreesWithALinearScanWhenOneKeyHasFiltersOfManyForms) {
 }
 
 TEST(Index, AgreesWithALinearScanOnFiltersWithManySets) {
-  Twins twins(6);
-  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
+  DifferentialTest test(6);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(test.random.below(limit)); };
   const std::size_t values[] = {2, 3, 5, 8, 30, 40, 100};  // Too many for ballots, and some too varied.
-  twins.run(
+  test.run(
       2500,
       [&] {
         std::string selector = fmt::format("x > {}", any(5));
@@ -177,38 +177,38 @@ TEST(Index, AgreesWithALinearScanOnFiltersWithManySets) {
 }
 
 TEST(Index, AgreesWithALinearScanOnHugeBoundsAndManyAttributes) {
-  Twins twins(4);
+  DifferentialTest test(4);
   const double values[] = {-1.7e308, -1e39, -1e-320, 0, 1e-46, 16777217, 1e39, 1.7e308, INFINITY, -INFINITY};
-  twins.run(
+  test.run(
       1000,
       [&] {
         std::string selector = "TRUE";
-        for (std::size_t i = 0, count = twins.random.below(4) ? 2 : 20; i < count; ++i)
-          selector += fmt::format(" AND x{} >= {}", i, values[twins.random.below(i < 2 ? 8 : 1)]);
-        return selector + (twins.random.below(2) ? "" : " AND x0 <= 1.7e308");
+        for (std::size_t i = 0, count = test.random.below(4) ? 2 : 20; i < count; ++i)
+          selector += fmt::format(" AND x{} >= {}", i, values[test.random.below(i < 2 ? 8 : 1)]);
+        return selector + (test.random.below(2) ? "" : " AND x0 <= 1.7e308");
       },
       [&] {
         Event event;
-        for (int i = 0; i < 20; ++i) event.set(fmt::format("x{}", i), values[twins.random.below(10)]);
+        for (int i = 0; i < 20; ++i) event.set(fmt::format("x{}", i), values[test.random.below(10)]);
         return event;
       });
 }
 
 TEST(Index, AgreesWithALinearScanOnBoundsThatFloatsCannotTellApart) {
-  Twins twins(8);
+  DifferentialTest test(8);
   const double places[] = {0, 0.1, -3, 16777216, 1.7e15, 1.71e15, -1.7e15, 4e9, 5e12, 1e-39, 3.4028235e38};
   const auto near = [&](double place) {
-    const double step = twins.random.below(2) ? std::nextafter(place, INFINITY) - place : std::abs(place) * 0x1p-26;
-    return place + step * (twins.random.below(9) - 4.0);
+    const double step = test.random.below(2) ? std::nextafter(place, INFINITY) - place : std::abs(place) * 0x1p-26;
+    return place + step * (test.random.below(9) - 4.0);
   };
-  const auto any_place = [&] { return places[twins.random.below(std::size(places))]; };
-  twins.run(
+  const auto any_place = [&] { return places[test.random.below(std::size(places))]; };
+  test.run(
       2000,
       [&] {
         const double place = any_place();
         return fmt::format("x {} {:.17e} AND x {} {:.17e} AND y >= {:.17e}",
-                           twins.random.below(2) ? ">" : ">=", near(place),
-                           twins.random.below(2) ? "<" : "<=", near(place), near(any_place()));
+                           test.random.below(2) ? ">" : ">=", near(place),
+                           test.random.below(2) ? "<" : "<=", near(place), near(any_place()));
       },
       [&] { return Event().set("x", near(any_place())).set("y", near(any_place())); });
 }
@@ -244,9 +244,9 @@ TEST(Index, TakesAnyNumberAsATag) {
 }
 
 TEST(Index, AgreesWithALinearScanWhenOnlyBoundsMove) {
-  Twins twins(7);
-  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(twins.random.below(limit)); };
-  twins.run(
+  DifferentialTest test(7);
+  const auto any = [&](std::size_t limit) { return static_cast<std::int64_t>(test.random.below(limit)); };
+  test.run(
       3000,
       [&] {
         const auto low = any(10);

@@ -2,9 +2,9 @@
 
 // What each instruction set supplies to the kernels:
 //
-//   compare(columns, probe)            the lanes of a node that accept the probe's values, and those that tie with one
-//   follow(links, lanes, probe, out)   a visit to each of those lanes' children; may write kFanout in all
-//   pack(links, lanes, out)            the links of those lanes, side by side; may write kFanout in all
+//   compare(columns, probe)            the slots of a node that accept the probe's values, and those that tie with one
+//   follow(links, slots, probe, out)   a visit to each of those slots' children; may write kFanout in all
+//   pack(links, slots, out)            the links of those slots, side by side; may write kFanout in all
 //   Vector, widen(bounds, vector)      some doubles, made from as many floats
 
 #include <immintrin.h>
@@ -24,7 +24,7 @@ struct Sse2 {
   static void widen(const float* bounds, Vector& wide) { wide = Vector{bounds[0], bounds[1]}; }
 
   static Comparison compare(const float* columns, const Probe& probe) {
-    Comparison lanes{};
+    Comparison slots{};
     for (std::size_t first = 0; first < probe.capacity; first += 4) {
       __m128 passed = _mm_castsi128_ps(_mm_set1_epi8(-1)), tied = _mm_setzero_ps();
       for (std::size_t c = 0; c < probe.columns; ++c) {
@@ -32,17 +32,17 @@ struct Sse2 {
         passed = _mm_and_ps(passed, _mm_cmple_ps(bounds, value));
         tied = _mm_or_ps(tied, _mm_cmpeq_ps(bounds, value));
       }
-      lanes.passed |= _mm_movemask_ps(passed) << first;
-      lanes.tied |= _mm_movemask_ps(tied) << first;
+      slots.passed |= _mm_movemask_ps(passed) << first;
+      slots.tied |= _mm_movemask_ps(tied) << first;
     }
-    return lanes;
+    return slots;
   }
 
-  static void follow(const NodeId* links, unsigned lanes, std::uint32_t probe, Visit* out) {
-    for (; lanes; lanes &= lanes - 1) *out++ = {links[std::countr_zero(lanes)], probe};
+  static void follow(const NodeId* links, unsigned slots, std::uint32_t probe, Visit* out) {
+    for (; slots; slots &= slots - 1) *out++ = {links[std::countr_zero(slots)], probe};
   }
-  static void pack(const std::uint32_t* links, unsigned lanes, std::uint32_t* out) {
-    for (; lanes; lanes &= lanes - 1) *out++ = links[std::countr_zero(lanes)];
+  static void pack(const std::uint32_t* links, unsigned slots, std::uint32_t* out) {
+    for (; slots; slots &= slots - 1) *out++ = links[std::countr_zero(slots)];
   }
 };
 
@@ -52,7 +52,8 @@ struct Avx2 {
     wide = _mm256_cvtps_pd(_mm_load_ps(bounds));
   }
 
-  /// A small node's first half is read twice. Half of the smallest takes in the next column, or the links.
+  /// In a node with fewer than 16 slots, the first eight are read twice. In one with four, the read runs into the next
+  /// column or the links, and those results are masked off.
   [[gnu::target("avx2")]] static Comparison compare(const float* columns, const Probe& probe) {
     const std::size_t second_half = probe.capacity / kFanout * 8;
     __m256 passed[2], tied[2] = {};
@@ -67,16 +68,16 @@ struct Avx2 {
             static_cast<unsigned>(_mm256_movemask_ps(tied[0]) | _mm256_movemask_ps(tied[1]) << 8)};
   }
 
-  /// Few lanes pass, as a rule, so the first few are taken without a branch.
-  static void follow(const NodeId* links, unsigned lanes, std::uint32_t probe, Visit* out) {
+  /// Few slots pass, as a rule, so the first few are taken without a branch.
+  static void follow(const NodeId* links, unsigned slots, std::uint32_t probe, Visit* out) {
     do
-      for (int i = 0; i < 4; ++i, lanes &= lanes - 1) *out++ = {links[std::countr_zero(lanes) % kFanout], probe};
-    while (lanes);
+      for (int i = 0; i < 4; ++i, slots &= slots - 1) *out++ = {links[std::countr_zero(slots) % kFanout], probe};
+    while (slots);
   }
-  static void pack(const std::uint32_t* links, unsigned lanes, std::uint32_t* out) {
+  static void pack(const std::uint32_t* links, unsigned slots, std::uint32_t* out) {
     do
-      for (int i = 0; i < 4; ++i, lanes &= lanes - 1) *out++ = links[std::countr_zero(lanes) % kFanout];
-    while (lanes);
+      for (int i = 0; i < 4; ++i, slots &= slots - 1) *out++ = links[std::countr_zero(slots) % kFanout];
+    while (slots);
   }
 };
 
@@ -98,16 +99,16 @@ struct Avx512 {
     return {passed, ~unsigned{clear}};
   }
 
-  [[gnu::target("avx512f")]] static void follow(const NodeId* links, unsigned lanes, std::uint32_t probe, Visit* out) {
-    const __m512i children = _mm512_maskz_compress_epi32(lanes, _mm512_load_si512(links));
+  [[gnu::target("avx512f")]] static void follow(const NodeId* links, unsigned slots, std::uint32_t probe, Visit* out) {
+    const __m512i children = _mm512_maskz_compress_epi32(slots, _mm512_load_si512(links));
     const __m512i probes = _mm512_set1_epi32(probe);
     const __m512i first = _mm512_setr_epi32(0, 16, 1, 16, 2, 16, 3, 16, 4, 16, 5, 16, 6, 16, 7, 16);
     const __m512i second = _mm512_add_epi32(first, _mm512_set1_epi32(8));
     _mm512_storeu_si512(out, _mm512_permutex2var_epi32(children, first, probes));
-    if (std::popcount(lanes) > 8) _mm512_storeu_si512(out + 8, _mm512_permutex2var_epi32(children, second, probes));
+    if (std::popcount(slots) > 8) _mm512_storeu_si512(out + 8, _mm512_permutex2var_epi32(children, second, probes));
   }
-  [[gnu::target("avx512f")]] static void pack(const std::uint32_t* links, unsigned lanes, std::uint32_t* out) {
-    _mm512_storeu_si512(out, _mm512_maskz_compress_epi32(lanes, _mm512_maskz_loadu_epi32(lanes, links)));
+  [[gnu::target("avx512f")]] static void pack(const std::uint32_t* links, unsigned slots, std::uint32_t* out) {
+    _mm512_storeu_si512(out, _mm512_maskz_compress_epi32(slots, _mm512_maskz_loadu_epi32(slots, links)));
   }
 };
 

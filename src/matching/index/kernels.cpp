@@ -8,10 +8,10 @@
 namespace weir::match {
 namespace {
 
-/// How many visits before its turn a node starts to load.
+/// A node is prefetched this many visits before it is read.
 constexpr std::size_t kAhead = 32;
 
-/// Keeps the nodes of a queue loading some way ahead of the one being read.
+/// Prefetches the nodes in a queue some way ahead of the one being read.
 class Prefetcher {
  public:
   Prefetcher(const Pool& pool, const Probe* probes) : pool_(pool), probes_(probes) {}
@@ -19,7 +19,7 @@ class Prefetcher {
   void advance(const Visit* queue, std::size_t size, std::size_t reading) {
     for (const std::size_t end = std::min(size, reading + kAhead); next_ < end; ++next_) {
       const Probe& probe = probes_[queue[next_].probe];
-      // By columns and not by lines, so that small nodes and large take the same branches.
+      // This loops over columns and not cache lines, so that small and large nodes take the same branches.
       const float* column = columns_of(pool_, queue[next_].node);
       for (std::size_t c = 0; c <= probe.columns; ++c, column += probe.capacity) prefetch_line_far(column);
     }
@@ -31,7 +31,7 @@ class Prefetcher {
   std::size_t next_ = 0;
 };
 
-// Breadth first, so that the cache misses of many trees overlap.
+// The search is breadth first, so that the cache misses of many trees overlap.
 template <class Isa>
 void search_inner(const Pool& pool, Search& search) {
   const Probe* probes = search.probes.begin();
@@ -41,12 +41,12 @@ void search_inner(const Pool& pool, Search& search) {
     const auto [node, probe] = search.inner[next];
     const float* columns = columns_of(pool, node);
     const auto* links = reinterpret_cast<const NodeId*>(columns + probes[probe].columns * kFanout);
-    const unsigned lanes = Isa::compare(columns, probes[probe]).passed;
+    const unsigned slots = Isa::compare(columns, probes[probe]).passed;
     Visit *inner = search.inner.room(kFanout), *leaves = search.leaves.room(kFanout);
     const bool to_leaves = is_leaf(links[0]);
-    Isa::follow(links, lanes, probe, to_leaves ? leaves : inner);
-    search.leaves.commit_to(leaves + std::popcount(lanes) * to_leaves);
-    search.inner.commit_to(inner + std::popcount(lanes) * !to_leaves);
+    Isa::follow(links, slots, probe, to_leaves ? leaves : inner);
+    search.leaves.commit_to(leaves + std::popcount(slots) * to_leaves);
+    search.inner.commit_to(inner + std::popcount(slots) * !to_leaves);
   }
 }
 
@@ -74,8 +74,8 @@ void search(const Pool& pool, Search& search) {
 template <class Isa>
 void collect(std::span<const Hit* const> hits, std::uint32_t* links) {
   for (const Hit* hit : hits) {
-    Isa::pack(hit->links, hit->lanes, links);
-    links += std::popcount(hit->lanes);
+    Isa::pack(hit->links, hit->slots, links);
+    links += std::popcount(hit->slots);
   }
 }
 
@@ -88,8 +88,8 @@ unsigned best_children(Node& node, const Row& row, const Odds& odds) {
   constexpr std::size_t kWidth = sizeof(Vector) / sizeof(double);
   std::array<double, kFanout> costs;
   Vector cheapest = Vector{} + double{kInfinity};
-  for (std::size_t lane = 0; lane < kFanout; lane += kWidth) {
-    const auto before = [&](std::size_t c, Vector& bound) { Isa::widen(node.column(c) + lane, bound); };
+  for (std::size_t slot = 0; slot < kFanout; slot += kWidth) {
+    const auto before = [&](std::size_t c, Vector& bound) { Isa::widen(node.column(c) + slot, bound); };
     const auto after = [&](std::size_t c, Vector& bound) {
       before(c, bound);
       const Vector added = Vector{} + double{row[c]};
@@ -99,14 +99,14 @@ unsigned best_children(Node& node, const Row& row, const Odds& odds) {
     odds.of(before, now);
     odds.of(after, stretched);
     const Vector cost = stretched + (stretched - now) * kRowsBefore;
-    std::memcpy(&costs[lane], &cost, sizeof cost);
+    std::memcpy(&costs[slot], &cost, sizeof cost);
     cheapest = cost < cheapest ? cost : cheapest;
   }
   double least = cheapest[0];
   for (std::size_t i = 1; i < kWidth; ++i) least = std::min(least, cheapest[i]);
   unsigned best = 0;
-  for (std::size_t lane = 0; lane < kFanout; lane += 2)
-    best |= _mm_movemask_pd(_mm_cmpeq_pd(_mm_loadu_pd(&costs[lane]), _mm_set1_pd(least))) << lane;
+  for (std::size_t slot = 0; slot < kFanout; slot += 2)
+    best |= _mm_movemask_pd(_mm_cmpeq_pd(_mm_loadu_pd(&costs[slot]), _mm_set1_pd(least))) << slot;
   return best & ((1u << node.count) - 1);
 }
 

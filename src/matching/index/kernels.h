@@ -10,7 +10,7 @@ namespace weir::match {
 
 struct Layout;
 
-/// One event's way through one tree.
+/// The state of one event's search of one tree.
 struct alignas(64) Probe {
   Row values;
   const Layout* layout;
@@ -28,8 +28,9 @@ struct Visit {
 struct Hit {
   const std::uint32_t* links;
   Visit visit;
-  std::uint16_t lanes;
-  std::uint16_t tied;  ///< Those of `lanes` whose residuals have the last word.
+  std::uint16_t slots;
+  /// Those of `slots` in which a bound equals the value as floats, so that the residuals must decide.
+  std::uint16_t tied;
   std::uint8_t event;
 };
 
@@ -42,11 +43,12 @@ struct Search {
 /// The inner loops, compiled once for each instruction set. All give the same results, to the bit.
 struct Kernels {
   const char* name;
-  /// Makes the visits and all that follow from them, and adds the hits.
+  /// Visits the queued nodes and every matching node below them, and appends the hits.
   void (*search)(const Pool& pool, Search& search);
-  /// Writes out the links of each hit's lanes, and up to kFanout words of rubbish after them.
+  /// Writes out the links of each hit's slots, and up to kFanout arbitrary words after them.
   void (*collect)(std::span<const Hit* const> hits, std::uint32_t* links);
-  /// The lanes of an inner node in whose children a new row would cost events least. None, if the costs overflow.
+  /// The slots of an inner node in whose children a new row would add least to the cost of searches. None if the costs
+  /// overflow.
   unsigned (*best_children)(Node& node, const Row& row, const Odds& odds);
 };
 

@@ -6,7 +6,7 @@
 namespace weir::match {
 namespace {
 
-constexpr std::size_t kFewestSlots = 4, kMostSlots = 512;
+constexpr std::size_t kMinSlots = 4, kMaxSlots = 512;
 
 /// Clients choose the keys, so they must not know the hash. Nothing that an index returns depends on it.
 std::uint64_t secret_seed() {
@@ -18,7 +18,7 @@ std::size_t segment_lines(std::size_t slots) { return 1 + Pool::lines_for(slots 
 
 }  // namespace
 
-KeyTable::KeyTable(Pool& pool) : pool_(pool), mask_(kFewestSlots - 1), seed_(secret_seed()) {
+KeyTable::KeyTable(Pool& pool) : pool_(pool), mask_(kMinSlots - 1), seed_(secret_seed()) {
   directory_.push_back(make_segment(0));
 }
 
@@ -28,7 +28,7 @@ KeyTable::~KeyTable() {
     Segment* segment = directory_[place];
     if (place >> segment->depth) continue;
     for (Bucket& bucket : std::span(segment->slots(), mask_ + 1)) bucket.destroy();
-    pool_.free_apart(segment, segment_lines(mask_ + 1));
+    pool_.free_unpooled(segment, segment_lines(mask_ + 1));
   }
 }
 
@@ -71,7 +71,7 @@ void KeyTable::renew_sieve(Segment* segment) {
 }
 
 KeyTable::Segment* KeyTable::make_segment(std::uint32_t depth) {
-  auto* segment = new (pool_.allocate_apart(segment_lines(mask_ + 1))) Segment{depth};
+  auto* segment = new (pool_.allocate_unpooled(segment_lines(mask_ + 1))) Segment{depth};
   std::uninitialized_default_construct_n(segment->slots(), mask_ + 1);
   std::uninitialized_fill_n(sieve_of(segment), mask_ / 8 + 1, 0);
   return segment;
@@ -81,7 +81,7 @@ KeyTable::Segment* KeyTable::make_segment(std::uint32_t depth) {
 void KeyTable::grow(std::uint64_t hash) {
   Segment* old = segment_of(hash);
   const std::size_t old_slots = mask_ + 1, stride = std::size_t{1} << old->depth;
-  if (old_slots < kMostSlots) {
+  if (old_slots < kMaxSlots) {
     mask_ = 2 * old_slots - 1;
     directory_[0] = make_segment(0);
   } else {
@@ -98,7 +98,7 @@ void KeyTable::grow(std::uint64_t hash) {
     find(bucket.key()) = bucket;
     count_in(bucket.key());
   }
-  pool_.free_apart(old, segment_lines(old_slots));
+  pool_.free_unpooled(old, segment_lines(old_slots));
 }
 
 }  // namespace weir::match

@@ -13,7 +13,9 @@ inline std::uint64_t scramble(std::uint64_t bits) {
   return bits ^ bits >> 32;
 }
 
-/// Buckets by key. Extendible hashing: it grows by splitting one small segment, and never rehashes the whole.
+/// A hash table from a key to its Bucket. Each Axis owns one. It uses extendible hashing: it grows by splitting one
+/// small segment, and never pauses to rehash the whole table. A reference to a bucket is valid only until the table
+/// changes.
 class KeyTable {
  public:
   explicit KeyTable(Pool& pool);
@@ -22,7 +24,8 @@ class KeyTable {
 
   bool empty() const { return size_ == 0; }
 
-  /// A look for a key, in steps that each wait for one cache line at most. Valid until the table changes.
+  /// A lookup that is split into steps, each of which waits for at most one cache line, so that many lookups can
+  /// overlap. It is valid until the table changes.
   struct Cursor {
     Key key;
     Bucket* slots;
@@ -33,7 +36,8 @@ class KeyTable {
     /// False for nearly every key that is not in the table.
     bool passes_sieve() const { return (sieve_bits() & ~sieve_word()) == 0; }
 
-    /// The key's bucket or an empty one, if its first line has either. Otherwise starts to load the next line.
+    /// Returns the key's bucket or an empty one, if the first cache line has either. Otherwise it returns another key's
+    /// bucket and prefetches the next line, and the caller must call finish().
     Bucket& guess() const {
       Bucket* slot = slots + home;
       slot += !ends_at(*slot);
@@ -48,14 +52,14 @@ class KeyTable {
     bool ends_at(const Bucket& slot) const { return slot.empty() + (slot.key() == key); }
   };
 
-  /// Starts to load the key's first line.
+  /// Begins a lookup, and prefetches the key's first cache line.
   Cursor start(Key key) const {
     const Cursor cursor = cursor_for(key, hash_of(key));
     prefetch_line(cursor.slots + cursor.home);
     return cursor;
   }
 
-  /// Starts to load the key's part of the sieve instead, which is far smaller than the slots.
+  /// Begins a lookup, and prefetches the key's word of the sieve, which is far smaller than the slots.
   Cursor start_sifting(Key key) const {
     const Cursor cursor = cursor_for(key, hash_of(key));
     prefetch_line(&cursor.sieve_word());
@@ -75,7 +79,7 @@ class KeyTable {
   /// at a byte for each slot.
   struct alignas(Pool::kLineBytes) Segment {
     std::uint32_t depth = 0, size = 0;
-    std::uint32_t stale = 0;  ///< How many keys have gone that the sieve still passes.
+    std::uint32_t stale = 0;  ///< How many erased keys still have their bits set in the sieve.
     Bucket* slots() { return reinterpret_cast<Bucket*>(this + 1); }
   };
 

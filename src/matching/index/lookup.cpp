@@ -12,11 +12,11 @@ namespace {
 using Verdict = CheckObserver::Verdict;
 
 constexpr std::size_t kChecksApart = 8, kTreesPrefetched = 24;
-constexpr std::size_t kMostObservedMatches = 1 << 18;
+constexpr std::size_t kMaxObservedMatches = 1 << 18;
 /// The mean work between two reports to a CheckObserver.
 constexpr Work kWorkBetweenSamples = 20'000;
 
-/// A long string counts only against the filters that search it. To find those is not worth it for short ones.
+/// A long string is charged only to the filters that search it. For short strings it is not worth finding out which do.
 std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
   constexpr std::size_t kShortStringBytes = 128;
   std::size_t longest = 0;
@@ -34,19 +34,19 @@ bool is_unrounded(const Probe& probe) {
   return true;
 }
 
-/// Those of a leaf's `lanes` that turn out not to accept the event when bounds and values are doubles again.
-unsigned lanes_failing(const float* bounds, const Probe& probe, unsigned lanes) {
+/// Those of a leaf's `slots` that turn out not to accept the event when bounds and values are doubles again.
+unsigned slots_failing(const float* bounds, const Probe& probe, unsigned slots) {
   const std::size_t columns = probe.columns, capacity = probe.capacity;
   std::array<double, kMaxColumns> values;
   for (std::size_t c = 0; c < columns; ++c)
     values[c] = (*probe.layout->positions[c])->exact[probe.event] * probe.layout->signs[c];
   unsigned failing = 0;
-  for (; lanes; lanes &= lanes - 1) {
-    const int lane = std::countr_zero(lanes);
-    const Residual* residuals = residuals_of(bounds, columns, capacity, lane);
+  for (; slots; slots &= slots - 1) {
+    const int slot = std::countr_zero(slots);
+    const Residual* residuals = residuals_of(bounds, columns, capacity, slot);
     bool fails = false;
-    for (std::size_t c = 0; c < columns; ++c) fails |= restored(bounds[c * capacity + lane], residuals[c]) > values[c];
-    failing |= fails << lane;
+    for (std::size_t c = 0; c < columns; ++c) fails |= restored(bounds[c * capacity + slot], residuals[c]) > values[c];
+    failing |= fails << slot;
   }
   return failing;
 }
@@ -63,24 +63,25 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
   observer_ = observer;
   count_ = events.size();
   std::ranges::copy(events, events_.begin());
-  readout_.read(std::span(events_).first(count_));
+  reader_.read(std::span(events_).first(count_));
   probe_unkeyed(catalog_.everywhere());
-  for (Axis* axis : readout_.axes()) probe_unkeyed(axis->unkeyed);
+  for (Axis* axis : reader_.axes()) probe_unkeyed(axis->unkeyed);
   probe_keyed();
   kernels_.search(pool_, search_);
-  if (!catalog_.balloted().empty()) heed_ticks();
+  if (!catalog_.balloted().empty()) test_ticks();
   break_ties();
   collect(matches);
-  settle_doubts(matches);
+  check_candidates(matches);
   matches.events_ = count_;
-  readout_.clear();
+  reader_.clear();
   search_.probes.clear();
   search_.inner.clear();
   search_.leaves.clear();
   search_.hits.clear();
 }
 
-// Writes the probe and its visit whether or not the gate is open, as a branch on that could not be foreseen.
+// This writes the probe and its visit even if the event is outside the bounding box, because a branch on that would
+// often be mispredicted.
 [[gnu::always_inline]] inline void Lookup::probe(const Tree& tree, std::size_t event) {
   const Layout& layout = catalog_[tree.layout];
   const auto value = [&](std::size_t c) { return (*layout.positions[c])->rounded[event]; };
@@ -90,8 +91,8 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
   Probe* probe = search_.probes.room(1);
   const __m128 first = four_values(0);
   _mm_store_ps(probe->values.data(), first);
-  __m128 passed = _mm_cmple_ps(_mm_load_ps(tree.gate.data()), first);
-  for (std::size_t c = kGateColumns; c < layout.geometry.columns; c += 4) {
+  __m128 passed = _mm_cmple_ps(_mm_load_ps(tree.box.data()), first);
+  for (std::size_t c = kBoxColumns; c < layout.geometry.columns; c += 4) {
     const __m128 more = four_values(c);
     _mm_store_ps(&probe->values[c], more);
     passed = _mm_and_ps(passed, _mm_cmpord_ps(more, more));
@@ -112,28 +113,30 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
 void Lookup::probe_unkeyed(Bucket& bucket) {
   for (const Tree& tree : bucket.trees()) {
     EventSet open;
-    open.admit(catalog_[tree.layout], tree.gate, count_);
+    open.admit(catalog_[tree.layout], tree.box, count_);
     open.for_each([&](std::size_t event) { probe(tree, event); });
   }
 }
 
 void Lookup::probe_keyed() {
-  const std::span<const Seek> seeks = readout_.seeks();
-  Bucket** buckets = buckets_.room(seeks.size());
-  for (std::size_t i = 0; i < seeks.size(); ++i) buckets[i] = &seeks[i].cursor.guess();
-  for (std::size_t i = 0; i < seeks.size(); ++i) {
-    if (buckets[i]->key() != seeks[i].cursor.key && !buckets[i]->empty()) buckets[i] = &seeks[i].cursor.finish();
+  const std::span<const KeyLookup> key_lookups = reader_.key_lookups();
+  Bucket** buckets = buckets_.room(key_lookups.size());
+  for (std::size_t i = 0; i < key_lookups.size(); ++i) buckets[i] = &key_lookups[i].cursor.guess();
+  for (std::size_t i = 0; i < key_lookups.size(); ++i) {
+    if (buckets[i]->key() != key_lookups[i].cursor.key && !buckets[i]->empty())
+      buckets[i] = &key_lookups[i].cursor.finish();
     if (buckets[i]->has_several()) prefetch_first(buckets[i]->trees());
   }
-  for (std::size_t i = 0; i < seeks.size(); ++i) {
+  for (std::size_t i = 0; i < key_lookups.size(); ++i) {
     if (const std::span<const Tree> trees = buckets[i]->trees(); trees.size() < Screen::kFewestTrees)
-      for (const Tree& tree : trees) probe(tree, seeks[i].event);
+      for (const Tree& tree : trees) probe(tree, key_lookups[i].event);
     else
-      for (const Tree* tree : screen_.pass(trees, readout_.axes(), seeks[i].event)) probe(*tree, seeks[i].event);
+      for (const Tree* tree : screen_.pass(trees, reader_.axes(), key_lookups[i].event))
+        probe(*tree, key_lookups[i].event);
   }
 }
 
-void Lookup::heed_ticks() {
+void Lookup::test_ticks() {
   for (Hit& hit : search_.hits) {
     const Probe& probe = search_.probes[hit.visit.probe];
     const std::uint32_t* column = hit.links - probe.layout->ballots.size() * probe.capacity;
@@ -141,10 +144,10 @@ void Lookup::heed_ticks() {
       const __m128i tick = _mm_set1_epi32(ballot->of_events[hit.event]);
       for (std::size_t first = 0; first < probe.capacity; first += 4, column += 4) {
         const __m128i met = _mm_and_si128(_mm_loadu_si128(reinterpret_cast<const __m128i*>(column)), tick);
-        hit.lanes &= ~(_mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(met, _mm_setzero_si128()))) << first);
+        hit.slots &= ~(_mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(met, _mm_setzero_si128()))) << first);
       }
     }
-    hit.tied &= hit.lanes;
+    hit.tied &= hit.slots;
   }
 }
 
@@ -159,27 +162,27 @@ void Lookup::break_ties() {
   for (const Hit* hit : std::span(first, end)) {
     const Probe& probe = search_.probes[hit->visit.probe];
     const float* bounds = columns_of(pool_, hit->visit.node);
-    for (const int lane : {std::countr_zero(hit->tied), 15 - std::countl_zero(hit->tied)})
-      prefetch_line(residuals_of(bounds, probe.columns, probe.capacity, lane));
+    for (const int slot : {std::countr_zero(hit->tied), 15 - std::countl_zero(hit->tied)})
+      prefetch_line(residuals_of(bounds, probe.columns, probe.capacity, slot));
   }
   for (Hit* hit : std::span(first, end))
-    hit->lanes &= ~lanes_failing(columns_of(pool_, hit->visit.node), search_.probes[hit->visit.probe], hit->tied);
+    hit->slots &= ~slots_failing(columns_of(pool_, hit->visit.node), search_.probes[hit->visit.probe], hit->tied);
 }
 
-// Sorts the hits by event, by counting.
+// Groups the hits by event with a counting sort, and writes out their tags.
 void Lookup::collect(Matches& matches) {
   std::array<std::uint32_t, Matches::kMostEvents + 1> places;
   std::fill_n(places.begin(), count_ + 1, 0);
   std::fill_n(matches.starts_.begin(), count_ + 1, 0);
   for (const Hit& hit : search_.hits) {
     ++places[hit.event + 1];
-    matches.starts_[hit.event + 1] += count_lanes(hit.lanes);
+    matches.starts_[hit.event + 1] += count_slots(hit.slots);
   }
   for (std::size_t event = 0; event < count_; ++event) {
     places[event + 1] += places[event];
     matches.starts_[event + 1] += matches.starts_[event];
   }
-  while (observer_ && count_ > 1 && matches.starts_[count_] > kMostObservedMatches) --count_;
+  while (observer_ && count_ > 1 && matches.starts_[count_] > kMaxObservedMatches) --count_;
   const std::size_t hits = places[count_];
   Hit** sorted = hits_.room(search_.hits.size());
   for (Hit& hit : search_.hits) sorted[places[hit.event]++] = &hit;
@@ -190,8 +193,8 @@ void Lookup::collect(Matches& matches) {
   matches.tags_.commit_to(tags + matches.starts_[count_]);
 }
 
-// A check waits for its record, then for the start of its filter, and then for the rest. Each is begun some checks
-// after the one before. Places before the first wrap round, and so fall outside the span.
+// A check needs its record, then the start of its filter, and then the rest. Each is prefetched kChecksApart checks
+// after the one before. A step below zero wraps round, and so falls outside the span.
 void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step) {
   if (step < handles.size()) records_.prefetch(handles[step]);
   step -= kChecksApart;
@@ -200,7 +203,7 @@ void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t
   if (step < handles.size()) records_[handles[step]].check.prefetch_long_remainder();
 }
 
-// The gap between samples varies, so that no order of filters can have one tenant's work put down to another.
+// The gap between samples is random, so that no order of filters can get one tenant's work charged to another.
 bool Lookup::may_check(std::uint32_t tag, Work work, std::size_t event) {
   if (work >= kWorkBetweenSamples) return observer_->on_check(tag, work, event);
   until_sample_ -= work;
@@ -222,19 +225,20 @@ inline Verdict Lookup::check(const Record& record, std::size_t event) {
     if (verdict != Verdict::run) return verdict;
   }
   const CheckObserver::Marker::Step step(observer_->check_marker, record.tag);
-  const bool accepts = record.upholds(events_[event]);
+  const bool accepts = record.passes_recheck(events_[event]);
   if (is_long) observer_->after_long_check(record.tag, event, accepts);
   return accepts ? Verdict::accept : Verdict::reject;
 }
 
-// Among the tags are the handles of doubtful entries. Each gives way to its tag, or to nothing.
-void Lookup::settle_doubts(Matches& matches) {
+// Some of the collected tags are the handles of candidate entries. This replaces each with its filter's tag if the
+// filter accepts the event and is not yet listed for it, and otherwise removes it.
+void Lookup::check_candidates(Matches& matches) {
   Scratch<std::uint32_t>& tags = matches.tags_;
-  if (std::accumulate(tags.begin(), tags.end(), 0u, std::bit_or()) < Entry::kDoubtful) return;
-  std::uint32_t *first = doubtful_.room(tags.size()), *end = first;
+  if (std::accumulate(tags.begin(), tags.end(), 0u, std::bit_or()) < Entry::kCandidate) return;
+  std::uint32_t *first = candidates_.room(tags.size()), *end = first;
   for (const std::uint32_t link : tags) {
-    *end = link - Entry::kDoubtful;
-    end += link >= Entry::kDoubtful;
+    *end = link - Entry::kCandidate;
+    end += link >= Entry::kCandidate;
   }
   const std::span<const std::uint32_t> handles(first, end);
   for (std::size_t step = 0; step < 3 * kChecksApart; ++step) prefetch_checks(handles, step);
@@ -242,15 +246,15 @@ void Lookup::settle_doubts(Matches& matches) {
   std::size_t from = 0, to = 0;
   for (std::size_t event = 0; event < count_; ++event) {
     for (end = first; from < matches.starts_[event + 1]; ++from) {
-      if (tags[from] < Entry::kDoubtful) {
+      if (tags[from] < Entry::kCandidate) {
         tags[to++] = tags[from];
         continue;
       }
       prefetch_checks(handles, end - handles.data() + 3 * kChecksApart);
-      if (Record& record = records_[*end++]; !record.settled) {
-        record.settled = true;
-        if (!observer_ || record.doubt == Record::Doubt::none) {
-          if (record.upholds(events_[event])) tags[to++] = record.tag;
+      if (Record& record = records_[*end++]; !record.decided) {
+        record.decided = true;
+        if (!observer_ || record.recheck == Record::Recheck::none) {
+          if (record.passes_recheck(events_[event])) tags[to++] = record.tag;
           continue;
         }
         const Verdict verdict = check(record, event);
@@ -262,7 +266,7 @@ void Lookup::settle_doubts(Matches& matches) {
         if (verdict == Verdict::accept) tags[to++] = record.tag;
       }
     }
-    for (; first != end; ++first) records_[*first].settled = false;
+    for (; first != end; ++first) records_[*first].decided = false;
     matches.starts_[event + 1] = to;
   }
   tags.commit_to(tags.begin() + to);

@@ -5,21 +5,21 @@
 
 #include "base/split_mix.h"
 #include "matching/index/catalog.h"
+#include "matching/index/event_reader.h"
 #include "matching/index/kernels.h"
 #include "matching/index/matches.h"
-#include "matching/index/readout.h"
 #include "matching/index/records.h"
 #include "matching/index/screen.h"
 
 namespace weir::match {
 
-/// Matches events. A group goes through each stage together: the hash tables, the gates, the trees level by level,
-/// ticks, ties, and last the filters that must be checked. Each stage prefetches for the next, so their cache misses
-/// overlap.
+/// Matches events for the Index that owns it. A group of events goes through each stage together: the hash tables, the
+/// trees' bounding boxes, the trees level by level, value bitmaps, ties between floats, and last the filters that must
+/// be run. Each stage prefetches for the next, so that cache misses overlap. It changes no tree.
 class Lookup {
  public:
   Lookup(const Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
-      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), readout_(catalog), screen_(catalog) {}
+      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), reader_(catalog), screen_(catalog) {}
 
   void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
 
@@ -27,20 +27,20 @@ class Lookup {
   void probe_unkeyed(Bucket& bucket);
   void probe_keyed();
   void probe(const Tree& tree, std::size_t event);
-  void heed_ticks();
+  void test_ticks();
   void break_ties();
   void collect(Matches& matches);
   void prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step);
   bool may_check(std::uint32_t tag, Work work, std::size_t event);
   /// Runs a filter, if the observer allows it. Returns accept, reject or stop.
   CheckObserver::Verdict check(const Record& record, std::size_t event);
-  void settle_doubts(Matches& matches);
+  void check_candidates(Matches& matches);
 
   const Pool& pool_;
   Catalog& catalog_;
   Records& records_;
   const Kernels& kernels_;
-  Readout readout_;
+  EventReader reader_;
   Screen screen_;
   CheckObserver* observer_ = nullptr;
   std::int64_t until_sample_ = 0;  ///< The work that is left before the observer is next told.
@@ -52,7 +52,7 @@ class Lookup {
   Search search_;
   Scratch<Bucket*> buckets_;
   Scratch<Hit*> hits_;
-  Scratch<std::uint32_t> doubtful_;
+  Scratch<std::uint32_t> candidates_;
 };
 
 }  // namespace weir::match

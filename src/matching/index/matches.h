@@ -14,17 +14,18 @@ namespace match {
 class Lookup;
 }
 
-/// Hears what it costs to run the filters that the index cannot decide by itself, and can cut matching short.
+/// A *check* is a run of a filter that the index cannot decide by itself. The caller of Index::match implements this
+/// interface to learn what checks cost, and to stop matching early.
 class CheckObserver {
  public:
-  /// Checks are sampled, as by a profiler, so that the figures are right on average and cost next to nothing.
-  /// `work` is to be put down to the filter with that tag, which is about to be run on the event with that index.
-  /// If it returns false, that event and the later ones are left unmatched.
+  /// Reports a sample of the checks, as a profiler would, so that the figures are right on average and cost very
+  /// little. `work` is to be charged to the filter with that tag, which is about to be run on the event with that
+  /// index. If this returns false, that event and the later ones are left unmatched.
   virtual bool on_check(std::uint32_t tag, Work work, std::size_t event) = 0;
 
   enum class Verdict { run, accept, reject, stop };
-  /// Comes after that for every check that searches a string longer than kAssumedStringBytes. The figures above leave
-  /// out the `extra` work of reading that string. The observer may answer for the filter, or stop matching as above.
+  /// Is called before every check that searches a string longer than kAssumedStringBytes. on_check() leaves out the
+  /// `extra` work of reading that string. The observer may answer in place of the filter, or stop matching as above.
   virtual Verdict before_long_check(std::uint32_t tag, Work extra, std::size_t event) = 0;
   virtual void after_long_check(std::uint32_t tag, std::size_t event, bool accepts) = 0;
 
@@ -33,7 +34,7 @@ class CheckObserver {
   virtual bool wants(std::uint32_t tag) const = 0;
   bool wants_only_some = false;
 
-  /// Has the tag of the filter that is being run.
+  /// The marker holds the tag of the filter that is being run.
   using Marker = StepMarker<std::uint32_t>;
   Marker check_marker;
 
@@ -41,7 +42,7 @@ class CheckObserver {
   ~CheckObserver() = default;
 };
 
-/// The tags that each of a group of events matched.
+/// The tags that each of a group of events matched. The caller owns it, and reuses it to save allocations.
 class Matches {
  public:
   static constexpr std::size_t kMostEvents = 128;
@@ -52,7 +53,7 @@ class Matches {
   Tags operator[](std::size_t event) const {
     return {tags_.begin() + starts_[event], tags_.begin() + starts_[event + 1]};
   }
-  /// Those of one event after another.
+  /// The tags of all the events, in the order of the events.
   Tags all() const { return {tags_.begin(), tags_.end()}; }
 
  private:

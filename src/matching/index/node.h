@@ -10,15 +10,15 @@
 
 namespace weir::match {
 
-inline constexpr std::size_t kFanout = 16, kGateColumns = 4;
-/// Fails every comparison, so that a search need not know how many lanes are in use.
-inline constexpr float kUnusedLane = std::numeric_limits<float>::quiet_NaN();
+inline constexpr std::size_t kFanout = 16, kBoxColumns = 4;
+/// The bound in an unused slot. It fails every comparison, so a search need not know how many slots are in use.
+inline constexpr float kUnusedSlot = std::numeric_limits<float>::quiet_NaN();
 
-/// Not std::popcount, which is a call unless the whole program may assume the instruction.
-inline unsigned count_lanes(unsigned lanes) {
-  lanes -= lanes >> 1 & 0x5555;
-  lanes = (lanes & 0x3333) + (lanes >> 2 & 0x3333);
-  return ((lanes + (lanes >> 4)) & 0x0f0f) * 0x0101 >> 8 & 0xff;
+/// This avoids std::popcount, which is a function call unless the whole program is compiled for that instruction.
+inline unsigned count_slots(unsigned slots) {
+  slots -= slots >> 1 & 0x5555;
+  slots = (slots & 0x3333) + (slots >> 2 & 0x3333);
+  return ((slots + (slots >> 4)) & 0x0f0f) * 0x0101 >> 8 & 0xff;
 }
 
 using LayoutId = std::uint32_t;
@@ -27,24 +27,28 @@ using LayoutId = std::uint32_t;
 using NodeId = std::uint32_t;
 inline bool is_leaf(NodeId id) { return id & 1; }
 
-/// What a leaf says about a row: its tag and its handle. But if the row may accept too much, or another of the same
-/// handle may match as well, it is doubtful: then the handle, and where its record is likely to list the leaf.
+/// What a leaf stores for a row. A *sure* entry holds the tag and the handle. If the row may accept too much, or
+/// another row of the same handle may match as well, the entry is only a *candidate*. It then holds the handle, and the
+/// index at which the handle's Record probably lists this leaf.
 struct Entry {
-  static constexpr std::uint32_t kDoubtful = 1u << 31;
+  static constexpr std::uint32_t kCandidate = 1u << 31;
 
   static Entry sure(std::uint32_t tag, std::uint32_t handle) { return {tag, handle}; }
-  static Entry doubtful(std::uint32_t handle, std::uint32_t place) { return {handle | kDoubtful, place | kDoubtful}; }
+  static Entry candidate(std::uint32_t handle, std::uint32_t place) {
+    return {handle | kCandidate, place | kCandidate};
+  }
 
-  bool is_doubtful() const { return link & kDoubtful; }
-  std::uint32_t handle() const { return is_doubtful() ? link - kDoubtful : note; }
-  std::uint32_t place() const { return note - kDoubtful; }
+  bool is_candidate() const { return link & kCandidate; }
+  std::uint32_t handle() const { return is_candidate() ? link - kCandidate : note; }
+  std::uint32_t place() const { return note - kCandidate; }
 
-  std::uint32_t link;  ///< All that a search reads. In an inner node, the child.
+  std::uint32_t link;  ///< A search reads only this word. In an inner node it is the child's id.
   std::uint32_t note;
 };
 
-/// A search reads only what follows this header: each column's `capacity` bounds and then as many links, which in a
-/// full-sized node is one cache line apiece. Before the header, a leaf keeps its notes and residuals.
+/// The header of an R-tree node, which has `capacity` slots and stores them by column. A search reads only what follows
+/// the header: each column's bounds and then the links, which in a full-sized node take one cache line apiece. Before
+/// the header, a leaf keeps its entries' notes and its residuals.
 struct Node {
   Key key;  ///< With `layout`, says which tree this is.
   NodeId id, parent;
@@ -62,15 +66,15 @@ struct Node {
   float* column(std::size_t index) { return reinterpret_cast<float*>(this + 1) + index * capacity; }
   std::uint32_t* links() { return reinterpret_cast<std::uint32_t*>(column(columns)); }
   std::uint32_t* notes() { return reinterpret_cast<std::uint32_t*>(this) - capacity; }
-  Residual* residuals(std::size_t lane) { return reinterpret_cast<Residual*>(notes()) - (lane + 1) * columns; }
+  Residual* residuals(std::size_t slot) { return reinterpret_cast<Residual*>(notes()) - (slot + 1) * columns; }
 };
 
 inline const float* columns_of(const Pool& pool, NodeId id) { return reinterpret_cast<const float*>(pool[id / 2]); }
 inline Node& node_at(const Pool& pool, NodeId id) { return reinterpret_cast<Node*>(pool[id / 2])[-1]; }
 
 /// As Node::residuals(), without reading the header.
-inline const Residual* residuals_of(const float* bounds, std::size_t columns, std::size_t capacity, std::size_t lane) {
-  return reinterpret_cast<const Residual*>(reinterpret_cast<const Node*>(bounds) - 1) - capacity - (lane + 1) * columns;
+inline const Residual* residuals_of(const float* bounds, std::size_t columns, std::size_t capacity, std::size_t slot) {
+  return reinterpret_cast<const Residual*>(reinterpret_cast<const Node*>(bounds) - 1) - capacity - (slot + 1) * columns;
 }
 
 /// Starts to load what a change to the node needs.
@@ -80,16 +84,16 @@ inline void prefetch_node(const Pool& pool, NodeId id, std::size_t columns, std:
 }
 
 /// The least bounds in the first columns of many rows. An event that fails them fails every row.
-using Gate = std::array<float, kGateColumns>;
+using BoundingBox = std::array<float, kBoxColumns>;
 
-/// The rows that share a key and a layout. Half a cache line, and kept in the hash table itself, so that most events
-/// are turned away by the gate at the cost of a single miss.
+/// The R-tree of the rows that share a key and a layout. This struct takes half a cache line in the hash table itself,
+/// so that its bounding box rejects most events at the cost of a single cache miss.
 struct alignas(32) Tree {
   Key key = 0;
   NodeId root = 0;
   LayoutId layout : 27 = 0;
   std::uint32_t root_capacity : 5 = 0;  ///< A root that is a leaf may be smaller than other nodes.
-  Gate gate{};
+  BoundingBox box{};
 };
 
 }  // namespace weir::match

@@ -17,10 +17,12 @@ struct Geometry {
   std::size_t bounded() const { return 2 * bands + thresholds; }
 };
 
-/// A guess, up to a constant, at the chance that an event passes a row. It shapes trees, and never affects an answer.
+/// Estimates a row's selectivity: the chance, up to a constant, that an event passes it. The estimate shapes the trees,
+/// and never affects which filters match.
 ///
-/// A band counts by its width. A threshold has no width, and events have not always been seen when filters are loaded.
-/// But people filter in order to drop most events, so the guess falls quickly as a threshold rises above the loosest.
+/// A band counts by its width. A threshold has no width, and filters may be loaded before any event is seen. Most
+/// filters are meant to reject most events, so the estimate falls quickly as a threshold rises above the loosest in its
+/// tree.
 struct Odds {
   /// Keeps a band of one value from hiding the other columns.
   static constexpr double kLeastWidth = 1e-9;

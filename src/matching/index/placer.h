@@ -5,33 +5,35 @@
 
 #include "matching/filter/filter.h"
 #include "matching/index/catalog.h"
-#include "matching/index/forest.h"
 #include "matching/index/plan.h"
 #include "matching/index/records.h"
+#include "matching/index/tree_writer.h"
 
 namespace weir::match {
 
-/// Puts a handle's rows into the right trees, and takes them out again.
+/// Inserts a handle's rows into the right trees, and removes them again. It creates and frees trees, buckets and
+/// layouts as they are needed. The Index owns it.
 class Placer {
  public:
   Placer(Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
-      : pool_(pool), catalog_(catalog), records_(records), forest_(pool, records, kernels) {}
+      : pool_(pool), catalog_(catalog), records_(records), writer_(pool, records, kernels) {}
 
-  using Like = Forest::Likeness;
+  using Hint = TreeWriter::Hint;
 
   void prefetch(std::span<const std::uint32_t> handles);
-  void place(std::uint32_t handle, const Filter& filter, Like like);
-  void place(std::uint32_t handle, const Term& term, Like like);
-  void displace(std::uint32_t handle);
-  /// Gives all that `from` has to `to`, which has nothing.
+  void place(std::uint32_t handle, const Filter& filter, Hint hint);
+  void place(std::uint32_t handle, const Term& term, Hint hint);
+  void remove_rows(std::uint32_t handle);
+  /// Moves the rows and the record of `from` to `to`, which must have no rows.
   void transfer(std::uint32_t from, std::uint32_t to);
 
  private:
-  /// Checks the like handle, and takes its tag if it is outgoing. This waits for its record, so it is left until late.
-  void meet(std::uint32_t handle, Like like);
+  /// Checks the hint's handle, and takes its tag if it is outgoing. This waits for its record to load, so it is called
+  /// late.
+  void read_hint(std::uint32_t handle, Hint hint);
   /// Returns whether the rows are exact.
-  bool place_rows(std::uint32_t handle, const Term& term, bool doubtful, Like like);
-  void place_row(Layout& layout, std::span<const Key> keys, Lane& lane, Like like);
+  bool place_rows(std::uint32_t handle, const Term& term, bool candidate, Hint hint);
+  void place_row(Layout& layout, std::span<const Key> keys, Slot& slot, Hint hint);
   Bucket& bucket_for(const Layout& layout, Key key);
   void erase_row(std::uint32_t handle, Node& leaf);
   void prefetch_around(Node& leaf);
@@ -40,7 +42,7 @@ class Placer {
   Pool& pool_;
   Catalog& catalog_;
   Records& records_;
-  Forest forest_;
+  TreeWriter writer_;
 
   // Working memory, kept to spare allocations.
   std::vector<Term> terms_;

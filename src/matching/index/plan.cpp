@@ -6,11 +6,11 @@ namespace weir::match {
 namespace {
 
 /// A second set is multiplied out into rows only while the term stays this small.
-constexpr std::size_t kMostEntries = 32;
+constexpr std::size_t kMaxEntries = 32;
 /// Constraints beyond these are not even listed in a layout.
-constexpr std::size_t kMostUses = 16;
-constexpr std::size_t kSmallSet = 6, kMostBallots = 4;
-constexpr double kMostValuesTicked = 48;
+constexpr std::size_t kMaxUses = 16;
+constexpr std::size_t kSmallSet = 6, kMaxBallots = 4;
+constexpr double kMaxValuesTicked = 48;
 constexpr Key kNoKey[] = {0};
 
 bool can_anchor(const Constraint& constraint) {
@@ -22,7 +22,7 @@ bool can_anchor(const Constraint& constraint) {
 const Constraint* most_selective(const Term& term, const Catalog& catalog, const Constraint* except = nullptr) {
   const auto share = [&](const Constraint& set) {
     const Axis* axis = catalog.find(set.dimension);
-    return std::max(set.keys.size(), kSmallSet) / (axis ? axis->variety.estimate() : 1.0);
+    return std::max(set.keys.size(), kSmallSet) / (axis ? axis->cardinality.estimate() : 1.0);
   };
   const Constraint* best = nullptr;
   for (const Constraint& constraint : term.constraints)
@@ -36,7 +36,7 @@ Role role_of(const Constraint& constraint) {
   const bool has_low = constraint.interval.low != Interval{}.low,
              has_high = constraint.interval.high != Interval{}.high;
   if (constraint.is_set() || (has_low && has_high)) return Role::band;
-  return has_low ? Role::floor : has_high ? Role::ceiling : Role::required;
+  return has_low ? Role::lower_bound : has_high ? Role::upper_bound : Role::required;
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ void Plan::make(const Term& term, Catalog& catalog) {
   rows.assign(1, ExactRow{});
   for (std::size_t i = 0; i < used_.size(); ++i) {
     if (used_[i])
-      for (const Key key : used_[i]->keys) layout->axes[i]->variety.observe(key);
+      for (const Key key : used_[i]->keys) layout->axes[i]->cardinality.observe(key);
     if (uses_[i].role == Role::ticked)
       fill_ticks(used_[i], *layout->axes[i]->ballot, layout->first_columns[i]);
     else
@@ -59,7 +59,7 @@ void Plan::make(const Term& term, Catalog& catalog) {
   }
   for (const ExactRow& row : rows) {
     layout->has_residuals = layout->has_residuals || row.residuals != ExactRow{}.residuals;
-    for (std::size_t c = 0; c < kGateColumns; ++c) layout->gate[c] = std::min(layout->gate[c], row.rounded[c]);
+    for (std::size_t c = 0; c < kBoxColumns; ++c) layout->box[c] = std::min(layout->box[c], row.rounded[c]);
   }
 }
 
@@ -73,8 +73,8 @@ void Plan::choose_ticked(const Term& term, const Constraint* anchor, const Catal
   for (const Constraint& set : term.constraints) {
     if (!can_anchor(set) || &set == anchor || &set == second || set.dimension.facet == Facet::infix) continue;
     const Axis* axis = catalog.find(set.dimension);
-    if (!axis || !axis->variety.is_settled() || axis->variety.estimate() > kMostValuesTicked) continue;
-    if (!axis->ballot && ++ballots > kMostBallots) continue;
+    if (!axis || !axis->cardinality.is_reliable() || axis->cardinality.estimate() > kMaxValuesTicked) continue;
+    if (!axis->ballot && ++ballots > kMaxBallots) continue;
     ticked_.push_back(&set);
     is_worthwhile |= axis->ballot || set.keys.size() > 1;
   }
@@ -85,17 +85,17 @@ void Plan::assign_roles(const Term& term, const Constraint* anchor, const Catalo
   uses_.clear();
   used_.clear();
   exact = true;
-  std::size_t columns = ticked_.empty() ? 0 : kMostBallots;
+  std::size_t columns = ticked_.empty() ? 0 : kMaxBallots;
   for (const Constraint& constraint : term.constraints) {
     if (std::ranges::count(ticked_, &constraint)) continue;
     Role role = &constraint == anchor ? Role::key : role_of(constraint);
-    const std::size_t needed = role == Role::band ? 2 : role != Role::key && role != Role::unheld;
+    const std::size_t needed = role == Role::band ? 2 : role != Role::key && role != Role::unindexed;
     if (columns + needed > kMaxColumns)
-      role = Role::unheld;
+      role = Role::unindexed;
     else
       columns += needed;
-    exact &= role != Role::unheld;
-    if (role == Role::unheld && uses_.size() >= kMostUses) continue;
+    exact &= role != Role::unindexed;
+    if (role == Role::unindexed && uses_.size() >= kMaxUses) continue;
     uses_.push_back({&constraint.dimension, role,
                      role == Role::band ? catalog.origin_for(constraint.dimension, constraint.interval) : 0});
     used_.push_back(&constraint);
@@ -128,10 +128,10 @@ void Plan::fill_ticks(const Constraint* set, Ballot& ballot, std::size_t column)
 
 void Plan::fill_columns(const Constraint& constraint, const Use& use, std::size_t column) {
   const Role role = use.role;
-  if (role == Role::key || role == Role::unheld) return;
+  if (role == Role::key || role == Role::unindexed) return;
   const auto fill = [&](std::span<ExactRow> part, Interval interval) {
     for (ExactRow& row : part) {
-      exact &= row.set(column, role == Role::ceiling ? -interval.high : interval.low);
+      exact &= row.set(column, role == Role::upper_bound ? -interval.high : interval.low);
       if (role == Role::band) exact &= row.set(column + 1, -interval.high);
     }
   };
@@ -142,7 +142,7 @@ void Plan::fill_columns(const Constraint& constraint, const Use& use, std::size_
   const Facet facet = constraint.dimension.facet;
   const auto position = [facet](Key key) { return position_of(facet, key); };
   const std::size_t members = constraint.keys.size(), before = rows.size();
-  if (members > 1 && members * before * keys.size() > kMostEntries) {
+  if (members > 1 && members * before * keys.size() > kMaxEntries) {
     exact = false;
     const auto [least, most] = std::ranges::minmax(constraint.keys, {}, position);
     return fill(rows, {position(least), position(most)});

@@ -8,13 +8,14 @@
 
 namespace weir::match {
 
-/// How a term is held: each of its rows goes under each of its keys.
+/// Decides how a term is stored: its layout, its keys and its rows. Each row is inserted under each key. The Placer
+/// owns one, and reuses it for every term.
 struct Plan {
   Layout* layout = nullptr;
-  std::span<const Key> keys;  ///< In the term itself. One dummy if the layout is not keyed.
+  std::span<const Key> keys;  ///< Points into the term. If the layout is not keyed, it is one dummy key.
   std::vector<ExactRow> rows;
   bool exact = true;        ///< Whether the rows accept no more than the term does.
-  bool may_repeat = false;  ///< Whether one event can find more than one of them.
+  bool may_repeat = false;  ///< Whether one event can match under several of the keys.
 
   /// Replaces this plan. The caller must then give the layout at least one tree.
   void make(const Term& term, Catalog& catalog);

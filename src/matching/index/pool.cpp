@@ -43,16 +43,16 @@ void Pool::free(Line first, std::size_t lines) {
   const std::size_t chunk = first / kChunkLines;
   occupancy_[chunk].in_use -= lines;
   if (occupancy_[chunk].in_use == 0 && chunk != newest_chunk_ && reserved_ - in_use_ > kSpareLinesKept)
-    give_back(chunk);
+    free_chunk(chunk);
 }
 
-void* Pool::allocate_apart(std::size_t lines) {
-  apart_ += lines;
+void* Pool::allocate_unpooled(std::size_t lines) {
+  unpooled_ += lines;
   return ::operator new(lines* kLineBytes, kAlignment);
 }
 
-void Pool::free_apart(void* memory, std::size_t lines) {
-  apart_ -= lines;
+void Pool::free_unpooled(void* memory, std::size_t lines) {
+  unpooled_ -= lines;
   ::operator delete(memory, kAlignment);
 }
 
@@ -76,16 +76,16 @@ void Pool::free_apart(void* memory, std::size_t lines) {
   return header.lines;
 }
 
-// The first few are small, as most indexes are.
+// The first few chunks are small, because most indexes are.
 void Pool::add_chunk(std::size_t at_least) {
-  if (given_back_.empty()) {
+  if (free_chunk_ids_.empty()) {
     WEIR_CHECK(chunks_.size() < (1u << 31) / kChunkLines);
-    given_back_.push_back(chunks_.size());
+    free_chunk_ids_.push_back(chunks_.size());
     chunks_.emplace_back();
     occupancy_.emplace_back();
   }
-  newest_chunk_ = given_back_.back();
-  given_back_.pop_back();
+  newest_chunk_ = free_chunk_ids_.back();
+  free_chunk_ids_.pop_back();
   left_ = chunk_lines_ = std::clamp(2 * chunk_lines_, std::bit_ceil(at_least), kChunkLines);
   reserved_ += left_;
   next_ = newest_chunk_ * kChunkLines;
@@ -94,13 +94,13 @@ void Pool::add_chunk(std::size_t at_least) {
   ASAN_POISON_MEMORY_REGION(chunks_[newest_chunk_], left_ * kLineBytes);
 }
 
-/// Free blocks lie end to end in all that was issued of it.
-void Pool::give_back(std::size_t chunk) {
+/// Frees a chunk that has no block in use. The part of it that was issued consists of free blocks, end to end.
+void Pool::free_chunk(std::size_t chunk) {
   const Line first = chunk * kChunkLines;
   for (Line block = first; block < first + occupancy_[chunk].issued;) block += unlink(block);
   reserved_ -= occupancy_[chunk].size;
   ::operator delete(std::exchange(chunks_[chunk], nullptr), kAlignment);
-  given_back_.push_back(chunk);
+  free_chunk_ids_.push_back(chunk);
 }
 
 }  // namespace weir::match

@@ -13,13 +13,13 @@
 
 namespace weir::match {
 
-/// What the index knows about one handle, in half a cache line. Matching reads it only for doubtful entries.
+/// What the index stores for one handle, in half a cache line. Matching reads it only for candidate entries.
 class alignas(32) Record {
  public:
   Record() = default;
   Record(const Record&) = delete;
 
-  /// Where each row is, or zero if it was overwritten.
+  /// The leaf that holds each row, or zero if the row was overwritten.
   std::span<NodeId> leaves() { return has_many() ? std::span(many_ + kHead, many_[kSize]) : std::span(few_, count_); }
   void prefetch_leaves() const { prefetch_line(has_many() ? many_ : few_); }
 
@@ -56,7 +56,7 @@ class alignas(32) Record {
 
   void moved(Entry entry, NodeId from, NodeId to) {
     const std::span<NodeId> all = leaves();
-    const bool is_placed = entry.is_doubtful() && entry.place() < all.size() && all[entry.place()] == from;
+    const bool is_placed = entry.is_candidate() && entry.place() < all.size() && all[entry.place()] == from;
     NodeId& listed = is_placed ? all[entry.place()] : *std::ranges::find(all, from);
     listed = to;
   }
@@ -65,7 +65,7 @@ class alignas(32) Record {
   void take(Record& other) {
     check = std::move(other.check);
     tag = other.tag;
-    doubt = other.doubt;
+    recheck = other.recheck;
     if (other.has_many())
       many_ = other.many_;
     else
@@ -73,24 +73,24 @@ class alignas(32) Record {
     count_ = std::exchange(other.count_, 0);
   }
 
-  /// How much of the filter the rows leave unsaid.
-  enum class Doubt : std::uint8_t { none, remainder, all };
+  /// How much of the filter must be run on an event that one of the rows accepts.
+  enum class Recheck : std::uint8_t { none, remainder, all };
 
-  bool upholds(EventView event) const {
-    return doubt == Doubt::none || (doubt == Doubt::remainder ? check.confirms(event) : check.accepts(event));
+  bool passes_recheck(EventView event) const {
+    return recheck == Recheck::none || (recheck == Recheck::remainder ? check.confirms(event) : check.accepts(event));
   }
   void prefetch_check() const {
-    if (doubt == Doubt::remainder)
+    if (recheck == Recheck::remainder)
       check.prefetch_remainder();
     else
       check.prefetch();
   }
 
-  Filter check;           ///< Has the last word, if there is any doubt.
+  Filter check;           ///< The filter to run, unless `recheck` is none.
   std::uint32_t tag = 0;  ///< In a free record, the next free handle.
-  Doubt doubt = Doubt::none;
+  Recheck recheck = Recheck::none;
   bool live = false;
-  bool settled = false;  ///< Already judged for the event being matched.
+  bool decided = false;  ///< It has already been decided for the event being matched.
 
  private:
   static constexpr std::uint8_t kMany = 255, kWordsInALine = Pool::kLineBytes / sizeof(NodeId);
@@ -108,7 +108,8 @@ class alignas(32) Record {
 
 static_assert(sizeof(Record) == 32);
 
-/// Records by handle, in chunks, so that growing never copies them.
+/// Allocates handles and holds their records, for the Index that owns it. Records are kept in chunks, so that growing
+/// never moves them.
 class Records {
  public:
   explicit Records(Pool& pool) : pool_(pool) {}
@@ -117,7 +118,7 @@ class Records {
     for (std::uint32_t handle = 0; handle < issued_; ++handle) (*this)[handle].drop_leaves(pool_);
     for (Record* chunk : chunks_) {
       std::destroy_n(chunk, kChunk);
-      pool_.free_apart(chunk, kChunkLines);
+      pool_.free_unpooled(chunk, kChunkLines);
     }
   }
 
@@ -155,9 +156,9 @@ class Records {
   static constexpr std::size_t kChunk = 512, kChunkLines = Pool::lines_for(kChunk * sizeof(Record));
 
   std::uint32_t issue() {
-    WEIR_CHECK(issued_ < Entry::kDoubtful);
+    WEIR_CHECK(issued_ < Entry::kCandidate);
     if (issued_ % kChunk == 0) {
-      chunks_.push_back(static_cast<Record*>(pool_.allocate_apart(kChunkLines)));
+      chunks_.push_back(static_cast<Record*>(pool_.allocate_unpooled(kChunkLines)));
       std::uninitialized_default_construct_n(chunks_.back(), kChunk);
     }
     return issued_++;

@@ -4,8 +4,8 @@
 // So a row accepts an event if no bound exceeds the event's value, and the row for a subtree is simply the least of
 // each column in it.
 //
-// Bounds and values are compared as the nearest floats. Rounding never swaps two numbers, so only a tie leaves doubt,
-// and only then does anyone read the residual that restores a bound's double.
+// Bounds and values are compared as the nearest floats. Rounding never swaps two numbers, so only a tie is undecided,
+// and only then does a search read the residual that restores a bound's double.
 
 #include <array>
 #include <bit>

@@ -9,15 +9,16 @@
 
 namespace weir::match {
 
-/// Tries the gates of a crowded bucket. Where filters test a few of many attributes, one key has hundreds of trees, and
-/// an event passes few. A probe would read each one's layout, and this reads four bytes of it.
+/// Tests one event against the bounding boxes of a bucket that has many trees. Where filters test a few of many
+/// attributes, one key has hundreds of trees, and an event passes few. A probe would read each tree's Layout, whereas
+/// this reads four bytes for each. The Lookup owns it.
 class Screen {
  public:
   /// With fewer trees, laying the event out costs more than it saves.
   static constexpr std::size_t kFewestTrees = 6;
 
   explicit Screen(const Catalog& catalog) : catalog_(catalog) {
-    values_.fill(kUnusedLane);
+    values_.fill(kUnusedSlot);
     values_[0] = values_[1] = kInfinity;
   }
 
@@ -26,25 +27,25 @@ class Screen {
     for (const Axis* axis : axes) set(*axis, axis->positions->rounded[event]);
     const Tree **first = passed_.room(trees.size()), **end = first;
     for (const Tree& tree : trees) {
-      const GateSlots at = catalog_.gate_slots(tree.layout);
+      const ScreenIndexes at = catalog_.screen_indexes(tree.layout);
       const __m128 values = _mm_setr_ps(values_[at[0]], values_[at[1]], values_[at[2]], values_[at[3]]);
       *end = &tree;
-      end += _mm_movemask_ps(_mm_cmple_ps(_mm_load_ps(tree.gate.data()), values)) == 0xf;
+      end += _mm_movemask_ps(_mm_cmple_ps(_mm_load_ps(tree.box.data()), values)) == 0xf;
     }
-    for (const Axis* axis : axes) set(*axis, kUnusedLane);
+    for (const Axis* axis : axes) set(*axis, kUnusedSlot);
     return {first, end};
   }
 
  private:
   void set(const Axis& axis, float value) {
-    if (axis.slot) {
-      values_[axis.slot] = value;
-      values_[axis.slot + 1] = -value;
+    if (axis.screen_index) {
+      values_[axis.screen_index] = value;
+      values_[axis.screen_index + 1] = -value;
     }
   }
 
   const Catalog& catalog_;
-  std::array<float, kSlots> values_;
+  std::array<float, kScreenValues> values_;
   Scratch<const Tree*> passed_;
 };
 

@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::size_t kRows = std::tuple_size_v<Overflow>, kSmallestPart = 6;
 
-/// The most even first, so that those win ties.
+/// The most even sizes come first, so that they win ties.
 constexpr std::size_t kSizes[] = {8, 9, 7, 10, kSmallestPart, kRows - kSmallestPart};
 
 using Order = std::array<std::uint8_t, kRows>;
@@ -26,7 +26,7 @@ Order order_by(const Overflow& rows, std::size_t column) {
       below |= _mm_movemask_ps(_mm_cmplt_ps(others, own)) << first;
       equal |= _mm_movemask_ps(_mm_cmpeq_ps(others, own)) << first;
     }
-    order[count_lanes(below | (equal & ((1u << i) - 1))) + (bounds.back() < bounds[i])] = i;
+    order[count_slots(below | (equal & ((1u << i) - 1))) + (bounds.back() < bounds[i])] = i;
   }
   return order;
 }
@@ -63,7 +63,7 @@ unsigned choose_split(const Overflow& rows, const Odds& odds) {
   }
   unsigned part = 0;
   for (std::size_t i = best_size; i < kRows; ++i) part |= 1u << best_order[i];
-  // Moving a row costs a cache miss.
+  // The smaller part moves, because moving a row costs a cache miss.
   return 2 * best_size > kRows ? part : part ^ ((1u << kRows) - 1);
 }
 

@@ -15,14 +15,15 @@ constexpr std::size_t kAxesScanned = 8;  // Most workloads have no more, and a s
 constexpr std::size_t kMaxListed = 64;
 constexpr double kCountStep = 1.25;
 constexpr double kWeakRatio = 16;
-/// Having a side at all is worth this much, since events may lack the attribute. It discourages merging away sides.
+/// Each side multiplies a box's extent by this, since events may lack the attribute. That discourages merges which lose
+/// a side.
 constexpr double kSideShare = 1.0 / 8;
 constexpr std::int64_t kBoundsSampled = 4096;
 
 bool is_ordered(Facet facet) { return facet == Facet::number || facet == Facet::order; }
 
 /// Empty if some key is not listed and the list is full.
-std::optional<std::uint64_t> choices_of(KeyRun keys, std::vector<Key>& listed) {
+std::optional<std::uint64_t> choices_of(KeySpan keys, std::vector<Key>& listed) {
   if (keys.size() > kMaxListed) return std::nullopt;
   std::optional<std::uint64_t> choices = 0;
   keys.for_each([&](Key key) {
@@ -34,11 +35,11 @@ std::optional<std::uint64_t> choices_of(KeyRun keys, std::vector<Key>& listed) {
   return choices;
 }
 
-/// The smallest range around a demand on numbers.
-Interval range_of(const Demand& demand) {
-  if (!demand.is_set()) return demand.interval;
+/// The smallest range around a constraint on numbers.
+Interval range_of(const AxisConstraint& constraint) {
+  if (!constraint.is_set()) return constraint.interval;
   Interval range{Interval::kInfinity, -Interval::kInfinity};
-  demand.keys.for_each([&](Key key) {
+  constraint.keys.for_each([&](Key key) {
     range = {std::min(range.low, number_of(key)), std::max(range.high, number_of(key))};
   });
   return range;
@@ -60,51 +61,51 @@ AxisId Axes::intern(Bytes attribute, Facet facet, std::uint8_t length) {
   return ids_[dimension] = id_at(axes_.size() - 1);
 }
 
-Sketch Axes::sketch(const Term& term) {
-  Demands demands;
+Approximation Axes::approximate(const Term& term) {
+  AxisConstraints constraints;
   for (const Constraint& constraint : term.constraints) {
     const ConstraintView view = ConstraintView::of(constraint);
     if (const AxisId axis = intern(view.attribute, view.facet, view.length); axis != kNoAxis)
-      demands.push_back({axis, {view.keys}, view.interval});
+      constraints.push_back({axis, {view.keys}, view.interval});
   }
-  return sketch(demands);
+  return approximate(constraints);
 }
 
-Sketch Axes::sketch(const Demands& term) {
-  Sketch sketch;
+Approximation Axes::approximate(const AxisConstraints& term) {
+  Approximation approx;
   double best_share = Interval::kInfinity;
-  for (const Demand& demand : term) {
-    if (!demand.is_set()) continue;
-    Axis& axis = at(demand.axis);
-    count(axis, demand.keys);
-    const double share = demand.keys.size() / axis.values;
-    if (!axis.is_key || std::pair(share, demand.axis) > std::pair(best_share, sketch.key_axis)) continue;
+  for (const AxisConstraint& constraint : term) {
+    if (!constraint.is_set()) continue;
+    Axis& axis = at(constraint.axis);
+    count(axis, constraint.keys);
+    const double share = constraint.keys.size() / axis.values;
+    if (!axis.is_key || std::pair(share, constraint.axis) > std::pair(best_share, approx.key_axis)) continue;
     best_share = share;
-    sketch.key_axis = demand.axis;
-    sketch.keys = demand.keys;
+    approx.key_axis = constraint.axis;
+    approx.keys = constraint.keys;
   }
-  for (const Demand& demand : term)
-    if (demand.axis != sketch.key_axis || !has_choices(demand.axis)) add_side(sketch.box, demand);
-  return sketch;
+  for (const AxisConstraint& constraint : term)
+    if (constraint.axis != approx.key_axis || !has_choices(constraint.axis)) add_side(approx.box, constraint);
+  return approx;
 }
 
-void Axes::add_side(Box& box, const Demand& demand) {
-  const AxisId id = demand.axis;
+void Axes::add_side(Box& box, const AxisConstraint& constraint) {
+  const AxisId id = constraint.axis;
   Axis& axis = at(id);
   Side side;
   if (has_choices(id)) {
-    const auto choices = demand.is_set() ? choices_of(demand.keys, axis.listed) : std::nullopt;
+    const auto choices = constraint.is_set() ? choices_of(constraint.keys, axis.listed) : std::nullopt;
     if (!choices) return;
     side = {.choices = *choices};
   } else {
-    side.range = range_of(demand);
+    side.range = range_of(constraint);
     for (const double bound : {side.range.low, side.range.high}) {
       if (axis.bounds == kBoundsSampled || !std::isnormal(bound)) continue;
       axis.exponents += std::log2(std::abs(bound));
       axis.scale = std::exp2(axis.exponents / ++axis.bounds);
     }
   }
-  if (box.has_side(Box::kMaxSides - 1)) {  // Full, so the side that excludes least gives way.
+  if (box.has_side(Box::kMaxSides - 1)) {  // The box is full, so drop the side that excludes least.
     int loosest = 0;
     for (int i = 1; i < Box::kMaxSides; ++i)
       if (extent(box.axes[i], box.sides[i]) > extent(box.axes[loosest], box.sides[loosest])) loosest = i;
@@ -164,7 +165,7 @@ double Axes::extent(AxisId id, const Side& side) const {
   return std::max(share_below(side.range.high) - share_below(side.range.low), 0.0) + kPoint;
 }
 
-void Axes::count(Axis& axis, KeyRun keys) {
+void Axes::count(Axis& axis, KeySpan keys) {
   bool changed = false;
   keys.for_each([&](Key key) { changed |= axis.counter.add(key); });
   if (!changed || axis.counter.estimate() <= axis.values * kCountStep) return;

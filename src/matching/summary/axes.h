@@ -19,8 +19,8 @@ struct CellKey {
   friend std::size_t hash_value(CellKey cell) { return cell.key + cell.axis * 0x9e3779b97f4a7c15; }
 };
 
-/// Keys that lie anywhere in memory.
-struct KeyRun {
+/// A view of an array of keys, which need not be aligned.
+struct KeySpan {
   Bytes bytes;
 
   std::size_t size() const { return bytes.size() / sizeof(Key); }
@@ -30,36 +30,37 @@ struct KeyRun {
 };
 
 /// A Constraint whose dimension has been given a number.
-struct Demand {
+struct AxisConstraint {
   AxisId axis;
-  KeyRun keys;
+  KeySpan keys;
   Interval interval;
 
   bool is_set() const { return keys.size() > 0; }
 };
-using Demands = boost::container::small_vector<Demand, 8>;
+using AxisConstraints = boost::container::small_vector<AxisConstraint, 8>;
 
-/// A term as a summary sees it: the values of its key, and a box. Together they admit all that the term does.
-struct Sketch {
-  AxisId key_axis = kNoAxis;  ///< Stays so if no set in the term can serve as a key.
-  KeyRun keys;                ///< Points into the term.
+/// A term as a summary stores it: the values of its key, and a box. Together they admit all that the term does.
+struct Approximation {
+  AxisId key_axis = kNoAxis;  ///< Stays kNoAxis if no set in the term can serve as a key.
+  KeySpan keys;               ///< Points into the term.
   Box box;                    ///< A numeric key is here as well, as a range, so that a box with no key can cover it.
 };
 
-/// What a summary has learnt about dimensions from its members: which make good keys, and how large a box is.
+/// Numbers the dimensions that a summary's members use, and keeps statistics on them to choose keys and to estimate the
+/// size of a box. Each summary owns one.
 ///
-/// A term's key is the set that admits the smallest share of the values that members name on its dimension. A
-/// dimension with too many values to list is no key at all: there, numbers merge into ranges and strings are left out.
-/// Nor is one with a handful of values beside another with many: a filter on it alone is broad, and filed as such it
-/// can cover members under any key.
+/// A term's key is the set that admits the smallest share of the values that members name on its dimension. A dimension
+/// with too many values to list is not used as a key: its numbers merge into ranges and its strings are left out. Nor
+/// is a dimension with a handful of values, if another has many. A filter on it alone is broad, and stored without a
+/// key it can cover members under any key.
 class Axes {
  public:
   explicit Axes(std::size_t max_keys) : max_keys_(max_keys) {}
 
-  /// Also learns from the term.
-  Sketch sketch(const Demands& term);
-  Sketch sketch(const Term& term);
-  /// The reverse, reusing the memory of `term`.
+  /// Splits a term into a key and a box, and adds its values to the statistics.
+  Approximation approximate(const AxisConstraints& term);
+  Approximation approximate(const Term& term);
+  /// Turns a key value and a box back into a term, reusing the memory of `term`.
   void render(CellKey key, const Box& box, Term& term) const;
 
   /// A guess at how much traffic a box admits, good only for comparing boxes.
@@ -71,10 +72,10 @@ class Axes {
   /// About how many values members name on an axis. At least 1.
   double values(AxisId axis) const { return at(axis).values; }
   const Dimension& dimension(AxisId axis) const { return at(axis).dimension; }
-  /// kNoAxis if the table is full.
+  /// Returns the dimension's id, adding it if it is new, or kNoAxis if the table is full.
   AxisId intern(Bytes attribute, Facet facet, std::uint8_t length);
 
-  /// Counts only rise, except across these two calls, between which every member must be sketched again.
+  /// Counts of values can fall only across these two calls. Between them, every member must be passed to approximate().
   void begin_recount();
   /// Whether any count has moved since begin_recount, so that terms may now choose other keys.
   bool end_recount();
@@ -82,7 +83,8 @@ class Axes {
  private:
   struct Axis {
     Dimension dimension;
-    double values = 1;  ///< Follows the counter in steps, so that keys are not chosen anew for every wobble.
+    /// Follows the counter in steps, so that small changes do not make terms choose other keys.
+    double values = 1;
     bool is_key = true;
     std::vector<Key> listed;  ///< The first values met, which Side::choices refers to.
     double scale = 1;         ///< The typical size of a bound.
@@ -93,11 +95,11 @@ class Axes {
 
   Axis& at(AxisId axis) { return axes_[axis / 2]; }
   const Axis& at(AxisId axis) const { return axes_[axis / 2]; }
-  void count(Axis& axis, KeyRun keys);
+  void count(Axis& axis, KeySpan keys);
   void follow_counter(Axis& axis);
   void choose_keys();
   bool is_weak(const Axis& axis) const;
-  void add_side(Box& box, const Demand& demand);
+  void add_side(Box& box, const AxisConstraint& constraint);
   double extent(AxisId axis, const Side& side) const;
 
   std::size_t max_keys_;

@@ -7,10 +7,11 @@
 namespace weir::summary {
 namespace {
 
-/// A set that grew a value at a time would cost an update for each, and its receiver a row for each at every update.
+/// Limits merged sets. A set that grew a value at a time would cost an update for each value, and at every update its
+/// receiver would index a row for each value.
 bool are_too_many_together(std::uint64_t a, std::uint64_t b) {
-  constexpr int kMostMerged = 6;
-  return (a | b) != a && (a | b) != b && std::popcount(a | b) > kMostMerged;
+  constexpr int kMaxMerged = 6;
+  return (a | b) != a && (a | b) != b && std::popcount(a | b) > kMaxMerged;
 }
 
 }  // namespace

@@ -18,8 +18,9 @@ union Side {
   std::uint64_t choices;  ///< A bit for each of the values that the axis lists.
 };
 
-/// How far a bound is moved outward: the smaller of two shares. A narrow band is so held in check by its width, and a
-/// wide one by the size of its bound. A one-sided range has a share of its own, of its bound.
+/// How far a bound is moved outward, so that small changes of a filter need no update. A range with two ends (a *band*)
+/// gets the smaller of a share of its width and a share of the bound. A range with one end (a *threshold*) gets a
+/// separate share of the bound.
 struct Slack {
   double of_width = 0;
   double of_bound = 0;
@@ -28,8 +29,8 @@ struct Slack {
   Slack operator*(double times) const { return {of_width * times, of_bound * times, of_threshold * times}; }
 };
 
-/// A term cut down to a few sides of fixed size, so that comparing and merging touch no other memory.
-/// With no sides it admits everything.
+/// A term reduced to a few sides of fixed size, so that comparing and merging touch no other memory. With no sides it
+/// admits everything.
 struct Box {
   static constexpr int kMaxSides = 4;
 
@@ -72,8 +73,9 @@ Box hull(const Box& a, const Box& b);
 
 Box padded(Box box, Slack slack);
 
-/// Names the neighbourhood of a box by those of its ranges that are narrow for their size, if it has any. Boxes of
-/// about the same widths that lie within about `widths` of each other tend to get the same name.
+/// Hashes the position of a box on a grid, using those of its ranges that are narrow compared with their bounds.
+/// Returns nothing if it has none. Boxes of about the same widths that lie within about `widths` widths of each other
+/// tend to get the same tile.
 std::optional<Key> tile_of(const Box& box, double widths);
 
 /// The part of `box` inside `limit`. It must have room for any side that only `limit` has.

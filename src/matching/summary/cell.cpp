@@ -6,7 +6,7 @@
 namespace weir::summary {
 namespace {
 
-/// What one box around both admits beyond what they admit apart. Negative if they overlap enough.
+/// How much more the hull of two boxes admits than the two do separately. Negative if they overlap enough.
 double waste(const Axes& axes, const Box& a, const Box& b, double extent_of_b) {
   return axes.extent(hull(a, b)) - axes.extent(a) - extent_of_b;
 }
@@ -31,41 +31,41 @@ Pairing best_partner(const Axes& axes, const std::vector<Box>& boxes, std::size_
 Cell::Entry& Cell::open(const Box& box, const Context& context) {
   // Cells are many and small, so doubling would waste much.
   if (entries_.size() == entries_.capacity()) entries_.reserve(entries_.size() + 1 + entries_.size() / 4);
-  return entries_.emplace_back(Entry{box, context.ledger.open_withheld(context.self), true});
+  return entries_.emplace_back(Entry{box, context.tracker.open_withheld(context.self), true});
 }
 
-Cell::Entry& Cell::widen(const Claim& claim, const Context& context) {
+Cell::Entry& Cell::widen(const CoverRequest& request, const Context& context) {
   Entry* nearest = nullptr;
   double least = 0;
-  const double claimed = context.axes.extent(claim.padded);
+  const double requested = context.axes.extent(request.padded);
   for (Entry& entry : entries_) {
-    const double wasted = waste(context.axes, entry.box, claim.padded, claimed);
+    const double wasted = waste(context.axes, entry.box, request.padded, requested);
     if (!nearest || wasted < least) {
       nearest = &entry;
       least = wasted;
     }
   }
-  if (!nearest) return open(claim.padded, context);
-  const Box stretched = hull(nearest->box, claim.padded);
+  if (!nearest) return open(request.padded, context);
+  const Box widened = hull(nearest->box, request.padded);
   // Boxes on different attributes have a hull that says little or nothing, so an edge keeps those apart for longer.
-  const bool loses_a_side = !context.relayed && stretched.size() < std::max(nearest->box.size(), claim.padded.size());
+  const bool loses_a_side = !context.relayed && widened.size() < std::max(nearest->box.size(), request.padded.size());
   const std::size_t max_boxes = loses_a_side ? context.tuning.max_boxes : context.max_boxes;
-  if (least > 0 && entries_.size() < max_boxes && context.spare_entries > 0) return open(claim.padded, context);
-  nearest->box = stretched;
-  nearest->id = context.ledger.widen(nearest->id);
+  if (least > 0 && entries_.size() < max_boxes && context.spare_entries > 0) return open(request.padded, context);
+  nearest->box = widened;
+  nearest->id = context.tracker.widen(nearest->id);
   return *nearest;
 }
 
-void Cell::witness(const Claim& claim, Entry& cover, const Context& context) {
-  // A lone entry may have stood for a broad member, so it is always worth a look. The choice holds for the whole sweep.
-  const bool is_grouping = witnessed_++ == 0 ? context.regrouping || entries_.size() == 1 : !groups_.empty();
+void Cell::observe(const CoverRequest& request, Entry& cover, const Context& context) {
+  // A single entry may be left from a broad member, so it is always regrouped. The choice holds for the whole sweep.
+  const bool is_grouping = observed_++ == 0 ? context.regrouping || entries_.size() == 1 : !groups_.empty();
   if (!cover.needed) {
-    cover.need = claim.padded;
+    cover.need = request.padded;
     cover.needed = true;
-  } else if (!cover.need.covers(claim.padded)) {
-    cover.need = hull(cover.need, claim.padded);
+  } else if (!cover.need.covers(request.padded)) {
+    cover.need = hull(cover.need, request.padded);
   }
-  if (is_grouping) group(claim.padded, context);
+  if (is_grouping) group(request.padded, context);
 }
 
 void Cell::group(const Box& member, const Context& context) {
@@ -73,11 +73,11 @@ void Cell::group(const Box& member, const Context& context) {
   std::erase_if(groups_, [&](const Box& group) { return member.covers(group); });
   groups_.push_back(member);
 
-  // Weighing every pair would cost too much. The newest group is weighed against the rest, and so is one other in turn,
-  // so that two which began as neighbours do not keep a place from a cluster that came late.
+  // Comparing every pair would cost too much. The newest group is compared with the rest, and so is one other in
+  // rotation, so that two old neighbours can merge and make room for a cluster that came later.
   const bool must_merge = groups_.size() > context.max_boxes;
   Pairing best = best_partner(context.axes, groups_, groups_.size() - 1);
-  if (must_merge) best = std::min(best, best_partner(context.axes, groups_, witnessed_ % (groups_.size() - 1)));
+  if (must_merge) best = std::min(best, best_partner(context.axes, groups_, observed_ % (groups_.size() - 1)));
   if (!must_merge && best.waste > 0) return;
   groups_[best.kept] = hull(groups_[best.kept], groups_[best.merged]);
   groups_.erase(groups_.begin() + best.merged);
@@ -94,17 +94,18 @@ bool Cell::worth_regrouping(const Context& context) const {
 void Cell::regroup(const Context& context) {
   for (Entry& entry : entries_) entry.needed = false;
   for (const Box& group : groups_) {
-    const auto heir = std::ranges::find_if(entries_, [&](const Entry& e) { return !e.needed && e.box.covers(group); });
-    Entry& entry = heir != entries_.end() ? *heir : open(group, context);
+    const auto reused =
+        std::ranges::find_if(entries_, [&](const Entry& e) { return !e.needed && e.box.covers(group); });
+    Entry& entry = reused != entries_.end() ? *reused : open(group, context);
     entry.need = group;
     entry.needed = true;
   }
 }
 
-void Cell::settle(const Context& context, Cell* retired) {
+void Cell::fit(const Context& context, Cell* retired) {
   if (worth_regrouping(context)) regroup(context);
   std::vector<Box>().swap(groups_);
-  population_ = std::exchange(witnessed_, 0);
+  population_ = std::exchange(observed_, 0);
   arrivals_ = 0;
 
   const auto tolerated = [&](const Box& need) {
@@ -117,13 +118,13 @@ void Cell::settle(const Context& context, Cell* retired) {
     if (!needed || !padded(entry.need, tolerated(entry.need)).covers(entry.box)) {
       if (retired) retired->entries_.push_back(entry);
       if (!needed) {
-        if (!retired) context.ledger.close(entry.id);
+        if (!retired) context.tracker.close(entry.id);
         continue;
       }
       entry.box = clipped(entry.need, entry.box);
-      entry.id = retired ? context.ledger.open(context.self) : context.ledger.narrow(entry.id);
+      entry.id = retired ? context.tracker.open(context.self) : context.tracker.narrow(entry.id);
     }
-    entry.release(context.ledger);
+    entry.release(context.tracker);
     entries_[kept++] = entry;
   }
   entries_.resize(kept);

@@ -5,30 +5,31 @@
 
 #include "base/prefetch.h"
 #include "matching/summary/axes.h"
-#include "matching/summary/ledger.h"
+#include "matching/summary/change_tracker.h"
 #include "matching/summary/slack.h"
 
 namespace weir::summary {
 
-/// What one member asks of a cell.
-struct Claim {
+/// The box that one term of a member needs a cell to cover.
+struct CoverRequest {
   Box exact;                  ///< Must be covered.
-  Box padded;                 ///< With room to move, which an entry allows whenever it is changing anyway.
+  Box padded;                 ///< The same with slack. An entry takes this size whenever it has to change anyway.
   bool hidden = false;        ///< A retired entry covers it until the sweep ends, so its own entry can wait until then.
   bool behind_sweep = false;  ///< The sweep under way is at its member, or past it.
 };
 
-/// The entries filed under one key value, or under none, and what a sweep has found out about them.
+/// The entries of a MergedSummary under one key value, or under none, and what the current sweep has found out about
+/// them. The summary owns its cells.
 ///
-/// Between sweeps entries only grow. A sweep shows the cell each of its members again, and then settles it.
+/// Between sweeps entries only grow. A sweep calls observe() for each of the cell's members, and then fit().
 class Cell {
  public:
   /// What a cell needs from the summary around it.
   struct Context {
     const Axes& axes;
     const Tuning& tuning;
-    Ledger& ledger;
-    Ledger::Owner self;
+    ChangeTracker& tracker;
+    ChangeTracker::Owner self;
     std::size_t max_boxes;
     std::size_t spare_entries;  ///< How many more the summary's bound allows.
     bool regrouping;            ///< Whether this sweep looks for a better grouping of the members, which is costly.
@@ -38,13 +39,13 @@ class Cell {
   struct Entry {
     Box box;
     EntryId id = 0;
-    bool withheld = false;  ///< Only hidden claims rest on it so far.
-    bool needed = false;    ///< By a member that this sweep has met.
+    bool withheld = false;  ///< So far only hidden requests depend on it, so it has not been sent.
+    bool needed = false;    ///< This sweep has observed a member that it covers.
     Box need;               ///< The hull of those members, padded.
 
-    void release(Ledger& ledger) {
+    void release(ChangeTracker& tracker) {
       if (withheld) {
-        ledger.release(id);
+        tracker.release(id);
         withheld = false;
       }
     }
@@ -65,21 +66,22 @@ class Cell {
     weir::prefetch(groups_.data(), std::min<std::size_t>(groups_.size(), 4) * sizeof(Box));
   }
 
-  Entry* find_cover(const Claim& claim) {
+  Entry* find_cover(const CoverRequest& request) {
     for (Entry& entry : entries_)
-      if (entry.box.covers(claim.exact)) return &entry;
+      if (entry.box.covers(request.exact)) return &entry;
     return nullptr;
   }
 
-  /// Covers a claim that no entry does, by stretching one or by opening one, which is left withheld.
-  Entry& widen(const Claim& claim, const Context& context);
+  /// Covers a request that no entry covers yet, by widening an entry or opening one. A new entry is left withheld.
+  Entry& widen(const CoverRequest& request, const Context& context);
 
-  /// Tells the sweep under way about a claim, and which entry covers it.
-  void witness(const Claim& claim, Entry& cover, const Context& context);
+  /// Records for the current sweep that `cover` is needed for this request.
+  void observe(const CoverRequest& request, Entry& cover, const Context& context);
 
-  /// Ends a sweep: fits the entries to the members witnessed. Those that must shrink or go do so at once, or, given a
-  /// `retired` cell, are moved there unchanged, because members that were not witnessed may still depend on them.
-  void settle(const Context& context, Cell* retired = nullptr);
+  /// Ends a sweep by fitting the entries to the members observed. Entries that must shrink or go do so at once. But
+  /// given a `retired` cell they are moved there unchanged, because members that were not observed may still depend on
+  /// them.
+  void fit(const Context& context, Cell* retired = nullptr);
 
  private:
   Entry& open(const Box& box, const Context& context);
@@ -88,9 +90,9 @@ class Cell {
   void regroup(const Context& context);
 
   CellKey key_;
-  std::uint32_t population_ = 0, arrivals_ = 0, witnessed_ = 0;
+  std::uint32_t population_ = 0, arrivals_ = 0, observed_ = 0;
   std::vector<Entry> entries_;
-  std::vector<Box> groups_;  ///< The members witnessed, merged with no regard for the present entries.
+  std::vector<Box> groups_;  ///< The members observed, merged with no regard for the present entries.
 };
 
 }  // namespace weir::summary

@@ -20,39 +20,39 @@ float coarse(double bound) {
 
 ExactSummary::ExactSummary() : axes_(std::numeric_limits<std::size_t>::max()) {}
 
-Summary::Member ExactSummary::add(const Filter& filter) { return members_.insert(cut(filter)); }
+Summary::Member ExactSummary::add(const Filter& filter) { return members_.insert(split_into_pieces(filter)); }
 
 void ExactSummary::replace(Member member, const Term& term) {
-  for (const PieceId old : std::exchange(members_[member], cut(Filter::of(term)))) uproot(old);
+  for (const PieceId old : std::exchange(members_[member], split_into_pieces(Filter::of(term)))) erase_piece(old);
 }
 
 void ExactSummary::remove(Member member) {
-  for (const PieceId piece : members_[member]) uproot(piece);
+  for (const PieceId piece : members_[member]) erase_piece(piece);
   members_.erase(member);
 }
 
-ExactSummary::Pieces ExactSummary::cut(const Filter& filter) {
+ExactSummary::Pieces ExactSummary::split_into_pieces(const Filter& filter) {
   Pieces pieces;
-  filter.terms(planted_);
-  for (std::uint32_t index = 0; index < planted_.size(); ++index) {
-    Term& term = planted_[index];
-    const Sketch sketch = axes_.sketch(term);
-    if (sketch.key_axis == kNoAxis) plant(pieces.emplace_back(pieces_.insert({filter, index})), term);
+  filter.terms(placed_);
+  for (std::uint32_t index = 0; index < placed_.size(); ++index) {
+    Term& term = placed_[index];
+    const Approximation approx = axes_.approximate(term);
+    if (approx.key_axis == kNoAxis) place_piece(pieces.emplace_back(pieces_.insert({filter, index})), term);
     Keys keys;
-    sketch.keys.for_each([&](Key key) { keys.push_back(key); });
+    approx.keys.for_each([&](Key key) { keys.push_back(key); });
     for (const Key key : keys) {
-      keys_on(term, axes_.dimension(sketch.key_axis)) = {key};
-      plant(pieces.emplace_back(pieces_.insert({filter, index, {sketch.key_axis, key}})), term);
+      keys_on(term, axes_.dimension(approx.key_axis)) = {key};
+      place_piece(pieces.emplace_back(pieces_.insert({filter, index, {approx.key_axis, key}})), term);
     }
   }
   return pieces;
 }
 
-void ExactSummary::plant(PieceId id, const Term& term) {
-  const Root root{outline_of(term), id};
-  if (const PieceId cover = find_cover(term, root.outline); cover != kNone) return attach(id, cover);
+void ExactSummary::place_piece(PieceId id, const Term& term) {
+  const Root root{coarse_bounds_of(term), id};
+  if (const PieceId cover = find_cover(term, root.bounds); cover != kNone) return attach(id, cover);
   Piece& piece = pieces_[id];
-  piece.entry = ledger_.open(id);
+  piece.entry = tracker_.open(id);
   const bool keyless = piece.key.axis == kNoAxis;
   if (keyless) {
     for (auto& [key, roots] : keyed_) retract_covered(roots, root, term);
@@ -62,10 +62,10 @@ void ExactSummary::plant(PieceId id, const Term& term) {
   siblings.push_back(root);
 }
 
-ExactSummary::PieceId ExactSummary::find_cover(const Term& term, const Outline& outline) {
+ExactSummary::PieceId ExactSummary::find_cover(const Term& term, const CoarseBounds& bounds) {
   const auto search = [&](const Roots& roots) {
     for (const Root& root : roots)
-      if (root.outline.may_cover(outline) && covers(term_of(root.piece, compared_), term)) return root.piece;
+      if (root.bounds.may_cover(bounds) && covers(term_of(root.piece, compared_), term)) return root.piece;
     return kNone;
   };
   for (const Constraint& constraint : term.constraints) {
@@ -80,20 +80,20 @@ ExactSummary::PieceId ExactSummary::find_cover(const Term& term, const Outline& 
 
 void ExactSummary::retract_covered(Roots& roots, const Root& wide, const Term& term) {
   std::erase_if(roots, [&](const Root& root) {
-    if (!wide.outline.may_cover(root.outline) || !covers(term, term_of(root.piece, compared_))) return false;
-    ledger_.close(pieces_[root.piece].entry);
+    if (!wide.bounds.may_cover(root.bounds) || !covers(term, term_of(root.piece, compared_))) return false;
+    tracker_.close(pieces_[root.piece].entry);
     attach(root.piece, wide.piece);
     return true;
   });
 }
 
-void ExactSummary::uproot(PieceId id) {
+void ExactSummary::erase_piece(PieceId id) {
   const Piece& piece = pieces_[id];
   const PieceId parent = piece.parent;
   if (parent != kNone) {
     detach(id);
   } else {
-    ledger_.close(piece.entry);
+    tracker_.close(piece.entry);
     Roots& roots = piece.key.axis == kNoAxis ? keyless_ : keyed_[piece.key];
     *std::ranges::find(roots, id, &Root::piece) = roots.back();
     roots.pop_back();
@@ -105,7 +105,7 @@ void ExactSummary::uproot(PieceId id) {
     if (parent != kNone)
       attach(child, parent);
     else
-      plant(child, term_of(child, planted_));
+      place_piece(child, term_of(child, placed_));
   }
   pieces_.erase(id);
 }
@@ -128,20 +128,20 @@ void ExactSummary::detach(PieceId id) {
   child.parent = kNone;
 }
 
-ExactSummary::Outline ExactSummary::outline_of(const Term& term) {
-  Outline outline;
-  outline.limits.fill(coarse(-Interval::kInfinity));
+ExactSummary::CoarseBounds ExactSummary::coarse_bounds_of(const Term& term) {
+  CoarseBounds bounds;
+  bounds.limits.fill(coarse(-Interval::kInfinity));
   for (const Constraint& constraint : term.constraints) {
-    const std::size_t at = std::ranges::find(outlined_, constraint.dimension) - outlined_.begin();
-    if (at == outlined_.size()) {
-      if (constraint.is_set() || at == Outline::kDimensions) continue;
-      outlined_.push_back(constraint.dimension);
+    const std::size_t at = std::ranges::find(coarse_dimensions_, constraint.dimension) - coarse_dimensions_.begin();
+    if (at == coarse_dimensions_.size()) {
+      if (constraint.is_set() || at == CoarseBounds::kDimensions) continue;
+      coarse_dimensions_.push_back(constraint.dimension);
     }
     const Interval range = range_of(constraint);
-    outline.limits[2 * at] = coarse(range.low);
-    outline.limits[2 * at + 1] = coarse(-range.high);
+    bounds.limits[2 * at] = coarse(range.low);
+    bounds.limits[2 * at + 1] = coarse(-range.high);
   }
-  return outline;
+  return bounds;
 }
 
 const Term& ExactSummary::term_of(PieceId id, std::vector<Term>& scratch) const {
@@ -152,7 +152,7 @@ const Term& ExactSummary::term_of(PieceId id, std::vector<Term>& scratch) const 
   return term;
 }
 
-Ledger::Render ExactSummary::renderer() const {
+ChangeTracker::Render ExactSummary::renderer() const {
   return [this](PieceId id, EntryId) -> const Term& { return term_of(id, compared_); };
 }
 

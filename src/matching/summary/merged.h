@@ -11,7 +11,7 @@ namespace weir::summary {
 /// key is filed under its *tile*, as if that were one.
 ///
 /// A new member costs nothing upstream if a broad entry covers it, or an entry under each of its key values does.
-/// Otherwise an entry is stretched or opened, with slack. Removing a member changes no entry, and no entry knows its
+/// Otherwise an entry is widened or opened, with slack. Removing a member changes no entry, and no entry knows its
 /// members. Instead a sweep, in slices, works out which entries are still needed:
 ///
 ///   1. It visits the members with no key, and fits the broad entries to them. Those that would shrink or go are
@@ -21,10 +21,10 @@ namespace weir::summary {
 ///   3. It fits the entries under each key value to the members that it met there and sends them, and last drops the
 ///   retired ones.
 ///
-/// A member that arrives behind the sweep is shown to it at once, so step 3 never acts on a partial view.
+/// A member that arrives behind the sweep is observed at once, so step 3 never acts on a partial view.
 ///
-/// Nobody can tell what a change of members does until the entries are asked for. Until then changes are only queued,
-/// so that they are made many together, with their cache misses overlapping.
+/// A change of members has no visible effect until the entries are asked for. So changes are queued and applied in
+/// batches, in which their cache misses overlap.
 class MergedSummary final : public Summary {
  public:
   explicit MergedSummary(const Tuning& tuning = {});
@@ -37,15 +37,15 @@ class MergedSummary final : public Summary {
   void take_changes(const Put& put, const Drop& drop) override;
   void for_each_entry(const Put& put) const override;
   bool inspect(EntryId first, EntryId end, const Put& put) const override {
-    return current().ledger_.inspect(first, end, renderer(), put);
+    return current().tracker_.inspect(first, end, renderer(), put);
   }
   Instant work(Instant now) override;
   bool is_resting() const override { return step_ == Step::idle; }
   bool has_lost_a_wide_member() const override { return has_lost_wide_; }
 
-  std::size_t entries() const override { return current().ledger_.entries(); }
-  std::size_t members() const override { return members_.size() - leaving_; }
-  Counters counters() const override { return ledger_.counters(); }
+  std::size_t entries() const override { return current().tracker_.entries(); }
+  std::size_t members() const override { return members_.size() - queued_removals_; }
+  Counters counters() const override { return tracker_.counters(); }
 
  private:
   using CellIndex = std::uint32_t;
@@ -53,38 +53,39 @@ class MergedSummary final : public Summary {
 
   enum class Step { idle, fitting_broad, covering_members, fitting_keyed };
 
-  struct alignas(64) Held {
+  struct alignas(64) MemberState {
     PackedTerms terms;
     bool keyless = false;  ///< Some term of it was broad, when it was last looked at.
     bool wide = false;     ///< Some term of it had a box that excludes next to nothing.
   };
 
   /// A change of one member, waiting to be made.
-  struct News {
+  struct QueuedChange {
     Member member;
     bool is_removal = false;
     PackedTerms terms;
   };
 
-  /// A claim on its way to the cell of one key value. Claims go in batches, so that their cache misses overlap.
-  struct Errand {
+  /// A request that waits for the cell of one key value. They are handled in batches, so that their cache misses
+  /// overlap.
+  struct KeyedRequest {
     CellKey key;
-    std::uint32_t claim;
-    CellIndex cell = kBroad;  ///< Until one is found.
+    std::uint32_t request;
+    CellIndex cell = kBroad;  ///< Stays kBroad until the key's cell is found.
   };
 
-  Member queue(News news);
-  void read_news();
+  Member enqueue(QueuedChange change);
+  void apply_queued();
   const MergedSummary& current() const;
-  void lodge_claims(Member member, bool is_new);
-  void run_errands(bool is_new);
-  void outline_broad();
-  void cover_under_key(Errand& errand);
-  Claim claim_of(const Sketch& sketch, bool is_broad) const;
-  std::optional<CellKey> tile_for(const Sketch& sketch) const;
+  void cover_member(Member member, bool is_new);
+  void cover_keyed_requests(bool is_new);
+  void update_broad_hull();
+  void cover_under_key(KeyedRequest& keyed);
+  CoverRequest request_for(const Approximation& approx, bool is_broad) const;
+  std::optional<CellKey> tile_for(const Approximation& approx) const;
   Cell::Context context(CellIndex cell);
   std::size_t spare_entries() const;
-  Ledger::Render renderer() const;
+  ChangeTracker::Render renderer() const;
 
   void advance();
   void begin(Step step) {
@@ -92,39 +93,39 @@ class MergedSummary final : public Summary {
     cursor_ = step == Step::fitting_keyed ? kFirstKeyed : 0;
   }
   void cover_next_members();
-  void witness_if_keyless(Member member);
-  void settle_broad();
-  void settle_keyed(CellIndex cell);
+  void observe_if_keyless(Member member);
+  void fit_broad();
+  void fit_keyed(CellIndex cell);
   void finish_sweep();
 
   Tuning tuning_;
   Axes axes_;
-  Ledger ledger_;
-  Slots<Held> members_;
+  ChangeTracker tracker_;
+  Slots<MemberState> members_;
   Slots<Cell> cells_;
   boost::unordered_flat_map<CellKey, CellIndex> keyed_;
 
-  Box broad_outline_;  ///< Covers every broad entry, if there is any. Most members are outside it.
+  Box broad_hull_;  ///< Covers every broad entry, if there is any. Most members are outside it.
 
   bool is_relaying_ = false;  ///< Its members are the entries of other summaries.
 
   Step step_ = Step::idle;
   std::uint32_t cursor_ = 0;  ///< The next member, or in the last step the next cell.
-  unsigned sweeps_ = 0, sweeps_owed_ = 0;
+  unsigned sweeps_ = 0, sweeps_left_ = 0;
   Instant next_sweep_ = {}, next_slice_ = {};
   std::uint64_t effort_ = 0;         ///< A running estimate of the time spent, in nanoseconds, which sizes the slices.
-  std::uint64_t cheap_changes_ = 0;  ///< Those of the ledger's changes that count as kCheapChangeEffort.
+  std::uint64_t cheap_changes_ = 0;  ///< Those of the tracker's changes that count as kCheapChangeEffort.
 
   std::size_t wide_ = 0;
   bool has_lost_wide_ = false;
 
-  std::vector<News> news_;
-  std::size_t leaving_ = 0;  ///< Removals among the news.
+  std::vector<QueuedChange> queued_;
+  std::size_t queued_removals_ = 0;  ///< How many of the queued changes are removals.
 
   Buffer packing_;
-  Demands term_;
-  std::vector<Claim> claims_;
-  std::vector<Errand> errands_;
+  AxisConstraints term_;
+  std::vector<CoverRequest> requests_;
+  std::vector<KeyedRequest> keyed_requests_;
   mutable Term rendered_;
 };
 

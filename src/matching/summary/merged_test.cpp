@@ -14,7 +14,7 @@ Event reading(std::string_view room, double size) {
   return event;
 }
 
-TEST(MergedSummary, KeepsSmallMovesOfABoundToItself) {
+TEST(MergedSummary, SendsNoUpdateForSmallMovesOfABound) {
   Link link;
   Instant now;
   Summary::Member member = link.add("room = 'lab' AND size BETWEEN 1000 AND 1004");

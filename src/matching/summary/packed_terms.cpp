@@ -58,14 +58,14 @@ void PackedTerms::keep(Bytes bytes) {
   store_bytes(to, bytes);
 }
 
-void PackedTerms::read_term(Bytes& bytes, Demands& term) {
+void PackedTerms::read_term(Bytes& bytes, AxisConstraints& term) {
   term.clear();
   Reader in(bytes);
   while (const char form = in.fixed<char>()) {
-    Demand& demand = term.emplace_back(Demand{in.fixed<AxisId>()});
-    if (form & kHasLow) demand.interval.low = in.fixed<double>();
-    if (form & kHasHigh) demand.interval.high = in.fixed<double>();
-    if (form & kIsSet) demand.keys = {in.bytes(in.varint() * sizeof(Key))};
+    AxisConstraint& constraint = term.emplace_back(AxisConstraint{in.fixed<AxisId>()});
+    if (form & kHasLow) constraint.interval.low = in.fixed<double>();
+    if (form & kHasHigh) constraint.interval.high = in.fixed<double>();
+    if (form & kIsSet) constraint.keys = {in.bytes(in.varint() * sizeof(Key))};
   }
   bytes = in.rest();
 }

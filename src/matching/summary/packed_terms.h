@@ -8,8 +8,9 @@
 
 namespace weir::summary {
 
-/// A member's terms, with numbers in place of the dimensions' names. Most then fit in the object itself, so that a
-/// member is one cache line, and comes and goes without the allocator.
+/// A member's terms, with axis ids in place of the dimensions' names. Most then fit in the object itself, so that a
+/// member of a MergedSummary takes one cache line and needs no allocation. The ids are valid only for the Axes that was
+/// given.
 class PackedTerms {
  public:
   PackedTerms() = default;
@@ -29,7 +30,7 @@ class PackedTerms {
 
   Bytes bytes() const { return {is_inline() ? inline_.data() : load<char*>(inline_.data()), size_}; }
   /// Takes the first term off what bytes() gave.
-  static void read_term(Bytes& bytes, Demands& term);
+  static void read_term(Bytes& bytes, AxisConstraints& term);
 
   void prefetch() const {
     if (!is_inline()) weir::prefetch(bytes().data(), std::min<std::size_t>(size_, 256));

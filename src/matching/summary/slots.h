@@ -6,8 +6,8 @@
 
 namespace weir::summary {
 
-/// Values under small numbers that are used again. Grows in chunks, so values never move and growth never stalls.
-/// A vacant slot holds T{}, and must be left so. A chunk is freed with its last value.
+/// A slab of values with small indexes, which are reused. It grows in chunks, so values never move and growth never
+/// stalls. A vacant slot holds T{}, and must not be written. A chunk is freed with its last value.
 template <class T>
 class Slots {
  public:
@@ -65,7 +65,8 @@ class Slots {
   std::vector<T*> chunks_;
   std::vector<Owned> owned_;    ///< For each chunk.
   std::unique_ptr<T[]> blank_;  ///< Stands in for every chunk that has been freed.
-  std::unique_ptr<T[]> spare_;  ///< So that a value that comes and goes alone costs no allocation.
+  /// The last chunk freed, kept so that a value that comes and goes alone costs no allocation.
+  std::unique_ptr<T[]> spare_;
   std::vector<Index> vacant_;
   Index end_ = 0;
 };

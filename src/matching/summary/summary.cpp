@@ -6,9 +6,9 @@
 
 namespace weir {
 
-std::unique_ptr<Summary> make_summary(std::string_view policy, bool is_edges) {
+std::unique_ptr<Summary> make_summary(std::string_view policy, bool for_edge) {
   if (policy == "merged")
-    return std::make_unique<summary::MergedSummary>(is_edges ? summary::kEdgeTuning : summary::Tuning{});
+    return std::make_unique<summary::MergedSummary>(for_edge ? summary::kEdgeTuning : summary::Tuning{});
   if (policy == "exact") return std::make_unique<summary::ExactSummary>();
   if (policy == "flood") return std::make_unique<summary::FloodSummary>();
   return nullptr;

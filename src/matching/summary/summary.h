@@ -11,12 +11,14 @@
 
 namespace weir {
 
-/// What a broker tells its upstream about everything below it: a set of *entries* that together cover every *member*.
-/// A summary may only err toward more traffic. Single-threaded and deterministic; does no I/O.
+/// What an edge or a relay tells its parents about all the filters below it: a set of *entries* that together cover
+/// every *member*. An edge's members are filters, and a relay's are its children's entries. A summary may accept events
+/// that no member wants, but never rejects one that some member does. It is single-threaded and deterministic, and does
+/// no I/O.
 ///
 /// Widening is immediate: once take_changes has been applied, the receiver covers every member. Narrowing is lazy and
-/// done in work(), and nothing ever needs to wait for it. The changes come in an order that makes before it breaks, so
-/// a receiver that has applied any prefix of them still covers each current member that it covered before.
+/// done in work(), and nothing ever needs to wait for it. Changes are reported in make-before-break order, so a
+/// receiver that has applied any prefix of them still covers each current member that it covered before.
 class Summary {
  public:
   using Member = std::uint32_t;
@@ -46,8 +48,8 @@ class Summary {
   /// Reports entries that cover every member, for a receiver that starts from nothing. It may be called between two
   /// calls of take_changes; the next one can then drop an id that was not reported here, which the receiver ignores.
   virtual void for_each_entry(const Put& put) const = 0;
-  /// Shows the entries with ids in [first, end) to somebody who is not a receiver. Returns whether there may be more.
-  /// Straight after take_changes they are as a receiver should have them, so one can be given them in slices.
+  /// Lists the entries with ids in [first, end), without marking them as sent. Returns whether there may be more.
+  /// Straight after take_changes they are as a receiver should have them, so they can be sent to one in slices.
   virtual bool inspect(EntryId first, EntryId end, const Put& put) const = 0;
 
   /// Does one short slice of narrowing, and returns when to call again: kNever once nothing is left to narrow. Any
@@ -55,7 +57,8 @@ class Summary {
   virtual Instant work(Instant now) = 0;
   /// Whether work() is between two passes over all the members, so that the caller may put off the next.
   virtual bool is_resting() const { return false; }
-  /// Whether, since the last pass began, one of a few members has gone that took nearly all events of a key or more.
+  /// Whether a wide member, which took nearly all events of a key or more, has been removed since the last pass began.
+  /// It is reported only while wide members are rare, since that is when narrowing is likely to save much traffic.
   virtual bool has_lost_a_wide_member() const { return false; }
 
   virtual std::size_t entries() const = 0;
@@ -64,12 +67,11 @@ class Summary {
   virtual Counters counters() const = 0;
 };
 
-/// Null if the policy is none of these:
+/// Returns null if the policy is none of these:
 ///   merged  a few boxes for each key value, with slack, and a bound on their number (the default)
-///   exact   exact covering: a term is sent unless another covers it (a yardstick)
-///   flood   one entry that admits everything, while there are members (a yardstick)
-/// An edge's may have more keys than any other. It goes to a few relays close by, and not to every stream in the
-/// cluster.
-std::unique_ptr<Summary> make_summary(std::string_view policy, bool is_edges = false);
+///   exact   exact covering: a term is sent unless another covers it (a baseline)
+///   flood   one entry that admits everything, while there are members (a baseline)
+/// An edge's summary may have more keys than a relay's, because it goes to a few nearby relays and not to every stream.
+std::unique_ptr<Summary> make_summary(std::string_view policy, bool for_edge = false);
 
 }  // namespace weir

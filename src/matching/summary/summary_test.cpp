@@ -11,10 +11,10 @@
 namespace weir::summary {
 namespace {
 
-/// Filters and events over a small space, so that they often meet, cover each other and touch at the bounds.
-class Dice {
+/// Generates filters and events over a small space, so that they often match, cover each other and touch at the bounds.
+class RandomInputs {
  public:
-  explicit Dice(unsigned seed) : random_(seed) {}
+  explicit RandomInputs(unsigned seed) : random_(seed) {}
 
   int below(int limit) { return static_cast<int>(random_() % limit); }
 
@@ -79,21 +79,21 @@ INSTANTIATE_TEST_SUITE_P(, EveryPolicy, testing::Values("merged", "sliced", "cra
 /// Two edges under a relay, with sample events standing for what each member is owed.
 class Churn {
  public:
-  Churn(std::string_view policy, unsigned seed) : dice_(seed), relay_(make(policy)) {
+  Churn(std::string_view policy, unsigned seed) : random_(seed), relay_(make(policy)) {
     for (int i = 0; i < 2; ++i) edges_.emplace_back(make(policy)).feed(relay_);
-    for (int i = 0; i < 400; ++i) events_.push_back(dice_.event());
+    for (int i = 0; i < 400; ++i) events_.push_back(random_.event());
   }
 
-  void change(std::size_t crowd) {
-    if (dice_.below(2 * crowd + 1) >= static_cast<int>(held_.size())) {
-      Held held{dice_.below(2)};
-      const Filter filter = parsed(dice_.selector());
+  void change(std::size_t target_size) {
+    if (random_.below(2 * target_size + 1) >= static_cast<int>(held_.size())) {
+      Held held{random_.below(2)};
+      const Filter filter = parsed(random_.selector());
       for (const Event& event : events_)
         if (filter.accepts(event.view())) held.owed.push_back(&event);
       held.member = edges_[held.edge].summary->add(filter);
       held_.push_back(held);
     } else if (!held_.empty()) {
-      std::swap(held_[dice_.below(held_.size())], held_.back());
+      std::swap(held_[random_.below(held_.size())], held_.back());
       edges_[held_.back().edge].summary->remove(held_.back().member);
       held_.pop_back();
     }
@@ -101,13 +101,13 @@ class Churn {
 
   /// Each link works and sends at its own irregular pace, so that changes pile up across the steps of a sweep.
   void turn() {
-    now_ += dice_.below(2) ? 1ms : 900ms;
+    now_ += random_.below(2) ? 1ms : 900ms;
     for (Link* link : {&edges_[0], &edges_[1], &relay_})
-      if (dice_.below(2)) link->summary->work(now_);
-    const int edge = dice_.below(2);
-    if (dice_.below(2)) send(edges_[edge], [&](Held& held) { return held.edge == edge ? &held.at_relay : nullptr; });
-    if (dice_.below(3) == 0) send(relay_, [&](Held& held) { return held.at_relay ? &held.at_top : nullptr; });
-    if (dice_.below(50) == 0) relay_.reattach();
+      if (random_.below(2)) link->summary->work(now_);
+    const int edge = random_.below(2);
+    if (random_.below(2)) send(edges_[edge], [&](Held& held) { return held.edge == edge ? &held.at_relay : nullptr; });
+    if (random_.below(3) == 0) send(relay_, [&](Held& held) { return held.at_relay ? &held.at_top : nullptr; });
+    if (random_.below(50) == 0) relay_.reattach();
   }
 
   void expect_to_drain() {
@@ -142,7 +142,7 @@ class Churn {
     check();
   }
 
-  Dice dice_;
+  RandomInputs random_;
   Link relay_;
   std::vector<Link> edges_;
   std::vector<Event> events_;
@@ -154,11 +154,11 @@ TEST_P(EveryPolicy, CoversEveryMemberAfterEachSingleChangeAtBothLevelsThenDrains
   for (unsigned seed = 1; seed <= 6; ++seed) {
     SCOPED_TRACE(seed);
     Churn churn(GetParam(), seed);
-    for (const std::size_t crowd : {8, 60, 2, 25}) {
+    for (const std::size_t target_size : {8, 60, 2, 25}) {
       for (int step = 0; step < 200; ++step) {
-        churn.change(crowd);
+        churn.change(target_size);
         churn.turn();
-        ASSERT_FALSE(HasFailure()) << "crowd " << crowd << ", step " << step;
+        ASSERT_FALSE(HasFailure()) << "target " << target_size << ", step " << step;
       }
     }
     churn.expect_to_drain();
@@ -175,14 +175,14 @@ TEST_P(EveryPolicy, DoesNotForwardWhatAnEntryCovers) {
   }
 }
 
-TEST_P(EveryPolicy, SaysTheSameThingsGivenTheSameCalls) {
-  const auto story = [&] {
-    Dice dice(7);
+TEST_P(EveryPolicy, IsDeterministic) {
+  const auto trace = [&] {
+    RandomInputs random(7);
     Link link(make(GetParam()));
     std::vector<Summary::Member> members;
     std::string told;
     for (int step = 0; step < 500; ++step) {
-      members.push_back(link.add(dice.selector()));
+      members.push_back(link.add(random.selector()));
       if (step >= 50) link.summary->remove(members[step - 50]);
       link.summary->work(Instant(step * 100ms));
       link.summary->take_changes([&](auto id, const Term& term) { told += fmt::format("+{} {}", id, to_text(term)); },
@@ -190,23 +190,23 @@ TEST_P(EveryPolicy, SaysTheSameThingsGivenTheSameCalls) {
     }
     return told;
   };
-  EXPECT_EQ(story(), story());
+  EXPECT_EQ(trace(), trace());
 }
 
 TEST(ExactSummary, AdmitsJustWhatItsMembersTermsDo) {
-  Dice dice(3);
+  RandomInputs random(3);
   Link link(make_summary("exact"));
   std::map<Summary::Member, Filter> members;
   for (int step = 0; step < 600; ++step) {
-    const Filter filter = parsed(dice.selector());
+    const Filter filter = parsed(random.selector());
     members[link.summary->add(filter)] = filter;
     if (members.size() > 20) {
-      const auto gone = std::next(members.begin(), dice.below(20));
+      const auto gone = std::next(members.begin(), random.below(20));
       link.summary->remove(gone->first);
       members.erase(gone);
     }
     link.send();
-    const Event event = dice.event();
+    const Event event = random.event();
     bool wanted = false;
     for (const auto& [member, held] : members)
       for (const Term& term : held.terms()) wanted |= term.accepts(event.view());

@@ -7,7 +7,8 @@
 
 namespace weir::summary {
 
-/// Where a merged summary sits between unwanted events and updates. journal/summary-policy.md has the measurements.
+/// The parameters of MergedSummary, which trade unwanted events against updates. journal/summary-policy.md has the
+/// measurements.
 struct Tuning {
   /// The boxes allowed under one key value: this many times the root of its number of members, or, for a key with few
   /// values, an equal share of `boxes_per_axis`.
@@ -26,16 +27,16 @@ struct Tuning {
   double least_slack = 0.05, most_slack = 16;
   /// Narrow boxes with no key are filed by tiles of at least this many of their widths. Zero is no tiles.
   double tile_widths = 16;
-  /// The least share that a relay gives. It pulls most of the space around a band for some other child anyway.
+  /// The least share of slack that a relay gives. It receives most events near a band for some other child anyway.
   double relayed_slack = 1;
   /// An entry is narrowed once a bound is this many slacks further out than it would be if opened now.
   double tolerance = 3;
   /// The boxes under a key are grouped anew if that makes them this many times smaller.
   double regroup_gain = 1.25;
-  /// That is tried for each key value in one sweep of this many.
+  /// Regrouping is tried for each key value in one sweep of this many.
   unsigned regroup_period = 4;
 
-  /// From the start of one narrowing sweep to the start of the next.
+  /// The time from the start of one narrowing sweep to the start of the next.
   Duration sweep_period = 3s;
   /// The work in one slice of a sweep, in rough nanoseconds.
   std::uint64_t slice_effort = 150'000;

@@ -9,19 +9,19 @@ namespace weir::summary {
 
 using EntryId = Summary::EntryId;
 
-/// Hands out entry ids, and remembers what the receiver has yet to hear about each.
+/// Allocates entry ids, and tracks which changes to the entries have yet to be reported. Each summary owns one.
 ///
-/// Changes are reported as widenings, then narrowings, then drops. After the first group every entry at the receiver
-/// is at least as wide as it will end up, so the rest cannot uncover anything. An entry that has to grow one way and
+/// Changes are reported as widenings, then narrowings, then drops. After the first group every entry at the receiver is
+/// at least as wide as it will end up, so the rest cannot uncover anything. An entry that has to grow one way and
 /// shrink another would fit in neither group, so it continues under a new id.
-class Ledger {
+class ChangeTracker {
  public:
   /// Lets the policy find an entry again from its id.
   using Owner = std::uint32_t;
   using Render = std::function<const Term&(Owner, EntryId)>;
 
   EntryId open(Owner owner) { return release(open_withheld(owner)); }
-  /// The receiver hears nothing of this entry until it is released, however often it changes.
+  /// Opens an entry that is not reported until it is released, however often it changes.
   EntryId open_withheld(Owner owner);
   EntryId release(EntryId id) {
     mark(id, Pending::widening);
@@ -38,14 +38,14 @@ class Ledger {
 
   std::size_t entries() const { return entries_; }
   Summary::Counters counters() const { return counters_; }
-  /// Rises by one for each change that the receiver will have to hear of.
+  /// Rises by one for each change that will have to be reported.
   std::uint64_t changes() const { return changes_; }
 
  private:
-  enum class Pending : std::uint8_t { vacancy, withheld, nothing, widening, narrowing, drop };
+  enum class Pending : std::uint8_t { vacant, withheld, nothing, widening, narrowing, drop };
   struct Record {
     Owner owner = 0;
-    Pending pending = Pending::vacancy;
+    Pending pending = Pending::vacant;
     mutable bool shown = false;  ///< Some receiver may hold it.
   };
 

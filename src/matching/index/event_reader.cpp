@@ -1,4 +1,4 @@
-#include "matching/index/readout.h"
+#include "matching/index/event_reader.h"
 
 #include <algorithm>
 
@@ -7,13 +7,13 @@
 namespace weir::match {
 namespace {
 
-constexpr std::size_t kMostLayoutsTried = 24;
+constexpr std::size_t kMaxLayoutsTried = 24;
 
 }  // namespace
 
-void Readout::read(std::span<const EventView> events) {
+void EventReader::read(std::span<const EventView> events) {
   events_ = events;
-  sight_attributes();
+  find_attributes();
   std::ranges::sort(attributes_, {}, &Attribute::serial);
   for (const Axis* axis : catalog_.balloted())
     std::fill_n(axis->ballot->of_events.begin(), events.size(), Ballot::kAbsent);
@@ -24,33 +24,33 @@ void Readout::read(std::span<const EventView> events) {
     }
   for (Attribute* attribute : attributes_) {
     for (const auto& axis : attribute->axes)
-      if (!axis->keyed.empty()) seek(*axis, *attribute);
-    attribute->sightings.clear();
+      if (!axis->keyed.empty()) start_key_lookups(*axis, *attribute);
+    attribute->occurrences.clear();
   }
   attributes_.clear();
 }
 
-void Readout::clear() {
+void EventReader::clear() {
   for (Axis* axis : axes_) axis->positions = axis->absent();
   axes_.clear();
-  seeks_.clear();
+  key_lookups_.clear();
 }
 
-// Names are read once for each run of events that have the same shape.
-void Readout::sight_attributes() {
+// AttributeCache are read once for each run of events that have the same shape.
+void EventReader::find_attributes() {
   for (std::size_t first = 0, end = 0; first < events_.size(); first = end) {
     const Bytes shape = events_[first].shape();
     for (++end; end < events_.size() && same_bytes(events_[end].shape(), shape);) ++end;
     for (auto at = events_[first].begin_values(); at != events_[first].end(); ++at) {
-      Attribute* attribute = names_.find(at.name());
+      Attribute* attribute = attribute_cache_.find(at.name());
       if (!attribute) continue;
-      if (attribute->sightings.empty()) attributes_.push_back(attribute);
-      attribute->sightings.push({std::uint8_t(first), std::uint8_t(end), at.type(), std::uint16_t(at.index())});
+      if (attribute->occurrences.empty()) attributes_.push_back(attribute);
+      attribute->occurrences.push({std::uint8_t(first), std::uint8_t(end), at.type(), std::uint16_t(at.index())});
     }
   }
 }
 
-Positions& Readout::lend_positions(Axis& axis) {
+Positions& EventReader::lend_positions(Axis& axis) {
   if (positions_.size() == axes_.size()) positions_.push_back(std::make_unique<Positions>());
   Positions& positions = *positions_[axes_.size()];
   for (std::size_t first = 0; first < events_.size(); first += 4)
@@ -63,10 +63,10 @@ Positions& Readout::lend_positions(Axis& axis) {
 
 // Calls visit(event, facet, key). The commonest facets get loops of their own, in which the facet is a constant.
 template <class Visit>
-[[gnu::always_inline]] inline void Readout::for_each_key(const Axis& axis, const Attribute& attribute,
-                                                         const EventSet* among, Visit visit) {
+[[gnu::always_inline]] inline void EventReader::for_each_key(const Axis& axis, const Attribute& attribute,
+                                                             const EventSet* among, Visit visit) {
   const auto for_each_value = [&](Facet facet, auto read) __attribute__((always_inline)) {
-    for (const Sighting at : attribute.sightings) {
+    for (const Occurrence at : attribute.occurrences) {
       if (!can_have_value(at.type, facet)) continue;
       for (std::uint8_t event = at.first; event < at.end; ++event)
         if (Key key = 0; (!among || among->has(event)) && read(events_[event], at, key)) visit(event, facet, key);
@@ -74,20 +74,21 @@ template <class Visit>
   };
   const Dimension& dimension = axis.dimension;
   if (dimension.facet == Facet::number) {
-    for_each_value(Facet::number, [](const EventView& event, Sighting at, Key& key) {
+    for_each_value(Facet::number, [](const EventView& event, Occurrence at, Key& key) {
       const std::uint64_t cell = event.cell(at.index);
       key = number_key(at.type == Type::real ? number_of(cell) : static_cast<std::int64_t>(cell));
       return true;
     });
   } else if (dimension.facet == Facet::text) {
-    for_each_value(Facet::text, [](const EventView& event, Sighting at, Key& key) {
+    for_each_value(Facet::text, [](const EventView& event, Occurrence at, Key& key) {
       key = event.cell(at.index);
       if (key >> event_format::kTopByte >= event_format::kLongString) key = text_key(event.text(at.index));
       return true;
     });
   } else {
-    for_each_value(dimension.facet, [&](const EventView& event, Sighting at, Key& key) {
-      // A string has many infixes, so this says only where it is. A column can but require that it is there.
+    for_each_value(dimension.facet, [&](const EventView& event, Occurrence at, Key& key) {
+      // A string has many infixes, so this yields only the attribute's index. A column can only require that it is
+      // present.
       if (dimension.facet == Facet::infix) {
         key = at.index;
         return true;
@@ -99,7 +100,7 @@ template <class Visit>
   }
 }
 
-void Readout::place(Axis& axis, const Attribute& attribute) {
+void EventReader::place(Axis& axis, const Attribute& attribute) {
   Positions& positions = lend_positions(axis);
   const double origin = axis.origin;
   for_each_key(axis, attribute, nullptr, [&](std::uint8_t event, Facet facet, Key key) {
@@ -107,56 +108,56 @@ void Readout::place(Axis& axis, const Attribute& attribute) {
   });
 }
 
-void Readout::tick(const Axis& axis, const Attribute& attribute) {
+void EventReader::tick(const Axis& axis, const Attribute& attribute) {
   Ballot& ballot = *axis.ballot;
   for_each_key(axis, attribute, nullptr,
                [&](std::uint8_t event, Facet, Key key) { ballot.of_events[event] = ballot.tick_for(key); });
 }
 
-/// The events for which some key of the axis could have a row, if that is worth finding out. Alerts of one form tend to
-/// ask for something rare, whatever their keys.
-std::optional<EventSet> Readout::hopefuls(Axis& axis) {
-  if (axis.anchored.size() > kMostLayoutsTried || !axis.gates.is_up()) return std::nullopt;
+/// Returns the events that lie in the bounding box of some layout keyed on this axis, or nothing if the test is not
+/// worth making. It pays when filters of one form all ask for rare values, whatever their keys.
+std::optional<EventSet> EventReader::events_in_bounds(Axis& axis) {
+  if (axis.anchored.size() > kMaxLayoutsTried || !axis.box_test.is_up()) return std::nullopt;
   EventSet open;
-  for (const Layout* layout : axis.anchored) open.admit(*layout, layout->gate, events_.size());
-  axis.gates.count(events_.size(), open.size());
+  for (const Layout* layout : axis.anchored) open.admit(*layout, layout->box, events_.size());
+  axis.box_test.count(events_.size(), open.size());
   return open;
 }
 
-void Readout::seek(Axis& axis, const Attribute& attribute) {
-  const std::optional<EventSet> open = hopefuls(axis);
+void EventReader::start_key_lookups(Axis& axis, const Attribute& attribute) {
+  const std::optional<EventSet> open = events_in_bounds(axis);
   const bool sifts = axis.dimension.facet != Facet::infix && axis.sieve.is_up();
-  const std::size_t earlier_seeks = seeks_.size();
+  const std::size_t earlier_lookups = key_lookups_.size();
   for_each_key(axis, attribute, open ? &*open : nullptr, [&](std::uint8_t event, Facet facet, Key key) {
     if (facet == Facet::infix) return read_infixes(axis, events_[event].text(key), event);
-    Seek* seek = seeks_.room(1);
-    *seek = {sifts ? axis.keyed.start_sifting(key) : axis.keyed.start(key), event};
-    seeks_.commit_to(seek + 1);
+    KeyLookup* lookup = key_lookups_.room(1);
+    *lookup = {sifts ? axis.keyed.start_sifting(key) : axis.keyed.start(key), event};
+    key_lookups_.commit_to(lookup + 1);
   });
-  if (sifts) sift(axis, earlier_seeks);
+  if (sifts) sift(axis, earlier_lookups);
 }
 
-void Readout::sift(Axis& axis, std::size_t earlier_seeks) {
-  const std::span<Seek> seeks(seeks_.begin() + earlier_seeks, seeks_.end());
+void EventReader::sift(Axis& axis, std::size_t earlier_lookups) {
+  const std::span<KeyLookup> key_lookups(key_lookups_.begin() + earlier_lookups, key_lookups_.end());
   std::size_t kept = 0;
-  for (const Seek seek : seeks) {
-    seeks[kept] = seek;
-    kept += seek.cursor.passes_sieve();
+  for (const KeyLookup lookup : key_lookups) {
+    key_lookups[kept] = lookup;
+    kept += lookup.cursor.passes_sieve();
   }
-  for (const Seek& seek : seeks.first(kept)) prefetch_line_far(seek.cursor.slots + seek.cursor.home);
-  seeks_.commit_to(seeks.data() + kept);
-  axis.sieve.count(seeks.size(), kept);
+  for (const KeyLookup& lookup : key_lookups.first(kept)) prefetch_line_far(lookup.cursor.slots + lookup.cursor.home);
+  key_lookups_.commit_to(key_lookups.data() + kept);
+  axis.sieve.count(key_lookups.size(), kept);
 }
 
-// A run that recurs in the text is sought once, or a long and dull string would find the same rows without end.
-void Readout::read_infixes(const Axis& axis, Bytes text, std::size_t event) {
+// An infix that recurs in the text is looked up once, or a long repetitive string would find the same rows many times.
+void EventReader::read_infixes(const Axis& axis, Bytes text, std::size_t event) {
   infixes_.clear();
   for (std::size_t at = 0, length = axis.dimension.length; at + length <= text.size(); ++at)
     if (const auto cursor = axis.keyed.start_sifting(text_key({&text[at], length})); cursor.passes_sieve())
       infixes_.push_back(cursor.key);
   std::ranges::sort(infixes_);
   infixes_.erase(std::unique(infixes_.begin(), infixes_.end()), infixes_.end());
-  for (const Key key : infixes_) seeks_.push({axis.keyed.start(key), static_cast<std::uint8_t>(event)});
+  for (const Key key : infixes_) key_lookups_.push({axis.keyed.start(key), static_cast<std::uint8_t>(event)});
 }
 
 }  // namespace weir::match

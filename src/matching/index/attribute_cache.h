@@ -6,13 +6,14 @@
 
 namespace weir::match {
 
-/// Remembers what the catalog says of the attribute names that events use. A name costs a few instructions and one
-/// cache line, however many shapes of event it appears in.
-class Names {
+/// A direct-mapped cache of the Catalog's attributes by name, owned by the EventReader. A hit costs a few instructions
+/// and one cache line. Items become stale when the catalog's version changes.
+class AttributeCache {
  public:
-  explicit Names(const Catalog& catalog) : catalog_(catalog) {}
+  explicit AttributeCache(const Catalog& catalog) : catalog_(catalog) {}
 
-  /// Null if no filter uses it. Reads eight bytes even of a shorter name, which in an event is followed by a cell.
+  /// Returns null if no filter uses the name. It reads eight bytes even of a shorter name, which is safe because in an
+  /// event a cell follows the names.
   Attribute* find(Bytes name) {
     constexpr std::size_t kWord = sizeof(std::uint64_t);
     if (name.empty() || name.size() > 2 * kWord) return catalog_.attribute(name);

@@ -1,18 +1,18 @@
-#include "matching/summary/ledger.h"
+#include "matching/summary/change_tracker.h"
 
 namespace weir::summary {
 
-EntryId Ledger::open_withheld(Owner owner) {
+EntryId ChangeTracker::open_withheld(Owner owner) {
   ++entries_;
   return records_.insert({owner, Pending::withheld});
 }
 
-void Ledger::close(EntryId id) {
+void ChangeTracker::close(EntryId id) {
   mark(id, Pending::drop);
   --entries_;
 }
 
-EntryId Ledger::change(EntryId id, Pending how) {
+EntryId ChangeTracker::change(EntryId id, Pending how) {
   const Record& record = records_[id];
   if (!record.shown || record.pending == how) return id;
   if (record.pending == Pending::nothing) {
@@ -23,7 +23,7 @@ EntryId Ledger::change(EntryId id, Pending how) {
   return open(record.owner);
 }
 
-void Ledger::mark(EntryId id, Pending how) {
+void ChangeTracker::mark(EntryId id, Pending how) {
   Record& record = records_[id];
   if (record.pending == Pending::nothing || record.pending == Pending::withheld) {
     changed_.push_back(id);
@@ -32,7 +32,7 @@ void Ledger::mark(EntryId id, Pending how) {
   record.pending = how;
 }
 
-void Ledger::take_changes(const Render& render, const Summary::Put& put, const Summary::Drop& drop) {
+void ChangeTracker::take_changes(const Render& render, const Summary::Put& put, const Summary::Drop& drop) {
   for (const Pending group : {Pending::widening, Pending::narrowing}) {
     for (const EntryId id : changed_) {
       Record& record = records_[id];
@@ -54,17 +54,17 @@ void Ledger::take_changes(const Render& render, const Summary::Put& put, const S
   changed_.clear();
 }
 
-void Ledger::for_each_entry(const Render& render, const Summary::Put& put) const {
+void ChangeTracker::for_each_entry(const Render& render, const Summary::Put& put) const {
   inspect(0, records_.end(), render, [&](EntryId id, const Term& term) {
     put(id, term);
     records_[id].shown = true;
   });
 }
 
-bool Ledger::inspect(EntryId first, EntryId end, const Render& render, const Summary::Put& put) const {
+bool ChangeTracker::inspect(EntryId first, EntryId end, const Render& render, const Summary::Put& put) const {
   for (EntryId id = first; id < end && id < records_.end(); ++id) {
     const Record& record = records_[id];
-    if (record.pending != Pending::vacancy && record.pending != Pending::withheld && record.pending != Pending::drop)
+    if (record.pending != Pending::vacant && record.pending != Pending::withheld && record.pending != Pending::drop)
       put(id, render(record.owner, id));
   }
   return end < records_.end();
