@@ -54,7 +54,7 @@ class ReplicaGroup {
       note_state();
     }
 
-    const std::string& text() const { return static_cast<const Text&>(replica->machine()).text; }
+    const std::string& text() const { return static_cast<const Text&>(replica->state_machine()).text; }
 
     std::vector<std::string_view> states;  ///< Every state that the replica has been seen in, in order.
     std::vector<bool> leadership;          ///< What `on_leading` has been called with.
@@ -156,7 +156,7 @@ class ReplicaGroup {
     Journal journal_;
     Peers peers_{context_, *this};
     Placements placements_{context_, *this};
-    Host host_{context_, peers_, placements_, journal_};
+    LogServices host_{context_, peers_, placements_, journal_};
 
    public:
     std::optional<Replica> replica;  ///< It is last because it refers to the members above.

@@ -48,7 +48,7 @@ class TestPrimary {
                          .layout = Layout(pair.membership_, context.settings.relay_fanout),
                          .membership_revision = 1};
       peers.emplace(context, *this);
-      host.emplace(Host{context, *peers, placements, journal});
+      host.emplace(LogServices{context, *peers, placements, journal});
       journal.load([](const auto&, auto) {});
       replica.emplace(*host, kStream, nullptr, std::make_unique<PublisherTable>(), [](bool) {});
     }

@@ -46,7 +46,7 @@ struct Broker::Parts {
   directory::Guard directory;
   MembershipWatcher membership_watcher;
   Placements placements;
-  Host host{context, peers, placements, journal};
+  LogServices host{context, peers, placements, journal};
   AddToReport add_to_report;
   InspectDirectory inspect_directory;
 
@@ -129,7 +129,7 @@ bool Broker::holds_a_stream() const {
   return !replicas.empty() && parts_->context.cluster.membership.is_stream(replicas.begin()->first);
 }
 
-bool Broker::awaits_the_disk() const { return parts_->journal.is_hurrying(); }
+bool Broker::awaits_the_disk() const { return parts_->journal.is_urgent_flush_pending(); }
 
 std::optional<Suspect> Broker::suspect() const { return parts_->roles ? parts_->roles->edge.suspect() : std::nullopt; }
 

@@ -35,7 +35,7 @@ bool advertises(const PublisherTable& publisher_table, EventView event) {
 }
 
 const PublisherTable& publisher_table_of(Roles& roles, LogId stream) {
-  return static_cast<const PublisherTable&>(roles.logs.replica(stream)->machine());
+  return static_cast<const PublisherTable&>(roles.logs.replica(stream)->state_machine());
 }
 
 /// Of one slice of the summary, the entry that admits the event, or else the one that comes nearest.

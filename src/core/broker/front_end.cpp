@@ -14,7 +14,7 @@ bool is_valid_name(std::string_view name) {
 
 }  // namespace
 
-FrontEnd::FrontEnd(Host& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask)
+FrontEnd::FrontEnd(LogServices& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask)
     : context_(host.context),
       journal_(host.journal),
       peers_(host.peers),
@@ -261,7 +261,7 @@ void FrontEnd::resolve(Visitor& visitor, Request request) {
   if (!only_looks) {
     WEIR_CHECK(is_log_for(role, choice));
     operation.expected = 0;
-    operation.bytes = encoded(NameBinding{choice, placements_.of(choice).era});
+    operation.bytes = encoded(NameBinding{choice, placements_.of(choice).reset_count});
   }
   limiter_.submit(account, std::move(operation));
 }
@@ -284,7 +284,7 @@ void FrontEnd::on_binding(const Request& request, const Directory::Answer& answe
   const auto binding = answer.reached ? decoded<NameBinding>(answer.value.bytes) : std::nullopt;
   if (!binding || !is_log_for(open.role, binding->log)) return redirect(request.channel_key, kNoLog);
   const LogId log = binding->log;
-  const Edge::NameBinding held{answer.value.revision, binding->era < placements_.of(log).era};
+  const Edge::NameBinding held{answer.value.revision, binding->reset_count < placements_.of(log).reset_count};
   if (!leads(log) || knows(log, open.name)) return admit(request.channel_key, open, log, held);
   if (is_fresh) return admit_newcomer(request.channel_key, open, log, held);
   rewrite_binding(visitor->second, request, log, answer.value, held.predates_loss);

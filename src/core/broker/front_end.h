@@ -14,7 +14,7 @@ class FrontEnd {
  public:
   using Ask = std::function<void(std::string_view json, std::function<void(std::string)> reply)>;
 
-  FrontEnd(Host& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask);
+  FrontEnd(LogServices& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask);
 
   void on_accepted(ConnectionId connection) { visitors_[connection] = {}; }
   void on_frame(ConnectionId connection, Bytes frame);

@@ -33,7 +33,7 @@ std::string list_of(const std::vector<std::string>& names) {
 
 }  // namespace
 
-HealthCheck::HealthCheck(Host& host, Logs& logs, Edge& edge, const Relays& relays, Directory& directory,
+HealthCheck::HealthCheck(LogServices& host, Logs& logs, Edge& edge, const Relays& relays, Directory& directory,
                          MembershipWatcher& membership_watcher, InspectDirectory inspect)
     : host_(host),
       context_(host.context),

@@ -4,7 +4,7 @@
 
 namespace weir {
 
-Logs::Logs(Host& host, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found)
+Logs::Logs(LogServices& host, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found)
     : host_(host), network_(network), membership_watcher_(membership_watcher), edge_(edge), found_(std::move(found)) {}
 
 Replica* Logs::replica(LogId log) {
@@ -42,7 +42,7 @@ void Logs::ask_holders(LogId log) {
   for (const BrokerId holder : host_.context.cluster.layout.holders(log)) {
     if (holder == host_.context.cluster.self) continue;
     if (const Link link = host_.peers.reach(holder))
-      host_.peers.send(link, replication::News{log, host_.placements.of(log)});
+      host_.peers.send(link, replication::PlacementUpdate{log, host_.placements.of(log)});
     if (!host_.peers.is_down(holder) && ++asked == kAsked) return;
   }
 }

@@ -10,7 +10,7 @@ namespace weir {
 class Logs {
  public:
   struct Stream {
-    Stream(Host& host, Network& network, MembershipWatcher& membership_watcher, Replica& replica)
+    Stream(LogServices& host, Network& network, MembershipWatcher& membership_watcher, Replica& replica)
         : stream_writer(host.context, network, replica),
           stream_sender(host.context, host.peers, membership_watcher, replica) {}
     StreamWriter stream_writer;
@@ -19,7 +19,7 @@ class Logs {
   using Found = std::map<LogId, std::unique_ptr<LocalLog>>;
 
   /// `found` is what the disk held.
-  Logs(Host& host, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found);
+  Logs(LogServices& host, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found);
 
   /// Takes up the log if need be. Null if there is no such log.
   Replica* replica(LogId log);
@@ -35,7 +35,7 @@ class Logs {
   void ask_holders(LogId log);
   void on_leading(LogId log, bool leading);
 
-  Host& host_;
+  LogServices& host_;
   Network& network_;
   MembershipWatcher& membership_watcher_;
   Edge& edge_;

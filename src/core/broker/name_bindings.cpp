@@ -5,10 +5,10 @@
 namespace weir {
 namespace {
 
-std::uint32_t era_of(LogId log, const Membership& membership, const directory::LocalCopy& known) {
+std::uint32_t reset_count_of(LogId log, const Membership& membership, const directory::LocalCopy& known) {
   const auto found = known.values().find(Placements::key_of(membership, log));
   if (found == known.values().end()) return 0;
-  return decoded<Placement>(found->second.bytes).value_or(Placement{}).era;
+  return decoded<Placement>(found->second.bytes).value_or(Placement{}).reset_count;
 }
 
 }  // namespace
@@ -22,15 +22,15 @@ std::optional<directory::Entries> bindings_in(const Logs& logs, const Membership
   if (!logs.has_taken_up_all()) return std::nullopt;
   directory::Entries bindings;
   for (const auto& [log, replica] : logs.replicas()) {
-    const std::string binding = encoded(NameBinding{log, era_of(log, membership, known)});
+    const std::string binding = encoded(NameBinding{log, reset_count_of(log, membership, known)});
     if (membership.is_stream(log)) {
       // A publisher stays in one stream for life, so any revision will do.
-      for (const auto& [name, publisher] : static_cast<const PublisherTable&>(replica->machine()).publishers())
+      for (const auto& [name, publisher] : static_cast<const PublisherTable&>(replica->state_machine()).publishers())
         bindings.push_back({key_of(wire::Role::publisher, name), {binding, 1}});
     } else {
       // An old copy may have a session that has since been deleted and made again in another group. The revision tells
       // which is the later.
-      for (const auto& [number, session] : static_cast<const SessionTable&>(replica->machine()).sessions())
+      for (const auto& [number, session] : static_cast<const SessionTable&>(replica->state_machine()).sessions())
         bindings.push_back({key_of(wire::Role::subscriber, session.name), {binding, session.binding}});
     }
   }

@@ -8,7 +8,7 @@ namespace weir {
 /// The directory's record of which log a publisher's or session's name lives in.
 struct NameBinding {
   LogId log;
-  std::uint32_t era;  ///< Of the log's placement when the name was first used.
+  std::uint32_t reset_count;  ///< Of the log's placement when the name was first used.
 };
 
 /// Where the directory keeps a name's binding.

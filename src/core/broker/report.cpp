@@ -16,16 +16,16 @@ json::array logs_of(Roles& roles) {
   json::array logs;
   for (const auto& [log, replica] : roles.logs.replicas()) {
     if (replica->is_finished()) continue;
-    const Replica::Standing standing = replica->standing();
+    const Replica::Status status = replica->status();
     const LocalLog& local_log = replica->local_log();
     logs.push_back({{"log", context.cluster.membership.name_of(log)},
-                    {"role", standing.role},
+                    {"role", status.role},
                     {"epoch", replica->placement().epoch},
-                    {"partner", context.cluster.name_of(standing.partner)},
+                    {"partner", context.cluster.name_of(status.partner)},
                     {"learner", context.cluster.name_of(replica->learner())},
-                    {"complete", standing.complete},
-                    {"settled", standing.settled},
-                    {"state", standing.state},
+                    {"complete", status.complete},
+                    {"settled", status.settled},
+                    {"state", status.state},
                     {"head", local_log.head()},
                     {"trimmed", local_log.trimmed()},
                     {"snapshot_bytes", local_log.snapshot_bytes()},
@@ -263,7 +263,7 @@ void note_shared_machines(Roles& roles, Findings& findings) {
 /// The harm of staying is reported for itself. This tells the operator why it does not pass.
 void note_logs_without_room(Roles& roles, Findings& findings) {
   for (const auto& [log, replica] : roles.logs.replicas())
-    if (const auto bytes = replica->room_that_nobody_has())
+    if (const auto bytes = replica->bytes_of_blocked_move())
       findings.warnings.push_back(
           fmt::format("a copy of {} ought to move, but no broker has room for it: it needs {} KiB",
                       roles.host.context.cluster.membership.name_of(log), *bytes / 1024 + 1));
@@ -314,8 +314,8 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
   const Context& context = roles.host.context;
   const Member& self = context.cluster.membership[context.cluster.self];
   const bool logs_are_settled = std::ranges::all_of(roles.logs.replicas(), [](const auto& held) {
-    const Replica::Standing standing = held.second->standing();
-    return standing.settled || (standing.role == "spare" && held.second->placement().revision != 0);
+    const Replica::Status status = held.second->status();
+    return status.settled || (status.role == "spare" && held.second->placement().revision != 0);
   });
   Findings findings = findings_of(roles);
   add_refusing_streams(roles, findings);

@@ -2,7 +2,7 @@
 
 namespace weir {
 
-Roles::Roles(Host& host, Network& network, directory::Guard& directory, MembershipWatcher& membership_watcher,
+Roles::Roles(LogServices& host, Network& network, directory::Guard& directory, MembershipWatcher& membership_watcher,
              Logs::Found found, FrontEnd::Ask ask, InspectDirectory inspect_directory)
     : host(host),
       directory(directory),

@@ -10,13 +10,13 @@ namespace weir {
 
 /// Everything that a broker does once it knows the membership, and the routing of peers' messages to it.
 struct Roles {
-  Roles(Host& host, Network& network, directory::Guard& directory, MembershipWatcher& membership_watcher,
+  Roles(LogServices& host, Network& network, directory::Guard& directory, MembershipWatcher& membership_watcher,
         Logs::Found found, FrontEnd::Ask ask, InspectDirectory inspect_directory);
 
   void on_peer_frame(Link from, Bytes frame);
   void work();
 
-  Host& host;
+  LogServices& host;
   directory::Guard& directory;
   FlowTable board;
   std::map<std::uint32_t, Relay> relays;  ///< By tier.

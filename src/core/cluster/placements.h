@@ -18,7 +18,7 @@ struct Placement {
   BrokerId former = kNoBroker;       ///< Held the log before, and keeps its copy until the backup's is complete.
   std::uint64_t replication_id = 0;  ///< Names the pairing in which the two were brought into step for this epoch.
   Offset saved = 0;                  ///< A copy that ends before this has lost acknowledged entries.
-  std::uint32_t era = 0;             ///< How many times an operator has restarted the log from nothing.
+  std::uint32_t reset_count = 0;     ///< How many times an operator has restarted the log from nothing.
 
   bool names(BrokerId broker) const { return broker == primary || broker == backup; }
   BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }

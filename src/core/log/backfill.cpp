@@ -12,7 +12,7 @@ constexpr std::size_t kRepliesAhead = 16;
 constexpr Duration kPauseForReading = 2ms;
 
 void Backfill::work(std::array<BrokerId, 2> holders) {
-  const Host& host = copy_.host();
+  const LogServices& host = copy_.host();
   const LocalLog& local_log = copy_.local_log();
   if (local_log.is_complete() || host.peers.is_alive(asked_) || !host.context.clock.due(ask_again_at_)) return;
   // History must not crowd the live tail out of the disk.

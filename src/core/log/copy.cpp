@@ -4,7 +4,7 @@
 
 namespace weir {
 
-Copy::Copy(Host& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine)
+Copy::Copy(LogServices& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine)
     : host_(host),
       id_(id),
       local_log_(found ? std::move(found) : std::make_unique<LocalLog>(host.journal, id)),

@@ -14,7 +14,7 @@
 namespace weir {
 
 /// What a log needs from the broker that holds it.
-struct Host {
+struct LogServices {
   Context& context;
   Peers& peers;
   Placements& placements;
@@ -24,13 +24,13 @@ struct Host {
 /// A chain and its machine, kept in step with each other.
 class Copy {
  public:
-  Copy(Host& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine);
+  Copy(LogServices& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine);
 
-  Host& host() const { return host_; }
+  LogServices& host() const { return host_; }
   LogId id() const { return id_; }
   LocalLog& local_log() const { return *local_log_; }
   /// A snapshot from another holder replaces the machine, so only a primary's roles may keep this.
-  StateMachine& machine() const { return *machine_; }
+  StateMachine& state_machine() const { return *machine_; }
 
   void append(Offset offset, Bytes body);
   /// Takes the next whole parts of another holder's snapshot. The copy stays as it is until that is installed.
@@ -53,7 +53,7 @@ class Copy {
   void add_to_draft(Bytes parts);
   void assess_shortage();
 
-  Host& host_;
+  LogServices& host_;
   const LogId id_;
   const std::unique_ptr<LocalLog> local_log_;
   std::unique_ptr<StateMachine> machine_;

@@ -21,7 +21,7 @@ void Follower::on(const SnapshotPart& part) {
 
 /// What has been read stays in memory until it is flushed, so the source must go no faster than our disk.
 void Follower::acknowledge_snapshot() {
-  const Host& host = copy_.host();
+  const LogServices& host = copy_.host();
   if (slices_acknowledged_ == slices_read_ || host.journal.unflushed_bytes() > host.context.settings.unsaved_bytes)
     return;
   slices_acknowledged_ = slices_read_;
@@ -65,7 +65,7 @@ bool Follower::is_in_step() const {
 void Follower::work() {
   if (!goal_) acknowledge_snapshot();
   if (!is_in_step()) return;
-  const Host& host = copy_.host();
+  const LogServices& host = copy_.host();
   if (host.context.cluster.membership.is_stream(copy_.id())) host.peers.expedite(link_);
   if (!in_step_at_) in_step_at_ = host.journal.written();
 

@@ -30,7 +30,7 @@ class Follower {
   void on(const replication::Begin& begin);
   void on(const replication::Append& append);
   void on(const replication::Probe& probe);
-  void on(const replication::Part&) { parted_ = true; }
+  void on(const replication::Unpair&) { parted_ = true; }
 
   /// The next report of progress passes it on.
   void set_intent(replication::Intent intent) { intent_ = intent; }

@@ -87,10 +87,10 @@ class Journal {
   void probe_idle_disk();
 
   /// Subscribers are waiting for what has been written, so the next flush should come sooner.
-  void hurry() { is_awaited_ = true; }
+  void request_early_flush() { is_awaited_ = true; }
   void on_flushed(Mark mark);
   /// Whether events are waiting for the flush that is under way, or for the next.
-  bool is_hurrying() const { return flushed_ < requested_ && (is_flush_awaited_ || is_awaited_); }
+  bool is_urgent_flush_pending() const { return flushed_ < requested_ && (is_flush_awaited_ || is_awaited_); }
   void work();
 
  private:

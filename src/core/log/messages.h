@@ -5,7 +5,7 @@
 //
 //     Invite ->   <- Accept   [SnapshotPart ->   <- SnapshotAck ...]   Begin ->   Append, Probe ->   <- Progress
 //
-// until either says Part, or their link dies.
+// until either says Unpair, or their link dies.
 
 #include "base/shortage.h"
 #include "core/cluster/placements.h"
@@ -100,23 +100,23 @@ struct Progress {
 };
 
 /// Ends a pairing, or declines one.
-struct Part {
-  static constexpr auto kType = PeerType::part;
+struct Unpair {
+  static constexpr auto kType = PeerType::unpair;
   LogId log;
   ReplicationId replication_id;
   Placement placement;
 };
 
 /// "This is the placement, as far as I know." One who knows a later one replies.
-struct News {
-  static constexpr auto kType = PeerType::news;
+struct PlacementUpdate {
+  static constexpr auto kType = PeerType::placement_update;
   LogId log;
   Placement placement;
 };
 
 /// "This is what my disk holds, and I cannot vouch for it."
-struct Offer {
-  static constexpr auto kType = PeerType::offer;
+struct CopyReport {
+  static constexpr auto kType = PeerType::copy_report;
   LogId log;
   Placement placement;
   Offset head, saved;
@@ -124,8 +124,8 @@ struct Offer {
 };
 
 /// "The log has two complete copies without yours."
-struct Release {
-  static constexpr auto kType = PeerType::release;
+struct DiscardCopy {
+  static constexpr auto kType = PeerType::discard_copy;
   LogId log;
   Placement placement;
 };
@@ -151,8 +151,8 @@ struct Fetched {
 
 template <class Handler>
 bool dispatch(Bytes frame, Handler&& handle) {
-  return wire::dispatch<Append, Progress, Probe, Invite, Accept, SnapshotPart, Begin, Part, News, Offer, Release, Fetch,
-                        Fetched, SnapshotAck>(frame, handle);
+  return wire::dispatch<Append, Progress, Probe, Invite, Accept, SnapshotPart, Begin, Unpair, PlacementUpdate,
+                        CopyReport, DiscardCopy, Fetch, Fetched, SnapshotAck>(frame, handle);
 }
 
 }  // namespace weir::replication

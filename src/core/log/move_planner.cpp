@@ -77,7 +77,7 @@ MovePlanner::RoomNeeded MovePlanner::room_needed() const {
   return {.least = bytes + journal.recent_growth_of(copy_.id()), .ample = 2 * bytes + journal.recent_growth()};
 }
 
-std::optional<std::uint64_t> MovePlanner::room_that_nobody_has() {
+std::optional<std::uint64_t> MovePlanner::bytes_of_blocked_move() {
   const bool is_together = selector_.shares_our_machine(placement_.backup);
   if (!is_together && !peers_.is_full(context_.cluster.self) && !peers_.is_full(placement_.backup)) return std::nullopt;
   const std::uint64_t needed = room_needed().least;

@@ -45,7 +45,7 @@ class MovePlanner {
   /// Call it when a `make_way` step has begun.
   void on_making_way();
   /// Returns the bytes that a copy needs, if one ought to move and no broker that we can reach has so many.
-  std::optional<std::uint64_t> room_that_nobody_has();
+  std::optional<std::uint64_t> bytes_of_blocked_move();
 
   // ---- For the backup ----
 

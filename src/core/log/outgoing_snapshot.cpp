@@ -14,7 +14,7 @@ bool OutgoingSnapshot::work() {
     Buffer slice;
     bool is_last = false;
     while (!is_last && slice.size() < context.settings.chunk_bytes)
-      is_last = copy_.machine().write_snapshot_part(slice, cursor_);
+      is_last = copy_.state_machine().write_snapshot_part(slice, cursor_);
     ++sent_;
     send(slice.view());
     if (is_last) return true;
@@ -25,15 +25,15 @@ bool OutgoingSnapshot::work() {
 void OutgoingSnapshot::add_entry(Offset offset, Bytes body) {
   WEIR_CHECK(sent_ > 0);
   Buffer entry;
-  copy_.machine().write_snapshot_entry(entry, offset, body);
+  copy_.state_machine().write_snapshot_entry(entry, offset, body);
   send(entry.view());
 }
 
 void OutgoingSnapshot::send(Bytes parts) {
-  const Host& host = copy_.host();
+  const LogServices& host = copy_.host();
   const std::size_t chunk = host.context.settings.chunk_bytes;
   while (!parts.empty()) {
-    Bytes whole = parts.substr(0, copy_.machine().divide_snapshot(parts, chunk));
+    Bytes whole = parts.substr(0, copy_.state_machine().divide_snapshot(parts, chunk));
     parts.remove_prefix(whole.size());
     // What cannot be divided may still be larger than a frame can be.
     while (!whole.empty()) {

@@ -11,7 +11,7 @@ namespace weir {
 
 using namespace replication;
 
-Replica::Replica(Host& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine,
+Replica::Replica(LogServices& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine,
                  std::function<void(bool)> on_leading)
     : context_(host.context),
       peers_(host.peers),
@@ -42,8 +42,8 @@ bool Replica::is_trusted() const {
   return is<TakingOver>() || is<Leading>();
 }
 
-std::optional<std::uint32_t> Replica::forced_era() const {
-  return is<TakingOver>() ? std::get<TakingOver>(state_).forced_era : std::nullopt;
+std::optional<std::uint32_t> Replica::forced_reset_count() const {
+  return is<TakingOver>() ? std::get<TakingOver>(state_).forced_reset_count : std::nullopt;
 }
 
 /// What must hold between one turn and the next, whatever part this broker has.
@@ -98,7 +98,7 @@ void Replica::adopt(const Placement& next) {
     WEIR_CHECK(learner_ && learner() == next.backup);
     new_backup = std::move(learner_->replicator);
     learner_.reset();
-    peers_.send(new_backup->link(), News{id(), placement_});
+    peers_.send(new_backup->link(), PlacementUpdate{id(), placement_});
   }
   dismiss_learner();
   if (!trusted || next.primary == self) proposal_tokens_.clear();
@@ -109,7 +109,7 @@ void Replica::adopt(const Placement& next) {
       following->is_trusted = true;
       return;
     }
-    peers_.send(source, Part{id(), following->follower.replication_id(), placement_});
+    peers_.send(source, Unpair{id(), following->follower.replication_id(), placement_});
   }
   if (!trusted || next.primary != self) return step_back(trusted);
   // If the log was handed over to us, our backup was its primary, and has its history whatever state its disk is in.
@@ -135,7 +135,7 @@ void Replica::enlist(Link link) {
   WEIR_CHECK(!learner_ && !proposal_);
   if (!link) return;
   placements_.expect_change();
-  learner_ = Learner{std::make_unique<Replicator>(copy_, link, placement_, forced_era().has_value())};
+  learner_ = Learner{std::make_unique<Replicator>(copy_, link, placement_, forced_reset_count().has_value())};
   // Only the first try, or two brokers that keep taking one learner from each other would never have read in time.
   if (enlisted_at_ < since_) enlisted_at_ = context_.clock.now;
 }
@@ -230,7 +230,7 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   next.backup = primary == self ? other : self;
   next.replication_id = partner.proposal_token();
   next.saved = local_log().saved();
-  next.era = forced_era().value_or(placement_.era);
+  next.reset_count = forced_reset_count().value_or(placement_.reset_count);
   // The holder that is leaving is the best source of history besides us, unless it never got a complete copy itself.
   const BrokerId leaving = placement_.partner_of(self);
   if (leaving != other && (!is_leading() || leading().backup_was_complete)) next.former = leaving;
@@ -254,12 +254,12 @@ void Replica::on(Link from, const Accept& accept) {
     leading().backup_restarted = true;
   }
   if (Replicator* paired = replicator(from, accept.replication_id)) return paired->on(accept);
-  peers_.send(from, Part{id(), accept.replication_id, placement_});
+  peers_.send(from, Unpair{id(), accept.replication_id, placement_});
 }
 
 void Replica::on(Link from, const Progress& progress) {
   Replicator* paired = replicator(from, progress.replication_id);
-  if (!paired) return peers_.send(from, Part{id(), progress.replication_id, placement_});
+  if (!paired) return peers_.send(from, Unpair{id(), progress.replication_id, placement_});
   if (progress.flushed > progress.head || progress.head > local_log().head() || progress.round > round_)
     return peers_.cut(from, "it claimed to have what we never sent");
   paired->on(progress);
@@ -267,36 +267,36 @@ void Replica::on(Link from, const Progress& progress) {
 
 void Replica::on(Link from, const SnapshotAck& ack) {
   if (Replicator* paired = replicator(from, ack.replication_id)) return paired->on(ack);
-  peers_.send(from, Part{id(), ack.replication_id, placement_});
+  peers_.send(from, Unpair{id(), ack.replication_id, placement_});
 }
 
-void Replica::on(Link from, const Part& part) {
+void Replica::on(Link from, const Unpair& part) {
   if (Replicator* paired = replicator(from, part.replication_id)) paired->on(part);
   if (follower() && follower()->is(from, part.replication_id)) follower()->on(part);
 }
 
-void Replica::on(Link from, const News& news) {
-  if (news.placement.revision < placement_.revision) peers_.send(from, News{id(), placement_});
+void Replica::on(Link from, const PlacementUpdate& news) {
+  if (news.placement.revision < placement_.revision) peers_.send(from, PlacementUpdate{id(), placement_});
 }
 
-Replica::Standing Replica::standing() const {
+Replica::Status Replica::status() const {
   const BrokerId self = context_.cluster.self;
-  Standing standing{"spare", "keeping a copy", kNoBroker, local_log().is_complete() && is_trusted(), false};
-  if (follower()) standing.state = "being recruited";
-  if (!placement_.names(self)) return standing;
-  standing.role = placement_.primary == self ? "primary" : "backup";
-  standing.partner = placement_.partner_of(self);
+  Status status{"spare", "keeping a copy", kNoBroker, local_log().is_complete() && is_trusted(), false};
+  if (follower()) status.state = "being recruited";
+  if (!placement_.names(self)) return status;
+  status.role = placement_.primary == self ? "primary" : "backup";
+  status.partner = placement_.partner_of(self);
   if (is_leading()) {
-    standing.settled = backup() && !backup()->is_gone() && backup()->progress().complete &&
-                       !(learner_ && learner_->counts) && !proposal_ && !leading().handover;
-    standing.state = standing.settled ? "leading" : backup() ? "waiting for the backup's copy" : "looking for a backup";
+    status.settled = backup() && !backup()->is_gone() && backup()->progress().complete &&
+                     !(learner_ && learner_->counts) && !proposal_ && !leading().handover;
+    status.state = status.settled ? "leading" : backup() ? "waiting for the backup's copy" : "looking for a backup";
   } else if (follower()) {
-    standing.settled = is_trusted() && follower()->is_settled() && !follower()->is_gone();
-    standing.state = standing.settled ? "following" : "catching up";
+    status.settled = is_trusted() && follower()->is_settled() && !follower()->is_gone();
+    status.state = status.settled ? "following" : "catching up";
   } else {
-    standing.state = standing.complete ? "taking over" : "waiting for the other copy";
+    status.state = status.complete ? "taking over" : "waiting for the other copy";
   }
-  return standing;
+  return status;
 }
 
 void Replica::notice(std::string_view what, std::string_view detail) const {

@@ -23,12 +23,12 @@ inline constexpr std::size_t kPossibleFounders = 3;
 class Replica {
  public:
   /// `found` is what the disk held, if anything. `on_leading` hears when this broker starts and stops leading.
-  Replica(Host& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine,
+  Replica(LogServices& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine,
           std::function<void(bool)> on_leading);
 
   LogId id() const { return copy_.id(); }
   LocalLog& local_log() const { return copy_.local_log(); }
-  StateMachine& machine() const { return copy_.machine(); }
+  StateMachine& state_machine() const { return copy_.state_machine(); }
   const Placement& placement() const { return placement_; }
   const replica_state::Any& state() const { return state_; }
   bool is_leading() const { return is<Leading>(); }
@@ -41,7 +41,7 @@ class Replica {
   /// Whether so much is unsaved that writers should be held back.
   bool is_congested() const { return is_leading() && leading().commits.is_congested(); }
   /// Whether we have been without a partner for so long that clients are better off asking elsewhere.
-  bool is_stranded() const;
+  bool is_stuck_without_backup() const;
   bool is_disk_nearly_full() const;
   /// How far the log's two holders need it trimmed.
   Shortage shortage() const;
@@ -67,16 +67,16 @@ class Replica {
   /// Whether this broker has nothing more to do with the log.
   bool is_finished() const;
 
-  struct Standing {
+  struct Status {
     std::string_view role, state;
     BrokerId partner;
     bool complete, settled;
   };
-  Standing standing() const;
+  Status status() const;
   /// The broker that we are preparing to become a holder, if any.
   BrokerId learner() const { return learner_ ? learner_->replicator->link().peer : kNoBroker; }
   /// As the primary: the bytes that a copy needs, if one ought to move and no broker that we can reach has so many.
-  std::optional<std::uint64_t> room_that_nobody_has();
+  std::optional<std::uint64_t> bytes_of_blocked_move();
 
   // ---- For the health check ----
 
@@ -136,7 +136,7 @@ class Replica {
   Follower* follower() { return is<Following>() ? &std::get<Following>(state_).follower : nullptr; }
   const Follower* follower() const { return is<Following>() ? &std::get<Following>(state_).follower : nullptr; }
   bool is_evacuating() const { return is_leading() && leading().evacuation; }
-  std::optional<std::uint32_t> forced_era() const;
+  std::optional<std::uint32_t> forced_reset_count() const;
   void check_invariants() const;
 
   // Changes of placement (replica.cpp).
@@ -182,17 +182,17 @@ class Replica {
   void on(Link from, const replication::Begin& begin);
   void on(Link from, const replication::Progress& progress);
   void on(Link from, const replication::SnapshotAck& ack);
-  void on(Link from, const replication::Part& part);
-  void on(Link from, const replication::Offer& offer);
-  void on(Link from, const replication::Release& release);
-  void on(Link from, const replication::News& news);
+  void on(Link from, const replication::Unpair& part);
+  void on(Link from, const replication::CopyReport& offer);
+  void on(Link from, const replication::DiscardCopy& release);
+  void on(Link from, const replication::PlacementUpdate& news);
   void on(Link from, const replication::Fetch& fetch) { backfill_.on(from, fetch); }
   void on(Link from, const replication::Fetched& fetched) { backfill_.on(from, fetched); }
   /// What only a source sends.
   template <class Message>
   void on(Link from, const Message& message) {
     if (follower() && follower()->is(from, message.replication_id)) return follower()->on(message);
-    peers_.send(from, replication::Part{id(), message.replication_id, placement_});
+    peers_.send(from, replication::Unpair{id(), message.replication_id, placement_});
   }
 
   Context& context_;

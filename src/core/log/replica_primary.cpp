@@ -30,13 +30,13 @@ void Replica::append(Bytes body, std::function<void()> saved) {
   const Offset previous = local_log().head(), offset = offset_at(placement_.epoch, count_of(previous) + 1);
   WEIR_CHECK(epoch_of(offset) == placement_.epoch && count_of(offset) != 0);  // Neither part has overflowed.
   copy_.append(offset, body);
-  if (context_.cluster.membership.is_stream(id())) copy_.host().journal.hurry();
+  if (context_.cluster.membership.is_stream(id())) copy_.host().journal.request_early_flush();
   for (Replicator* paired : {backup(), learners_replicator()})
     if (paired) paired->send(previous, offset, body);
   leading().commits.on_appended(offset, body.size(), std::move(saved));
 }
 
-bool Replica::is_stranded() const {
+bool Replica::is_stuck_without_backup() const {
   if (!is_leading()) return true;
   // With a learner in step only the directory is missing, and that is often just an election.
   const Settings& settings = context_.settings;
@@ -152,9 +152,9 @@ void Replica::hand_over() {
   if (proposal_ && context_.clock.due(leading().handover->resume_at)) leading().handover.reset();
 }
 
-std::optional<std::uint64_t> Replica::room_that_nobody_has() {
+std::optional<std::uint64_t> Replica::bytes_of_blocked_move() {
   if (!backup() || learner_) return std::nullopt;
-  return planner_.room_that_nobody_has();
+  return planner_.bytes_of_blocked_move();
 }
 
 // ---- Leaving a disk that hangs or crawls ----

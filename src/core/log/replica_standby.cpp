@@ -61,7 +61,8 @@ void Replica::take_over(const TakingOver& taking_over) {
   // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
   const BrokerId partner = placement_.partner_of(context_.cluster.self);
   const bool partner_may_lead = placement_.names(context_.cluster.self) && !taking_over.partner_restarted &&
-                                !taking_over.forced_era && (peers_.reach(partner) || peers_.is_being_recalled(partner));
+                                !taking_over.forced_reset_count &&
+                                (peers_.reach(partner) || peers_.is_being_recalled(partner));
   if (!partner_may_lead || context_.clock.due(since_ + context_.settings.silence)) enlist_stand_in();
 }
 
@@ -96,15 +97,15 @@ void Replica::offer(Waiting& waiting) {
   waiting.next_offer = context_.clock.now + context_.settings.heartbeat;
   // With its holes filled this copy might be the better one, so it is not offered before that has been tried.
   if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(judge))
-    return peers_.send(link, News{id(), placement_});
-  peers_.send(link, Offer{id(), placement_, local_log().head(), local_log().saved(), local_log().is_complete()});
+    return peers_.send(link, PlacementUpdate{id(), placement_});
+  peers_.send(link, CopyReport{id(), placement_, local_log().head(), local_log().saved(), local_log().is_complete()});
 }
 
-void Replica::on(Link from, const Offer& theirs) {
+void Replica::on(Link from, const CopyReport& theirs) {
   const BrokerId self = context_.cluster.self;
-  if (theirs.placement.revision < placement_.revision) return peers_.send(from, News{id(), placement_});
+  if (theirs.placement.revision < placement_.revision) return peers_.send(from, PlacementUpdate{id(), placement_});
   if (!placement_.names(from.peer)) {
-    if (is_leading() && standing().settled) peers_.send(from, Release{id(), placement_});
+    if (is_leading() && status().settled) peers_.send(from, DiscardCopy{id(), placement_});
     return;
   }
   if (is_leading() || follower() || !placement_.names(self)) return;
@@ -121,7 +122,7 @@ void Replica::on(Link from, const Offer& theirs) {
   notice("recovered_from_disk");
 }
 
-void Replica::on(Link, const Release& release) {
+void Replica::on(Link, const DiscardCopy& release) {
   const bool is_spare = !placement_.names(context_.cluster.self) && !follower() && !is_trusted();
   // The sender may have been deposed, with us as the new backup, and neither of us know it yet.
   if (!is_spare || release.placement.revision != placement_.revision || epoch_of(local_log().head()) > placement_.epoch)
@@ -157,13 +158,13 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
 }
 
 void Replica::on(Link from, const Invite& invite) {
-  if (!may_accept(from, invite)) return peers_.send(from, Part{id(), invite.replication_id, placement_});
+  if (!may_accept(from, invite)) return peers_.send(from, Unpair{id(), invite.replication_id, placement_});
   dismiss_learner();
   if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.clock.now, context_.settings.heartbeat);
-  if (follower()) peers_.send(follower()->link(), Part{id(), follower()->replication_id(), placement_});
+  if (follower()) peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
   if (invite.forced) proposal_tokens_.clear();
   // Trust that rests only on an operator's order ends when we give way to another source.
-  const bool trusted = is_trusted() && !forced_era();
+  const bool trusted = is_trusted() && !forced_reset_count();
   enter<Following>(Cause::invited, copy_, from, invite, is_party_, trusted);
 }
 
@@ -185,7 +186,7 @@ Error Replica::force(bool empty) {
   if (!empty && (!local_log().is_complete() ||
                  local_log().head() < std::max({placement_.saved, local_log().saved(), kFirstEntry})))
     return {Code::data_lost, "this broker's copy is missing saved entries; try the other holder, or start it empty"};
-  enter<TakingOver>(Cause::forced).forced_era = placement_.era + empty;
+  enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + empty;
   proposal_tokens_.clear();
   if (empty) {
     // Beginning above everything that ever was makes every cursor into the old log fall in the trimmed part.

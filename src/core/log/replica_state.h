@@ -40,8 +40,8 @@ struct Waiting {
 /// lead. A primary that has just handed over waits here for the new primary's invitation.
 struct TakingOver {
   bool partner_restarted = false;  ///< The partner has said so, and will therefore not invite us.
-  /// Set if we are trusted only on an operator's order. It is the `era` of the placement that we will propose.
-  std::optional<std::uint32_t> forced_era;
+  /// Set if we are trusted only on an operator's order. It is the `reset_count` of the placement that we will propose.
+  std::optional<std::uint32_t> forced_reset_count;
 };
 
 /// A source replicates to us, as its backup or as its learner.

@@ -25,7 +25,7 @@ class ReplicaTest : public testing::Test {
   bool settles_on(BrokerId primary, BrokerId backup) {
     return group.run_until([&] {
       return replica(primary).is_leading() && replica(primary).placement().backup == backup &&
-             replica(primary).standing().settled && replica(backup).standing().settled;
+             replica(primary).status().settled && replica(backup).status().settled;
     });
   }
   void append(BrokerId primary, std::string body) {
@@ -172,7 +172,7 @@ TEST_F(ReplicaTest, AnOperatorCanForceALoneCopyButNotAWorkingLog) {
   ASSERT_TRUE(settles_on(second, third));
   EXPECT_THAT(group[second].states, ElementsAre("Founding", "Waiting", "TakingOver", "Leading"));
   EXPECT_EQ(group[third].text(), "a");
-  EXPECT_EQ(replica(second).placement().era, 0);
+  EXPECT_EQ(replica(second).placement().reset_count, 0);
 }
 
 TEST_F(ReplicaTest, ALogWhoseCopiesAreBothLostStartsAgainOnlyIfAnOperatorSaysEmpty) {
@@ -188,7 +188,7 @@ TEST_F(ReplicaTest, ALogWhoseCopiesAreBothLostStartsAgainOnlyIfAnOperatorSaysEmp
 
   EXPECT_EQ(replica(first).force(/*empty=*/true).code, Code::ok);
   ASSERT_TRUE(settles_on(first, second));
-  EXPECT_EQ(replica(first).placement().era, 1);
+  EXPECT_EQ(replica(first).placement().reset_count, 1);
   EXPECT_EQ(group[first].text(), "");
 }
 

@@ -73,7 +73,7 @@ void Replicator::probe(std::uint64_t round) {
 }
 
 void Replicator::part(const Placement& placement) {
-  if (!std::exchange(parted_, true)) copy_.host().peers.send(link_, Part{copy_.id(), replication_id_, placement});
+  if (!std::exchange(parted_, true)) copy_.host().peers.send(link_, Unpair{copy_.id(), replication_id_, placement});
 }
 
 }  // namespace weir

@@ -27,7 +27,7 @@ class Replicator {
   void on(const replication::Accept& accept);
   void on(const replication::Progress& progress) { progress_ = progress; }
   void on(const replication::SnapshotAck& ack);
-  void on(const replication::Part&) { parted_ = true; }
+  void on(const replication::Unpair&) { parted_ = true; }
 
   /// Call for every entry appended to our copy.
   void send(Offset previous, Offset offset, Bytes body);

@@ -95,7 +95,7 @@ void SessionOpener::finish(Session& session, std::uint64_t client_has, bool is_r
 
 /// Explains to a process that is resuming a session why no record of it is left.
 Error SessionOpener::reason_for_absence(const Session& session) const {
-  if (session.group->log().placement().era != 0) return end_reason(Code::data_lost);
+  if (session.group->log().placement().reset_count != 0) return end_reason(Code::data_lost);
   if (!sessions_.is_temporary(session.name)) return end_reason(Code::session_deleted);
   return {Code::session_expired, "the temporary session expired, or was deleted, while its process was out of touch"};
 }

@@ -19,7 +19,7 @@ class GroupLog {
 
   // These three are as in Replica.
   virtual bool can_append() const = 0;
-  virtual bool is_stranded() const = 0;
+  virtual bool is_stuck_without_backup() const = 0;
   virtual bool is_congested() const = 0;
 
   /// Calls `saved` once the entry is saved, unless this broker stops leading first. While the log is being handed over
@@ -35,12 +35,14 @@ class ReplicatedGroupLog final : public GroupLog {
   explicit ReplicatedGroupLog(Replica& replica) : replica_(replica) {}
 
   LogId id() const override { return replica_.id(); }
-  const SessionTable& session_table() const override { return static_cast<const SessionTable&>(replica_.machine()); }
+  const SessionTable& session_table() const override {
+    return static_cast<const SessionTable&>(replica_.state_machine());
+  }
   const Placement& placement() const override { return replica_.placement(); }
   Offset head() const override { return replica_.local_log().head(); }
   Offset saved() const override { return replica_.local_log().saved(); }
   bool can_append() const override { return replica_.can_append(); }
-  bool is_stranded() const override { return replica_.is_stranded(); }
+  bool is_stuck_without_backup() const override { return replica_.is_stuck_without_backup(); }
   bool is_congested() const override { return replica_.is_congested(); }
   void append(Bytes entry, std::function<void()> saved) override { append_queue_.append(entry, std::move(saved)); }
   void work() override {

@@ -22,7 +22,7 @@ class SessionGroup {
   const GroupLog& log() const { return *log_; }
   const SessionTable& session_table() const { return session_table_; }
   /// Whether sessions may be opened here just now.
-  bool is_accepting() const { return log_->can_append() && !log_->is_stranded(); }
+  bool is_accepting() const { return log_->can_append() && !log_->is_stuck_without_backup(); }
 
   // ---- Writing to the log ----
 

@@ -49,7 +49,7 @@ void SessionRegistry::remove_group(LogId group) {
 
 void SessionRegistry::redirect_stranded() {
   for (const auto& [id, group] : groups_)
-    if (group.log().is_stranded()) redirect_all(group);
+    if (group.log().is_stuck_without_backup()) redirect_all(group);
 }
 
 void SessionRegistry::redirect_all(const SessionGroup& group) {

@@ -10,7 +10,7 @@ StreamSender::StreamSender(Context& context, Peers& peers, MembershipWatcher& me
     : Parent(context, peers),
       membership_watcher_(membership_watcher),
       replica_(replica),
-      publisher_table_(static_cast<const PublisherTable&>(replica.machine())),
+      publisher_table_(static_cast<const PublisherTable&>(replica.state_machine())),
       downstream_(context, peers, nullptr) {}
 
 StreamSender::~StreamSender() {

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMostAdvertisedTerms = 256, kMostAdvertisedBytes = 1 << 20;
 /// Taking a frame is about as much work as taking this many bytes of events.
 constexpr std::size_t kBytesOfAFrame = 256;
-constexpr int kIdBitsInAnEra = 48;
+constexpr int kIdBitsBetweenResets = 48;
 
 const Error kOutOfSequence{Code::protocol_error, "events were sent out of sequence"};
 
@@ -33,7 +33,7 @@ StreamWriter::StreamWriter(Context& context, Network& network, Replica& replica)
     : context_(context),
       network_(network),
       replica_(replica),
-      publisher_table_(static_cast<const PublisherTable&>(replica.machine())),
+      publisher_table_(static_cast<const PublisherTable&>(replica.state_machine())),
       queue_(context.tenants.accounts, context.settings.pending_bytes / 2) {}
 
 StreamWriter::~StreamWriter() { redirect_all(); }
@@ -80,7 +80,7 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   channels_[key] = std::move(channel);
   const bool is_sole_holder = channels_by_name_.emplace(open.name, key).second;
   WEIR_CHECK(is_sole_holder);
-  const std::uint64_t least_id = std::uint64_t{replica_.placement().era} << kIdBitsInAnEra;
+  const std::uint64_t least_id = std::uint64_t{replica_.placement().reset_count} << kIdBitsBetweenResets;
   wire::write(notes_,
               PublisherTable::Claimed{open.name, open.instance, least_id, account ? Bytes(account->name) : Bytes()});
   append([this, key] { finish_opening(key); });
@@ -358,7 +358,7 @@ void StreamWriter::work() {
   if (reserve_used_ > 0 && !replica_.is_disk_nearly_full()) redirect_those_awaiting_room();
   if (!queue_.empty()) take_queued();
   if (replica_.can_append()) append();
-  if (replica_.is_stranded()) redirect_all();
+  if (replica_.is_stuck_without_backup()) redirect_all();
   if (!paused_.empty()) resume_input();
 }
 

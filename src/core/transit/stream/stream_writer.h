@@ -22,7 +22,7 @@ class StreamWriter {
   ~StreamWriter();
 
   bool knows(std::string_view name) const { return publisher_table_.find(name); }
-  bool is_accepting() const { return replica_.can_append() && !replica_.is_stranded(); }
+  bool is_accepting() const { return replica_.can_append() && !replica_.is_stuck_without_backup(); }
   const PublisherTable& publisher_table() const { return publisher_table_; }
   std::size_t publishers() const { return channels_.size(); }
   /// How many publishers have resent events that can be neither accepted nor refused until the disks have free space.
