@@ -45,6 +45,11 @@ The names of the pacing rules and of the index's special cases were left alone, 
 | ticket | replication id | tie | name binding |
 | title | proposal token | undertaker | exit helper |
 | vigil | liveness timer | window (of changes) | change batch |
+| `Copy` | `ReplicaStorage` | `Host` (of a log) | `LogServices` |
+| enlist | add a learner | era | reset count |
+| in step | in sync | `News` (message) | `PlacementUpdate` |
+| `Offer` (message) | `CopyReport` | `Part` (message) | `Unpair` |
+| `Release` (message) | `DiscardCopy` | stand-in (for a holder) | replacement |
 
 ## Names that operators see
 

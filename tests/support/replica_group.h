@@ -49,7 +49,7 @@ class ReplicaGroup {
       auto found = std::make_unique<LocalLog>(journal_, kLog);
       journal_.load([&](const Record& record, Location location) { found->restore(record, location); });
       found->end_restoring();
-      replica.emplace(host_, kLog, std::move(found), std::make_unique<Text>(),
+      replica.emplace(services_, kLog, std::move(found), std::make_unique<Text>(),
                       [this](bool is_leading) { leadership.push_back(is_leading); });
       note_state();
     }
@@ -156,7 +156,7 @@ class ReplicaGroup {
     Journal journal_;
     Peers peers_{context_, *this};
     Placements placements_{context_, *this};
-    LogServices host_{context_, peers_, placements_, journal_};
+    LogServices services_{context_, peers_, placements_, journal_};
 
    public:
     std::optional<Replica> replica;  ///< It is last because it refers to the members above.

@@ -17,7 +17,9 @@ Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std
       local_(journal),
       poll_(context, peers, local_),
       keeper_(context, peers) {
-  peers_.on_known_write = [this](const KnownWrite& theirs, Store::Revision confirmed) { hear(theirs, confirmed); };
+  peers_.on_known_write = [this](const KnownWrite& theirs, Store::Revision confirmed) {
+    on_peers_known_write(theirs, confirmed);
+  };
 }
 
 void Guard::work() {
@@ -35,8 +37,8 @@ void Guard::work() {
   if (state_ != State::starting) fetch_watched_keys();
 }
 
-/// If no operation can be sent now, this arranges for it to fail.
-bool Guard::refuses(Done& done) {
+/// Returns true if no operation can be sent now. `done` is then told in the next turn that etcd was not reached.
+bool Guard::fail_if_unusable(Done& done) {
   if (state_ == State::checking || state_ == State::in_use) return false;
   next_turn_.push_back([done = std::move(done)] { done({}); });
   context_.clock.wake_at(context_.clock.now);
@@ -44,29 +46,29 @@ bool Guard::refuses(Done& done) {
 }
 
 void Guard::get(std::string key, Done done) {
-  if (refuses(done)) return;
-  store_.get(prefix_of(generation()) + key, required(), answering(key, std::move(done)));
+  if (fail_if_unusable(done)) return;
+  store_.get(prefix_of(generation()) + key, required(), when_usable(key, std::move(done)));
 }
 
 void Guard::swap(std::string key, Revision expected, std::string bytes, Done done) {
-  if (refuses(done)) return;
+  if (fail_if_unusable(done)) return;
   expect_change();
   const std::string stored_key = prefix_of(generation()) + key;
   if (const auto revision = store_revision_of(generation(), expected))
-    return store_.swap(stored_key, *revision, stored_as_new(bytes), required(), answering(key, std::move(done)));
+    return store_.swap(stored_key, *revision, stored_as_new(bytes), required(), when_usable(key, std::move(done)));
 
   // The caller expects a value that a rebuild put back, and etcd compares only its own revisions.
-  const Store::Done finish = answering(key, std::move(done));
-  store_.get(stored_key, required(), screened([=, this](const Store::Answer& answer) {
+  const Store::Done finish = when_usable(key, std::move(done));
+  store_.get(stored_key, required(), validated([=, this](const Store::Answer& answer) {
                if (!answer.reached || value_from(generation(), answer.value).revision != expected)
                  return finish(answer);
                store_.swap(stored_key, answer.value.revision, stored_as_new(bytes), required(), finish);
              }));
 }
 
-/// Acts on the evidence that an answer carries. If the answer is then of no use, `then` is told that etcd was not
-/// reached.
-Store::Done Guard::screened(Then then) {
+/// Wraps `then` in a check of whether the answer shows an interruption or a lost write, which starts a check or a
+/// rebuild. If the answer cannot be used, `then` is told that etcd was not reached.
+Store::Done Guard::validated(Then then) {
   return [this, rebuilds = rebuilds_, then = std::move(then)](const Store::Answer& answer) {
     if (!answer.reached || rebuilds != rebuilds_ || answer.interruptions < interruptions_) return then({});
     if (answer.lacks_required) {
@@ -82,8 +84,8 @@ Store::Done Guard::screened(Then then) {
 }
 
 /// Turns the store's answer into the directory's, and gives that to `done` as soon as it may be acted on.
-Store::Done Guard::answering(const std::string& key, Done done) {
-  return screened([=, this, known = local_.revision_of(key), confirmed = confirmed_](const Store::Answer& stored) {
+Store::Done Guard::when_usable(const std::string& key, Done done) {
+  return validated([=, this, known = local_.revision_of(key), confirmed = confirmed_](const Store::Answer& stored) {
     if (!stored.reached) return done({});
     const Answer answer{true, stored.swapped, value_from(generation(), stored.value)};
     // etcd can lose one value and keep later writes, for example if somebody deletes a key by hand.
@@ -113,7 +115,7 @@ Store::Done Guard::answering(const std::string& key, Done done) {
   });
 }
 
-/// `confirmed` must be from before the request was sent. News that came later may be of an etcd that has since lost
+/// `confirmed` must be from before the request was sent. A later confirmation may refer to an etcd that has since lost
 /// this write and used its revision again, and only a further answer without an interruption rules that out.
 void Guard::deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver) {
   WEIR_CHECK(state_ == State::in_use && revision <= required().revision);
@@ -134,7 +136,8 @@ void Guard::watch(std::string prefix, Changed changed) {
   context_.clock.wake_at(context_.clock.now);
 }
 
-/// What etcd's watch reports carries no evidence, so it counts only as a sign that the key should be read.
+/// A report from etcd's watch does not show whether etcd has lost writes, so it counts only as a sign that the key
+/// should be read.
 void Guard::start_watch(const Watch& watch) {
   const std::string prefix = prefix_of(*watched_generation_);
   store_.watch(prefix + watch.prefix, [this, prefix, watched = *watched_generation_](const std::string& stored_key,
@@ -142,7 +145,7 @@ void Guard::start_watch(const Watch& watch) {
     if (watched != generation()) return;
     const std::string key = stored_key.substr(prefix.size());
     const Revision revision = value_from(watched, stored).revision;
-    if (revision == told_[key]) return;
+    if (revision == reported_revisions_[key]) return;
     // Every broker hears of this change, and they must not all poll the witnesses. So the others wait to hear that the
     // writer or a witness has confirmed it. Whoever cannot wait reads the key itself.
     const bool can_wait = state_ == State::in_use && !witnesses_.includes(context_.cluster.self);
@@ -171,7 +174,7 @@ void Guard::fetch_watched(const std::string& key) {
 }
 
 void Guard::tell_watchers(const std::string& key, const Value& value) {
-  told_[key] = value.revision;
+  reported_revisions_[key] = value.revision;
   for (const Watch& watch : watches_)
     if (key.starts_with(watch.prefix)) watch.changed(key, value);
 }

@@ -21,7 +21,8 @@ struct Runtime {
   std::function<void()> on_must_restart = [] {};
 };
 
-/// Makes a Directory, which never goes back in time, from etcd, which may. docs/architecture.md explains the scheme.
+/// Implements the Directory, which never goes back in time, on top of etcd, which does if it is restored from a backup
+/// or loses its disks. The Broker owns it. docs/architecture.md explains the scheme.
 ///
 /// Every operation requires etcd to have the newest write that this broker knows of. After any interruption of contact
 /// with etcd, answers are held back until it has been *checked*: the witnesses have said what they know, and etcd has
@@ -68,7 +69,8 @@ class Guard final : public Directory, private Rebuild::Owner {
   void order_rebuild(std::set<std::string> without);
   /// Why the directory cannot be used although etcd answers. Empty if there is no such reason.
   std::string trouble() const;
-  /// Why the witnesses can bear less than they should. Empty if they can, and at all brokers but the one in charge.
+  /// Why the witnesses tolerate fewer failures than they should. It is empty if there is no such reason, and at every
+  /// broker but the one in charge of replacing them.
   std::string risk() const;
 
  private:
@@ -97,10 +99,10 @@ class Guard final : public Directory, private Rebuild::Owner {
 
   // Operations (guard.cpp).
   bool is_enrolled() const { return context_.cluster.self != kNoBroker; }
-  bool refuses(Done& done);
+  bool fail_if_unusable(Done& done);
   const Store::WriteId& required() const { return local_.header().newest.write; }
-  Store::Done screened(Then then);
-  Store::Done answering(const std::string& key, Done done);
+  Store::Done validated(Then then);
+  Store::Done when_usable(const std::string& key, Done done);
   void deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver);
   void start_watch(const Watch& watch);
   void fetch_watched_keys();
@@ -113,7 +115,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   void start();
   void note_write(const Store::WriteId& write);
   void tell_peers() { peers_.set_known_write(local_.header().newest, confirmed_); }
-  void hear(const KnownWrite& theirs, Store::Revision confirmed);
+  void on_peers_known_write(const KnownWrite& theirs, Store::Revision confirmed);
   void begin_checking();
   Store::Done expect_root(const RootCheck& check);
   void on_root(const Store::Answer& answer, const RootCheck& check);
@@ -176,7 +178,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   std::vector<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
   std::deque<Watch> watches_;
   std::optional<std::uint64_t> watched_generation_;
-  std::map<std::string, Revision> told_;  ///< The revision of each watched key that the watchers have.
+  std::map<std::string, Revision> reported_revisions_;  ///< The revision of each watched key that the watchers have.
   std::map<std::string, Unfetched> unfetched_;
 };
 

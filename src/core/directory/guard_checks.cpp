@@ -8,7 +8,7 @@
 namespace weir::directory {
 namespace {
 
-constexpr std::string_view kMistakenMembership = "it got its membership from an etcd that had lost writes";
+constexpr std::string_view kStaleMembership = "it got its membership from an etcd that had lost writes";
 
 std::string listed(const std::vector<std::string>& names) {
   constexpr std::size_t kMostListed = 10;
@@ -33,10 +33,10 @@ void Guard::note_write(const Store::WriteId& write) {
 }
 
 /// A broker passes on only writes that it has checked, so a peer that knows of any belongs to a real cluster.
-void Guard::hear(const KnownWrite& theirs, Store::Revision confirmed) {
+void Guard::on_peers_known_write(const KnownWrite& theirs, Store::Revision confirmed) {
   if (must_restart_ || theirs == KnownWrite{} || theirs.generation < generation()) return;
   if (local_.header().has_cluster && local_.header().identity != context_.cluster.membership.identity)
-    return restart_broker(kMistakenMembership);
+    return restart_broker(kStaleMembership);
   local_.set_cluster(context_.cluster.membership.identity);
   if (theirs.generation > generation()) on_generation(theirs.generation);
   note_write(theirs.write);
@@ -61,7 +61,7 @@ void Guard::begin_checking() {
 
 Store::Done Guard::expect_root(const RootCheck& check) {
   is_reading_root_ = true;
-  return screened([this, check](const Store::Answer& answer) {
+  return validated([this, check](const Store::Answer& answer) {
     is_reading_root_ = false;
     if (answer.reached) on_root(answer, check);
   });
@@ -82,7 +82,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
     if (!local_.header().has_cluster) {
       if (!root) return on_foreign_root();
       if (is_enrolled() && root->cluster != context_.cluster.membership.identity)
-        return restart_broker(kMistakenMembership);
+        return restart_broker(kStaleMembership);
       local_.set_cluster(root->cluster);
     }
     // If this broker took part in a rebuild that the root does not show, others may have finished it and gone on.
@@ -92,7 +92,8 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
     if (!is_expected) return begin_rebuilding();
     root_revision_ = answer.value.revision;
     // A poll counts only if it was of the witnesses that the root still names afterwards. If not, it goes on.
-    if (std::exchange(witnesses_, root->witnesses) != root->witnesses) {
+    if (witnesses_ != root->witnesses) {
+      witnesses_ = root->witnesses;
       ends_poll = false;
       last_root_check_ = {};
       is_review_due_ = false;  // That review was of other witnesses.
@@ -100,8 +101,10 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
   }
 
   if (state_ == State::starting) {
-    if (std::exchange(watched_generation_, generation()) != generation())
+    if (watched_generation_ != generation()) {
+      watched_generation_ = generation();
       for (const Watch& watch : watches_) start_watch(watch);
+    }
     begin_checking();
   } else if (ends_poll && state_ == State::checking) {
     begin_using();
@@ -118,7 +121,10 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
 }
 
 void Guard::begin_using() {
-  if (!std::exchange(has_been_in_use_, true)) runtime_.on_joined(local_.header().identity);
+  if (!has_been_in_use_) {
+    has_been_in_use_ = true;
+    runtime_.on_joined(local_.header().identity);
+  }
   // The membership with which this broker enrolled was read before any check, and so was not remembered then.
   local_.remember(Membership::kKey, {encoded(context_.cluster.membership), context_.cluster.membership_revision});
   enter(State::in_use);
@@ -147,7 +153,7 @@ void Guard::on_rebuild_joined() {
   context_.telemetry.notice("etcd_rebuilding",
                             "failover and new names wait until every broker has written what it knows");
   if (!has_been_in_use_ && context_.cluster.membership_revision > local_.revision_of(Membership::kKey))
-    return restart_broker(kMistakenMembership);
+    return restart_broker(kStaleMembership);
   tell_watchers_of_local_values();
 }
 

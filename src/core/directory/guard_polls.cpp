@@ -58,8 +58,8 @@ void Guard::keep_polling() {
 void Guard::read_root_if_due() {
   const std::uint64_t finished_poll = is_polling() && poll_.has_enough_replies(witnesses_) ? poll_.number() : 0;
   const bool is_awaited = finished_poll != 0 || unconfirmed_.has_any_through(confirmed_);
-  const bool has_news = finished_poll > last_root_check_.finished_poll || confirmed_ > last_root_check_.confirmed;
-  if (!(is_awaited && has_news) && context_.clock.now < next_root_check_) return;
+  const bool has_changed = finished_poll > last_root_check_.finished_poll || confirmed_ > last_root_check_.confirmed;
+  if (!(is_awaited && has_changed) && context_.clock.now < next_root_check_) return;
 
   const Duration heartbeat = context_.settings.heartbeat;
   // If nothing waits but for this read, it is soon tried again.
@@ -79,7 +79,7 @@ void Guard::read_membership_if_it_lacks_a_witness() {
   if (std::ranges::all_of(witnesses_.all(),
                           [this](BrokerId witness) { return context_.cluster.membership.has(witness); }))
     return;
-  store_.get(prefix_of(generation()) + Membership::kKey, required(), screened([this](const Store::Answer& answer) {
+  store_.get(prefix_of(generation()) + Membership::kKey, required(), validated([this](const Store::Answer& answer) {
                if (answer.value.revision != 0) tell_watchers(Membership::kKey, value_from(generation(), answer.value));
              }));
 }

@@ -10,8 +10,8 @@
 
 namespace weir::directory {
 
-/// Answers from etcd that may not be acted on yet, each with the revision of the write that it depends on. Each is
-/// delivered exactly once, as valid or not.
+/// Holds answers from etcd that may not be acted on yet, each with the revision of the write that it depends on. The
+/// Guard owns it. Each answer is delivered exactly once, as valid or not.
 class HeldAnswers {
  public:
   using Deliver = std::function<void(bool is_valid)>;

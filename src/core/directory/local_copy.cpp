@@ -55,7 +55,8 @@ void LocalCopy::set_newest(const KnownWrite& newest) {
 }
 
 void LocalCopy::set_contributed_to(std::uint64_t generation) {
-  if (std::exchange(header_.contributed_to, generation) == generation) return;
+  if (header_.contributed_to == generation) return;
+  header_.contributed_to = generation;
   write({.header = header_});
   contribution_mark_ = journal_.written();
 }

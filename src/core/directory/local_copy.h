@@ -8,8 +8,8 @@
 
 namespace weir::directory {
 
-/// What this broker knows of the directory, kept in its journal so that a restart does not lose it. It serves only to
-/// notice that etcd has gone back, and to rebuild etcd then.
+/// What this broker knows of the directory, kept in its journal so that a restart does not lose it. The Guard owns it,
+/// and uses it only to notice that etcd has lost writes, and then to rebuild etcd.
 ///
 /// Every change is written to the journal at once. So whatever a log writes afterwards is never on disk without it.
 class LocalCopy {

@@ -16,14 +16,14 @@ Rebuild::Rebuild(Context& context, Store& store, LocalCopy& local, std::string n
 }
 
 void Rebuild::work() {
-  if (!context_.clock.due(next_look_)) return;
+  if (!context_.clock.due(next_root_read_)) return;
   Attempt& attempt = *attempt_;
   for (; !attempt.unwritten.empty() && attempt.in_flight < kMostInFlight; attempt.unwritten.pop_front())
     write_entry(std::move(attempt.unwritten.front()));
-  // Each look at the root leads to one further step, so a step that fails is simply tried again by the next look.
+  // Each read of the root leads to one further step, so a step that fails is tried again after the next read.
   if (attempt.in_flight > 0) return;
   const Duration heartbeat = context_.settings.heartbeat;
-  next_look_ =
+  next_root_read_ =
       context_.clock.now + (attempt.is_done ? routine_interval(context_.cluster.membership, heartbeat) : heartbeat);
   get(Root::kKey, [this](const Store::Answer& answer) { on_root(answer.value); });
 }
@@ -39,7 +39,7 @@ Store::Done Rebuild::expect_answer(Then then, std::function<void()> if_unreached
     if (!attempt) return;
     --attempt->in_flight;
     if (!answer.reached) {
-      next_look_ = context_.clock.now + context_.settings.heartbeat;
+      next_root_read_ = context_.clock.now + context_.settings.heartbeat;
       if (if_unreached) if_unreached();
       return;
     }
@@ -79,7 +79,7 @@ void Rebuild::on_root(const Store::Value& stored) {
 void Rebuild::join(std::uint64_t generation) {
   attempt_->generation = generation;
   for (const auto& [key, value] : local_.values()) add(key, value);
-  next_look_ = {};
+  next_root_read_ = {};
   owner_.on_rebuild_joined();
 }
 
@@ -109,7 +109,7 @@ void Rebuild::on_membership(const Store::Value& stored, Store::Revision root_rev
   owner_.on_membership(value);
 }
 
-/// A broker needs the membership to read its logs, so the names may have to wait for a later look.
+/// A broker needs the membership to read its logs, so the name bindings may have to wait for a later read of the root.
 void Rebuild::finish_own_part() {
   Attempt& attempt = *attempt_;
   if (!attempt.has_queued_names) {
@@ -119,7 +119,7 @@ void Rebuild::finish_own_part() {
     for (const auto& [key, value] : *names) add(key, value);
   }
   if (!attempt.unwritten.empty() || attempt.in_flight > 0) {
-    next_look_ = {};
+    next_root_read_ = {};
     return;
   }
   // A broker that restarts without this record believes that it was left out, and forgets what it knew. If its disk
@@ -127,7 +127,7 @@ void Rebuild::finish_own_part() {
   local_.set_contributed_to(attempt.generation);
   attempt.disk_deadline = std::min(attempt.disk_deadline, context_.clock.now + context_.settings.settle);
   if (!local_.is_contribution_on_disk() && context_.clock.now < attempt.disk_deadline) return;
-  next_look_ = {};
+  next_root_read_ = {};
   swap(done_key(attempt.generation, name_), 0, "done", [this](const Store::Answer&) { attempt_->is_done = true; });
 }
 

@@ -12,7 +12,8 @@ namespace weir::directory {
 
 using Entries = std::vector<std::pair<std::string, Directory::Value>>;
 
-/// One broker's part in writing a new generation of etcd's contents. There is no coordinator. Every broker does this:
+/// One broker's share of writing a new generation of etcd's contents. The Guard owns it for as long as the rebuild
+/// lasts. There is no coordinator, and every broker takes these steps:
 ///
 ///  1. It marks the root as incomplete at the next generation, unless another has. That stops all other brokers too.
 ///  2. It writes every value that it knows, unless etcd has a newer one for that key by then.
@@ -46,7 +47,7 @@ class Rebuild {
   void work();
   /// For a value that this broker learns from a peer after the rebuild has begun.
   void add(const std::string& key, const Directory::Value& value);
-  /// Takes an operator's word that these brokers are gone. They are retired once all others are done.
+  /// Records an operator's assurance that these brokers are gone. They are retired once all others are done.
   void go_without(std::set<std::string> brokers) { given_up_ = std::move(brokers); }
 
   bool has_joined() const { return attempt_->generation != 0; }
@@ -86,7 +87,7 @@ class Rebuild {
   Owner& owner_;
   std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
   std::set<std::string> given_up_;
-  Instant next_look_;
+  Instant next_root_read_;
 };
 
 }  // namespace weir::directory

@@ -26,7 +26,8 @@ bool WitnessKeeper::has_slow_disk(BrokerId broker) const {
   return disk.is_slow() && disk.latency() >= context_.settings.slow_disk;
 }
 
-/// A broken link is no reason to do without a witness, so a detour will do. But none is made if it is replaced at once.
+/// Whether that broker can be reached and its disk works. A detour counts, but one is tried only after a heartbeat
+/// without a direct link, by when the witness has usually been replaced.
 bool WitnessKeeper::is_fit(BrokerId broker) {
   if (peers_.reach(broker)) {
     unlinked_since_.erase(broker);
@@ -36,7 +37,7 @@ bool WitnessKeeper::is_fit(BrokerId broker) {
   return context_.clock.now - since >= context_.settings.heartbeat && peers_.reach_by_any_path(broker);
 }
 
-/// One that is still being dialled is neither fit nor lost.
+/// A broker that is still being dialled is neither fit nor lost.
 bool WitnessKeeper::is_lost(BrokerId broker) {
   if (context_.cluster.membership[broker].retired) return true;
   return !is_fit(broker) && (peers_.is_down(broker) || has_slow_disk(broker));
@@ -72,7 +73,7 @@ std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& curr
   return choice;
 }
 
-/// A lost witness may soon be back. Without it the set may bear less, and another broker may then be the one to die.
+/// Whether to replace the set now. A lost witness may soon be back, while the new set may tolerate fewer failures.
 bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& choice) {
   const Membership& membership = context_.cluster.membership;
   const Tolerance tolerance = tolerance_of(membership, choice);

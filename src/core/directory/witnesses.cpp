@@ -6,7 +6,7 @@
 namespace weir::directory {
 namespace {
 
-/// Five bear the loss of any two brokers, or of one site of three. More would only add connections.
+/// Five witnesses tolerate the loss of any two brokers, or of one site of three. More would only add connections.
 constexpr std::size_t kMostInOneGroup = 5, kMostInEachOfTwoGroups = 3;
 
 bool is_at_least_half(std::size_t part, std::size_t whole) { return whole > 0 && 2 * part >= whole; }
@@ -93,14 +93,14 @@ std::vector<BrokerId> possible_witnesses(const Membership& membership) {
 }
 
 std::vector<BrokerId> spread_out(const Membership& membership, const std::vector<BrokerId>& candidates) {
-  std::map<std::string_view, int> turns_of_host;
-  std::map<std::pair<std::uint32_t, int>, int> turns_of_site;  // Counted afresh for each turn of the hosts.
+  std::map<std::string_view, int> seen_on_host;
+  std::map<std::pair<std::uint32_t, int>, int> seen_in_site;  // Counted afresh for each round of the hosts.
   std::map<std::tuple<int, int, std::uint32_t>, BrokerId> ranked;
   for (const BrokerId broker : candidates) {
     const Member& member = membership[broker];
-    const int host_turn = member.machine.empty() ? 0 : turns_of_host[member.machine]++;
-    const int site_turn = turns_of_site[{member.site, host_turn}]++;
-    ranked[{host_turn, site_turn, member.site}] = broker;
+    const int host_round = member.machine.empty() ? 0 : seen_on_host[member.machine]++;
+    const int site_round = seen_in_site[{member.site, host_round}]++;
+    ranked[{host_round, site_round, member.site}] = broker;
   }
   std::vector<BrokerId> order;
   for (const auto& [rank, broker] : ranked) order.push_back(broker);

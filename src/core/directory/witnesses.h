@@ -25,7 +25,7 @@ struct WitnessSet {
   friend bool operator==(const WitnessSet&, const WitnessSet&) = default;
 };
 
-/// The brokers that remember how far etcd has got, so that no broker can overlook its going back. They are named in
+/// The brokers that remember etcd's newest write, so that no broker can overlook a loss of writes. They are named in
 /// etcd's root, and so are the same for every broker. While they are being replaced, a poll needs both sets.
 struct Witnesses {
   WitnessSet current;
@@ -40,7 +40,7 @@ struct Witnesses {
   friend bool operator==(const Witnesses&, const Witnesses&) = default;
 };
 
-/// Which failures a set of witnesses can bear. The members are in order of importance, and greater is better.
+/// Which failures a set of witnesses tolerates. The members are in order of importance, and greater is better.
 struct Tolerance {
   bool checks_without_any_broker = false;
   bool confirms_without_any_host = false;
@@ -53,14 +53,14 @@ struct Tolerance {
 
 Tolerance tolerance_of(const Membership& membership, const WitnessSet& set);
 
-/// Whether `one` bears more than `other`, or else is larger, or else is spread more evenly over the sites.
+/// Whether `one` tolerates more than `other`, or else is larger, or else is spread more evenly over the sites.
 bool is_better(const Membership& membership, const WitnessSet& one, const WitnessSet& other);
 
 /// Every broker that is not retired.
 std::vector<BrokerId> possible_witnesses(const Membership& membership);
 
-/// Orders the candidates so that the sites take turns, and no host has a second turn before all have had one. Otherwise
-/// their order is kept.
+/// Orders the candidates round-robin by site, and so that no host appears twice before all have appeared once.
+/// Otherwise their order is kept.
 std::vector<BrokerId> spread_out(const Membership& membership, const std::vector<BrokerId>& candidates);
 
 /// The best of these sets: the first one to five of spread_out(), or the first three in each site if there are two.

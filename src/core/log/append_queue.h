@@ -6,8 +6,9 @@
 
 namespace weir {
 
-/// Appends a role's entries in order, keeping them while the log is being handed over. The role can so end an entry at
-/// any time, which it must: an entry travels in one frame, and one too large for that could never be replicated.
+/// Appends a role's entries to its log in order, and queues them while the log is being handed over. The role owns it.
+/// The role must be able to end an entry at any time, because an entry travels in one frame, and one that outgrew a
+/// frame could never be replicated.
 class AppendQueue {
  public:
   explicit AppendQueue(Replica& replica) : replica_(replica) {}

@@ -3,18 +3,19 @@
 #include <array>
 #include <vector>
 
-#include "core/log/copy.h"
 #include "core/log/messages.h"
+#include "core/log/replica_storage.h"
 
 namespace weir {
 
-/// Fetches the older entries that a copy lacks, newest first and a chunk at a time. Any holder will do, however stale:
-/// an entry at the offset that we ask for can only be the right one.
+/// Fetches the older entries that a copy lacks, newest first and a chunk at a time, and answers other brokers' requests
+/// for them. A Replica owns it. Any holder may be asked, however stale its copy is, because no offset is ever used for
+/// two different entries.
 class Backfill {
  public:
-  explicit Backfill(Copy& copy) : copy_(copy) {}
+  explicit Backfill(ReplicaStorage& storage) : storage_(storage) {}
 
-  /// Asks the first of `holders` that is up and has not just come back empty-handed. A slow disk is asked last.
+  /// Asks the first of `holders` that is up and has not just said that it lacks the entries. A slow disk is asked last.
   void work(std::array<BrokerId, 2> holders);
   void on(Link from, const replication::Fetch& fetch);
   void on(Link from, const replication::Fetched& fetched);
@@ -29,7 +30,7 @@ class Backfill {
     Instant at;
   };
 
-  Copy& copy_;
+  ReplicaStorage& storage_;
   Link asked_;
   Offset asked_for_ = 0;
   Instant ask_again_at_;

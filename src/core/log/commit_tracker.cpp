@@ -11,12 +11,13 @@ void CommitTracker::on_appended(Offset offset, std::size_t bytes, std::function<
   unsaved_bytes_ += unsaved_.back().bytes;
 }
 
-/// An event that was delivered and then lost with both holders would be published again, out of order for a subscriber
-/// that has since restarted and widened its filter. One disk is enough to prevent that, so the quicker decides.
+/// An entry must be on a disk before it commits. Otherwise an event could be delivered, be lost with both holders, and
+/// be published again, which is out of order for a subscriber that has since restarted and widened its filter. One disk
+/// is enough to prevent that, so by default the quicker of the two decides.
 Offset CommitTracker::durable_enough(const Progress& partners) const {
   if (settings_.acknowledge_before_flush || settings_.flushes_before_delivery == 0) return local_log().head();
-  if (settings_.flushes_before_delivery == 2) return std::min(copy_.flushed(), partners.flushed);
-  return std::max(copy_.flushed(), partners.complete ? partners.flushed : 0);
+  if (settings_.flushes_before_delivery == 2) return std::min(storage_.flushed(), partners.flushed);
+  return std::max(storage_.flushed(), partners.complete ? partners.flushed : 0);
 }
 
 void CommitTracker::advance(Progress followers, std::uint64_t round) {
@@ -24,12 +25,12 @@ void CommitTracker::advance(Progress followers, std::uint64_t round) {
   if (planted.acknowledge_with_one_copy) followers.head = followers.flushed = local_log().head();
   if (planted.answer_fence_without_backup) confirmed_ = round;
 
-  // Only an entry of this epoch commits by being held twice. It takes the earlier ones with it.
+  // As in Raft, only an entry of this epoch commits by being held twice. Earlier entries commit along with it.
   if (const Offset held = std::min(followers.head, durable_enough(followers)); held >= epoch_start_) {
     committed_ = std::max(committed_, held);
     confirmed_ = std::max(confirmed_, followers.round);
   }
-  const Offset flushed = std::min({followers.flushed, copy_.flushed(), committed_});
+  const Offset flushed = std::min({followers.flushed, storage_.flushed(), committed_});
   if (flushed >= epoch_start_) local_log().note_saved(flushed);
 
   WEIR_CHECK(local_log().saved() <= committed_ && committed_ <= local_log().head());

@@ -3,8 +3,8 @@
 #include <deque>
 #include <functional>
 
-#include "core/log/copy.h"
 #include "core/log/messages.h"
+#include "core/log/replica_storage.h"
 
 namespace weir {
 
@@ -15,8 +15,8 @@ namespace weir {
 /// It keeps saved <= committed <= head, and none of the three ever goes back.
 class CommitTracker {
  public:
-  explicit CommitTracker(Copy& copy)
-      : settings_(copy.host().context.settings), copy_(copy), committed_(copy.local_log().saved()) {}
+  explicit CommitTracker(ReplicaStorage& storage)
+      : settings_(storage.services().context.settings), storage_(storage), committed_(storage.local_log().saved()) {}
 
   /// Call it for each entry that the primary appends. `saved` is called once the entry may be acknowledged.
   void on_appended(Offset offset, std::size_t bytes, std::function<void()> saved);
@@ -46,11 +46,11 @@ class CommitTracker {
     std::function<void()> saved;
   };
 
-  LocalLog& local_log() const { return copy_.local_log(); }
+  LocalLog& local_log() const { return storage_.local_log(); }
   void acknowledge();
 
   const Settings& settings_;
-  Copy& copy_;
+  ReplicaStorage& storage_;
   Offset epoch_start_ = 0, committed_;
   std::uint64_t confirmed_ = 0;
   std::deque<Unsaved> unsaved_;

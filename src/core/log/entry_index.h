@@ -13,12 +13,11 @@
 
 namespace weir {
 
-/// Where in the journal each entry of an unbroken part of one log lies. A LocalLog owns one for each branch that it
-/// has.
+/// Records where in the journal each entry of an unbroken part of one log lies. A LocalLog owns one for each branch.
 ///
-/// An absent session may keep a day's entries, so each takes only eight bytes: its offset and its length. Everything
-/// else is stored once for each range of entries whose offsets count up by one, and which lie in one segment.
-/// Each entry must name the one before it as its predecessor, and no range is ever empty.
+/// An absent session may keep a day's entries, so each takes only eight bytes: its byte offset and its length.
+/// Everything else is stored once for each range of entries whose offsets count up by one, and which lie in one
+/// segment. Each entry must name the one before it as its predecessor, and no range is ever empty.
 class EntryIndex {
  public:
   struct Entry {

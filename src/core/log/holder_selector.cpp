@@ -4,11 +4,11 @@
 
 namespace weir {
 namespace {
-/// When every disk is full or slow, the search for a better one must not link every broker to every other.
+/// This limits the search for a better disk, which would link every broker to every other if all were full or slow.
 constexpr std::size_t kMostPassedOver = 6;
-/// Nor must the search for another machine, when there is none.
-constexpr std::size_t kMostWarmOnOurMachine = 2;
-/// When every disk is slow, the search for a faster one must not link every broker to every other.
+/// This limits the search for another machine in the same way, in case there is none.
+constexpr std::size_t kMostLinksOnOurMachine = 2;
+/// This limits the search for a faster disk in the same way.
 constexpr std::size_t kMostCandidates = 8;
 }  // namespace
 
@@ -16,7 +16,7 @@ const std::vector<BrokerId>& HolderSelector::holders() {
   if (holders_revision_ == context_.cluster.membership_revision) return holders_;
   holders_revision_ = context_.cluster.membership_revision;
   holders_ = context_.cluster.layout.holders(log_);
-  // The layout's list is short, and all on it may be dead.
+  // The layout's list is short, and all on it may be dead, so every other broker is added after it.
   const std::size_t listed = holders_.size();
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id)
     if (const BrokerId broker{id}; !context_.cluster.membership[broker].draining &&
@@ -25,34 +25,40 @@ const std::vector<BrokerId>& HolderSelector::holders() {
   return holders_;
 }
 
-/// A stand-in is no use in a hurry unless its link is already up.
-void HolderSelector::keep_links_warm() {
+/// A failover is quick only if the link to the replacement is already up.
+void HolderSelector::keep_links_open() {
   peers_.reach(placement_.partner_of(context_.cluster.self));
   std::size_t wanted = 3, passed_over = 0, on_our_machine = 0;
   for (const BrokerId holder : holders()) {
-    if (shares_our_machine(holder) && on_our_machine == kMostWarmOnOurMachine) continue;
+    if (shares_our_machine(holder) && on_our_machine == kMostLinksOnOurMachine) continue;
     peers_.reach(holder);
     if (peers_.is_down(holder)) continue;
-    if (shares_our_machine(holder)) {  // The log may move there, but it would be a stand-in only as a last resort.
+    if (shares_our_machine(holder)) {  // The log may move there, but only as a last resort after a failure.
       ++on_our_machine;
       continue;
     }
-    if (is_last_resort(holder) ? ++passed_over > kMostPassedOver : --wanted == 0) return;
+    if (is_last_resort(holder))
+      ++passed_over;
+    else
+      --wanted;
+    if (passed_over > kMostPassedOver || wanted == 0) return;
   }
 }
 
-Link HolderSelector::choose_stand_in(Instant since) {
+Link HolderSelector::choose_replacement(Instant missing_since) {
   std::vector<BrokerId> elsewhere, on_our_machine;
   for (const BrokerId holder : holders())
     if (holder != context_.cluster.self) (shares_our_machine(holder) ? on_our_machine : elsewhere).push_back(holder);
-  Link link = first_stand_in(elsewhere, since);
-  // With both copies on one machine the log can at least go on. It parts them again as soon as it can.
+  Link link = first_replacement(elsewhere, missing_since);
+  // Fall back on our own machine, so that the log can go on. The MovePlanner separates the copies again as soon as it
+  // can.
   if (!link && (!can_reach_a_machine_besides(context_.cluster.self) ||
-                context_.clock.due(since + 2 * context_.settings.silence)))
-    link = first_stand_in(on_our_machine, since);
-  // A draining broker is on nobody's list, but is better than no partner at all.
+                context_.clock.due(missing_since + 2 * context_.settings.silence)))
+    link = first_replacement(on_our_machine, missing_since);
+  // holders() leaves out draining brokers, but one of those is better than no partner at all.
   const auto is_down = [this](BrokerId holder) { return holder == context_.cluster.self || peers_.is_down(holder); };
-  if (!std::ranges::all_of(holders(), is_down) && !context_.clock.due(since + context_.settings.heartbeat)) return link;
+  if (!std::ranges::all_of(holders(), is_down) && !context_.clock.due(missing_since + context_.settings.heartbeat))
+    return link;
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size() && !link; ++id)
     if (const BrokerId broker{id}; broker != context_.cluster.self && context_.cluster.membership[broker].draining &&
                                    !context_.cluster.membership[broker].retired)
@@ -61,7 +67,7 @@ Link HolderSelector::choose_stand_in(Instant since) {
 }
 
 /// Returns no link if none is up, or if it is better to wait a moment for one that is being dialled.
-Link HolderSelector::first_stand_in(const std::vector<BrokerId>& candidates, Instant since) {
+Link HolderSelector::first_replacement(const std::vector<BrokerId>& candidates, Instant missing_since) {
   std::vector<BrokerId> passed_over;
   for (const BrokerId holder : candidates) {
     if (is_last_resort(holder)) {
@@ -70,10 +76,10 @@ Link HolderSelector::first_stand_in(const std::vector<BrokerId>& candidates, Ins
       break;
     }
     if (const Link link = peers_.reach(holder)) return link;
-    // In a hurry take whoever is up, but do not go far afield just because a nearer link is still being dialled.
-    if (!peers_.is_down(holder) && !context_.clock.due(since + context_.settings.heartbeat)) return {};
+    // Wait up to a heartbeat for a better broker that is still being dialled. After that, take the first that is up.
+    if (!peers_.is_down(holder) && !context_.clock.due(missing_since + context_.settings.heartbeat)) return {};
   }
-  // A disk that was slow a while ago is better than a full one, which at least answers, and that than a slow one.
+  // Prefer a disk that has recovered from being slow, then a full one, and then the fastest of those that are slow.
   const auto drawback = [this](BrokerId broker) {
     const DiskHealth disk = peers_.disk_of(broker);
     return std::pair(disk.is_slow() ? 1 + std::uint64_t{disk.latency_ms} : 0, peers_.is_full(broker));
@@ -84,7 +90,7 @@ Link HolderSelector::first_stand_in(const std::vector<BrokerId>& candidates, Ins
 BrokerId HolderSelector::find_faster_than(BrokerId slow, BrokerId except) {
   if (!peers_.disk_of(slow).is_slow()) return kNoBroker;
   std::vector<BrokerId> candidates = holders();
-  // A draining broker is on nobody's list, but is better than a disk that hangs.
+  // holders() leaves out draining brokers, but one of those is better than a disk that hangs.
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id)
     if (const Member& member = context_.cluster.membership[BrokerId{id}]; member.draining && !member.retired)
       candidates.push_back(BrokerId{id});
@@ -103,8 +109,8 @@ BrokerId HolderSelector::find_faster_than(BrokerId slow, BrokerId except) {
   return std::ranges::any_of(elsewhere, may_yet_do) ? kNoBroker : first_faster_than(slow, on_our_machine);
 }
 
-/// The first candidate with a much faster disk. A healthy one goes before one that has lately been slow, and that
-/// before a full one.
+/// Returns the first candidate with a much faster disk. It prefers a healthy disk, then one that has lately been slow,
+/// and then a full one.
 BrokerId HolderSelector::first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates) {
   // A stream on a full disk refuses publishes, which is better only than a disk that has all but stopped. A session
   // group refuses nothing there. It must not wait for room, since the other disks may be full for the very reason that

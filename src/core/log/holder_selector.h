@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/log/copy.h"
+#include "core/log/replica_storage.h"
 
 namespace weir {
 
@@ -13,17 +13,20 @@ namespace weir {
 class HolderSelector {
  public:
   /// `placement` is the Replica's own, and must outlive this object.
-  HolderSelector(const Copy& copy, const Placement& placement)
-      : context_(copy.host().context), peers_(copy.host().peers), log_(copy.id()), placement_(placement) {}
+  HolderSelector(const ReplicaStorage& storage, const Placement& placement)
+      : context_(storage.services().context),
+        peers_(storage.services().peers),
+        log_(storage.id()),
+        placement_(placement) {}
 
   /// Every broker that is not draining, in the order in which the log prefers them.
   const std::vector<BrokerId>& holders();
   /// Keeps links open to the partner and to the first few brokers that could replace it.
-  void keep_links_warm();
+  void keep_links_open();
 
-  /// Returns a link to the best broker to replace a partner that has been missing since `since`. There is none if no
+  /// Returns a link to the best broker to replace a partner that has been missing since that time. There is none if no
   /// broker is up, or if a better one may be in a moment. The longer the partner is missing, the less we insist on.
-  Link choose_stand_in(Instant since);
+  Link choose_replacement(Instant missing_since);
   /// Returns the best broker other than `except` to take the place of `slow`, or kNoBroker if none would do much
   /// better.
   BrokerId find_faster_than(BrokerId slow, BrokerId except);
@@ -41,7 +44,7 @@ class HolderSelector {
   bool is_draining_a_holder() const;
 
  private:
-  Link first_stand_in(const std::vector<BrokerId>& candidates, Instant since);
+  Link first_replacement(const std::vector<BrokerId>& candidates, Instant missing_since);
   BrokerId first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates);
 
   Context& context_;

@@ -17,7 +17,8 @@ constexpr std::size_t kHeaderBytes = 12;
 constexpr std::uint64_t kLastByteOffset = std::numeric_limits<std::uint32_t>::max();
 constexpr std::size_t kBytesLoadedAtOnce = 4 << 20;
 
-/// Seeded with the place, so that what a recycled file held before can never pass for a record.
+/// The checksum is seeded with the record's location, so that the old contents of a reused file never pass for a
+/// record.
 std::uint64_t checksum(Bytes bytes, Location at) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), at.segment << 32 ^ at.byte_offset);
 }
@@ -70,7 +71,7 @@ void Journal::load_segment(const std::function<void(const Record&, Location)>& f
 }
 
 void Journal::start_segment() {
-  hand_over();
+  pass_to_disk();
   byte_offset_ = 0;
   retire_if_unused(segment_++);
 }
@@ -114,16 +115,17 @@ Bytes Journal::read(Location location, std::string& scratch) {
   WEIR_CHECK(is_flushed(location));
   scratch = disk_.read(location.segment, location.byte_offset, location.length);
   const auto record = parse(scratch, location);
-  // If not, stopping hands our logs to their other copies, and the next start repairs this one.
+  // If the disk has corrupted the record, we abort. Our logs then fail over to their other copies, and the next start
+  // repairs this one.
   const bool disk_returned_what_was_written = record.has_value();
   WEIR_CHECK(disk_returned_what_was_written);
   return record->body;
 }
 
 bool Journal::fetch(Location location) {
-  const bool at_hand = disk_.fetch(location.segment, location.byte_offset, location.length);
-  if (!at_hand) context_.clock.wake_at(context_.clock.now + 1ms);
-  return at_hand;
+  const bool is_in_memory = disk_.fetch(location.segment, location.byte_offset, location.length);
+  if (!is_in_memory) context_.clock.wake_at(context_.clock.now + 1ms);
+  return is_in_memory;
 }
 
 void Journal::release(Location location) {
@@ -132,7 +134,7 @@ void Journal::release(Location location) {
 
 void Journal::release(std::uint64_t segment, std::uint64_t count) {
   std::uint64_t& live_records = live_records_.at(segment);
-  WEIR_CHECK(live_records >= count);  // Or a segment that is still needed could be removed.
+  WEIR_CHECK(live_records >= count);  // Otherwise a segment that is still needed could be removed.
   live_records -= count;
   budget_.release_records(count);
   if (segment != segment_) retire_if_unused(segment);
@@ -142,10 +144,10 @@ void Journal::retire_if_unused(std::uint64_t segment) {
   const auto found = live_records_.find(segment);
   if (found == live_records_.end() || found->second > 0) return;
   live_records_.erase(found);
-  doomed_.emplace_back(segment, written_);
+  awaiting_removal_.emplace_back(segment, written_);
 }
 
-void Journal::hand_over() {
+void Journal::pass_to_disk() {
   if (unsent_.empty()) return;
   const std::size_t likely = std::min<std::size_t>(2 * unsent_.size(), 256 << 10);
   disk_.append(segment_, std::exchange(unsent_, {}));
@@ -165,15 +167,15 @@ void Journal::probe_idle_disk() {
 
 void Journal::work() {
   WEIR_CHECK(flushed_ <= requested_ && requested_ <= written_);
-  for (; !doomed_.empty() && doomed_.front().second <= flushed_; doomed_.pop_front()) {
-    disk_.remove(doomed_.front().first);
-    budget_.remove_segment(doomed_.front().first);
+  for (; !awaiting_removal_.empty() && awaiting_removal_.front().second <= flushed_; awaiting_removal_.pop_front()) {
+    disk_.remove(awaiting_removal_.front().first);
+    budget_.remove_segment(awaiting_removal_.front().first);
   }
   if (context_.clock.now >= next_assessment_) {
     next_assessment_ = context_.clock.now + context_.settings.watermark_interval;
     budget_.assess(disk_.free_bytes(), live_records_);
   }
-  // One flush at a time: whatever is written meanwhile shares the next.
+  // Only one flush is under way at a time. Whatever is written meanwhile shares the next (group commit).
   if (requested_ < written_ && flushed_ == requested_) begin_flush();
   watch_disk();
 }
@@ -181,10 +183,12 @@ void Journal::work() {
 void Journal::begin_flush() {
   const Duration tick = context_.settings.flush_tick;
   // A stream's entries are made only once a turn, and turns are paced already.
-  if (!context_.clock.due(flush_began_ + (is_awaited_ ? tick / 4 : context_.clock.priority.stretched(tick)))) return;
-  is_flush_awaited_ = std::exchange(is_awaited_, false);
-  hand_over();
-  disk_.flush(requested_ = written_);
+  if (!context_.clock.due(flush_began_ + (is_next_flush_urgent_ ? tick / 4 : context_.clock.priority.stretched(tick))))
+    return;
+  is_this_flush_urgent_ = std::exchange(is_next_flush_urgent_, false);
+  pass_to_disk();
+  requested_ = written_;
+  disk_.flush(requested_);
   bytes_requested_ = bytes_written_;
   flush_began_ = context_.clock.now;
 }

@@ -13,6 +13,7 @@
 
 namespace weir {
 
+/// One record of the journal. docs/disk.md describes each kind.
 struct Record {
   enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, probe, trimmed };
   Kind kind = Kind::entry;
@@ -29,12 +30,13 @@ struct Record {
 inline constexpr std::uint64_t kLargestSegmentBytes = 1 << 30;
 
 struct Location {
-  std::uint64_t segment = 0;  ///< Zero: nowhere.
+  std::uint64_t segment = 0;  ///< Zero means that there is no such record.
   std::uint32_t byte_offset = 0, length = 0;
 };
 
-/// The one sequence of checksummed records that all of a broker's logs are written to, so that they share each flush.
-/// A segment is removed when every record in it has been released.
+/// The broker's write-ahead log: one sequence of checksummed records to which all its logs are written, so that they
+/// share each flush (fsync). The Broker owns it. It is divided into segments. A segment is removed once every record in
+/// it has been released, and everything that was written before that is on disk.
 class Journal {
  public:
   /// A point in the journal. All before it is on disk once flushed() has reached it.
@@ -51,13 +53,14 @@ class Journal {
   Mark write_probe();
   /// The body of a record that has been flushed. It points into `scratch`.
   Bytes read(Location location, std::string& scratch);
-  /// Whether read() would not have to wait. If it would, the record is sent for, and there will soon be another turn.
+  /// Whether read() can return without waiting for the disk. If not, this starts to prefetch the record and asks for
+  /// another turn.
   bool fetch(Location location);
-  /// The record is no longer needed, once all that has been written so far is on disk.
+  /// Says that the record will no longer be needed once all that has been written so far is on disk.
   void release(Location location);
-  /// The same, for so many records of one segment.
+  /// Does the same for `count` records of one segment.
   void release(std::uint64_t segment, std::uint64_t count);
-  /// So many bytes of that segment are being released, while their log still needs an earlier segment.
+  /// Says that `bytes` of that segment are being released while their log still needs an earlier segment.
   void note_gap(std::uint64_t segment, std::uint64_t bytes) { budget_.add_gap(segment, bytes); }
 
   Mark written() const { return written_; }
@@ -72,7 +75,7 @@ class Journal {
   std::size_t segment_count() const { return live_records_.size(); }
   /// How much more may be written before publishes are refused.
   std::uint64_t spare_bytes() const { return budget_.spare_bytes(disk_.free_bytes()); }
-  /// Which segments would have to go, to keep well clear of that.
+  /// Which segments must be removed to stay well below that limit.
   const SpaceBudget::Assessment& space() const { return budget_.assessment(); }
   /// It rises each time that space() has been worked out afresh.
   std::uint64_t assessments() const { return budget_.assessments(); }
@@ -82,15 +85,17 @@ class Journal {
   std::uint64_t index_percent() const { return budget_.index_percent(); }
   bool is_nearly_full() const { return spare_bytes() == 0; }
   DiskHealth disk_health() const { return monitor_.health(); }
-  /// Writes a record that means nothing if none has been written for a while, so that a disk that hangs is noticed
-  /// before a log needs it, and one that has lost its logs can show that it is well again.
+  /// Writes a probe record if nothing has been written for a while. That way a disk that hangs is noticed before a log
+  /// needs it, and a disk whose logs have moved away can show that it has recovered.
   void probe_idle_disk();
 
   /// Subscribers are waiting for what has been written, so the next flush should come sooner.
-  void request_early_flush() { is_awaited_ = true; }
+  void request_early_flush() { is_next_flush_urgent_ = true; }
   void on_flushed(Mark mark);
   /// Whether events are waiting for the flush that is under way, or for the next.
-  bool is_urgent_flush_pending() const { return flushed_ < requested_ && (is_flush_awaited_ || is_awaited_); }
+  bool is_urgent_flush_pending() const {
+    return flushed_ < requested_ && (is_this_flush_urgent_ || is_next_flush_urgent_);
+  }
   void work();
 
  private:
@@ -98,7 +103,7 @@ class Journal {
   void load_segment(const std::function<void(const Record&, Location)>& found);
   void begin_flush();
   void watch_disk();
-  void hand_over();
+  void pass_to_disk();
   void start_segment();
   void retire_if_unused(std::uint64_t segment);
 
@@ -110,10 +115,10 @@ class Journal {
   Mark written_ = 0, requested_ = 0, flushed_ = 0;
   std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0;
   Instant flush_began_;
-  bool is_flush_awaited_ = false;
-  bool is_awaited_ = false;
-  std::map<std::uint64_t, std::uint64_t> live_records_;  ///< By segment.
-  std::deque<std::pair<std::uint64_t, Mark>> doomed_;
+  bool is_this_flush_urgent_ = false;
+  bool is_next_flush_urgent_ = false;
+  std::map<std::uint64_t, std::uint64_t> live_records_;          ///< By segment.
+  std::deque<std::pair<std::uint64_t, Mark>> awaiting_removal_;  ///< Segments, each with the flush that it waits for.
   SpaceBudget budget_{context_.settings};
   Instant next_assessment_;
 };

@@ -72,7 +72,7 @@ void LocalLog::restore(const Record& record, Location location) {
 void LocalLog::restore_draft(const Record& record, Location location) {
   const bool is_end = record.kind == Record::Kind::draft_end;
   if (!is_end && record.previous == 0) abandon_draft();
-  const bool fits = is_end ? !draft_.empty() && record.body == seal_of_draft() : record.previous == draft_.size();
+  const bool fits = is_end ? !draft_.empty() && record.body == draft_identity() : record.previous == draft_.size();
   draft_.push_back(location);
   if (!fits) return abandon_draft();
   if (!is_end) return;
@@ -80,12 +80,13 @@ void LocalLog::restore_draft(const Record& record, Location location) {
   adopt_snapshot(record.offset, std::exchange(draft_, {}));
 }
 
-/// Where the draft begins and how many parts it has, which tells it from any other.
-std::string LocalLog::seal_of_draft() const {
-  Buffer seal;
+/// Returns the body of a draft's end record: where the draft begins and how many parts it has. No other draft has the
+/// same.
+std::string LocalLog::draft_identity() const {
+  Buffer identity;
   for (const std::uint64_t number : {draft_.front().segment, std::uint64_t{draft_.front().byte_offset}, draft_.size()})
-    seal.append_varint(number);
-  return std::string(seal.view());
+    identity.append_varint(number);
+  return std::string(identity.view());
 }
 
 LocalLog::Entry LocalLog::write(Record::Kind kind, Offset previous, Offset offset, Bytes body) {
@@ -113,7 +114,7 @@ void LocalLog::prepend(Offset previous, Bytes body) {
 
 std::optional<LocalLog::Entry> LocalLog::next_to_rewrite(Offset offset, std::span<const std::uint64_t> segments) const {
   // A restart finds the head by following entries on from the snapshot in the journal's order, so those must stay where
-  // they are. It finds history by following names back, wherever the entries lie.
+  // they are. It finds older entries by following predecessors backward, wherever they lie.
   const std::optional<Entry> entry = run_.first_range_in(segments, std::max(offset, trimmed_));
   return entry && entry->offset <= snapshot_offset_ ? entry : std::nullopt;
 }
@@ -137,7 +138,7 @@ void LocalLog::add_to_draft(Bytes part) {
 
 void LocalLog::end_draft(Offset offset) {
   if (draft_.empty()) add_to_draft({});
-  draft_.push_back(journal_.write({Record::Kind::draft_end, log_, trimmed_, offset, saved_, seal_of_draft()}));
+  draft_.push_back(journal_.write({Record::Kind::draft_end, log_, trimmed_, offset, saved_, draft_identity()}));
   adopt_snapshot(offset, std::exchange(draft_, {}));
   drop_other_branches();
 }
@@ -161,7 +162,7 @@ void LocalLog::adopt_snapshot(Offset offset, std::vector<Location> records) {
   snapshot_offset_ = offset;
   adopt_trimmed_record({});
   if (offset != head_) {
-    if (!run_.empty()) aside_.push_back(std::exchange(run_, {}));
+    if (!run_.empty()) other_branches_.push_back(std::exchange(run_, {}));
     head_ = offset;
   }
   rejoin();
@@ -182,15 +183,15 @@ void LocalLog::release_trimmed() {
 
 void LocalLog::set_aside(const Entry& entry) {
   // Rewriting leaves many short runs, and an entry nearly always belongs to one of the latest.
-  for (Run& run : boost::adaptors::reverse(aside_)) {
+  for (Run& run : boost::adaptors::reverse(other_branches_)) {
     if (run.back().offset == entry.previous) return run.push_back(entry);
     if (run.front().previous == entry.offset) return run.push_front(entry);
   }
-  aside_.emplace_back().push_back(entry);
+  other_branches_.emplace_back().push_back(entry);
 }
 
 void LocalLog::rejoin() {
-  for (auto run = aside_.begin(); run != aside_.end() && !is_complete();) {
+  for (auto run = other_branches_.begin(); run != other_branches_.end() && !is_complete();) {
     if (!run->contains(start())) {
       ++run;
       continue;
@@ -199,22 +200,22 @@ void LocalLog::rejoin() {
     Run other_branch;
     for (; run->back().offset != start(); run->pop_back()) other_branch.push_front(run->back());
     run_.join(std::exchange(*run, std::move(other_branch)));
-    if (run->empty()) aside_.erase(run);
-    run = aside_.begin();
+    if (run->empty()) other_branches_.erase(run);
+    run = other_branches_.begin();
   }
 }
 
 void LocalLog::drop_other_branches() {
-  if (!is_complete() || aside_.empty()) return;
+  if (!is_complete() || other_branches_.empty()) return;
   // After a restart these include the trimmed history that is still on disk, and the spare one of each rewritten pair.
   const std::optional<std::uint64_t> first_needed = run_.first_segment_after(trimmed_);
-  for (Run& run : aside_) {
+  for (Run& run : other_branches_) {
     run.for_each_segment([&](std::uint64_t segment, std::uint64_t, std::uint64_t bytes) {
       if (first_needed && segment > *first_needed) journal_.note_gap(segment, bytes);
     });
     release(run);
   }
-  aside_.clear();
+  other_branches_.clear();
 }
 
 bool LocalLog::wants_snapshot(std::uint64_t segment_bytes) const {
@@ -231,8 +232,9 @@ bool LocalLog::wants_snapshot(std::uint64_t segment_bytes) const {
     if (is_in_the_way(trimmed_record_) || (since_snapshot != end() && is_in_the_way(since_snapshot->location)))
       return true;
   }
-  // A snapshot keeps its own segment alive too, so even an idle log must move on. Large ones do so less often,
-  // unless the journal has outgrown its room: publishes are then refused, so nothing else would move it on.
+  // A snapshot keeps its own segment in use, so even an idle log must write a new one in time. Large snapshots are
+  // rewritten less often, unless the journal has outgrown its room. Publishes are then refused, so no new entries would
+  // prompt a snapshot.
   const auto is_old = [&](Location location) {
     if (is_in_the_way(location)) return true;
     const std::uint64_t worth = location.segment <= space.remove_now ? 2 : 64;
@@ -272,7 +274,8 @@ void LocalLog::release(const Entry& entry) {
 }
 
 void LocalLog::release(Run& run) {
-  // There may be a day's entries, which would take seconds one by one. Their bodies leave the cache in their turn.
+  // A run may have a day's entries, which would take seconds to release one by one. evict() drops their bodies from the
+  // cache later.
   run.for_each_segment([this](std::uint64_t segment, std::uint64_t count, std::uint64_t bytes) {
     entry_bytes_ -= bytes;
     journal_.release(segment, count);
@@ -287,8 +290,8 @@ void LocalLog::release(std::vector<Location>& records) {
 
 void LocalLog::discard() {
   release(run_);
-  for (Run& run : aside_) release(run);
-  aside_.clear();
+  for (Run& run : other_branches_) release(run);
+  other_branches_.clear();
   cache_.clear();
   cached_bytes_ = 0;
   release(snapshot_);

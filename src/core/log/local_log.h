@@ -8,11 +8,12 @@
 
 namespace weir {
 
-/// This broker's copy of one log: a snapshot, and a run of entries that ends at the head.
+/// The journal's records for one log: a snapshot, and an unbroken run of entries that ends at the head. A
+/// ReplicaStorage owns it. It releases each record to the journal once that is no longer needed.
 ///
-/// An entry never changes and names its predecessor, so following those names back from a true head can only yield
-/// true history. Nothing is ever truncated: when the head moves to another branch the old run is set aside, and
-/// whichever part of it the new one turns out to descend from is joined on again.
+/// An entry never changes, and gives the offset of its predecessor. So if the head is part of the log's history, so is
+/// every entry that can be reached backward from it. The log is never truncated. When the head moves to another branch,
+/// the old run is set aside, and any part of it that turns out to precede the new run is joined on again.
 class LocalLog {
  public:
   using Entry = EntryIndex::Entry;
@@ -24,19 +25,21 @@ class LocalLog {
   Offset head() const { return head_; }
   /// Every entry after this one is here.
   Offset start() const { return run_.empty() ? head_ : run_.start(); }
-  /// Nobody is owed the entries up to this one.
+  /// No reader needs the entries up to this one.
   Offset trimmed() const { return trimmed_; }
   Offset trimmed_on_disk() const { return trimmed_on_disk_; }
   /// Entries up to this one were at some time on both disks.
   Offset saved() const { return saved_; }
+  /// Whether every entry that has not been trimmed is here.
   bool is_complete() const { return start() <= trimmed_; }
+  /// Whether `offset` is that of an entry in the run, or is start().
   bool passes_through(Offset offset) const;
 
   Iterator after(Offset offset) const { return run_.after(offset); }
   Iterator end() const { return run_.end(); }
   /// Whether body() would not have to wait for the disk. If it would, ask again in a later turn.
   bool fetch(const Entry& entry) { return find_cached(entry.location) || journal_.fetch(entry.location); }
-  /// Good until the next call on this chain.
+  /// The bytes are valid until the next call on this object.
   Bytes body(const Entry& entry);
   Offset snapshot_offset() const { return snapshot_offset_; }
   std::size_t snapshot_bytes() const { return snapshot_bytes_; }
@@ -45,14 +48,17 @@ class LocalLog {
   /// How far the log must be trimmed to free as many bytes as it has in that segment and all before it. Zero if it has
   /// been. Those are the very same entries, unless history was fetched.
   Offset trim_to_free(std::uint64_t segment) const;
-  /// The snapshot found at start.
+  /// Reads the latest snapshot from the disk. It is used when the broker starts.
   std::string stored_snapshot();
 
   /// Takes a record that the journal found at start.
   void restore(const Record& record, Location location);
-  /// Call it after the last. Until then nothing is let go of: the head may be that of an obsolete snapshot, and what
-  /// that has no use for may be the history of a later one.
-  void end_restoring() { abandon_draft(), drop_other_branches(); }
+  /// Call it after the last restore(). No branch is released until then, because the head may be that of an obsolete
+  /// snapshot, and entries that do not lead to it may be the history of a later one.
+  void end_restoring() {
+    abandon_draft();
+    drop_other_branches();
+  }
   void append(Offset offset, Bytes body);
   /// Adds the entry at start().
   void prepend(Offset previous, Bytes body);
@@ -67,7 +73,7 @@ class LocalLog {
   /// never fetched, for a hole.
   void write_trimmed();
   void note_saved(Offset offset) { saved_ = std::max(saved_, offset); }
-  /// Only what has been saved is ever trimmed, so this also tells that it was.
+  /// Only saved entries are ever trimmed, so this also raises saved().
   void trim(Offset offset) {
     trimmed_ = std::max(trimmed_, offset);
     note_saved(offset);
@@ -99,12 +105,12 @@ class LocalLog {
   Cached* find_cached(Location location);
   Entry write(Record::Kind kind, Offset previous, Offset offset, Bytes body);
   void restore_draft(const Record& record, Location location);
-  std::string seal_of_draft() const;
+  std::string draft_identity() const;
   void adopt_snapshot(Offset offset, std::vector<Location> records);
   void adopt_trimmed_record(Location location);
   void set_aside(const Entry& entry);
   void rejoin();
-  /// Only once the copy is complete, since until then any of them may be needed.
+  /// Does nothing until the copy is complete, because until then any branch may be needed.
   void drop_other_branches();
   void release_trimmed();
   void release(const Entry& entry);
@@ -120,7 +126,7 @@ class LocalLog {
   std::size_t snapshot_bytes_ = 0;
   std::uint64_t entry_bytes_ = 0;  ///< Of all entries that have not been released.
   Run run_;
-  std::vector<Run> aside_;
+  std::vector<Run> other_branches_;
   std::deque<Cached> cache_;  ///< In the order of the journal.
   std::size_t cached_bytes_ = 0;
   std::string scratch_;

@@ -258,7 +258,7 @@ class CleaningLog {
     if (one_in(4)) append();
     if (one_in(3) && local_log.trimmed() < acknowledged_)
       local_log.trim(std::max(local_log.trimmed() + 1, offset_at(1, 1)));
-    // As in Copy, a snapshot must not reach the disk ahead of an entry below it.
+    // As in ReplicaStorage, a snapshot must not reach the disk ahead of an entry below it.
     const bool is_idle = journal.flushed() == journal.written();
     if (is_idle && local_log.wants_snapshot(kSegmentBytes)) local_log.write_snapshot(local_log.head(), "state");
     cleaner_->work();

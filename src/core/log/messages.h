@@ -1,11 +1,11 @@
 #pragma once
 
-// Replication. A source (the primary, or a backup that is taking over) pairs with a follower under a random replication
-// id:
+// The messages of replication. A source (the primary, or a broker that is taking over or founding the log) pairs with a
+// follower under a random replication id:
 //
 //     Invite ->   <- Accept   [SnapshotPart ->   <- SnapshotAck ...]   Begin ->   Append, Probe ->   <- Progress
 //
-// until either says Unpair, or their link dies.
+// The pairing lasts until either side sends Unpair, or their link dies.
 
 #include "base/shortage.h"
 #include "core/cluster/placements.h"
@@ -21,7 +21,8 @@ struct Invite {
   static constexpr auto kType = PeerType::invite;
   LogId log;
   ReplicationId replication_id;
-  /// What a placement would call this pairing: its replication id, unless it stands in for one already proposed.
+  /// The `replication_id` that a placement proposed for this pairing carries. It is this pairing's own id, unless this
+  /// pairing replaces one that has already been proposed.
   ReplicationId proposal_token;
   Placement placement;
   bool forced;  ///< An operator has declared the source's copy to be the log.
@@ -32,7 +33,7 @@ struct Accept {
   LogId log;
   ReplicationId replication_id;
   Offset head;
-  bool is_party;  ///< This very process was one of the two that the inviter's placement was made for.
+  bool is_same_process;  ///< The placement was made for this process, and not for an earlier one.
 };
 
 struct SnapshotPart {
@@ -52,7 +53,7 @@ struct SnapshotAck {
   std::uint64_t slices;
 };
 
-/// The follower is in step once it holds the entries (saved, head]: those that may be on no other disk.
+/// The follower is in sync once it holds the entries (saved, head]: those that may be on no other disk.
 struct Begin {
   static constexpr auto kType = PeerType::begin;
   LogId log;
@@ -69,7 +70,7 @@ struct Append {
   Bytes body;
 };
 
-/// Asks "do you still follow me?", and passes on what has been saved and trimmed.
+/// Asks the follower to confirm that it still follows the sender, and tells it what has been saved and trimmed.
 struct Probe {
   static constexpr auto kType = PeerType::probe;
   LogId log;
@@ -81,11 +82,11 @@ struct Probe {
 /// What a backup would do next if the log were handed over to it, as far as that matters to the primary.
 enum class Intent : std::uint8_t {
   none,
-  part_copies,  ///< Both copies are on one machine, and it knows a fit broker on another.
-  keep_log,     ///< The copies are apart, and it would not hand the log back.
+  separate_copies,  ///< Both copies are on one machine, and it knows a fit broker on another.
+  keep_log,         ///< The copies are apart, and it would not hand the log back.
 };
 
-/// Sent only by a follower that is in step.
+/// Sent only by a follower that is in sync.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
   LogId log;
@@ -107,14 +108,15 @@ struct Unpair {
   Placement placement;
 };
 
-/// "This is the placement, as far as I know." One who knows a later one replies.
+/// Gives the latest placement that the sender knows of. A receiver that knows of a later one replies with that.
 struct PlacementUpdate {
   static constexpr auto kType = PeerType::placement_update;
   LogId log;
   Placement placement;
 };
 
-/// "This is what my disk holds, and I cannot vouch for it."
+/// Says what a broker that is not trusted has on its disk. A holder sends it to its partner, and a former holder to the
+/// primary.
 struct CopyReport {
   static constexpr auto kType = PeerType::copy_report;
   LogId log;
@@ -123,7 +125,7 @@ struct CopyReport {
   bool complete;
 };
 
-/// "The log has two complete copies without yours."
+/// Tells a former holder that the log has two complete copies elsewhere, so that it may discard its own.
 struct DiscardCopy {
   static constexpr auto kType = PeerType::discard_copy;
   LogId log;

@@ -11,12 +11,12 @@ MovePlanner::Step MovePlanner::next_step(Intent backups_intent) {
   if (best.empty()) return {};
   const bool is_together = selector_.shares_our_machine(placement_.backup);
   // A broken link may keep us, but not our backup, from the only broker on another machine.
-  const bool only_backup_can_part = is_together && backups_intent == Intent::part_copies &&
-                                    !selector_.can_reach_a_machine_besides(context_.cluster.self);
-  // Parting the copies comes before any other step.
+  const bool only_backup_can_separate = is_together && backups_intent == Intent::separate_copies &&
+                                        !selector_.can_reach_a_machine_besides(context_.cluster.self);
+  // Getting the copies onto separate machines comes before any other step.
   if (const BrokerId elsewhere = first_on_another_machine(best); is_together && elsewhere != kNoBroker)
     return {Step::Kind::add_learner, elsewhere};
-  if (best[0] == placement_.backup || only_backup_can_part) return {Step::Kind::hand_over};
+  if (best[0] == placement_.backup || only_backup_can_separate) return {Step::Kind::hand_over};
   if (selector_.shares_our_machine(best[0]) && !is_together &&
       selector_.can_reach_a_machine_besides(context_.cluster.self))
     return make_way_for(best, backups_intent);
@@ -35,12 +35,13 @@ Intent MovePlanner::intent_if_leading() {
   if (placement_.backup != context_.cluster.self) return Intent::none;
   const std::vector<BrokerId> best = best_holders();
   if (selector_.shares_our_machine(placement_.primary))
-    return first_on_another_machine(best) != kNoBroker ? Intent::part_copies : Intent::none;
+    return first_on_another_machine(best) != kNoBroker ? Intent::separate_copies : Intent::none;
   return !best.empty() && best[0] != placement_.primary ? Intent::keep_log : Intent::none;
 }
 
 bool MovePlanner::is_backup_ready_to_lead() const {
-  // A full primary may know of room that we do not, and would hand the log straight back.
+  // We do not hand over to a backup whose disk is full, except for a drain. It may know of room that we do not, and
+  // would hand the log straight back.
   const BrokerId backup = placement_.backup;
   const bool has_room = !peers_.is_full(backup) || selector_.is_draining_a_holder();
   return has_room && is_fit_to_lead(backup) && peers_.is_steady(backup);
@@ -52,7 +53,7 @@ MovePlanner::Step MovePlanner::make_way_for(const std::vector<BrokerId>& best, I
   if (best.size() < 2 || best[1] == context_.cluster.self || selector_.shares_our_machine(best[1])) return {};
   if (best[1] != placement_.backup) return {Step::Kind::add_learner, best[1]};
   // A backup that cannot reach that broker, or finds too little room there, would hand the log back unless we are full.
-  // It may still do so if things change meanwhile, and we must not then pass the log to and fro without rest.
+  // It may still do so if things change meanwhile, and we must not then keep passing the log to and fro.
   const bool is_agreed = backups_intent == Intent::keep_log;
   if ((!is_agreed || context_.clock.now < next_making_way_) && !selector_.is_draining_a_holder()) return {};
   return {Step::Kind::make_way};
@@ -66,15 +67,15 @@ void MovePlanner::on_making_way() {
 }
 
 MovePlanner::RoomNeeded MovePlanner::room_needed() const {
-  const std::uint64_t bytes = copy_.local_log().bytes();
-  // A new holder without room for the traffic that comes with the log would soon be full, and pass the log on. Only
-  // parting the copies is worth that.
+  const std::uint64_t bytes = storage_.local_log().bytes();
+  // A new holder without room for the log's traffic would soon be full, and pass the log on. That is worth it only to
+  // get the copies onto separate machines.
   if (selector_.shares_our_machine(placement_.partner_of(context_.cluster.self)))
     return {.least = bytes, .ample = 2 * bytes};
-  // A broker that the log has left has room again for that very reason, so it takes more than that to get it back. Our
-  // other logs may be going there too, and absent sessions would not last long on a broker that is all but full.
-  const Journal& journal = copy_.host().journal;
-  return {.least = bytes + journal.recent_growth_of(copy_.id()), .ample = 2 * bytes + journal.recent_growth()};
+  // A broker that the log has left has room again for that very reason, so the log's size alone is not enough to move
+  // it back. Our other logs may be moving there too, and a broker that is almost full would soon end absent sessions.
+  const Journal& journal = storage_.services().journal;
+  return {.least = bytes + journal.recent_growth_of(storage_.id()), .ample = 2 * bytes + journal.recent_growth()};
 }
 
 std::optional<std::uint64_t> MovePlanner::bytes_of_blocked_move() {
@@ -104,7 +105,7 @@ std::vector<BrokerId> MovePlanner::best_holders() {
     return best;
   };
   const auto is_healthy = [this](BrokerId holder) { return peers_.disk_of(holder).is_healthy(); };
-  std::optional<RoomNeeded> needed;  // Working it out takes time, and a log that is at home never has to.
+  std::optional<RoomNeeded> needed;  // It is costly, and a log that is on its best holders never needs it.
   const auto has_room_for = [&](BrokerId holder, bool is_ample) {
     if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
     if (selector_.is_last_resort(holder)) return false;
@@ -117,7 +118,7 @@ std::vector<BrokerId> MovePlanner::best_holders() {
     if (auto best = first_two(has_ample_room); best.size() == 2) return best;
     // The present holders will not do, so the log takes any place where it fits.
     if (auto best = first_two(has_room); best.size() == 2) return best;
-    // One full disk refuses as many publishes as two, so a move would be for nothing, unless it parts the copies.
+    // One full disk refuses as many publishes as two, so a move gains nothing unless it separates the copies.
     if (!selector_.is_draining_a_holder()) {
       return first_two([&](BrokerId holder) {
         return placement_.names(holder) ||

@@ -27,10 +27,10 @@ class MovePlanner {
   };
 
   /// `placement` is the Replica's own. All three arguments must outlive this object.
-  MovePlanner(const Copy& copy, const Placement& placement, HolderSelector& selector)
-      : context_(copy.host().context),
-        peers_(copy.host().peers),
-        copy_(copy),
+  MovePlanner(const ReplicaStorage& storage, const Placement& placement, HolderSelector& selector)
+      : context_(storage.services().context),
+        peers_(storage.services().peers),
+        storage_(storage),
         placement_(placement),
         selector_(selector) {}
 
@@ -68,7 +68,7 @@ class MovePlanner {
 
   Context& context_;
   Peers& peers_;
-  const Copy& copy_;
+  const ReplicaStorage& storage_;
   const Placement& placement_;
   HolderSelector& selector_;
   Instant next_making_way_;  ///< Until then we do not again hand over just to make way for a broker on our machine.

@@ -5,7 +5,7 @@
 namespace weir {
 
 bool OutgoingSnapshot::work() {
-  Context& context = copy_.host().context;
+  Context& context = storage_.services().context;
   for (std::uint64_t slices = 0; sent_ - acknowledged_ < kMostUnacknowledged; ++slices) {
     if (slices == kSlicesInATurn) {
       context.clock.wake_at(context.clock.now);
@@ -14,7 +14,7 @@ bool OutgoingSnapshot::work() {
     Buffer slice;
     bool is_last = false;
     while (!is_last && slice.size() < context.settings.chunk_bytes)
-      is_last = copy_.state_machine().write_snapshot_part(slice, cursor_);
+      is_last = storage_.state_machine().write_snapshot_part(slice, cursor_);
     ++sent_;
     send(slice.view());
     if (is_last) return true;
@@ -25,21 +25,22 @@ bool OutgoingSnapshot::work() {
 void OutgoingSnapshot::add_entry(Offset offset, Bytes body) {
   WEIR_CHECK(sent_ > 0);
   Buffer entry;
-  copy_.state_machine().write_snapshot_entry(entry, offset, body);
+  storage_.state_machine().write_snapshot_entry(entry, offset, body);
   send(entry.view());
 }
 
 void OutgoingSnapshot::send(Bytes parts) {
-  const LogServices& host = copy_.host();
-  const std::size_t chunk = host.context.settings.chunk_bytes;
+  const LogServices& services = storage_.services();
+  const std::size_t chunk = services.context.settings.chunk_bytes;
   while (!parts.empty()) {
-    Bytes whole = parts.substr(0, copy_.state_machine().divide_snapshot(parts, chunk));
+    Bytes whole = parts.substr(0, storage_.state_machine().divide_snapshot(parts, chunk));
     parts.remove_prefix(whole.size());
     // What cannot be divided may still be larger than a frame can be.
     while (!whole.empty()) {
       const Bytes piece = whole.substr(0, 2 * chunk);
       whole.remove_prefix(piece.size());
-      host.peers.send(link_, replication::SnapshotPart{copy_.id(), replication_id_, piece, whole.empty(), sent_});
+      services.peers.send(link_,
+                          replication::SnapshotPart{storage_.id(), replication_id_, piece, whole.empty(), sent_});
     }
   }
 }

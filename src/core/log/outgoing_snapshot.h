@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/log/copy.h"
 #include "core/log/messages.h"
+#include "core/log/replica_storage.h"
 
 namespace weir {
 
@@ -13,8 +13,8 @@ class OutgoingSnapshot {
  public:
   static constexpr std::uint64_t kSlicesInATurn = 2, kMostUnacknowledged = 16;
 
-  OutgoingSnapshot(Copy& copy, Link link, replication::ReplicationId replication_id)
-      : copy_(copy), link_(link), replication_id_(replication_id) {}
+  OutgoingSnapshot(ReplicaStorage& storage, Link link, replication::ReplicationId replication_id)
+      : storage_(storage), link_(link), replication_id_(replication_id) {}
 
   /// Sends what it may. Returns true once the follower has been sent the state as of the copy's head.
   /// Call it before the first add_entry().
@@ -26,7 +26,7 @@ class OutgoingSnapshot {
  private:
   void send(Bytes parts);
 
-  Copy& copy_;
+  ReplicaStorage& storage_;
   const Link link_;
   const replication::ReplicationId replication_id_;
   StateMachine::Cursor cursor_;

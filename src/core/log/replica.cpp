@@ -1,5 +1,5 @@
-// How a log's placement changes. Whatever the reason (a dead backup, a dead primary, a restart of both, a new log, a
-// planned move) the steps are the same: enlist a learner, wait until it is in step, and propose the pair.
+// How a log's placement changes. The steps are the same after a backup or a primary dies, after both restart, for a new
+// log and for a planned move: add a learner, wait until it is in sync, and propose the pair to the directory.
 
 #include "core/log/replica.h"
 
@@ -11,19 +11,19 @@ namespace weir {
 
 using namespace replication;
 
-Replica::Replica(LogServices& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine,
-                 std::function<void(bool)> on_leading)
-    : context_(host.context),
-      peers_(host.peers),
-      placements_(host.placements),
+Replica::Replica(LogServices& services, LogId id, std::unique_ptr<LocalLog> found,
+                 std::unique_ptr<StateMachine> state_machine, std::function<void(bool)> on_leading)
+    : context_(services.context),
+      peers_(services.peers),
+      placements_(services.placements),
       latest_known_(placements_.of(id)),
-      copy_(host, id, std::move(found), std::move(machine)),
+      storage_(services, id, std::move(found), std::move(state_machine)),
       on_leading_(std::move(on_leading)),
-      since_(context_.clock.now) {}
+      changed_at_(context_.clock.now) {}
 
 void Replica::work() {
-  if (latest_known_.revision > placement_.revision) adopt(latest_known_);
-  copy_.work();
+  if (latest_known_.revision > placement_.revision) adopt_placement(latest_known_);
+  storage_.work();
   for (Replicator* paired : {backup(), learners_replicator()})
     if (paired) paired->work();
   if (proposal_) placements_.propose(id(), proposal_->placement);
@@ -33,7 +33,7 @@ void Replica::work() {
     stand_by();
   if (learner_ && !proposal_ && context_.clock.housekeeping) replace_slow_learner();
   if (learner_ && !proposal_) advance_learner();
-  if (context_.clock.housekeeping && placement_.names(context_.cluster.self)) selector_.keep_links_warm();
+  if (context_.clock.housekeeping && placement_.names(context_.cluster.self)) selector_.keep_links_open();
   if (context_.clock.housekeeping) check_invariants();
 }
 
@@ -46,9 +46,9 @@ std::optional<std::uint32_t> Replica::forced_reset_count() const {
   return is<TakingOver>() ? std::get<TakingOver>(state_).forced_reset_count : std::nullopt;
 }
 
-/// What must hold between one turn and the next, whatever part this broker has.
+/// Checks what must hold between one turn and the next.
 void Replica::check_invariants() const {
-  const LocalLog& local_log = copy_.local_log();
+  const LocalLog& local_log = storage_.local_log();
   WEIR_CHECK(local_log.trimmed() <= local_log.saved());
   WEIR_CHECK(local_log.start() <= local_log.head());
   WEIR_CHECK(!is<Founding>() || placement_.revision == 0);
@@ -66,12 +66,12 @@ void Replica::check_invariants() const {
   leading().commits.check_invariants();
 }
 
-void Replica::hear(const Placement& placement) {
+void Replica::learn_placement(const Placement& placement) {
   placements_.learn(id(), placement);
-  if (const Placement& known = placements_.of(id()); known.revision > placement_.revision) adopt(known);
+  if (const Placement& known = placements_.of(id()); known.revision > placement_.revision) adopt_placement(known);
 }
 
-void Replica::adopt(const Placement& next) {
+void Replica::adopt_placement(const Placement& next) {
   WEIR_CHECK(next.revision > placement_.revision);
   const BrokerId self = context_.cluster.self;
   const bool is_our_proposal = proposal_ && proposal_->placement.replication_id == next.replication_id &&
@@ -81,18 +81,18 @@ void Replica::adopt(const Placement& next) {
   const auto proposal_token = proposal_tokens_.find(next.partner_of(self));
   const bool can_lead =
       local_log().is_complete() && next.epoch > epoch_of(std::max(local_log().head(), local_log().saved()));
-  const bool we_were_recruited = proposal_token != proposal_tokens_.end() &&
-                                 proposal_token->second == next.replication_id && next.primary != next.backup &&
-                                 (next.backup == self || (next.primary == self && can_lead));
-  const bool trusted = is_our_proposal || we_were_recruited;
+  const bool we_were_its_learner = proposal_token != proposal_tokens_.end() &&
+                                   proposal_token->second == next.replication_id && next.primary != next.backup &&
+                                   (next.backup == self || (next.primary == self && can_lead));
+  const bool trusted = is_our_proposal || we_were_its_learner;
   placement_ = next;
   proposal_.reset();
-  is_party_ = trusted;
-  since_ = context_.clock.now;
+  is_same_process_ = trusted;
+  changed_at_ = context_.clock.now;
   next_invite_ = {};
   source_lock_ = {};
 
-  if (backup()) backup()->part(placement_);
+  if (backup()) backup()->unpair(placement_);
   std::unique_ptr<Replicator> new_backup;
   if (is_our_proposal && next.primary == self) {
     WEIR_CHECK(learner_ && learner() == next.backup);
@@ -100,7 +100,7 @@ void Replica::adopt(const Placement& next) {
     learner_.reset();
     peers_.send(new_backup->link(), PlacementUpdate{id(), placement_});
   }
-  dismiss_learner();
+  drop_learner();
   if (!trusted || next.primary == self) proposal_tokens_.clear();
 
   if (auto* following = std::get_if<Following>(&state_)) {
@@ -129,34 +129,37 @@ void Replica::step_back(bool trusted) {
 }
 
 /// Does nothing if there is no link.
-void Replica::enlist(Link link) {
+void Replica::add_learner(Link link) {
   // Only a broker that holds every committed entry may pass its copy on, or else the founder of a new log.
   WEIR_CHECK(is<Leading>() || is<TakingOver>() || is<Founding>());
   WEIR_CHECK(!learner_ && !proposal_);
   if (!link) return;
   placements_.expect_change();
-  learner_ = Learner{std::make_unique<Replicator>(copy_, link, placement_, forced_reset_count().has_value())};
-  // Only the first try, or two brokers that keep taking one learner from each other would never have read in time.
-  if (enlisted_at_ < since_) enlisted_at_ = context_.clock.now;
+  learner_ = Learner{std::make_unique<Replicator>(storage_, link, placement_, forced_reset_count().has_value())};
+  // Only the first attempt is timed. A proposal needs a read of the directory that began after this time, and two
+  // brokers that keep taking one learner from each other would otherwise never have one.
+  if (learner_added_at_ < changed_at_) learner_added_at_ = context_.clock.now;
 }
 
-void Replica::enlist_stand_in() {
-  if (context_.clock.due(next_invite_)) enlist(selector_.choose_stand_in(since_));
+void Replica::add_replacement_as_learner() {
+  if (context_.clock.due(next_invite_)) add_learner(selector_.choose_replacement(changed_at_));
 }
 
 /// This also ends any attempt to leave a slow disk.
-void Replica::dismiss_learner() {
-  if (learner_) learner_->replicator->part(placement_);
+void Replica::drop_learner() {
+  if (learner_) learner_->replicator->unpair(placement_);
   learner_.reset();
   if (is_leading()) leading().evacuation.reset();
 }
 
-/// A proposal cannot be taken back, and restricts us until it is decided. So none is made to a silent directory.
+/// Whether the directory has recently answered a read. We propose only if it has, because a proposal cannot be
+/// withdrawn and restricts what we may do until it is decided.
 bool Replica::directory_is_answering() {
   const Instant read_at = placements_.read_at(id());
-  const bool is_since_change = read_at >= std::max(since_, enlisted_at_);
+  const bool is_since_change = read_at >= std::max(changed_at_, learner_added_at_);
   const Duration age = context_.clock.now - read_at, lifetime = 4 * context_.settings.silence;
-  // The next read begins early, so that the answer stays yes for as long as a far learner or a far directory takes.
+  // Begin the next read before this one expires, so that the answer stays true while we wait for a distant learner or
+  // directory.
   if (!is_since_change || age > lifetime / 2) placements_.refresh(id());
   return is_since_change && age <= lifetime + 2 * std::min(placements_.read_took(id()), kLongestRoundTrip);
 }
@@ -172,17 +175,16 @@ bool Replica::is_learner_leaving() {
   return backup() && !is_evacuating() && std::ranges::count(selector_.holders(), broker) == 0;
 }
 
-/// Gives up a learner whose disk has turned out to be slow, unless it is the best that we can get.
+/// Drops a learner whose disk has turned out to be slow, unless no better one is available.
 void Replica::replace_slow_learner() {
   const BrokerId broker = learner();
   if (is_evacuating() || peers_.disk_of(broker).is_healthy()) return;
   if (backup()) {
     // This is a planned move, which can wait. Only a drain is worth going on with.
-    if (!selector_.is_draining_a_holder() || selector_.is_worth_leaving(broker, context_.cluster.self))
-      dismiss_learner();
+    if (!selector_.is_draining_a_holder() || selector_.is_worth_leaving(broker, context_.cluster.self)) drop_learner();
   } else if (const BrokerId faster = selector_.find_faster_than(broker, kNoBroker); faster != kNoBroker) {
-    dismiss_learner();
-    enlist(faster);
+    drop_learner();
+    add_learner(faster);
   }
 }
 
@@ -191,26 +193,28 @@ void Replica::advance_learner() {
   if (learner_->replicator->is_gone() || is_learner_leaving() ||
       (learner_->replicator->progress().disk_nearly_full && !may_be_full)) {
     next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
-    return dismiss_learner();
+    return drop_learner();
   }
   const Progress& progress = learner_->replicator->progress();
-  // While there is a working backup, it is not given up for anything less than a complete copy.
-  bool is_ready = backup() ? progress.complete : learner_->replicator->is_in_step();
+  // A working backup is replaced only by a learner that has a complete copy.
+  bool is_ready = backup() ? progress.complete : learner_->replicator->is_in_sync();
   if (is_evacuating()) is_ready = may_evacuate_to(*learner_->replicator);
   const bool counted = learner_->counts;
   learner_->counts = directory_is_answering() && is_ready;
-  // Nor for a broker that may have died while we waited for the directory, so it is asked once more.
+  // The learner may have died while we waited for the directory, so it must answer one more probe first.
   if (is_leading() && learner_->counts && !counted) {
     learner_->round = confirm();
     learner_->replicator->probe(learner_->round);
   }
   if (backup() && progress.round < learner_->round) return;
   if (!learner_->counts || progress.head < (is_leading() ? committed() : local_log().head())) return;
-  // The holder that leaves may be the only one with the log on disk, and a power cut would then leave us nothing.
-  if (!is_leading() && (copy_.flushed() < local_log().head() || !copy_.is_complete_on_disk())) return;
+  // Flush our own copy first. The holder that leaves may be the only one with the log on disk, and a power cut would
+  // then lose it.
+  if (!is_leading() && (storage_.flushed() < local_log().head() || !storage_.is_complete_on_disk())) return;
   if (placement_.revision == 0) {
-    // The first placement vouches for a first entry, so that two empty disks can never pass for a new log.
-    if (std::min(progress.flushed, copy_.flushed()) < local_log().head()) return;
+    // The first placement records that a first entry is saved, so that two erased disks are never mistaken for a new
+    // log.
+    if (std::min(progress.flushed, storage_.flushed()) < local_log().head()) return;
     local_log().note_saved(local_log().head());
   }
   propose(context_.cluster.self, *learner_->replicator);
@@ -222,7 +226,7 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   WEIR_CHECK(!proposal_ && local_log().is_complete());
   WEIR_CHECK(primary == self || primary == other);
   // The partner has all that has been committed, and from now on nothing commits without it.
-  WEIR_CHECK(partner.is_in_step() && (!is_leading() || partner.progress().head >= committed()));
+  WEIR_CHECK(partner.is_in_sync() && (!is_leading() || partner.progress().head >= committed()));
   WEIR_CHECK(&partner == backup() || (learner_ && learner_->counts));
   Placement next = placement_;
   next.epoch = std::max(placement_.epoch, epoch_of(local_log().head())) + 1;
@@ -245,11 +249,12 @@ Replicator* Replica::replicator(Link link, ReplicationId replication_id) {
 }
 
 void Replica::on(Link from, const Accept& accept) {
-  // A new process cannot know whether the last one deposed us, or asked to with a swap that is still on its way. It
-  // counts as a learner, so that nothing commits until a swap of our own has ruled both out.
-  if (backup() && backup()->is(from, accept.replication_id) && !accept.is_party) {
-    if (proposal_) return backup()->part(placement_);
-    dismiss_learner();
+  // A restarted backup cannot know whether its earlier process deposed us, or proposed to with a request that is still
+  // on its way to the directory. So it is treated as a learner, and nothing commits until a proposal of our own has
+  // succeeded, which rules out both.
+  if (backup() && backup()->is(from, accept.replication_id) && !accept.is_same_process) {
+    if (proposal_) return backup()->unpair(placement_);
+    drop_learner();
     learner_ = Learner{std::move(leading().backup)};
     leading().backup_restarted = true;
   }
@@ -270,19 +275,19 @@ void Replica::on(Link from, const SnapshotAck& ack) {
   peers_.send(from, Unpair{id(), ack.replication_id, placement_});
 }
 
-void Replica::on(Link from, const Unpair& part) {
-  if (Replicator* paired = replicator(from, part.replication_id)) paired->on(part);
-  if (follower() && follower()->is(from, part.replication_id)) follower()->on(part);
+void Replica::on(Link from, const Unpair& unpair) {
+  if (Replicator* paired = replicator(from, unpair.replication_id)) paired->on(unpair);
+  if (follower() && follower()->is(from, unpair.replication_id)) follower()->on(unpair);
 }
 
-void Replica::on(Link from, const PlacementUpdate& news) {
-  if (news.placement.revision < placement_.revision) peers_.send(from, PlacementUpdate{id(), placement_});
+void Replica::on(Link from, const PlacementUpdate& update) {
+  if (update.placement.revision < placement_.revision) peers_.send(from, PlacementUpdate{id(), placement_});
 }
 
 Replica::Status Replica::status() const {
   const BrokerId self = context_.cluster.self;
   Status status{"spare", "keeping a copy", kNoBroker, local_log().is_complete() && is_trusted(), false};
-  if (follower()) status.state = "being recruited";
+  if (follower()) status.state = "catching up as a learner";
   if (!placement_.names(self)) return status;
   status.role = placement_.primary == self ? "primary" : "backup";
   status.partner = placement_.partner_of(self);

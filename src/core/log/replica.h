@@ -11,24 +11,26 @@
 
 namespace weir {
 
-/// So many of a new log's first choices of holder take it up, and may found it.
+/// This many brokers at the top of a new log's list of holders create a Replica for it, and may found it.
 inline constexpr std::size_t kPossibleFounders = 3;
 
-/// This broker's part in one replicated log, whichever part that is just now.
+/// This broker's share in one replicated log, as its primary, its backup, a learner or a former holder. Logs owns one
+/// for each log that involves this broker, passes it messages, and calls work() in every turn. Its states and their
+/// transitions are in replica_state.h.
 ///
 /// Safety rests on two rules, and on no timeout:
 /// - An entry commits only when every broker that could be the backup holds it, and it is on a disk.
 /// - A placement is proposed only by a *trusted* broker, one known to hold every committed entry, and it names a
-///   partner that is already in step. Trust lives in memory, so a restarted process has none, whatever its disk says.
+///   partner that is already in sync. Trust is kept only in memory, so a process is never trusted when it starts.
 class Replica {
  public:
-  /// `found` is what the disk held, if anything. `on_leading` hears when this broker starts and stops leading.
-  Replica(LogServices& host, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> machine,
+  /// `found` is the copy that was on the disk, if any. `on_leading` is called when this broker starts or stops leading.
+  Replica(LogServices& services, LogId id, std::unique_ptr<LocalLog> found, std::unique_ptr<StateMachine> state_machine,
           std::function<void(bool)> on_leading);
 
-  LogId id() const { return copy_.id(); }
-  LocalLog& local_log() const { return copy_.local_log(); }
-  StateMachine& state_machine() const { return copy_.state_machine(); }
+  LogId id() const { return storage_.id(); }
+  LocalLog& local_log() const { return storage_.local_log(); }
+  StateMachine& state_machine() const { return storage_.state_machine(); }
   const Placement& placement() const { return placement_; }
   const replica_state::Any& state() const { return state_; }
   bool is_leading() const { return is<Leading>(); }
@@ -36,17 +38,18 @@ class Replica {
 
   // ---- For the primary's roles ----
 
-  /// False while the log is being handed over.
+  /// False unless we lead, and also while the log is being handed over.
   bool can_append() const { return is_leading() && !leading().handover; }
   /// Whether so much is unsaved that writers should be held back.
   bool is_congested() const { return is_leading() && leading().commits.is_congested(); }
-  /// Whether we have been without a partner for so long that clients are better off asking elsewhere.
+  /// Whether we have had no backup for so long that clients should try another broker. It is true if we do not lead.
   bool is_stuck_without_backup() const;
   bool is_disk_nearly_full() const;
   /// How far the log's two holders need it trimmed.
   Shortage shortage() const;
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
   void append(Bytes body, std::function<void()> saved = {});
+  /// Only the primary may call this or confirmed().
   Offset committed() const { return leading().commits.committed(); }
   /// Begins a round of asking the backup whether we still lead. When confirmed() has reached the number returned,
   /// committed() is beyond every entry that any primary acknowledged before this call.
@@ -58,15 +61,17 @@ class Replica {
 
   template <class Message>
   void receive(Link from, const Message& message) {
-    if constexpr (requires { message.placement; }) hear(message.placement);
+    if constexpr (requires { message.placement; }) learn_placement(message.placement);
     on(from, message);
   }
   void work();
-  /// Takes an operator's word that the other copy is gone for good, and leads with this one, or with none if `empty`.
+  /// Starts a takeover on an operator's assurance that the other copy is gone for good. The log goes on from this
+  /// broker's copy, or from nothing if `empty` is set.
   Error force(bool empty);
   /// Whether this broker has nothing more to do with the log.
   bool is_finished() const;
 
+  /// What `weir status` shows. A copy is `settled` when its log has two complete copies and no change is under way.
   struct Status {
     std::string_view role, state;
     BrokerId partner;
@@ -75,12 +80,14 @@ class Replica {
   Status status() const;
   /// The broker that we are preparing to become a holder, if any.
   BrokerId learner() const { return learner_ ? learner_->replicator->link().peer : kNoBroker; }
-  /// As the primary: the bytes that a copy needs, if one ought to move and no broker that we can reach has so many.
+  /// If we lead, and a copy ought to move but no broker that we can reach has room for it, returns the bytes that it
+  /// needs.
   std::optional<std::uint64_t> bytes_of_blocked_move();
 
   // ---- For the health check ----
 
-  /// A primary has reached it once all that it held then is saved, and its backup has answered it since.
+  /// A test of whether the log makes progress. The primary has reached the goal once everything that it held when the
+  /// goal was set is saved, and its backup has answered a later probe.
   struct Goal {
     Epoch epoch;
     Offset head;
@@ -88,7 +95,7 @@ class Replica {
   };
   Goal set_goal();
   bool has_reached(const Goal& goal) const;
-  /// Ends the sentence "writes are waiting for...".
+  /// Says why the goal has not been reached, in words that complete the sentence "writes are waiting for...".
   std::string obstacle_to(const Goal& goal) const;
 
  private:
@@ -108,7 +115,7 @@ class Replica {
   /// A placement that has been sent to the directory, and so may be in force already.
   struct Proposal {
     Placement placement;
-    std::uint64_t partners_incarnation;  ///< Identifies the process that was in step when we proposed it.
+    std::uint64_t partners_incarnation;  ///< Identifies the process that was in sync when we proposed it.
   };
 
   template <class State>
@@ -140,13 +147,13 @@ class Replica {
   void check_invariants() const;
 
   // Changes of placement (replica.cpp).
-  void hear(const Placement& placement);
-  void adopt(const Placement& next);
+  void learn_placement(const Placement& placement);
+  void adopt_placement(const Placement& next);
   void step_back(bool trusted);
-  void enlist(BrokerId candidate) { enlist(peers_.reach(candidate)); }
-  void enlist(Link link);
-  void enlist_stand_in();
-  void dismiss_learner();
+  void add_learner(BrokerId candidate) { add_learner(peers_.reach(candidate)); }
+  void add_learner(Link link);
+  void add_replacement_as_learner();
+  void drop_learner();
   bool is_learner_leaving();
   void replace_slow_learner();
   void advance_learner();
@@ -173,7 +180,7 @@ class Replica {
   void follow(Following& following);
   void take_over(const TakingOver& taking_over);
   void found_log();
-  void offer(Waiting& waiting);
+  void report_copy(Waiting& waiting);
   bool follows_another_than(BrokerId source) const;
   bool may_accept(Link from, const replication::Invite& invite) const;
 
@@ -182,13 +189,13 @@ class Replica {
   void on(Link from, const replication::Begin& begin);
   void on(Link from, const replication::Progress& progress);
   void on(Link from, const replication::SnapshotAck& ack);
-  void on(Link from, const replication::Unpair& part);
-  void on(Link from, const replication::CopyReport& offer);
-  void on(Link from, const replication::DiscardCopy& release);
-  void on(Link from, const replication::PlacementUpdate& news);
+  void on(Link from, const replication::Unpair& unpair);
+  void on(Link from, const replication::CopyReport& report);
+  void on(Link from, const replication::DiscardCopy& discard);
+  void on(Link from, const replication::PlacementUpdate& update);
   void on(Link from, const replication::Fetch& fetch) { backfill_.on(from, fetch); }
   void on(Link from, const replication::Fetched& fetched) { backfill_.on(from, fetched); }
-  /// What only a source sends.
+  /// Handles the messages that a source sends to its follower: SnapshotPart, Append and Probe.
   template <class Message>
   void on(Link from, const Message& message) {
     if (follower() && follower()->is(from, message.replication_id)) return follower()->on(message);
@@ -199,28 +206,30 @@ class Replica {
   Peers& peers_;
   Placements& placements_;
   const Placement& latest_known_;  ///< What `placements_` knows of this log. It is adopted in the next turn.
-  Copy copy_;
-  Backfill backfill_{copy_};
+  ReplicaStorage storage_;
+  Backfill backfill_{storage_};
   const std::function<void(bool)> on_leading_;
 
   Placement placement_;
-  bool is_party_ = false;  ///< This process, and not an earlier one on this broker, entered into the placement.
-  Instant since_;          ///< When the placement, or our pairing under it, last changed.
-  HolderSelector selector_{copy_, placement_};
-  MovePlanner planner_{copy_, placement_, selector_};
+  bool is_same_process_ = false;  ///< The placement was made for this process, and not for an earlier one here.
+  Instant changed_at_;            ///< When the placement, or our pairing under it, last changed.
+  HolderSelector selector_{storage_, placement_};
+  MovePlanner planner_{storage_, placement_, selector_};
   replica_state::Any state_;
 
   // A change of placement that we are making. Only Founding, TakingOver and Leading make one.
   std::optional<Learner> learner_;
   std::optional<Proposal> proposal_;
-  Instant next_invite_, enlisted_at_;
-  std::uint64_t round_ =
-      0;  ///< The latest round of probes. It never restarts, so no old answer can pass for a new one.
+  Instant next_invite_;       ///< After a pairing has failed, we invite nobody until then.
+  Instant learner_added_at_;  ///< When the first learner since `changed_at_` was invited.
+  /// The latest round of probes. It never restarts, so no old answer can pass for a new one.
+  std::uint64_t round_ = 0;
 
   // What we remember of the sources that we have followed.
   SourceLock source_lock_;
-  /// By source, the pairing that it may have proposed. It may die just afterwards, and the other holder learner us
-  /// before we hear. They are void once our copy has lacked a committed entry.
+  /// For each source that has brought us into sync, the token that a placement proposed by it would carry. Such a
+  /// placement makes us trusted. There may be several, because a source may die just after proposing, and the other
+  /// holder may invite us before we hear the outcome. All are dropped if our copy may lack a committed entry.
   std::map<BrokerId, replication::ReplicationId> proposal_tokens_;
 };
 

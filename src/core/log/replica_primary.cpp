@@ -11,13 +11,14 @@ void Replica::start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_co
   WEIR_CHECK(local_log().is_complete());
   WEIR_CHECK(placement_.epoch > epoch_of(local_log().head()));  // So no offset is ever used twice.
   const bool was_leading = is_leading();
-  Leading& state = was_leading ? leading() : enter<Leading>(Cause::new_placement, copy_);
+  Leading& state = was_leading ? leading() : enter<Leading>(Cause::new_placement, storage_);
   state.backup = std::move(backup);
-  state.partnered_at = context_.clock.now;
+  state.backup_changed_at = context_.clock.now;
   state.backup_was_complete = backup_was_complete;
   state.backup_restarted = false;
   state.handover.reset();
-  // An inherited tail may hold acknowledged entries. It is known to be committed once an entry of our own is.
+  // The entries that we inherited may have been acknowledged, but we know them to be committed only once an entry of
+  // this epoch is. So we append an empty one.
   append({});
   state.commits.begin_epoch(local_log().head());
   const std::string_view what = was_leading ? "backup_replaced" : placement_.epoch == 1 ? "log_founded" : "took_over";
@@ -29,8 +30,8 @@ void Replica::append(Bytes body, std::function<void()> saved) {
   WEIR_CHECK(can_append());
   const Offset previous = local_log().head(), offset = offset_at(placement_.epoch, count_of(previous) + 1);
   WEIR_CHECK(epoch_of(offset) == placement_.epoch && count_of(offset) != 0);  // Neither part has overflowed.
-  copy_.append(offset, body);
-  if (context_.cluster.membership.is_stream(id())) copy_.host().journal.request_early_flush();
+  storage_.append(offset, body);
+  if (context_.cluster.membership.is_stream(id())) storage_.services().journal.request_early_flush();
   for (Replicator* paired : {backup(), learners_replicator()})
     if (paired) paired->send(previous, offset, body);
   leading().commits.on_appended(offset, body.size(), std::move(saved));
@@ -38,20 +39,21 @@ void Replica::append(Bytes body, std::function<void()> saved) {
 
 bool Replica::is_stuck_without_backup() const {
   if (!is_leading()) return true;
-  // With a learner in step only the directory is missing, and that is often just an election.
+  // Wait longer if a learner is in sync. Then only the directory's answer is missing, which is often due to a short
+  // election in etcd.
   const Settings& settings = context_.settings;
   const Duration patience =
-      learner_ && learner_->replicator->is_in_step() ? 4 * settings.silence : 2 * settings.heartbeat;
-  return !backup() && context_.clock.now - leading().partnered_at > patience;
+      learner_ && learner_->replicator->is_in_sync() ? 4 * settings.silence : 2 * settings.heartbeat;
+  return !backup() && context_.clock.now - leading().backup_changed_at > patience;
 }
 
 bool Replica::is_disk_nearly_full() const {
-  return copy_.host().journal.is_nearly_full() || (backup() && backup()->progress().disk_nearly_full);
+  return storage_.services().journal.is_nearly_full() || (backup() && backup()->progress().disk_nearly_full);
 }
 
 Shortage Replica::shortage() const {
-  Shortage shortage = worse_of(copy_.shortage(), backup() ? backup()->progress().shortage : Shortage{});
-  // The log is moving off the full disk, which will make room at no session's cost.
+  Shortage shortage = worse_of(storage_.shortage(), backup() ? backup()->progress().shortage : Shortage{});
+  // The log is moving off the full disk, which will make room without ending any session.
   if (learner_ && is_disk_nearly_full()) shortage.trim_now = 0;
   return shortage;
 }
@@ -76,8 +78,8 @@ void Replica::keep_backup() {
     if (peers_.is_alive(backup()->link())) next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
     leading().backup.reset();
     leading().evacuation.reset();
-    since_ = context_.clock.now;
-    leading().partnered_at = context_.clock.now;
+    changed_at_ = context_.clock.now;
+    leading().backup_changed_at = context_.clock.now;
   }
   if (backup()) {
     leading().backup_was_complete |= backup()->progress().complete;
@@ -85,34 +87,37 @@ void Replica::keep_backup() {
   }
   leading().handover.reset();
   if (const Link link = peers_.reach(placement_.backup)) {
-    // The same process, back on a new link, needs no new epoch, and so no directory.
+    // Invite the backup again. If it is the same process on a new link, that needs no new epoch, and so no directory.
     if ((learner_ && learner() == link.peer) || !context_.clock.due(next_invite_)) return;
-    // A new process is only one learner among others, so its slow disk must not displace the one chosen in its place.
+    // A restarted backup is only a learner, so if its disk is slow it must not displace the learner that we chose
+    // instead.
     if (learner_ && leading().backup_restarted && peers_.disk_of(link.peer).is_slow()) return;
-    // Meanwhile it may have recruited our learner, and set it back. What that one told us before no longer holds.
+    // While we were apart, the backup may have invited our learner and replaced that learner's copy. So the progress
+    // that the learner reported no longer counts.
     if (proposal_ && learner_)
-      learner_->replicator->part(placement_);
+      learner_->replicator->unpair(placement_);
     else
-      dismiss_learner();
+      drop_learner();
     const ReplicationId proposal_token =
         proposal_ && proposal_->placement.names(link.peer) ? proposal_->placement.replication_id : 0;
-    leading().backup = std::make_unique<Replicator>(copy_, link, placement_, false, proposal_token);
+    leading().backup = std::make_unique<Replicator>(storage_, link, placement_, false, proposal_token);
   } else if (!learner_ && !proposal_ && !peers_.is_being_recalled(placement_.backup)) {
-    placements_.refresh(id());  // Perhaps it is we who were given up.
-    enlist_stand_in();
+    placements_.refresh(id());  // The backup may have taken over from us.
+    add_replacement_as_learner();
   }
 }
 
-/// Nothing commits without a learner that has been proposed, and the directory may be away for long. The same process
-/// is paired with again: had it acted on the proposal, it would know better than to accept. A new one might not.
+/// Invites a proposed learner again if its pairing has ended, because nothing commits without it and the directory may
+/// be unreachable for a long time. This is safe only with the same process, which would decline if it had acted on the
+/// proposal. A restarted one would not remember.
 void Replica::keep_proposed_learner() {
-  if (!learner_->replicator->is_gone() || !backup()->is_in_step()) return;
+  if (!learner_->replicator->is_gone() || !backup()->is_in_sync()) return;
   const Link link = peers_.reach(learner());
   if (!link || peers_.incarnation_of(link.peer) != proposal_->partners_incarnation || !context_.clock.due(next_invite_))
     return;
   next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
   learner_->replicator =
-      std::make_unique<Replicator>(copy_, link, placement_, false, proposal_->placement.replication_id);
+      std::make_unique<Replicator>(storage_, link, placement_, false, proposal_->placement.replication_id);
   notice("learner_invited_again", context_.cluster.name_of(link.peer));
 }
 
@@ -133,10 +138,10 @@ void Replica::commit() {
 /// Takes one step toward the best placement. There are two complete copies throughout.
 void Replica::rebalance() {
   using Kind = MovePlanner::Step::Kind;
-  if (context_.clock.now - since_ < 2 * context_.settings.heartbeat || context_.clock.now < next_invite_) return;
+  if (context_.clock.now - changed_at_ < 2 * context_.settings.heartbeat || context_.clock.now < next_invite_) return;
   const MovePlanner::Step step = planner_.next_step(backup()->progress().intent);
   if (step.kind == Kind::stay) return;
-  if (step.kind == Kind::add_learner) return enlist(step.learner);
+  if (step.kind == Kind::add_learner) return add_learner(step.learner);
   if (!planner_.is_backup_ready_to_lead() || !directory_is_answering()) return;
   leading().handover.emplace();
   if (step.kind == Kind::make_way) planner_.on_making_way();
@@ -147,8 +152,9 @@ void Replica::hand_over() {
     propose(placement_.backup, *backup());
     leading().handover->resume_at = context_.clock.now + context_.settings.heartbeat;
   }
-  // Writers wait only so that the move is clean, which is not worth waiting out an outage of the directory. Whichever
-  // way the swap went, what commits is on the same two brokers.
+  // Appends are paused only so that no entry is left unacknowledged by the handover, which is not worth waiting through
+  // an outage of the directory. It is safe to resume: whether or not the proposal succeeds, the same two brokers hold
+  // what commits.
   if (proposal_ && context_.clock.due(leading().handover->resume_at)) leading().handover.reset();
 }
 
@@ -160,14 +166,14 @@ std::optional<std::uint64_t> Replica::bytes_of_blocked_move() {
 // ---- Leaving a disk that hangs or crawls ----
 //
 // A slow backup is replaced as a dead one is, by a learner that need only hold the log's tail. A slow primary first
-// hands the log over to its backup, which then replaces it in that way. Both are the ordinary changes of placement, and
-// neither needs anything of the slow disk. Nothing is given up until the broker that takes its place has shown that it
-// can flush, so a stall of every disk at once moves nothing.
+// hands the log over to its backup, which then replaces it in that way. Both are ordinary changes of placement, and
+// neither needs anything from the slow disk. No holder is dropped until its successor has flushed an entry, so nothing
+// moves if every disk stalls at once.
 
-/// As the primary, with a backup, and with no proposal undecided.
+/// Call it only while we have a backup and no undecided proposal.
 void Replica::leave_slow_disk() {
   if (leading().evacuation && !selector_.is_worth_leaving(leading().evacuation->from, leading().evacuation->to))
-    dismiss_learner();
+    drop_learner();
   // A planned handover would wait for ever for a backup whose disk has hung.
   if (leading().handover && !leading().evacuation && !planner_.is_fit_to_lead(placement_.backup))
     leading().handover.reset();
@@ -180,14 +186,14 @@ void Replica::leave_slow_disk() {
 void Replica::begin_evacuation() {
   BrokerId from = context_.cluster.self, to = placement_.backup;
   if (backup()->progress().complete && selector_.is_worth_leaving(from, to)) {
-    dismiss_learner();
+    drop_learner();
   } else {
     from = placement_.backup;
     to = selector_.find_faster_than(from, /*except=*/placement_.backup);
     if (to == kNoBroker || context_.clock.now < next_invite_) return;
     // The log may have been on its way there already.
-    if (learner_ && learner() != to) dismiss_learner();
-    if (!learner_) enlist(to);
+    if (learner_ && learner() != to) drop_learner();
+    if (!learner_) add_learner(to);
   }
   append({});
   leading().evacuation = Leading::Evacuation{from, to, local_log().head(), context_.clock.now};
@@ -214,7 +220,7 @@ bool Replica::has_reached(const Goal& goal) const {
 
 std::string Replica::obstacle_to(const Goal& goal) const {
   if (is_leading() && leading().handover) return "a handover to the backup";
-  if (copy_.flushed() < goal.head) return "its own disk";
+  if (storage_.flushed() < goal.head) return "its own disk";
   if (!backup()) return "a backup to replace " + context_.cluster.name_of(placement_.backup);
   for (const Replicator* follower : {backup(), learner_ && learner_->counts ? learners_replicator() : nullptr}) {
     if (!follower) continue;

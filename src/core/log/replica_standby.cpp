@@ -1,4 +1,4 @@
-// A replica while it does not lead: following, taking over, and finding its feet after a restart.
+// A replica while it does not lead: following, taking over, founding a log, and recovering after a restart.
 
 #include <algorithm>
 #include <span>
@@ -21,17 +21,17 @@ void Replica::stand_by() {
     backfill_.work({follower() ? follower()->link().peer : placement_.partner_of(self), placement_.former});
   if (auto* following = std::get_if<Following>(&state_)) return follow(*following);
 
-  // Nobody is telling us what happens to the log, so we must ask.
-  if (placements_.read_at(id()) < std::max(since_, context_.clock.now - context_.settings.silence))
+  // We have no source to tell us when the placement changes, so we poll the directory.
+  if (placements_.read_at(id()) < std::max(changed_at_, context_.clock.now - context_.settings.silence))
     placements_.refresh(id());
   if (proposal_) return;
   if (const auto* taking_over = std::get_if<TakingOver>(&state_)) return take_over(*taking_over);
-  if (auto* waiting = std::get_if<Waiting>(&state_)) return offer(*waiting);
+  if (auto* waiting = std::get_if<Waiting>(&state_)) return report_copy(*waiting);
   found_log();
 }
 
 void Replica::on_source_lost() {
-  since_ = context_.clock.now;
+  changed_at_ = context_.clock.now;
   if (is_trusted())
     enter<TakingOver>(Cause::source_lost);
   else if (placement_.revision == 0)
@@ -47,56 +47,60 @@ void Replica::follow(Following& following) {
     follower.set_intent(planner_.intent_if_leading());
   }
   follower.work();
-  if (!follower.is_in_step()) return;
+  if (!follower.is_in_sync()) return;
   proposal_tokens_[follower.link().peer] = follower.proposal_token();
-  // Its source is then our partner, or an operator's choice.
+  // A holder that is in sync with its source holds every committed entry, because that source is its partner or was
+  // chosen by an operator.
   if (placement_.names(context_.cluster.self)) following.is_trusted = true;
 }
 
 void Replica::take_over(const TakingOver& taking_over) {
   WEIR_CHECK(!proposal_);
-  // Our snapshot may replace the partner's copy, which must not be the only complete one on a disk. The takeover could
-  // not be proposed before this flush anyway.
-  if (learner_ || !copy_.is_complete_on_disk()) return;
+  // Wait until our copy is complete on disk, because our snapshot may replace the partner's copy, which may be the only
+  // other complete one. The takeover could not be proposed before this flush anyway.
+  if (learner_ || !storage_.is_complete_on_disk()) return;
   // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
   const BrokerId partner = placement_.partner_of(context_.cluster.self);
   const bool partner_may_lead = placement_.names(context_.cluster.self) && !taking_over.partner_restarted &&
                                 !taking_over.forced_reset_count &&
                                 (peers_.reach(partner) || peers_.is_being_recalled(partner));
-  if (!partner_may_lead || context_.clock.due(since_ + context_.settings.silence)) enlist_stand_in();
+  if (!partner_may_lead || context_.clock.due(changed_at_ + context_.settings.silence)) add_replacement_as_learner();
 }
 
 void Replica::found_log() {
   const auto& choices = selector_.holders();
   const auto rank = std::ranges::find(choices, context_.cluster.self) - choices.begin();
-  // A copy with real entries and no placement means that the directory was lost, which is for an operator to judge.
+  // If we have real entries but there is no placement, the directory has been lost, and an operator must decide what to
+  // do.
   const bool is_new = placements_.read_at(id()) != Instant{} && local_log().head() <= kFirstEntry;
-  // The first entry would never reach a disk that hangs, and meanwhile we would keep our learner from founding the log.
+  // If our disk hangs, leave the founding to a faster broker. Our first entry would never be flushed, and meanwhile our
+  // learner could not found the log.
   const auto founders = std::span(choices).first(std::min<std::size_t>(choices.size(), kPossibleFounders));
   const auto is_faster = [this](BrokerId founder) {
     return peers_.disk_of(context_.cluster.self).is_slow() && peers_.reach(founder) &&
            selector_.is_worth_leaving(context_.cluster.self, founder);
   };
-  if (std::ranges::any_of(founders, is_faster)) return dismiss_learner();
-  if (learner_ || !is_new || !context_.clock.due(std::max(next_invite_, since_ + rank * context_.settings.settle)))
+  if (std::ranges::any_of(founders, is_faster)) return drop_learner();
+  if (learner_ || !is_new || !context_.clock.due(std::max(next_invite_, changed_at_ + rank * context_.settings.settle)))
     return;
-  if (!local_log().is_complete()) copy_.discard();  // Another founder got half-way through recruiting us.
-  if (local_log().head() == 0) copy_.append(kFirstEntry, {});
+  if (!local_log().is_complete()) storage_.discard();  // Another founder had sent us part of its copy.
+  if (local_log().head() == 0) storage_.append(kFirstEntry, {});
   // Brokers start at slightly different times. Waiting for the right backup saves moving it later.
-  if (rank == 0 && choices.size() > 1 && context_.clock.now < since_ + context_.settings.settle)
-    return enlist(choices[1]);
-  enlist_stand_in();
+  if (rank == 0 && choices.size() > 1 && context_.clock.now < changed_at_ + context_.settings.settle)
+    return add_learner(choices[1]);
+  add_replacement_as_learner();
 }
 
-void Replica::offer(Waiting& waiting) {
+void Replica::report_copy(Waiting& waiting) {
   const bool is_member = placement_.names(context_.cluster.self);
-  const BrokerId judge = is_member ? placement_.partner_of(context_.cluster.self) : placement_.primary;
+  const BrokerId recipient = is_member ? placement_.partner_of(context_.cluster.self) : placement_.primary;
   if (!is_member && local_log().head() == 0) return;
-  const Link link = peers_.reach_by_any_path(judge);
-  if (!link || context_.clock.now < waiting.next_offer) return;
-  waiting.next_offer = context_.clock.now + context_.settings.heartbeat;
-  // With its holes filled this copy might be the better one, so it is not offered before that has been tried.
-  if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(judge))
+  const Link link = peers_.reach_by_any_path(recipient);
+  if (!link || context_.clock.now < waiting.next_report) return;
+  waiting.next_report = context_.clock.now + context_.settings.heartbeat;
+  // This copy might be the better one once its holes are filled, so we do not report it until we have tried to fill
+  // them.
+  if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(recipient))
     return peers_.send(link, PlacementUpdate{id(), placement_});
   peers_.send(link, CopyReport{id(), placement_, local_log().head(), local_log().saved(), local_log().is_complete()});
 }
@@ -112,8 +116,8 @@ void Replica::on(Link from, const CopyReport& theirs) {
   if (auto* taking_over = std::get_if<TakingOver>(&state_)) taking_over->partner_restarted = true;
   if (is_trusted() || !local_log().is_complete()) return;
 
-  // Both restarted. Whatever was acknowledged reached both disks, and at most one of them can have let us down, so the
-  // copy that goes further has it all. Each side works this out for itself.
+  // Both holders have restarted. Every acknowledged entry reached both disks, and at most one disk may have failed, so
+  // the longer copy has them all. Each side makes this comparison for itself.
   const bool goes_further = !theirs.complete || local_log().head() > theirs.head ||
                             (local_log().head() == theirs.head && placement_.primary == self);
   const bool has_all_saved = local_log().head() >= std::max({placement_.saved, theirs.saved, local_log().saved()});
@@ -122,13 +126,14 @@ void Replica::on(Link from, const CopyReport& theirs) {
   notice("recovered_from_disk");
 }
 
-void Replica::on(Link, const DiscardCopy& release) {
+void Replica::on(Link, const DiscardCopy& discard) {
   const bool is_spare = !placement_.names(context_.cluster.self) && !follower() && !is_trusted();
-  // The sender may have been deposed, with us as the new backup, and neither of us know it yet.
-  if (!is_spare || release.placement.revision != placement_.revision || epoch_of(local_log().head()) > placement_.epoch)
+  // A copy with entries of a later epoch is kept: the sender may have been deposed, with us as the new backup, although
+  // neither of us knows it yet.
+  if (!is_spare || discard.placement.revision != placement_.revision || epoch_of(local_log().head()) > placement_.epoch)
     return;
-  copy_.discard();
-  proposal_tokens_.clear();  // Should such a placement turn up after all, an empty copy must not be trusted.
+  storage_.discard();
+  proposal_tokens_.clear();  // An empty copy must not be trusted, even if such a placement appears later.
 }
 
 bool Replica::follows_another_than(BrokerId source) const {
@@ -138,8 +143,9 @@ bool Replica::follows_another_than(BrokerId source) const {
 bool Replica::may_accept(Link from, const Invite& invite) const {
   if (invite.placement.revision < placement_.revision || is_leading() || proposal_) return false;
   if (invite.forced) return true;
-  // While the disk hangs, whatever we take on stays in memory. A log's own holders hold back what they send.
-  const Journal& journal = copy_.host().journal;
+  // While our disk hangs, whatever we are sent stays in memory. So we take on no further logs, and accept only for
+  // those that we already hold.
+  const Journal& journal = storage_.services().journal;
   const bool is_backed_up =
       journal.disk_health().is_slow() && journal.unflushed_bytes() > context_.settings.unsaved_bytes;
   if (is_backed_up && !placement_.names(context_.cluster.self)) return false;
@@ -149,7 +155,8 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
   const bool has_read_directory = placements_.read_at(id()) != Instant{};
   if (epoch_of(has_read_directory ? local_log().saved() : local_log().head()) > invite.placement.epoch) return false;
   if (follows_another_than(from.peer) && source_lock_.is_held(context_.clock.now)) return false;
-  // When two invite each other at once, one must not give way, or both would, and again each time they retried.
+  // When two brokers invite each other at once, only one may accept. Otherwise both would give way, and would do so
+  // again at each retry.
   const bool we_go_first =
       placement_.revision ? placement_.primary == context_.cluster.self : context_.cluster.self < from.peer;
   if (learner_ && learner() == from.peer && we_go_first) return false;
@@ -159,13 +166,13 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
 
 void Replica::on(Link from, const Invite& invite) {
   if (!may_accept(from, invite)) return peers_.send(from, Unpair{id(), invite.replication_id, placement_});
-  dismiss_learner();
+  drop_learner();
   if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.clock.now, context_.settings.heartbeat);
   if (follower()) peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
   if (invite.forced) proposal_tokens_.clear();
   // Trust that rests only on an operator's order ends when we give way to another source.
   const bool trusted = is_trusted() && !forced_reset_count();
-  enter<Following>(Cause::invited, copy_, from, invite, is_party_, trusted);
+  enter<Following>(Cause::invited, storage_, from, invite, is_same_process_, trusted);
 }
 
 void Replica::on(Link from, const Begin& begin) {
@@ -176,11 +183,11 @@ void Replica::on(Link from, const Begin& begin) {
     if (begin.head > kFirstEntry) notice("snapshot_installed");
   }
   follower()->on(begin);
-  if (begin.from_snapshot && !follower()->is_in_step()) proposal_tokens_.clear();
+  if (begin.from_snapshot && !follower()->is_in_sync()) proposal_tokens_.clear();
 }
 
 Error Replica::force(bool empty) {
-  hear(placements_.of(id()));
+  learn_placement(placements_.of(id()));
   if (is_leading() || follower() || proposal_ || (is_trusted() && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
   if (!empty && (!local_log().is_complete() ||
@@ -189,11 +196,12 @@ Error Replica::force(bool empty) {
   enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + empty;
   proposal_tokens_.clear();
   if (empty) {
-    // Beginning above everything that ever was makes every cursor into the old log fall in the trimmed part.
+    // The new log begins above every offset of the old one, so a reader of the old log finds that its place has been
+    // trimmed.
     const Offset fresh = offset_at(std::max(placement_.epoch, epoch_of(local_log().head())) + 1, 0);
     local_log().trim(fresh);
     local_log().note_saved(fresh);
-    copy_.install_snapshot(fresh);
+    storage_.install_snapshot(fresh);
   }
   notice("recovery_forced", empty ? "from nothing" : "from this copy");
   return {};

@@ -33,7 +33,7 @@ struct Founding {};
 /// We are not trusted and nobody replicates to us: we have restarted, or have been replaced. We report what our disk
 /// holds until we are invited, are told to discard the copy, or find that it is the better of the two.
 struct Waiting {
-  Instant next_offer;
+  Instant next_report;
 };
 
 /// We are trusted, but neither lead nor follow. Unless the partner invites us soon, we find a learner and propose to
@@ -46,8 +46,9 @@ struct TakingOver {
 
 /// A source replicates to us, as its backup or as its learner.
 struct Following {
-  Following(Copy& copy, Link link, const replication::Invite& invite, bool is_party, bool is_trusted)
-      : follower(copy, link, invite, is_party), is_trusted(is_trusted) {}
+  Following(ReplicaStorage& storage, Link link, const replication::Invite& invite, bool is_same_process,
+            bool is_trusted)
+      : follower(storage, link, invite, is_same_process), is_trusted(is_trusted) {}
 
   Follower follower;
   bool is_trusted;
@@ -66,11 +67,11 @@ struct Leading {
     Instant began;
   };
 
-  explicit Leading(Copy& copy) : commits(copy) {}
+  explicit Leading(ReplicaStorage& storage) : commits(storage) {}
 
   CommitTracker commits;               ///< Only this lasts from one epoch to the next.
   std::unique_ptr<Replicator> backup;  ///< Null while we have no pairing with the placement's backup.
-  Instant partnered_at;                ///< When the epoch began, or the pairing with the backup last ended.
+  Instant backup_changed_at;           ///< When the epoch began, or the pairing with the backup last ended.
   bool backup_was_complete = false;    ///< The backup has had the log's whole history at some time in this epoch.
   bool backup_restarted = false;       ///< Another process has answered in its place, and counts as a learner.
   std::optional<Handover> handover;

@@ -6,7 +6,8 @@ constexpr Duration kPauseBetweenChunks = 2ms;
 
 void SegmentCleaner::work() {
   if (journal_.space().sparse.empty() || context_.clock.now < next_chunk_) return;
-  // The copies must not crowd new entries out of the disk. The end of the flush brings another turn.
+  // Wait while much is unflushed, so that the copies do not delay new entries. There will be another turn when the
+  // flush ends.
   const std::uint64_t chunk_bytes = context_.settings.chunk_bytes;
   if (journal_.unflushed_bytes() > 8 * chunk_bytes) return;
   next_chunk_ = context_.clock.now + kPauseBetweenChunks;

@@ -9,8 +9,8 @@ namespace weir {
 /// Only fetched history makes segments sparse. It lies in the journal newest first, among the entries that were
 /// appended meanwhile, so trimming its oldest part leaves a few newer entries in each segment that it took.
 ///
-/// Each Copy owns one. A crash at any moment loses nothing: the journal removes a segment only once the copies are on
-/// disk, and a restart keeps one of each pair that it finds.
+/// Each ReplicaStorage owns one. A crash at any moment loses nothing: the journal removes a segment only once the
+/// copies are on disk, and a restart keeps one of each pair that it finds.
 class SegmentCleaner {
  public:
   SegmentCleaner(Context& context, Journal& journal, LocalLog& local_log)

@@ -29,7 +29,7 @@ TEST(ShrinkDetector, MeasuresOnePartAtATime) {
   EXPECT_TRUE(detector.has_shrunk({}, state, 2, 1000));
 }
 
-TEST(ShrinkDetector, StopsAtTheHalfAndWaitsForBothARestAndAChange) {
+TEST(ShrinkDetector, StopsAtTheHalfAndWaitsForBothAPauseAndAChange) {
   ShrinkDetector detector(1s);
   Parts state;
   state.count = 10;

@@ -11,7 +11,8 @@ namespace weir {
 /// in the end one of them has long enough however far away it is. The lock always runs out, because its holder may be
 /// the one that cannot reach the directory.
 ///
-/// A Replica has one for each placement. It affects only who may be followed when, and no promise rests on it.
+/// A Replica owns one, and resets it for each new placement. It affects only which invitations are accepted when, so
+/// safety does not depend on it.
 class SourceLock {
  public:
   bool is_held(Instant now) const { return now < held_until_; }

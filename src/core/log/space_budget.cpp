@@ -9,7 +9,7 @@ namespace {
 /// The margin holds the growth of this many ticks. Ending a session takes under half of that, even after a failover.
 constexpr std::size_t kTicksOfMargin = 60;
 /// Within this many ticks the disk reports the space of a removed segment, and logs begin to move off a full disk.
-constexpr std::size_t kTicksOfDoubt = 3;
+constexpr std::size_t kTicksToSettle = 3;
 /// A segment is sparse once one part in so many is gaps. So at most three bytes are copied for each that is freed.
 constexpr std::uint64_t kPartsForOneGap = 4;
 /// Some file systems report no limit at all, and the sums here must not overflow.
@@ -65,10 +65,11 @@ std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
 }
 
 std::uint64_t SpaceBudget::room_to_plan_for() const {
-  const auto recent_end = readings_.begin() + std::min<std::size_t>(kTicksOfDoubt + 1, readings_.size());
+  const auto recent_end = readings_.begin() + std::min<std::size_t>(kTicksToSettle + 1, readings_.size());
   const std::uint64_t latest = readings_.front().room;
   const std::uint64_t best = std::ranges::max_element(readings_.begin(), recent_end, {}, &Reading::room)->room;
-  // Publishes are refused already, so it is worth a moment to see whether the logs move away at no session's cost.
+  // Publishes are refused already, so it is worth waiting a moment to see whether the logs move away before any session
+  // is ended.
   if (latest <= bytes_) return best;
   return std::min(best, latest + removed_ - std::prev(recent_end)->removed);
 }

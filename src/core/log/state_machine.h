@@ -9,7 +9,8 @@
 
 namespace weir {
 
-/// What a log's entries add up to. Every copy applies each entry as it is appended, before it is committed.
+/// The state that results from applying a log's entries in order. Each ReplicaStorage owns one, and applies each entry
+/// as it is appended, before it is committed.
 ///
 /// The state may be too large to write out or read in one turn, so a snapshot of it is a series of small parts. Entries
 /// go on being applied between one part and the next, and each of those joins the series too. A new machine that reads
@@ -24,7 +25,7 @@ class StateMachine {
   };
 
   virtual ~StateMachine() = default;
-  /// Another of the same kind, in the state of a new log.
+  /// Returns a state machine of the same kind, in the state of a new log.
   virtual std::unique_ptr<StateMachine> make_empty() const = 0;
   virtual void apply(Offset offset, Bytes entry) = 0;
 
@@ -34,8 +35,8 @@ class StateMachine {
   virtual void write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const = 0;
   /// Takes the next of those parts and entries: any number of them, but only whole ones.
   virtual void read_snapshot(Bytes parts) = 0;
-  /// A part may be large all the same. If read_snapshot() could take a start of `parts` by itself, this gives the
-  /// length of the shortest such start that has at least `bytes`.
+  /// Says where a large part may be split. Returns the length of the shortest prefix of `parts` that has at least
+  /// `bytes` and that read_snapshot() could take by itself, or the whole length if there is none.
   virtual std::size_t divide_snapshot(Bytes parts, std::size_t /*bytes*/) const { return parts.size(); }
 };
 

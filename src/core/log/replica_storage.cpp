@@ -1,0 +1,131 @@
+#include "core/log/replica_storage.h"
+
+#include "base/check.h"
+
+namespace weir {
+
+ReplicaStorage::ReplicaStorage(LogServices& services, LogId id, std::unique_ptr<LocalLog> found,
+                               std::unique_ptr<StateMachine> state_machine)
+    : services_(services),
+      id_(id),
+      local_log_(found ? std::move(found) : std::make_unique<LocalLog>(services.journal, id)),
+      state_machine_(std::move(state_machine)),
+      flushed_(local_log_->head()) {
+  state_machine_->read_snapshot(local_log_->stored_snapshot());
+  for (auto entry = local_log_->after(local_log_->snapshot_offset()); entry != local_log_->end(); ++entry)
+    state_machine_->apply(entry->offset, local_log_->body(*entry));
+}
+
+void ReplicaStorage::append(Offset offset, Bytes body) {
+  WEIR_CHECK(!incoming_);
+  local_log_->append(offset, body);
+  state_machine_->apply(offset, body);
+  if (draft_) state_machine_->write_snapshot_entry(draft_->bytes, offset, body);
+  unflushed_.emplace_back(offset, services_.journal.written());
+}
+
+void ReplicaStorage::receive_snapshot(Bytes parts) {
+  if (!incoming_) {
+    draft_.reset();
+    local_log_->abandon_draft();
+    incoming_ = state_machine_->make_empty();
+  }
+  incoming_->read_snapshot(parts);
+  add_to_draft(parts);
+}
+
+void ReplicaStorage::install_snapshot(Offset offset) {
+  if (incoming_) {
+    local_log_->end_draft(offset);
+    state_machine_ = std::move(incoming_);
+  } else {
+    draft_.reset();
+    local_log_->abandon_draft();
+    local_log_->write_snapshot(offset, {});
+    state_machine_ = state_machine_->make_empty();
+  }
+  complete_at_.reset();
+  flushed_ = 0;
+  unflushed_ = {{offset, services_.journal.written()}};
+}
+
+void ReplicaStorage::abandon_incoming_snapshot() {
+  if (!incoming_) return;
+  incoming_.reset();
+  local_log_->abandon_draft();
+}
+
+void ReplicaStorage::discard() {
+  WEIR_CHECK(!incoming_);
+  local_log_->discard();
+  state_machine_ = state_machine_->make_empty();
+  draft_.reset();
+  complete_at_.reset();
+  flushed_ = 0;
+  unflushed_.clear();
+}
+
+void ReplicaStorage::work() {
+  const Context& context = services_.context;
+  for (; !unflushed_.empty() && unflushed_.front().second <= services_.journal.flushed(); unflushed_.pop_front())
+    flushed_ = unflushed_.front().first;
+  WEIR_CHECK(flushed_ <= local_log_->head());
+  WEIR_CHECK(!complete_at_ || local_log_->is_complete());
+  if (!complete_at_ && local_log_->is_complete()) {
+    if (local_log_->start() > local_log_->trimmed_on_disk())
+      local_log_->write_trimmed();  // Otherwise a restart would take the trimmed entries for a hole.
+    complete_at_ = services_.journal.written();
+  }
+  // A partner that reconnects is sent the unsaved entries at once, and that must not have to wait for the disk.
+  local_log_->evict(context.cluster.membership.is_stream(id_) ? context.settings.cache_bytes : 0,
+                    2 * context.settings.unsaved_bytes);
+  if (context.cluster.membership.is_stream(id_)) assess_shortage();
+  // A draft's first part must be written in the turn that begins it, before any entry joins it.
+  if (context.clock.priority.events_first() || incoming_) return;
+  if (context.clock.housekeeping && !draft_ && wants_snapshot()) draft_ = Draft{};
+  if (draft_) compact();
+  cleaner_.work();
+}
+
+bool ReplicaStorage::wants_snapshot() {
+  const Context& context = services_.context;
+  if (local_log_->wants_snapshot(context.settings.segment_bytes)) return true;
+  // Measuring takes time, so it is done only for a snapshot that is large beside the room that is left.
+  constexpr std::uint64_t kShareOfRoom = 16;
+  const std::size_t stored = local_log_->snapshot_bytes();
+  return stored > context.settings.segment_bytes && stored > services_.journal.spare_bytes() / kShareOfRoom &&
+         shrink_detector_.has_shrunk(context.clock.now, *state_machine_, local_log_->head(), stored);
+}
+
+/// This runs before the log releases any more entries. Otherwise it would ask again for bytes that it has freed since
+/// the assessment.
+void ReplicaStorage::assess_shortage() {
+  if (assessed_ == services_.journal.assessments()) return;
+  assessed_ = services_.journal.assessments();
+  const SpaceBudget::Assessment& space = services_.journal.space();
+  shortage_ = {local_log_->trim_to_free(space.remove_soon), local_log_->trim_to_free(space.remove_now)};
+  if (shortage_.trim_soon) shortage_.used_percent = space.used_percent;
+}
+
+void ReplicaStorage::compact() {
+  Context& context = services_.context;
+  if (!context.clock.due(draft_->next_part)) return;
+  draft_->next_part = context.clock.now + 4ms;
+  context.clock.wake_at(draft_->next_part);
+  if (!draft_->is_whole) draft_->is_whole = state_machine_->write_snapshot_part(draft_->bytes, draft_->cursor);
+  add_to_draft(draft_->bytes.view());
+  draft_->bytes.clear();
+  if (!draft_->is_whole) return;
+  // Wait if a power cut could keep the snapshot but lose an entry below it. That would leave a hole in a copy that we
+  // have reported as complete.
+  if (!unflushed_.empty() && services_.journal.could_overtake(unflushed_.front().second)) return;
+  local_log_->end_draft(local_log_->head());
+  draft_.reset();
+}
+
+void ReplicaStorage::add_to_draft(Bytes parts) {
+  const std::size_t chunk = services_.context.settings.chunk_bytes;
+  for (std::size_t at = 0; at < parts.size(); at += chunk) local_log_->add_to_draft(parts.substr(at, chunk));
+}
+
+}  // namespace weir
