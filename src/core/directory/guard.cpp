@@ -15,7 +15,7 @@ Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std
       runtime_(std::move(runtime)),
       names_(std::move(names)),
       local_(journal),
-      poll_(context, peers, local_),
+      poll_(context.settings, context.clock, peers, local_),
       keeper_(context, peers) {
   peers_.on_known_write = [this](const KnownWrite& theirs, Store::Revision confirmed) {
     on_peers_known_write(theirs, confirmed);

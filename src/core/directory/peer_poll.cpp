@@ -5,7 +5,7 @@ namespace weir::directory {
 void PeerPoll::begin(Purpose purpose) {
   ++number_;
   purpose_ = purpose;
-  began_ = context_.clock.now;
+  began_ = clock_.now;
   asked_.clear();
 }
 
@@ -14,7 +14,7 @@ void PeerPoll::ask(const Witnesses& witnesses) {
   for (const BrokerId broker : witnesses.all()) {
     if (has_replied(broker)) continue;
     // Usually enough reply without the few that cannot be reached, so detours are a last resort.
-    const bool is_late = context_.clock.due(began_ + context_.settings.heartbeat);
+    const bool is_late = clock_.due(began_ + settings_.heartbeat);
     const Link link = is_late ? peers_.reach_by_any_path(broker) : peers_.reach(broker);
     if (!link || asked_[broker].link == link) continue;
     asked_[broker].link = link;
@@ -32,7 +32,7 @@ bool PeerPoll::on_frame(Link from, Bytes frame) {
     // A reply on another link may be meant for an earlier process of this broker, which used the same numbers.
     if (reply.number != number_ || asked_[from.peer].link != from) return;
     asked_[from.peer].has_replied = true;
-    context_.clock.wake_at(context_.clock.now);
+    clock_.wake_at(clock_.now);
   };
   return wire::dispatch<Query>(frame, on_query) || wire::dispatch<Reply>(frame, on_reply);
 }
@@ -52,7 +52,7 @@ bool PeerPoll::has_replied(BrokerId broker) const {
 }
 
 bool PeerPoll::has_enough_replies(const Witnesses& witnesses) const {
-  const PlantedBugs& planted = context_.settings.planted;
+  const PlantedBugs& planted = settings_.planted;
   const auto replied = [this](BrokerId broker) { return has_replied(broker); };
   if (purpose_ == Purpose::confirm) return planted.confirm_writes_alone || witnesses.can_confirm(replied);
   return planted.use_etcd_without_polling || witnesses.can_check(replied);

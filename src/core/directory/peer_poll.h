@@ -31,7 +31,8 @@ class PeerPoll {
     std::uint64_t number;
   };
 
-  PeerPoll(Context& context, Peers& peers, const LocalCopy& local) : context_(context), peers_(peers), local_(local) {}
+  PeerPoll(const Settings& settings, TurnClock& clock, Peers& peers, const LocalCopy& local)
+      : settings_(settings), clock_(clock), peers_(peers), local_(local) {}
 
   /// Begins a new poll, and forgets all replies so far.
   void begin(Purpose purpose);
@@ -41,7 +42,7 @@ class PeerPoll {
   void ask(const Witnesses& witnesses);
   bool has_enough_replies(const Witnesses& witnesses) const;
   /// Whether it has taken so long that an operator should be told.
-  bool is_overdue() const { return context_.clock.now - began_ >= context_.settings.settle; }
+  bool is_overdue() const { return clock_.now - began_ >= settings_.settle; }
   bool has_replied(BrokerId broker) const;
 
   /// Returns false if the frame is not part of a poll.
@@ -62,7 +63,8 @@ class PeerPoll {
     Journal::Mark after;
   };
 
-  Context& context_;
+  const Settings& settings_;
+  TurnClock& clock_;
   Peers& peers_;
   const LocalCopy& local_;
   std::uint64_t number_ = 1;
