@@ -42,7 +42,7 @@ class PeerPoll {
   void ask(const Witnesses& witnesses);
   bool has_enough_replies(const Witnesses& witnesses) const;
   /// Whether it has taken so long that an operator should be told.
-  bool is_overdue() const { return clock_.now - began_ >= settings_.settle; }
+  bool is_overdue() const { return clock_.now - began_ >= settings_.failback_delay; }
   bool has_replied(BrokerId broker) const;
 
   /// Returns false if the frame is not part of a poll.

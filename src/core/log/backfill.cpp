@@ -21,8 +21,8 @@ void Backfill::work(std::array<BrokerId, 2> holders) {
     std::swap(holders[0], holders[1]);
   for (const BrokerId holder : holders) {
     const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
-    const bool just_refused =
-        was_refused_by(holder) && services.context.clock.now - refusal->at < services.context.settings.silence;
+    const bool just_refused = was_refused_by(holder) &&
+                              services.context.clock.now - refusal->at < services.context.settings.heartbeat_timeout;
     if (holder == services.context.cluster.self || just_refused) continue;
     asked_ = services.peers.reach_by_any_path(holder);
     if (!asked_) continue;

@@ -53,7 +53,7 @@ Link HolderSelector::choose_replacement(Instant missing_since) {
   // Fall back on our own machine, so that the log can go on. The MovePlanner separates the copies again as soon as it
   // can.
   if (!link && (!can_reach_a_machine_besides(context_.cluster.self) ||
-                context_.clock.due(missing_since + 2 * context_.settings.silence)))
+                context_.clock.due(missing_since + 2 * context_.settings.heartbeat_timeout)))
     link = first_replacement(on_our_machine, missing_since);
   // holders() leaves out draining brokers, but one of those is better than no partner at all.
   const auto is_down = [this](BrokerId holder) { return holder == context_.cluster.self || peers_.is_down(holder); };

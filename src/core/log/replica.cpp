@@ -157,7 +157,7 @@ void Replica::drop_learner() {
 bool Replica::directory_is_answering() {
   const Instant read_at = placements_.read_at(id());
   const bool is_since_change = read_at >= std::max(changed_at_, learner_added_at_);
-  const Duration age = context_.clock.now - read_at, lifetime = 4 * context_.settings.silence;
+  const Duration age = context_.clock.now - read_at, lifetime = 4 * context_.settings.heartbeat_timeout;
   // Begin the next read before this one expires, so that the answer stays true while we wait for a distant learner or
   // directory.
   if (!is_since_change || age > lifetime / 2) placements_.refresh(id());

@@ -43,7 +43,7 @@ bool Replica::is_stuck_without_backup() const {
   // election in etcd.
   const Settings& settings = context_.settings;
   const Duration patience =
-      learner_ && learner_->replicator->is_in_sync() ? 4 * settings.silence : 2 * settings.heartbeat;
+      learner_ && learner_->replicator->is_in_sync() ? 4 * settings.heartbeat_timeout : 2 * settings.heartbeat;
   return !backup() && context_.clock.now - leading().backup_changed_at > patience;
 }
 

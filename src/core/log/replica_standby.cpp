@@ -22,7 +22,7 @@ void Replica::stand_by() {
   if (auto* following = std::get_if<Following>(&state_)) return follow(*following);
 
   // We have no source to tell us when the placement changes, so we poll the directory.
-  if (placements_.read_at(id()) < std::max(changed_at_, context_.clock.now - context_.settings.silence))
+  if (placements_.read_at(id()) < std::max(changed_at_, context_.clock.now - context_.settings.heartbeat_timeout))
     placements_.refresh(id());
   if (proposal_) return;
   if (const auto* taking_over = std::get_if<TakingOver>(&state_)) return take_over(*taking_over);
@@ -64,7 +64,8 @@ void Replica::take_over(const TakingOver& taking_over) {
   const bool partner_may_lead = placement_.names(context_.cluster.self) && !taking_over.partner_restarted &&
                                 !taking_over.forced_reset_count &&
                                 (peers_.reach(partner) || peers_.is_being_recalled(partner));
-  if (!partner_may_lead || context_.clock.due(changed_at_ + context_.settings.silence)) add_replacement_as_learner();
+  if (!partner_may_lead || context_.clock.due(changed_at_ + context_.settings.heartbeat_timeout))
+    add_replacement_as_learner();
 }
 
 void Replica::found_log() {
@@ -81,12 +82,13 @@ void Replica::found_log() {
            selector_.is_worth_leaving(context_.cluster.self, founder);
   };
   if (std::ranges::any_of(founders, is_faster)) return drop_learner();
-  if (learner_ || !is_new || !context_.clock.due(std::max(next_invite_, changed_at_ + rank * context_.settings.settle)))
+  if (learner_ || !is_new ||
+      !context_.clock.due(std::max(next_invite_, changed_at_ + rank * context_.settings.failback_delay)))
     return;
   if (!local_log().is_complete()) storage_.discard();  // Another founder had sent us part of its copy.
   if (local_log().head() == 0) storage_.append(kFirstEntry, {});
   // Brokers start at slightly different times. Waiting for the right backup saves moving it later.
-  if (rank == 0 && choices.size() > 1 && context_.clock.now < changed_at_ + context_.settings.settle)
+  if (rank == 0 && choices.size() > 1 && context_.clock.now < changed_at_ + context_.settings.failback_delay)
     return add_learner(choices[1]);
   add_replacement_as_learner();
 }
