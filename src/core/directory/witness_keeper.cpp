@@ -73,6 +73,11 @@ std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& curr
   return choice;
 }
 
+bool WitnessKeeper::should_abandon_replacement(const Witnesses& witnesses) {
+  return !witnesses.current.can_confirm([this](BrokerId broker) { return !is_lost(broker); }) &&
+         witnesses.former.can_confirm([this](BrokerId broker) { return is_fit(broker); });
+}
+
 /// Whether to replace the set now. A lost witness may soon be back, while the new set may tolerate fewer failures.
 bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& choice) {
   const Membership& membership = context_.cluster.membership;
