@@ -83,6 +83,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [status.md](status.md) | What `weir status` proves | Stands |
 | [settings.md](settings.md) | The ranges of settings | Stands |
 | [names.md](names.md) | Plain names, with the old and new words | Stands |
+| [edge-parts.md](edge-parts.md) | The parts of the edge, and who owns which state | Stands |
 
 ## Measurements
 
