@@ -5,7 +5,7 @@
 
 namespace weir {
 namespace {
-/// A few hundred changes, which take a fraction of a millisecond to read.
+/// This is a few hundred changes, which take a fraction of a millisecond to read.
 constexpr std::size_t kMostUnreadBytes = 48 << 10;
 }  // namespace
 
@@ -44,15 +44,20 @@ void SessionTable::apply(Session& session, const Erased&) {
   sessions_.erase(Number{session.number});
 }
 
-/// Asking for all the sessions first overlaps the waits.
+/// Prefetching all the sessions first lets their cache misses overlap.
 void SessionTable::prefetch_sessions(Bytes notes) {
   std::vector<const Session*> changed;
   const Session* last = nullptr;
   for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;) {
-    if (last && note.starts_with(static_cast<char>(Note::put))) changed.push_back(std::exchange(last, nullptr));
+    if (last && note.starts_with(static_cast<char>(Note::put))) {
+      changed.push_back(last);
+      last = nullptr;
+    }
     wire::dispatch<Reached>(note, [&](const Reached& reached) {
-      if (const auto found = by_number_.find(reached.session); found != by_number_.end())
-        prefetch(last = found->second, sizeof(OffsetVector) + sizeof(Outcomes) + sizeof(Selectors));
+      const auto found = by_number_.find(reached.session);
+      if (found == by_number_.end()) return;
+      last = found->second;
+      prefetch(last, sizeof(OffsetVector) + sizeof(Outcomes) + sizeof(Selectors));
     });
   }
   for (const Session* session : changed) session->selectors.prefetch();
@@ -64,14 +69,18 @@ void SessionTable::read(Bytes notes) {
         note, [this](const auto& read) { apply(read); });
 }
 
-/// Reading what is queued changes nothing that a caller could tell, and no session table is itself a constant.
+/// The const_cast is safe: applying the queued entries changes nothing that a caller could tell, and no session table
+/// is defined as const.
 const SessionTable& SessionTable::current() const {
   if (unread_.empty()) return *this;
   SessionTable& self = const_cast<SessionTable&>(*this);
   self.prefetch_sessions(unread_.view());
   self.read(unread_.view());
   WEIR_CHECK(by_number_.size() == sessions_.size());
-  unread_.capacity() > 4 * kMostUnreadBytes ? self.unread_.release() : self.unread_.clear();
+  if (unread_.capacity() > 4 * kMostUnreadBytes)
+    self.unread_.release();
+  else
+    self.unread_.clear();
   return *this;
 }
 
@@ -90,7 +99,7 @@ std::size_t SessionTable::divide_snapshot(Bytes parts, std::size_t bytes) const 
 
 void SessionTable::restate(Buffer& out, const Session& session) {
   const Number number = session.number;
-  wire::write(out, Erased{number});  // Whatever the entries within a snapshot have made of it so far.
+  wire::write(out, Erased{number});  // This discards whatever entries within the snapshot have built of it.
   wire::write(out, Claimed{number, session.name, session.instance, session.binding, session.entitlement});
   wire::write(out, Took{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
@@ -121,7 +130,8 @@ bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
   constexpr std::size_t kSessions = 8, kBytes = 32 << 10;
   auto next = sessions().lower_bound(cursor.number);
   for (std::size_t count = 0, end = out.size() + kBytes; next != sessions_.end(); ++next) {
-    if (std::exchange(cursor.number, next->first) != next->first) cursor.item.reset();
+    if (cursor.number != next->first) cursor.item.reset();
+    cursor.number = next->first;
     if (count++ == kSessions || out.size() > end) return false;
     if (!cursor.item) restate(out, next->second);
     cursor.item =

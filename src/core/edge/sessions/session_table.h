@@ -11,18 +11,20 @@
 
 namespace weir {
 
-/// What a session group's log adds up to: each session's filters, and the cut up to which it has confirmed.
-/// An entry is a run of notes, which take effect together. A snapshot is simply the notes that would rebuild it.
+/// The state machine of a session group's log. It holds a record for each session: its filters, and the offsets up to
+/// which its client has confirmed. Each Replica of the log owns one. A log entry is a sequence of notes, which take
+/// effect together, and a snapshot is the notes that would rebuild the table.
 ///
-/// Entries are small, and by the time one arrives all that it touches has left the cache. So they are only queued, and
-/// are read many at a time, or when somebody looks. A Session is up to date when it is handed out, and not for longer.
+/// Entries are small, and by the time one arrives all that it touches has left the cache. They are therefore queued,
+/// and applied many at a time or when the table is read. A record is up to date when it is returned, but not for
+/// longer.
 class SessionTable : public StateMachine {
  public:
   using Number = std::uint32_t;
 
   struct Session {
-    // What a change touches comes first.
-    OffsetVector cursor;  ///< Null until its first change: before that it is owed nothing.
+    // The fields that a change touches come first, so that they can be prefetched together.
+    OffsetVector cursor;  ///< Its confirmed offsets. Null until its first change, before which it is owed nothing.
     Outcomes outcomes;
     Selectors selectors;
 
@@ -31,8 +33,8 @@ class SessionTable : public StateMachine {
     std::uint64_t instance = 0;
     std::uint64_t binding = 0;      ///< The revision of the directory's binding from the name to this group.
     std::uint64_t entitlement = 0;  ///< The version of its tenant's entitlement under which it was made.
-    Code ended = Code::ok;          ///< If not ok, this is a tombstone, kept so that the gap can never pass unnoticed.
-    Cost cost;  ///< Of all its filters, so that its tenant is charged for them without their being compiled.
+    Code ended = Code::ok;          ///< If not ok, this is a tombstone, kept so that its client is told of the loss.
+    Cost cost;  ///< The cost of all its filters, so that its tenant can be charged without compiling them.
     std::uint32_t failed_loads = 0;  ///< Attempts in a row to load it that were begun and not ended. See Quarantine.
     bool is_reported = false;        ///< A broker has crashed or hung in one of its filters.
   };
@@ -59,7 +61,7 @@ class SessionTable : public StateMachine {
     Bytes name;
     std::uint64_t instance, binding, entitlement;
   };
-  /// Sets the cut that the following Reached notes mean.
+  /// Sets the offsets that the following Reached notes refer to.
   struct At {
     static constexpr auto kType = Note::at;
     Offsets offset_vector;
@@ -98,7 +100,7 @@ class SessionTable : public StateMachine {
     static constexpr auto kType = Note::erased;
     Number session;
   };
-  /// In the same entry as the changes that altered it.
+  /// The cost of the session's filters. It is written in the same entry as the changes that altered it.
   struct Charged {
     static constexpr auto kType = Note::charged;
     Number session;
@@ -128,7 +130,7 @@ class SessionTable : public StateMachine {
   std::size_t divide_snapshot(Bytes parts, std::size_t bytes) const override;
 
  private:
-  /// All but its filters.
+  /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
   /// Writes some of its filters, from the id `first` on. Returns the id to go on from, if any are left.
   static std::optional<wire::SubscriptionId> restate_filters(Buffer& out, const Session& session,
