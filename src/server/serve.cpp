@@ -22,40 +22,40 @@
 namespace weir::server {
 namespace {
 
-/// What can be refused to a broker, and so is got before anything starts.
-struct Claims {
+/// The folder lock and the listening sockets. Acquiring them can fail, so it is done before anything starts.
+struct Resources {
   os::Descriptor folder, client, peer, http, stomp;
 };
 
-Result<Claims> claim(const Config& config) {
+Result<Resources> acquire_resources(const Config& config) {
   auto folder = os::lock_folder(config.data);
   if (!folder) return folder.error();
-  Claims claims{std::move(*folder)};
-  for (const auto& [service, socket] : {std::pair(Service::client, &claims.client),
-                                        {Service::peer, &claims.peer},
-                                        {Service::http, &claims.http},
-                                        {Service::stomp, &claims.stomp}}) {
+  Resources resources{std::move(*folder)};
+  for (const auto& [service, socket] : {std::pair(Service::client, &resources.client),
+                                        {Service::peer, &resources.peer},
+                                        {Service::http, &resources.http},
+                                        {Service::stomp, &resources.stomp}}) {
     auto listener = os::listen_on(address_of(service, {config.listen_host, config.broker.address.port}));
     if (!listener) return listener.error();
     *socket = std::move(*listener);
   }
-  return claims;
+  return resources;
 }
 
-/// A process that was killed a moment ago looks dead to its supervisor while its other threads hold its ports and
-/// folder.
-Result<Claims> claim_patiently(const Config& config) {
+/// Retries for a while, because a process that was just killed looks dead to its supervisor while its other threads
+/// still hold its ports and folder.
+Result<Resources> acquire_resources_with_retries(const Config& config) {
   const Instant give_up = Instant::clock::now() + 3s;
   for (;; std::this_thread::sleep_for(20ms)) {
-    auto claims = claim(config);
-    if (claims || Instant::clock::now() > give_up) return claims;
+    auto resources = acquire_resources(config);
+    if (resources || Instant::clock::now() > give_up) return resources;
   }
 }
 
 /// The gateway's share of the files that the process may have open.
 std::size_t files_for_stomp() { return os::raise_open_file_limit() / 4; }
 
-/// Those that are kept from the client port: for peers, HTTP, newcomers, the disk and etcd.
+/// The descriptors that clients may not use. They are for peers, HTTP, pending connections, the disk and etcd.
 std::size_t files_in_reserve() {
   return std::min<std::size_t>((os::raise_open_file_limit() - files_for_stomp()) / 2, 1024);
 }
@@ -67,15 +67,16 @@ net::TcpNetwork::Options network_options(const Tuning& tuning, const os::Descrip
           .most_connections = files - reserve,
           .more_for_peers = reserve * 5 / 16,
           .client_pace = 1us * tuning.client_pace_us,
-          .most_extra_client_rest = tuning.heartbeat * 2 / 3,  // Or clients might take it for silence.
+          .most_extra_client_rest = tuning.heartbeat * 2 / 3,  // Clients might take a longer gap for silence.
           .socket_writer_writes = tuning.socket_writer_writes,
           .most_unread_bytes = 2 * tuning.client_backlog_bytes,
           .tls = std::move(tls)};
 }
 
-/// A third is left for the logs' index, STOMP, the allocator's spare memory, the kernel's buffers and etcd. Where very
-/// many brokers share a machine, a few of them need far more than the rest, so a share is never less than one busy
-/// broker needs. A setting that is beyond what the process can really have would protect nothing, so it is lowered.
+/// Works out the broker's memory limit. A third of the available memory is left for the logs' index, STOMP, the
+/// allocator's spare memory, the kernel's buffers and etcd. When many brokers share a machine, a few need far more than
+/// the rest, so a share is never less than one busy broker needs. A configured limit above what the process can have
+/// would protect nothing, so it is lowered.
 Settings with_memory_limit(const Tuning& tuning) {
   constexpr std::uint64_t kLeastShare = 512 << 20;
   const std::uint64_t usable = os::available_memory() / 3 * 2;
@@ -86,7 +87,7 @@ Settings with_memory_limit(const Tuning& tuning) {
   return settings;
 }
 
-/// The gateway keeps its own limit. Shedding a tenant's native sessions for what another holds there would not help.
+/// The gateway's memory is excluded because it has its own limit, and shedding native sessions would not free it.
 std::uint64_t memory_besides_stomp(const gateway::Metrics& stomp) {
   const std::uint64_t all = os::memory_in_use();
   return all - std::min(all, stomp.held_bytes.load());
@@ -97,13 +98,13 @@ std::uint64_t memory_for_stomp(const Tuning& tuning) {
   return std::min(tuning.stomp_bytes, std::max(with_memory_limit(tuning).memory_limit / 4, kLeast));
 }
 
-/// Newcomers may have the files that established connections are not using, and a part of the reserve in any case.
+/// Pending connections may use the descriptors that established ones are not using, and an eighth of the reserve.
 accept::Acceptor::Options acceptor_options(const net::TcpNetwork& network, const gateway::Metrics& stomp) {
-  static constexpr std::size_t kMostNewcomers = 32'768;
+  static constexpr std::size_t kMostPending = 32'768;
   const std::size_t reserve = files_in_reserve(), shared = os::raise_open_file_limit() - reserve;
   return {.capacity = [&network, &stomp, reserve, shared] {
     const std::size_t in_use = network.connections() + stomp.descriptors;
-    return std::min(shared - std::min(shared, in_use) + reserve / 8, kMostNewcomers);
+    return std::min(shared - std::min(shared, in_use) + reserve / 8, kMostPending);
   }};
 }
 
@@ -126,7 +127,8 @@ BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, 
           .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
 }
 
-/// It calls from the address that the broker does, so that a firewall treats the two alike.
+/// Options for a native client inside this process. It uses the broker's source address, so that a firewall treats the
+/// two alike.
 ClientOptions as_own_client(const Config& config, const net::TcpNetwork::Options& network) {
   return {.servers = {config.broker.address.text()},
           .ca = config.security ? config.security->files.authority : "",
@@ -153,27 +155,29 @@ CrashReporter::Options reporter_options(const Tuning& tuning, const net::TcpNetw
           .hang = std::max<Duration>(tuning.heartbeat_timeout, 500ms),
           .stall = tuning.heartbeat_timeout / 8,
           .source = network.source,
-          .tls = network.tls.as_caller};
+          .tls = network.tls.as_client};
 }
 
-/// A Broker joined to real sockets, files and etcd. The loop comes first because all the threads post to it.
-class Runtime final : public loop::Protocol {
+/// Connects a Broker to real sockets, files and etcd, and owns them all. The loop is declared first, and so is
+/// destroyed last, because the other members' threads post to it.
+class BrokerProcess final : public loop::Protocol {
  public:
-  Runtime(const Config& config, Claims claims, const net::TcpNetwork::Options& network,
-          std::optional<std::uint64_t> cluster)
+  BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
+                std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
-        disk_(std::move(claims.folder), {loop_.bell(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
+        disk_(std::move(resources.folder),
+              {loop_.event_fd(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
-                std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_caller, random_number()}),
+                std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_client, random_number()}),
         broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
                                store_),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config.tuning, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config, network)),
-        http_(std::bind_front(&Runtime::answer_http, this)),
-        gateway_(gateway_options(config, network, std::bind_front(&Runtime::authenticate, this)), stomp_metrics_),
-        acceptor_(listeners(claims, network.tls), acceptor_options(loop_.network(), stomp_metrics_),
+        http_(std::bind_front(&BrokerProcess::answer_http, this)),
+        gateway_(gateway_options(config, network, std::bind_front(&BrokerProcess::authenticate, this)), stomp_metrics_),
+        acceptor_(listeners(resources, network.tls), acceptor_options(loop_.network(), stomp_metrics_),
                   acceptor_metrics_) {}
 
   loop::EventLoop& loop() { return loop_; }
@@ -193,35 +197,35 @@ class Runtime final : public loop::Protocol {
   void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }
 
  private:
-  std::vector<accept::Listener> listeners(Claims& claims, const net::TlsContexts& tls) {
+  std::vector<accept::Listener> listeners(Resources& resources, const net::TlsContexts& tls) {
     std::vector<accept::Listener> all;
-    all.push_back(loop_.network().listener(std::move(claims.peer), Port::peer));
-    all.push_back(loop_.network().listener(std::move(claims.client), Port::client));
-    all.push_back(gateway_.listener(std::move(claims.stomp)));
-    all.push_back(http_.listener(std::move(claims.http), tls.for_clients));
+    all.push_back(loop_.network().listener(std::move(resources.peer), Port::peer));
+    all.push_back(loop_.network().listener(std::move(resources.client), Port::client));
+    all.push_back(gateway_.listener(std::move(resources.stomp)));
+    all.push_back(http_.listener(std::move(resources.http), tls.for_clients));
     return all;
   }
 
-  /// From the HTTP server's thread. The request is never copied, since a stranger may have made it large.
+  /// Runs on the HTTP server's thread. The request is never copied, since an unauthenticated client may have made it
+  /// large.
   void answer_http(http::Server::Request request, http::Server::Respond respond) {
     loop_.post([this, respond, shared = std::make_shared<const http::Server::Request>(std::move(request))] {
       endpoints_.answer(shared, respond);
     });
   }
 
-  /// From the gateway's thread.
-  void authenticate(std::string credential, std::function<void()> on_seen, std::function<void(Error)> verdict) {
+  /// Runs on the gateway's thread.
+  void authenticate(std::string credential, std::function<void()> on_started, std::function<void(Error)> done) {
     loop_.post([=, this] {
-      on_seen();
-      broker_.authenticate(credential,
-                           [verdict](Result<Rights> rights) { verdict(rights ? Error{} : rights.error()); });
+      on_started();
+      broker_.authenticate(credential, [done](Result<Rights> rights) { done(rights ? Error{} : rights.error()); });
     });
   }
 
   directory::Runtime runtime_for_directory(const Config& config, std::optional<std::uint64_t> labelled) {
     const auto label = [&config, labelled](std::uint64_t cluster) {
       if (labelled) return;
-      // A full disk is no reason to stay away. The next start tries again.
+      // The broker can run without a label, as when the disk is full. The next start tries again.
       if (const auto error = disk::write_label(config.data, {.cluster = cluster, .broker = config.broker.name}))
         os::log("folder_unlabelled", error->message);
     };
@@ -253,7 +257,7 @@ class Runtime final : public loop::Protocol {
 
 std::atomic<loop::EventLoop*> running_loop;
 
-/// A broker recovers from any kind of exit, so stopping in good order is a courtesy that gets only a short time.
+/// A broker recovers from any kind of exit, so an orderly stop gets only two seconds. A second signal exits at once.
 void on_stop_signal(int) {
   loop::EventLoop* loop = running_loop.exchange(nullptr);
   if (!loop) _exit(0);
@@ -261,41 +265,42 @@ void on_stop_signal(int) {
   alarm(2);
 }
 
-enum class Ending { stopped, restart };
+enum class ExitReason { stopped, restart };
 
-Result<Ending> run_broker(const Config& config, const net::TlsContexts& tls) {
-  auto claims = claim_patiently(config);
-  if (!claims) return claims.error();
+Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls) {
+  auto resources = acquire_resources_with_retries(config);
+  if (!resources) return resources.error();
   const auto cluster = disk::check_label(config.data, config.broker.name);
   if (!cluster) return cluster.error();
-  const net::TcpNetwork::Options network = network_options(config.tuning, claims->peer, tls);
-  const os::ExitHelper exit_helper(*claims->folder);  // No successor may load the folder while a write is under way.
+  const net::TcpNetwork::Options network = network_options(config.tuning, resources->peer, tls);
+  // It keeps the folder locked until any write in progress has ended.
+  const os::ExitHelper exit_helper(*resources->folder);
   const os::LoggingInBackground logging;
-  Runtime runtime(config, std::move(*claims), network, *cluster);
+  BrokerProcess process(config, std::move(*resources), network, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.broker.name,
                                  config.broker.site, network.most_connections, config.broker.address.text()));
   if (const std::uint64_t limit = with_memory_limit(config.tuning).memory_limit; limit < config.tuning.memory_limit)
     os::log("memory_limit_lowered", fmt::format("to {} MiB, two thirds of what this process may have", limit >> 20));
-  running_loop = &runtime.loop();
-  runtime.loop().run(runtime);
+  running_loop = &process.loop();
+  process.loop().run(process);
   const bool was_signalled = running_loop.exchange(nullptr) == nullptr;
   os::log("stopped", config.broker.name);
-  if (runtime.failure()) return *runtime.failure();
-  return runtime.must_restart() && !was_signalled ? Ending::restart : Ending::stopped;
+  if (process.failure()) return *process.failure();
+  return process.must_restart() && !was_signalled ? ExitReason::restart : ExitReason::stopped;
 }
 
 }  // namespace
 
 std::optional<Error> serve(const Config& config) {
   for (const int number : {SIGINT, SIGTERM, SIGALRM}) std::signal(number, on_stop_signal);
-  // Or a native client in this process, calling for a stranger with no credential, would use ours.
+  // Otherwise a native client that acts for a STOMP client without a credential would use the process's own.
   for (const char* variable : {"WEIR_CREDENTIAL", "WEIR_CA"}) unsetenv(variable);
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
   for (;;) {
-    const Result<Ending> ending = run_broker(config, *tls);
-    if (!ending) return ending.error();
-    if (*ending == Ending::stopped) return std::nullopt;
+    const Result<ExitReason> reason = run_broker(config, *tls);
+    if (!reason) return reason.error();
+    if (*reason == ExitReason::stopped) return std::nullopt;
   }
 }
 

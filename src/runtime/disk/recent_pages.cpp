@@ -25,7 +25,8 @@ std::vector<Write> RecentPages::take_writes() {
   while (page != pages_.begin() && std::prev(page)->taken < std::prev(page)->filled) --page;
   std::vector<Write> writes;
   for (; page != pages_.end(); ++page) {
-    const std::size_t from = std::exchange(page->taken, page->filled) / kBlockBytes * kBlockBytes;
+    const std::size_t from = page->taken / kBlockBytes * kBlockBytes;
+    page->taken = page->filled;
     const std::size_t to = (page->filled + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
     std::memset(page->memory->bytes + page->filled, 0, to - page->filled);
     if (writes.empty() || writes.back().segment != page->segment || writes.back().parts.size() == UIO_MAXIOV)
@@ -38,10 +39,10 @@ std::vector<Write> RecentPages::take_writes() {
 
 std::deque<RecentPages::Page>::const_iterator RecentPages::find(std::uint64_t segment,
                                                                 std::uint64_t byte_offset) const {
-  const auto place_of = [](const Page& page) { return std::pair(page.segment, page.byte_offset); };
-  const std::pair place(segment, byte_offset / kPageBytes * kPageBytes);
-  const auto page = std::ranges::lower_bound(pages_, place, {}, place_of);
-  return page != pages_.end() && place_of(*page) == place && !page->forgotten ? page : pages_.end();
+  const auto key_of = [](const Page& page) { return std::pair(page.segment, page.byte_offset); };
+  const std::pair key(segment, byte_offset / kPageBytes * kPageBytes);
+  const auto page = std::ranges::lower_bound(pages_, key, {}, key_of);
+  return page != pages_.end() && key_of(*page) == key && !page->forgotten ? page : pages_.end();
 }
 
 std::string RecentPages::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) const {

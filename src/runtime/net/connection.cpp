@@ -11,13 +11,17 @@ bool Connection::receive(Buffer& into, std::size_t most) {
     return count < 0 && errno == EAGAIN && !broken;
   }
   if (!tls) into.commit(count);
-  // A short read has emptied the socket, which saves asking again. But an end that came with the bytes is still there.
+  // A short read means that the socket is empty, which saves a system call to find that out. But if the other side has
+  // closed, one more read is needed to report the end of the stream.
   readable = static_cast<std::size_t>(count) == most || hung_up || broken;
   return true;
 }
 
 std::size_t Connection::send() {
-  if (broken) return output.clear(), 0;
+  if (broken) {
+    output.clear();
+    return 0;
+  }
   if (!writable || !has_to_send()) return 0;
   const ssize_t count = tls ? tls->send(*socket, output) : ::send(*socket, output.data(), output.size(), MSG_NOSIGNAL);
   if (count < 0 && (tls || errno != EAGAIN)) broken = readable = true;

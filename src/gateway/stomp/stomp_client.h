@@ -1,0 +1,92 @@
+#pragma once
+
+#include <memory>
+
+#include "client/core.h"
+#include "core/tenant/memory_reservation.h"
+#include "gateway/stomp/frame.h"
+#include "gateway/stomp/transport.h"
+
+namespace weir::stomp {
+
+/// One native client of the cluster. Destroying it drops its connections, as a crash would.
+class NativeClient {
+ public:
+  virtual ~NativeClient() = default;
+  /// This must be called whenever work is queued on a channel, so that a turn follows.
+  virtual void wake() = 0;
+  /// This also wakes the client.
+  virtual client::Core& core() = 0;
+  // These are as in client::Driver.
+  virtual std::size_t buffered_bytes() const { return 0; }
+  virtual std::size_t arriving_bytes() const { return 0; }
+  virtual std::size_t dedup_table_bytes() const { return 0; }
+  virtual void ask_before_reading(std::function<bool()> /*may_read*/) {}
+};
+
+/// The metrics that a ProtocolHandler increments.
+enum class Counter : std::uint8_t { event_taken, message_sent, error_sent };
+
+/// What a ProtocolHandler needs from outside itself. gateway::Connection implements it.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  /// Identifies the tenant, before any resources are spent on it. `done` may be called at once, or between turns.
+  virtual void authenticate(const std::string& /*credential*/, std::function<void(const Error&)> done) { done({}); }
+  /// Creates a native client, adding the cluster's address to `options`. Fails if there is no room for another.
+  virtual Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) = 0;
+  /// Asks for ProtocolHandler::advance() to be called soon.
+  virtual void wake() = 0;
+
+  /// Returns an error if the connection may not keep this many more bytes for its subscriptions.
+  virtual Error check_room_to_keep(std::size_t /*bytes*/) { return {}; }
+  /// While the tenant's buffers are full, its connections finish what they have begun, and take in little else.
+  virtual bool are_buffers_full() const { return false; }
+
+  virtual void count(Counter) {}
+
+  /// Lends a publisher's name to a client that has no `client-id`. Names are reused because the cluster remembers each.
+  virtual std::string borrow_name() = 0;
+  virtual void return_name(std::string name) = 0;
+};
+
+/// A frame's `receipt` header.
+using Receipt = std::optional<std::string>;
+
+Frame error_frame(const Error& error, Version version, const Receipt& receipt = {});
+
+/// A receipt that waits for the cluster's answer.
+struct PendingReceipt {
+  Receipt receipt;
+  MemoryReservation reservation;
+};
+
+/// What is known about one STOMP client, and the means of replying to it. ProtocolHandler owns it and shares it with
+/// its Subscriptions and SessionAdapters. Only the first failure is kept.
+class StompClient {
+ public:
+  explicit StompClient(Environment& environment) : environment(environment) {}
+
+  Result<std::unique_ptr<NativeClient>> dial(std::function<void(Checkpoint)> on_checkpoint = {});
+
+  void send(Bytes frame);
+  PendingReceipt reserve_receipt(Receipt receipt);
+  /// Sends a RECEIPT if the code is `ok` and one was asked for. Any other code fails the connection.
+  void answer(const Receipt& receipt, Code code = Code::ok, Bytes message = {});
+  /// Makes the connection close. Its last frame is the ERROR for the first failure.
+  void fail(const Error& error, const Receipt& receipt = {});
+  const std::optional<Frame>& failure() const { return failure_; }
+
+  Environment& environment;
+  Transport transport;
+  Version version = Version::v1_0;
+  std::string client_id, credential;
+  /// The memory reserved for subscriptions, and for pending receipts.
+  std::uint64_t kept_bytes = 0, receipt_bytes = 0;
+
+ private:
+  std::optional<Frame> failure_;
+};
+
+}  // namespace weir::stomp
