@@ -7,9 +7,9 @@
 namespace weir::etcd {
 namespace {
 
-/// An election may swallow a transaction, so members are asked again. A late answer to any round still counts.
+/// A transaction may be lost in an election, so members are asked again. A late answer to any round still counts.
 constexpr int kRounds = 5;
-constexpr Duration kBetweenRounds = 1s, kPatience = kRounds * kBetweenRounds;
+constexpr Duration kBetweenRounds = 1s, kTimeout = kRounds * kBetweenRounds;
 
 }  // namespace
 
@@ -37,7 +37,8 @@ void Inspection::ask_status(std::size_t member) {
     if (finding.is_final) return;
     if (status != 200) {
       // The first call may have gone over a connection to a process that has since been restarted.
-      if (++finding.failed_calls == 1) return self->ask_status(member);
+      ++finding.failed_calls;
+      if (finding.failed_calls == 1) return self->ask_status(member);
       return self->conclude(member, status == 0 ? "does not answer" : "answers with an error");
     }
     if (const std::string alarm = alarm_in(body); !alarm.empty())
@@ -49,19 +50,20 @@ void Inspection::ask_status(std::size_t member) {
     finding.trouble = "answers, but commits nothing: it lags, its disk is stalled, or it is cut off from the others";
     self->ask_to_commit(member);
   };
-  http_.send({members_[member], "/v3/maintenance/status", "{}", kPatience}, on_response);
+  http_.send({members_[member], "/v3/maintenance/status", "{}", kTimeout}, on_response);
 }
 
 void Inspection::ask_to_commit(std::size_t member) {
   const std::string request = failing_swap_request(key_);
-  http_.send({members_[member], "/v3/kv/txn", request, kPatience},
+  http_.send({members_[member], "/v3/kv/txn", request, kTimeout},
              [self = shared_from_this(), member](int status, std::string_view) {
                if (status == 200) self->conclude(member, "");
              });
 }
 
 void Inspection::conclude(std::size_t member, std::string trouble) {
-  if (std::exchange(findings_[member].is_final, true)) return;
+  if (findings_[member].is_final) return;
+  findings_[member].is_final = true;
   findings_[member].trouble = std::move(trouble);
   if (!std::ranges::all_of(findings_, &Finding::is_final)) return;
   std::vector<DirectoryMember> members;

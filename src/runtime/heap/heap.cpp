@@ -31,25 +31,29 @@ namespace weir::heap {
 namespace {
 
 constexpr std::size_t kPageBytes = 4096, kHugePageBytes = 2 << 20;
-constexpr std::size_t kWarmBlockBytes = 4 << 20, kWarmBlocks = 6;
+constexpr std::size_t kPrefaultBlockBytes = 4 << 20, kPrefaultBlocks = 6;
 constexpr std::size_t kSpareBlockBytes = 16 << 20, kSpareBlocksKept = 2;
 constexpr int kFlags = MALLOCX_LG_ALIGN(12) | MALLOCX_TCACHE_NONE | MALLOCX_ARENA(0);
 constexpr Duration kWhileBusy = 50ms, kWhileIdle = 1s, kBetweenGivingBack = 30s;
 
 bool is_resident(void* block) {
-  std::array<unsigned char, kWarmBlockBytes / kPageBytes> pages;
-  return mincore(block, kWarmBlockBytes, pages.data()) != 0 ||
+  std::array<unsigned char, kPrefaultBlockBytes / kPageBytes> pages;
+  return mincore(block, kPrefaultBlockBytes, pages.data()) != 0 ||
          std::ranges::all_of(pages, [](auto page) { return page & 1; });
 }
 
-/// What we are handed is what the main thread would be handed next, so touching and freeing is all it takes.
-void top_up() {
-  std::array<void*, kWarmBlocks> blocks;
-  for (void*& block : blocks) block = mallocx(kWarmBlockBytes, kFlags);
+/// jemalloc gives this thread the blocks that the main thread would get next, so it is enough to allocate them, fault
+/// them in and free them.
+void prefault() {
+  std::array<void*, kPrefaultBlocks> blocks;
+  for (void*& block : blocks) block = mallocx(kPrefaultBlockBytes, kFlags);
   for (void*& block : blocks)
     if (block && is_resident(block)) dallocx(std::exchange(block, nullptr), kFlags);
-  for (void* block : blocks)
-    if (block) madvise(block, kWarmBlockBytes, MADV_POPULATE_WRITE), dallocx(block, kFlags);
+  for (void* block : blocks) {
+    if (!block) continue;
+    madvise(block, kPrefaultBlockBytes, MADV_POPULATE_WRITE);
+    dallocx(block, kFlags);
+  }
 }
 
 void drop_whole_huge_pages(void* block, std::size_t bytes) {
@@ -59,27 +63,32 @@ void drop_whole_huge_pages(void* block, std::size_t bytes) {
 
 [[noreturn]] void work() {
   os::name_this_thread("weir-heap");
-  for (Duration rest = kWhileIdle, since_giving_back{};;) {
+  for (Duration pause = kWhileIdle, since_giving_back{};;) {
     const std::clock_t before = std::clock();
-    std::this_thread::sleep_for(rest);
-    if ((since_giving_back += rest) >= kBetweenGivingBack) give_back_spare(), since_giving_back = {};
-    const bool is_busy = 30 * (std::clock() - before) * 1s > CLOCKS_PER_SEC * rest;
-    if (is_busy) top_up();
-    rest = is_busy ? kWhileBusy : std::min(2 * rest, kWhileIdle);
+    std::this_thread::sleep_for(pause);
+    since_giving_back += pause;
+    if (since_giving_back >= kBetweenGivingBack) {
+      give_back_spare();
+      since_giving_back = {};
+    }
+    const bool is_busy = 30 * (std::clock() - before) * 1s > CLOCKS_PER_SEC * pause;
+    if (is_busy) prefault();
+    pause = is_busy ? kWhileBusy : std::min(2 * pause, kWhileIdle);
   }
 }
 
 }  // namespace
 
-// Left alone, jemalloc gives back any gap that has lain free a while, which breaks up its huge page, and does not use
-// the gap again while it has memory that was freed later. Here all free memory goes straight to one list, untouched.
+// By default jemalloc purges any range that has been free for a while, which splits its huge page, and it prefers more
+// recently freed memory to that range. These hooks make it keep all free memory, unpurged, in one list.
 void keep_what_is_freed() {
   if (!mallctl) return;
   static extent_hooks_t ours;
   extent_hooks_t* hooks = nullptr;
   std::size_t size = sizeof hooks;
   WEIR_CHECK(mallctl("arena.0.extent_hooks", &hooks, &size, nullptr, 0) == 0);
-  ours = *std::exchange(hooks, &ours);
+  ours = *hooks;
+  hooks = &ours;
   ours.dalloc = nullptr;
   ours.decommit = nullptr;
   ours.purge_lazy = ours.purge_forced = nullptr;
@@ -94,7 +103,7 @@ void keep_what_is_freed() {
 void give_back_spare() {
   const std::size_t allocated = os::allocated_bytes();
   if (!mallocx || os::resident_bytes() < allocated + allocated / 4 + kSpareBlocksKept * kSpareBlockBytes) return;
-  // As many as would fill the heap to its greatest extent. Any that lie beyond it are only addresses.
+  // Allocate enough blocks to fill the heap to its peak size. Any beyond that take only address space.
   std::vector<void*> blocks((std::max(os::peak_resident_bytes(), allocated) - allocated) / kSpareBlockBytes);
   for (void*& block : blocks) block = mallocx(kSpareBlockBytes, kFlags);
   for (std::size_t i = 0; i < blocks.size() && blocks[i]; ++i) {

@@ -13,7 +13,7 @@ namespace {
 constexpr std::uint64_t kInboxTag = 0;
 static_assert(kInboxTag < net::TcpNetwork::kFirstTag);
 
-/// Long enough that peers may come to doubt this broker, so the log should say why.
+/// A turn this long may make peers suspect that the broker is dead, so it is logged.
 constexpr Duration kStall = 200ms;
 
 /// An event waits for several turns but only two beats, so turns slow down less than beats do.
@@ -23,12 +23,12 @@ constexpr double kStretchOfTurns = 0.7;
 
 EventLoop::EventLoop(net::TcpNetwork::Options network, Duration pace, double strain_limit)
     : network_(poller_, inbox_, network), pacer_(pace), strain_(strain_limit) {
-  WEIR_CHECK(poller_.add(inbox_.bell(), EPOLLIN, kInboxTag));
+  WEIR_CHECK(poller_.add(inbox_.event_fd(), EPOLLIN, kInboxTag));
 }
 
 void EventLoop::stop() {
   stopping_ = true;
-  inbox_.ring();
+  inbox_.notify();
 }
 
 void EventLoop::run(Protocol& protocol) {
@@ -39,9 +39,12 @@ bool EventLoop::rest_until(Instant end, const Protocol& protocol) {
   awaited_.clear();
   if (strain_.has_time_to_spare()) {
     for (const int socket : network_.expedited_sockets()) awaited_.push_back({socket, POLLIN});
-    if (protocol.awaits_the_disk()) awaited_.push_back({inbox_.bell(), POLLIN});
+    if (protocol.awaits_the_disk()) awaited_.push_back({inbox_.event_fd(), POLLIN});
   }
-  if (awaited_.empty()) return std::this_thread::sleep_until(end), true;
+  if (awaited_.empty()) {
+    std::this_thread::sleep_until(end);
+    return true;
+  }
   const Duration left = end - Instant::clock::now();
   const timespec timeout{left / 1s, left % 1s / 1ns};
   return left <= 0s || ppoll(awaited_.data(), awaited_.size(), &timeout, nullptr) <= 0 || Instant::clock::now() >= end;
@@ -58,15 +61,19 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
     late = Instant::clock::now() - wake;
   }
 
-  bool has_mail = false;
+  bool has_tasks = false;
   for (const epoll_event& event : poller_.wait(due)) {
-    event.data.u64 == kInboxTag ? void(has_mail = true) : network_.note(event);
+    if (event.data.u64 == kInboxTag) {
+      has_tasks = true;
+    } else {
+      network_.on_poll_event(event);
+    }
   }
-  if (has_mail) inbox_.hush();
+  if (has_tasks) inbox_.clear_notification();
   const Instant start = Instant::clock::now();
   protocol.begin_turn(start);
-  if (has_mail) inbox_.run_all();
-  // Clients wait for a regular turn, or there would be no pace at all: each answer would start the next round.
+  if (has_tasks) inbox_.run_all();
+  // Clients are read only in regular turns. Otherwise every reply would bring a new request and defeat the pacing.
   network_.report_input(protocol, /*from_clients=*/!is_early_);
   const Instant read = Instant::clock::now();
   const Instant next = protocol.end_turn();
@@ -74,7 +81,8 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   network_.send_output(worked);
   const Instant end = Instant::clock::now();
   const Duration taken = end - start;
-  strain_.on_turn(end - std::exchange(last_turn_ended_, end), taken, late);
+  strain_.on_turn(end - last_turn_ended_, taken, late);
+  last_turn_ended_ = end;
   if (!is_early_) pacer_.on_turn(start, std::pow(strain_.pressure().stretch, kStretchOfTurns));
   turns_.record(taken);
   if (taken > kStall) {

@@ -39,7 +39,7 @@ TEST_F(SessionRegistryTest, RedirectsTheSessionsOfAGroupThatIsStrandedOrHasGone)
   add_session("first");
   sessions.redirect_stranded();
   EXPECT_THAT(clients.read(kClient), IsEmpty());
-  log->stranded = true;
+  log->stuck_without_backup = true;
   sessions.redirect_stranded();
   EXPECT_THAT(clients.read(kClient), ElementsAre("redirect"));
 

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <map>
+
+#include "gateway/stomp/ack_tracker.h"
+#include "gateway/stomp/delivery_queue.h"
+#include "gateway/stomp/stomp_client.h"
+
+namespace weir::stomp {
+
+/// A SUBSCRIBE frame, once it has been checked.
+struct Subscription {
+  std::string id, destination;
+  AckMode ack = AckMode::automatic;
+
+  /// Roughly the memory that a connection needs to keep it, under its number and under its id.
+  std::size_t bytes() const { return 256 + 2 * id.size() + destination.size(); }
+};
+
+/// Adapts one native session to STOMP: subscriptions become changes, and deliveries become MESSAGE frames.
+/// The Subscriptions object owns one temporary adapter for all of a connection's plain subscriptions, and one for each
+/// durable subscription. Each has its own native client, because checkpoints and pauses apply to a whole client, and
+/// one subscription's missing ACKs must not hold up the others.
+///
+/// Frames are made only as fast as the client reads them. Until then deliveries wait in a queue, the session's other
+/// callbacks are deferred so that they keep their order among them, and the session is not read, so that the brokers
+/// keep the rest.
+class SessionAdapter {
+ public:
+  /// With an empty name the session is temporary. Fails if there is no room for another native client.
+  static Result<std::unique_ptr<SessionAdapter>> open(StompClient& client, std::string name, AckMode ack);
+
+  // ---- Changes. Each needs has_room(). ----
+
+  bool has_room() const { return session_->room() == Queued::yes; }
+  SubscriptionId subscribe(Subscription subscription, Bytes filter, Receipt receipt);
+  void replace(SubscriptionId number, std::string destination, Bytes filter, Receipt receipt);
+  void unsubscribe(SubscriptionId number, Receipt receipt);
+  const Subscription& subscription(SubscriptionId number) const { return subscriptions_.at(number).subscription; }
+
+  void acknowledge(const std::string& message_id) { acks_.on_acknowledged(message_id); }
+
+  // ---- Closing. A temporary session is deleted either way. ----
+
+  /// Closes the session. A client that `is_listening` until the receipt, on a durable subscription with automatic
+  /// acknowledgement, first gets every message up to the point from which it will resume.
+  void detach(Receipt receipt, bool is_listening);
+  void erase(Receipt receipt);
+
+  /// Returns when it is next due.
+  Instant advance(Instant now);
+
+  /// The memory that will be free again once the client has caught up and the cluster has answered.
+  std::size_t buffered_bytes() const;
+
+  const std::string& name() const { return name_; }
+  bool is_durable() const { return !name_.empty(); }
+  bool is_detaching() const { return is_detaching_; }
+  bool is_over() const { return is_over_; }
+  /// Whether a change is in progress that can finish without an ACK from the client.
+  bool is_changing() const { return !is_detaching_ && !changes_.empty() && acks_.outstanding() == 0; }
+
+ private:
+  struct Change {
+    PendingReceipt pending;
+    bool may_exist = false;
+  };
+  struct Kept {
+    Subscription subscription;
+    MemoryReservation reservation;
+  };
+  /// A callback from the session, which runs once `after_copies` copies have left the queue.
+  struct Deferred {
+    std::uint64_t after_copies;
+    std::function<void()> callback;
+  };
+
+  SessionAdapter(StompClient& client, std::string name, AckMode ack)
+      : client_(client), name_(std::move(name)), acks_(ack) {}
+
+  client::SessionChannel& session() {
+    native_client_->wake();
+    return *session_;
+  }
+  void change(ChangeOp op, SubscriptionId number, Bytes filter, Change change);
+  void keep(SubscriptionId number, Subscription subscription);
+  bool is_large_frame_arriving() const;
+  void update_pause();
+  void pause(bool is_paused);
+  void defer(std::function<void()> callback);
+  void drain_queue();
+  bool is_client_behind() const;
+  void on_checkpoint(Checkpoint checkpoint);
+  void on_event(const Delivery& delivery);
+  void on_answer(ChangeOp op, SubscriptionId number, const Error& outcome);
+  void on_ended(const Ending& ending);
+  void forward(const DeliveryQueue::Copy& copy);
+  bool can_forward() const { return is_forwarding_ && !client_.failure() && !client_.transport.is_closed(); }
+
+  StompClient& client_;
+  const std::string name_;
+  std::unique_ptr<NativeClient> native_client_;
+  client::SessionChannel* session_ = nullptr;
+  std::map<SubscriptionId, Kept> subscriptions_;
+  SubscriptionId last_number_ = 0;
+  std::deque<Change> changes_;           ///< Unanswered, in order.
+  MemoryReservation dedup_reservation_;  ///< For the native client's table of what it has had from each publisher.
+  DeliveryQueue queue_;
+  std::deque<Deferred> deferred_;
+  std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.
+  AckTracker acks_;
+  Receipt last_receipt_;
+  bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
+  Instant abandon_at_ = kNever;
+};
+
+}  // namespace weir::stomp
