@@ -167,7 +167,7 @@ void Edge::do_housekeeping() {
              0);  // Otherwise `offsets_` would be ahead of what sessions have been sent.
   for (auto& [id, connection] : sessions_.connections())
     if (connection.backlog().bytes) check_backlog(connection);
-  sessions_.redirect_stranded();
+  sessions_.redirect_from_stuck_groups();
   retention_.work();
   crash_guard_.do_housekeeping();
 }

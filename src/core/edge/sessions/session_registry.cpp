@@ -47,7 +47,7 @@ void SessionRegistry::remove_group(LogId group) {
   ++turnover_;
 }
 
-void SessionRegistry::redirect_stranded() {
+void SessionRegistry::redirect_from_stuck_groups() {
   for (const auto& [id, group] : groups_)
     if (group.log().is_stuck_without_backup()) redirect_all(group);
 }

@@ -26,7 +26,7 @@ class SessionRegistry {
   /// Redirects the group's open sessions, and forgets the group.
   void remove_group(LogId group);
   /// Redirects the open sessions of each group that has been without a backup for too long.
-  void redirect_stranded();
+  void redirect_from_stuck_groups();
   void flush_groups();
   std::map<LogId, SessionGroup>& groups() { return groups_; }
   const std::map<LogId, SessionGroup>& groups() const { return groups_; }

@@ -35,12 +35,12 @@ TEST_F(SessionRegistryTest, SaysNothingToAClientThatDisconnectedBeforeTheLogWasS
   EXPECT_TRUE(other->is_active());
 }
 
-TEST_F(SessionRegistryTest, RedirectsTheSessionsOfAGroupThatIsStrandedOrHasGone) {
+TEST_F(SessionRegistryTest, RedirectsTheSessionsOfAGroupThatIsStuckWithoutABackupOrHasGone) {
   add_session("first");
-  sessions.redirect_stranded();
+  sessions.redirect_from_stuck_groups();
   EXPECT_THAT(clients.read(kClient), IsEmpty());
   log->stuck_without_backup = true;
-  sessions.redirect_stranded();
+  sessions.redirect_from_stuck_groups();
   EXPECT_THAT(clients.read(kClient), ElementsAre("redirect"));
 
   add_session("second", {kClient, 2});
