@@ -24,7 +24,7 @@ export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resol
 
 /** Throws an Error with the broker's own words if it refuses. */
 export async function call(name, body = {}, options = {}) {
-  // From the origin, since fetch refuses an address that has a password in it.
+  // The address is built from the origin, since fetch refuses an address that has a password in it.
   const address = new URL(`api/${name}`, location.origin + location.pathname);
   const request = { method: "POST", body: JSON.stringify(body), signal: AbortSignal.timeout(5000), ...options };
   const response = await fetch(address, request);

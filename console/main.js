@@ -1,9 +1,9 @@
-// Asks for the cluster's pulse once a second (src/admin/status/pulse.h), and hands it to each part of the page.
+// Asks for the cluster's overview once a second (src/admin/status/overview.h), and hands it to each part of the page.
 
 import { bytes, call, count, html, showTab, sleep } from "./common.js";
 import { Explainer } from "./explain.js";
 import { NetworkMap } from "./map.js";
-import { News } from "./news.js";
+import { NoticeList } from "./notices.js";
 import { Plots } from "./plots.js";
 import { showTables } from "./tables.js";
 import { Trial } from "./trial.js";
@@ -12,7 +12,7 @@ const part = (id) => document.getElementById(id);
 
 const map = new NetworkMap(part("map"));
 const plots = new Plots(part("plots"));
-const news = new News(part("news"));
+const notices = new NoticeList(part("notices"));
 const explainer = new Explainer(part("explain"), (path) => map.trace(path));
 new Trial(part("trial"), (question) => explainer.ask(question));
 
@@ -23,13 +23,13 @@ for (const tab of document.querySelectorAll('[role="tab"]')) {
   };
 }
 
-function showHeader({ brokers, logs, sound_logs, problems, total, has_rates }) {
+function showHeader({ brokers, logs, logs_in_sync, problems, total, has_rates }) {
   const up = brokers.filter((broker) => broker.state !== "down").length;
   const [verdict, detail] = part("health").children;
   part("health").className = problems.length ? "bad" : "good";
   part("health").title = problems.slice(0, 20).join("\n");
   verdict.textContent = problems.length ? "Not healthy" : "Healthy";
-  detail.textContent = `${up} of ${brokers.length} brokers up · ${sound_logs} of ${logs} logs have two copies`;
+  detail.textContent = `${up} of ${brokers.length} brokers up · ${logs_in_sync} of ${logs} logs have two copies`;
   const rate = (value) => (has_rates ? value : "–");
   const totals = {
     "events/s": rate(count(total.published)),
@@ -49,26 +49,26 @@ function showLost(error, brokers) {
   part("health").className = "";
   part("health").firstChild.textContent = "Unknown";
   part("lost").replaceChildren(
-    `No news from the broker that serves this page (${error.message.trim()}). Still trying.`,
+    `No answer from the broker that serves this page (${error.message.trim()}). Still trying.`,
     others.length ? " Every broker has the same console:" : "",
     ...others.map((broker) => html("a", { href: `//${broker.http}/` }, broker.name)));
 }
 
-function show(pulse) {
-  const { takeovers, losses } = news.update(pulse);
-  showHeader(pulse);
-  showTables(pulse);
-  map.update(pulse, takeovers);
-  plots.update(pulse, losses > 0 || takeovers.length > 0);
+function show(overview) {
+  const { takeovers, losses } = notices.update(overview);
+  showHeader(overview);
+  showTables(overview);
+  map.update(overview, takeovers);
+  plots.update(overview, losses > 0 || takeovers.length > 0);
 }
 
 for (let brokers = []; ; ) {
   const second = sleep(1000);
-  const pulse = await call("pulse").catch((error) => showLost(error, brokers));
-  part("lost").hidden = Boolean(pulse);
-  if (pulse) {
-    brokers = pulse.brokers;
-    show(pulse);
+  const overview = await call("overview").catch((error) => showLost(error, brokers));
+  part("lost").hidden = Boolean(overview);
+  if (overview) {
+    brokers = overview.brokers;
+    show(overview);
   }
   await second;
 }

@@ -29,16 +29,16 @@ function factsAbout({ streams, relays, groups, backups, busy, figures }) {
 export class NetworkMap {
   constructor(root) {
     Object.assign(this, { root, card: root.querySelector("aside"), traffic: new Traffic(root.querySelector("canvas")) });
-    Object.assign(this, { pulse: null, path: [], pointedAt: null, pinned: null, tookOverAt: new Map() });
+    Object.assign(this, { overview: null, path: [], pointedAt: null, pinned: null, tookOverAt: new Map() });
     [this.ground, this.nodes] = [svg("g"), svg("g")];
     root.querySelector("svg").append(halfAndHalf(), this.ground, this.nodes);
     root.onclick = (event) => this.choose({ pinned: event.target.closest(".broker")?.dataset.name });
     new ResizeObserver(() => this.draw()).observe(root);
   }
 
-  update(pulse, takeovers) {
+  update(overview, takeovers) {
     for (const name of takeovers) this.tookOverAt.set(name, performance.now());
-    this.choose({ pulse });
+    this.choose({ overview });
   }
 
   /** Picks out the links along a list of brokers. */
@@ -52,12 +52,12 @@ export class NetworkMap {
   }
 
   draw() {
-    if (!this.pulse) return;
-    const chosen = this.pulse.brokers.find(({ name }) => name === (this.pointedAt ?? this.pinned));
+    if (!this.overview) return;
+    const chosen = this.overview.brokers.find(({ name }) => name === (this.pointedAt ?? this.pinned));
     this.place();
     this.ground.replaceChildren(...this.drawSites(), ...this.drawTrunks());
-    this.pulse.brokers.forEach((broker, n) => this.paint(this.nodes.children[n], broker, broker === chosen));
-    this.traffic.show(this.pulse.links, this.places, ({ from, to }) => {
+    this.overview.brokers.forEach((broker, n) => this.paint(this.nodes.children[n], broker, broker === chosen));
+    this.traffic.show(this.overview.links, this.places, ({ from, to }) => {
       if (chosen) return from === chosen.name || to === chosen.name;
       return this.path.length ? this.path.some((name, n) => name === from && this.path[n + 1] === to) : null;
     });
@@ -67,10 +67,10 @@ export class NetworkMap {
   /** The brokers' elements last as long as the layout does, so that they keep focus and their animations run on. */
   place() {
     const { clientWidth: width, clientHeight: height } = this.root;
-    const layout = [width, height, ...this.pulse.brokers.map(({ name }) => name)].join();
+    const layout = [width, height, ...this.overview.brokers.map(({ name }) => name)].join();
     if (layout === this.layout) return;
-    Object.assign(this, { layout }, arrange(this.pulse.brokers, width, height));
-    this.nodes.replaceChildren(...this.pulse.brokers.map(({ name }) => this.makeNode(name)));
+    Object.assign(this, { layout }, arrange(this.overview.brokers, width, height));
+    this.nodes.replaceChildren(...this.overview.brokers.map(({ name }) => this.makeNode(name)));
   }
 
   makeNode(name) {
@@ -99,7 +99,7 @@ export class NetworkMap {
 
   drawSites() {
     return [...this.sites].flatMap(([number, { x, y, radius }]) => {
-      const sessions = sum(this.pulse.brokers.filter(({ site }) => site === number), ({ figures }) => figures.sessions);
+      const sessions = sum(this.overview.brokers.filter(({ site }) => site === number), ({ figures }) => figures.sessions);
       return [svg("circle", { class: "site", cx: x, cy: y, r: radius }),
               svg("text", { class: "caption name", x, y: y - 8 }, `Site ${number}`),
               svg("text", { class: "caption", x, y: y + 10 }, plural(sessions, "session"))];
@@ -111,7 +111,7 @@ export class NetworkMap {
     const sites = this.sites.size <= 3 ? [...this.sites.values()] : [];
     return sites.flatMap((a, n) => sites.slice(n + 1).map((b) => {
       const joins = (link) => [a, b].every((site) => [link.from, link.to].some((end) => this.places.get(end)?.site === site));
-      const links = this.pulse.links.filter(joins), { x, y } = toward(a, b, 0.5);
+      const links = this.overview.links.filter(joins), { x, y } = toward(a, b, 0.5);
       const forwarded = sum(links, (link) => link.forwarded), withheld = sum(links, (link) => link.withheld);
       return svg("g", { class: "trunk", transform: `translate(${x} ${y})` },
         svg("rect", { x: -42, y: -19, width: 84, height: 38, rx: 8 }),

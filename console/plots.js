@@ -1,4 +1,4 @@
-// The last few minutes, kept by the page itself.
+// The plots of the last few minutes. The page keeps this history itself.
 
 import { count, html, millis, percent, svg } from "./common.js";
 
@@ -10,13 +10,13 @@ function withheldShare(links) {
   return sum("withheld") + sum("forwarded") > 0 ? sum("withheld") / (sum("withheld") + sum("forwarded")) : null;
 }
 
-function linksWhere(pulse, crossSites) {
-  const sites = new Map(pulse.brokers.map((broker) => [broker.name, broker.site]));
-  return pulse.links.filter(({ from, to }) => from !== to && (sites.get(from) !== sites.get(to)) === crossSites);
+function linksWhere(overview, crossSites) {
+  const sites = new Map(overview.brokers.map((broker) => [broker.name, broker.site]));
+  return overview.links.filter(({ from, to }) => from !== to && (sites.get(from) !== sites.get(to)) === crossSites);
 }
 
-const total = (key) => (pulse) => pulse.total[key];
-const timing = (key, quantile) => (pulse) => pulse.total[key][`${quantile}_ms`];
+const total = (key) => (overview) => overview.total[key];
+const timing = (key, quantile) => (overview) => overview.total[key][`${quantile}_ms`];
 
 /** A round number whose half is round too. */
 function ceiling(value) {
@@ -28,7 +28,7 @@ function ceiling(value) {
 const upTo = (top) => ({ ticks: [0, top / 2, top], share: (value) => value / top });
 const linear = (values) => upTo(ceiling(Math.max(0, ...values)));
 
-/** For times, or one stall would flatten everything else for minutes. */
+/** Times use this scale, since on a linear one a single stall would flatten everything else for minutes. */
 function logarithmic(values) {
   const low = Math.floor(Math.log10(Math.max(0.01, Math.min(1, ...values))));
   const decades = Math.ceil(Math.log10(Math.max(10, ...values))) - low;
@@ -57,8 +57,8 @@ const PLOTS = [
   },
   {
     title: "Saved by summaries", note: "events kept off links", format: percent, scale: () => upTo(1),
-    series: [["between sites", "violet", (pulse) => withheldShare(linksWhere(pulse, true))],
-             ["inside", "blue", (pulse) => withheldShare(linksWhere(pulse, false))]],
+    series: [["between sites", "violet", (overview) => withheldShare(linksWhere(overview, true))],
+             ["inside", "blue", (overview) => withheldShare(linksWhere(overview, false))]],
   },
   {
     title: "Round trip", note: "edge to every stream and back", format: millis, scale: logarithmic,
@@ -84,9 +84,9 @@ class Plot {
     this.draw();
   }
 
-  add(now, pulse, marks) {
+  add(now, overview, marks) {
     this.samples = this.samples.filter(({ time }) => time >= now - LONGEST_SPAN);
-    this.samples.push({ time: now, values: this.series.map(([, , read]) => read(pulse)) });
+    this.samples.push({ time: now, values: this.series.map(([, , read]) => read(overview)) });
     Object.assign(this, { now, marks });
     this.draw();
   }
@@ -138,10 +138,10 @@ export class Plots {
   }
 
   /** A moment of failure is marked on every plot. */
-  update(pulse, isFailure) {
-    if (!pulse.has_rates) return;
+  update(overview, isFailure) {
+    if (!overview.has_rates) return;
     const now = performance.now();
     this.marks = this.marks.filter((time) => time >= now - LONGEST_SPAN).concat(isFailure ? [now] : []);
-    for (const plot of this.plots) plot.add(now, pulse, this.marks);
+    for (const plot of this.plots) plot.add(now, overview, this.marks);
   }
 }

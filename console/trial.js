@@ -2,7 +2,7 @@
 
 import { call, count, html, millis, plural, sleep } from "./common.js";
 
-const READ_EVERY_MS = 400, MOST_LINES = 300;
+const READ_EVERY_MS = 400, MAX_LINES = 300;
 
 export class Trial {
   /** `explain` is called with a question about an event that has been clicked. */
@@ -48,7 +48,7 @@ export class Trial {
       if (this.open !== open) return;
       total += read.events;
       for (const line of read.lines) this.take(line, open.session);
-      while (this.list.children.length > MOST_LINES) this.list.lastChild.remove();
+      while (this.list.children.length > MAX_LINES) this.list.lastChild.remove();
       if (!this.isSubscribed) continue;
       this.status.textContent = `${count(read.events / read.seconds)} a second, ${plural(total, "event")} so far, ` +
         `to session ${open.session}. A sample is shown: click one to see how it got here.`;

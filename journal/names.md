@@ -92,3 +92,6 @@ The names of the pacing rules and of the index's special cases were left alone, 
 | Metric | `weir_publishers_slowed_total` | `weir_publishers_throttled_total` |
 | Metric | `weir_stomp_cut_for_memory_total` | `weir_stomp_dropped_for_memory_total` |
 | Metric | `weir_stomp_turned_away_total` | `weir_stomp_connections_refused_total` |
+| Key of `weir status` and `weir top` | `sound_logs` | `logs_in_sync` |
+| Key of `weir top` | `news` | `notices` |
+| Path | `/api/pulse` | `/api/overview` |

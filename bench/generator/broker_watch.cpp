@@ -9,7 +9,7 @@
 #include <numeric>
 #include <sstream>
 
-#include "admin/status/survey.h"
+#include "admin/status/observer.h"
 #include "bench/generator/measure/plain_json.h"
 
 namespace weir::bench {

@@ -270,7 +270,7 @@ class Cluster:
 
     def await_two_copies(self):
         """As good as it gets while a dead broker is still on the membership."""
-        return self.await_status(lambda status: 0 < status["logs"] == status["sound_logs"], "two copies of every log")
+        return self.await_status(lambda status: 0 < status["logs"] == status["logs_in_sync"], "two copies of every log")
 
     def etcd_contents(self, member):
         """A digest of the keys that this member would give a broker, asked of etcd itself."""

@@ -259,7 +259,7 @@ def failing_disk(cluster, crowd, dice, role, delay_ms):
     cluster.slow_disk(victim, delay_ms)
 
     def time_the_move():
-        cluster.await_status(lambda status: status["logs"] == status["sound_logs"] > 0
+        cluster.await_status(lambda status: status["logs"] == status["logs_in_sync"] > 0
                              and not any(victim in pair for pair in holders(status).values()), f"{victim} to lose its logs",
                              "--timeout", "1")  # Or a broker that has fallen silent would add 7 s to the measurement.
         return time.monotonic() - began

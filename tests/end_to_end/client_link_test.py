@@ -220,7 +220,7 @@ class ClientLink(SecureTest):
             await_line("modify")
             self.publish("b2", [{"n": 2}])
             await_line("event")
-            wait_until(lambda: all(broker["state"] != "down" for broker in self.http("a2", "/api/pulse")["brokers"]), f"news of {edge}")
+            wait_until(lambda: all(broker["state"] != "down" for broker in self.http("a2", "/api/overview")["brokers"]), f"news of {edge}")
 
     def test_status_names_the_cause_when_there_is_no_way_round(self):
         self.start()

@@ -64,7 +64,7 @@ class Console(WeirTest):
         page = self.visit("a3")
         self.kill("a1")
         page.await_text(".broker.down", "a1")
-        page.await_text("#news li", "took overstream-0")
+        page.await_text("#notices li", "took overstream-0")
         page.await_text("#health", "Not healthy3 of 4 brokers up")
         self.assertEqual(page.errors(), [])
         self.kill("a3")
@@ -93,7 +93,7 @@ class SecureConsole(SecureTest):
     def test_it_gives_nobody_more_rights_than_they_have(self):
         self.up_secure()
         member, auditor = self.tenant("add", "member"), self.tenant("add", "auditor", "--rights", "administer")
-        for path in ("/api/pulse", "/api/explain", "/api/trial/open"):
+        for path in ("/api/overview", "/api/explain", "/api/trial/open"):
             self.assertEqual([self.post(who, path)[0] for who in (None, member)], [401, 403], path)
         self.listen(member, "desk")
         for command in (["top", "-n", 1], ["explain", "--session", "member/desk", "{}"]):

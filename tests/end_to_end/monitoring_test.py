@@ -51,15 +51,15 @@ class Top(WeirTest):
                          stdout=subprocess.PIPE)
         self.addCleanup(top.stdout.close)
 
-        def pulse():
+        def overview():
             return json.loads(top.stdout.readline())
 
-        self.assertEqual(pulse()["streams"][0]["primary"], "a1")
+        self.assertEqual(overview()["streams"][0]["primary"], "a1")
         self.kill("a1")
-        wait_until(lambda: pulse()["streams"][0]["primary"] != "a1", "another primary")
-        after = pulse()
+        wait_until(lambda: overview()["streams"][0]["primary"] != "a1", "another primary")
+        after = overview()
         self.assertEqual(after["brokers"][0]["state"], "down")
-        self.assertIn("took_over", [item["what"] for item in after["news"]])
+        self.assertIn("took_over", [item["what"] for item in after["notices"]])
 
     def test_it_and_status_name_the_session_that_is_behind(self):
         self.up("--brokers", 3, "--set", "watermark_interval=100ms")

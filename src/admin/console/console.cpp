@@ -2,7 +2,7 @@
 
 #include <boost/json/parse.hpp>
 
-#include "admin/console/lookout.h"
+#include "admin/console/monitor.h"
 #include "admin/console/trials.h"
 #include "admin/console/worker.h"
 
@@ -28,10 +28,10 @@ Call call_of(const http::Server::Request& request, ClientOptions cluster) {
 
 }  // namespace
 
-/// Two threads, so that a survey that waits for a frozen broker does not hold up the events in the filter box.
+/// Each service has its own thread, so that a wait for a frozen broker does not hold up the events of a trial session.
 struct Console::Parts {
   ClientOptions cluster;
-  Worker<Lookout> lookout;
+  Worker<Monitor> monitor;
   Worker<Trials> trials;
 };
 
@@ -41,12 +41,20 @@ Console::~Console() = default;
 bool Console::answer(const http::Server::Request& request, const http::Server::Respond& respond) {
   const std::string_view path = request.path == "/" ? std::string_view("/index.html") : request.path;
   if (request.method == "POST") {
-    if (path == "/api/pulse" || path == "/api/explain")
-      return parts_->lookout.post(call_of(request, parts_->cluster), respond), true;
-    if (path.starts_with("/api/trial/")) return parts_->trials.post(call_of(request, parts_->cluster), respond), true;
+    if (path == "/api/overview" || path == "/api/explain") {
+      parts_->monitor.post(call_of(request, parts_->cluster), respond);
+      return true;
+    }
+    if (path.starts_with("/api/trial/")) {
+      parts_->trials.post(call_of(request, parts_->cluster), respond);
+      return true;
+    }
   } else if (request.method == "GET" || request.method == "HEAD") {
-    for (const auto& [name, content] : kFiles)
-      if (name == path) return respond({200, std::string(content), type_of(path)}), true;
+    for (const auto& [name, content] : kFiles) {
+      if (name != path) continue;
+      respond({200, std::string(content), type_of(path)});
+      return true;
+    }
   }
   return false;
 }

@@ -7,8 +7,9 @@
 
 namespace weir::console {
 
-/// The web console: the files of console/, and what they ask for under /api/. It is an ordinary client of the cluster,
-/// with no rights but its visitor's, on threads of its own that exist only once somebody has looked.
+/// Serves the web console: the files of console/, and the requests that they make under /api/. The broker's HTTP
+/// endpoints own it. It is an ordinary client of the cluster, with only its visitor's rights, and its threads start
+/// with the first request.
 class Console {
  public:
   /// `cluster` says how to reach this broker.

@@ -13,8 +13,8 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::size_t kMostTrials = 8, kEventsSampled = 3, kMostLines = 64;
-constexpr Duration kAbandonedAfter = 15s, kErasePatience = 500ms, kPoll = 20ms;
+constexpr std::size_t kMaxTrials = 8, kEventsSampled = 3, kMaxLines = 64;
+constexpr Duration kAbandonedAfter = 15s, kEraseTimeout = 500ms, kPoll = 20ms;
 constexpr SubscriptionId kTheSubscription = 1;
 
 std::string random_word() {
@@ -33,16 +33,17 @@ class Trials::Trial {
                                   .on_event = std::bind_front(&Trial::on_event, this),
                                   .on_answer = std::bind_front(&Trial::on_answer, this),
                                   .on_ended = [this](const Ending& ending) { ended_ = ending.error; }})) {}
-  ~Trial() { session_.erase(kErasePatience); }
+  ~Trial() { session_.erase(kEraseTimeout); }
 
-  /// As an operator would give it.
+  /// The session's name as an operator would give it, with the tenant in front.
   std::string name() const {
     return credential_.empty() ? session_.name() : fmt::format("{}/{}", tenant_of(credential_), session_.name());
   }
   bool belongs_to(const Call& call) const { return call.cluster.credential == credential_; }
   bool is_abandoned() const { return Instant::clock::now() - read_at_ > kAbandonedAfter; }
 
-  /// Whether the next is a subscribe or a modify depends on how the last went, so only the newest filter waits.
+  /// Only one change is in flight, because its answer decides whether the next is a subscribe or a modify. A newer
+  /// filter replaces one that is waiting.
   void set_filter(std::string filter) {
     wanted_ = std::move(filter);
     if (!asked_) send_change();
@@ -51,7 +52,8 @@ class Trials::Trial {
   Result<json::value> read() {
     if (ended_.code != Code::ok) return ended_;
     const Instant now = Instant::clock::now();
-    const double seconds = (now - std::exchange(read_at_, now)) / 1.0s;
+    const double seconds = (now - read_at_) / 1.0s;
+    read_at_ = now;
     sampled_ = 0;
     return json::value{
         {"lines", std::exchange(lines_, {})}, {"events", std::exchange(events_, 0)}, {"seconds", seconds}};
@@ -61,12 +63,15 @@ class Trials::Trial {
   void send_change() {
     asked_ = std::exchange(wanted_, std::nullopt);
     asked_at_ = Instant::clock::now();
-    is_subscribed_ ? session_.modify(kTheSubscription, *asked_) : session_.subscribe(kTheSubscription, *asked_);
+    if (is_subscribed_)
+      session_.modify(kTheSubscription, *asked_);
+    else
+      session_.subscribe(kTheSubscription, *asked_);
   }
 
   void on_answer(const ChangeAnswer& answer) {
     is_subscribed_ |= answer.code == Code::ok;
-    if (lines_.size() == kMostLines) lines_.erase(lines_.begin());
+    if (lines_.size() == kMaxLines) lines_.erase(lines_.begin());
     lines_.push_back({{"type", answer.code == Code::ok ? jsonl::name_of(answer.op) : "refusal"},
                       {"filter", *asked_},
                       {"message", answer.message},
@@ -78,8 +83,8 @@ class Trials::Trial {
 
   void on_event(const Delivery& delivery) {
     ++events_;
-    if (++sampled_ > kEventsSampled || lines_.size() == kMostLines) return;
-    // As text, since JavaScript would round a large integer.
+    if (++sampled_ > kEventsSampled || lines_.size() == kMaxLines) return;
+    // Values are sent as text, since JavaScript would round a large integer.
     json::array attributes;
     for (const auto& [name, value] : delivery.event) {
       std::string written_name, written_value;
@@ -105,7 +110,7 @@ class Trials::Trial {
 };
 
 Result<json::value> Trials::open(const ClientOptions& cluster) {
-  if (trials_.size() == kMostTrials) return Error{Code::unavailable, "too many filters are being tried on this broker"};
+  if (trials_.size() == kMaxTrials) return Error{Code::unavailable, "too many filters are being tried on this broker"};
   const auto& [key, trial] = *trials_.emplace(random_word(), std::make_shared<Trial>(loop_, cluster)).first;
   return json::value{{"key", key}, {"session", trial->name()}};
 }
@@ -124,7 +129,7 @@ Result<json::value> Trials::answer(const Call& call) {
   return json::value(json::object());
 }
 
-Duration Trials::tend() {
+Duration Trials::maintain() {
   std::erase_if(trials_, [](const auto& trial) { return trial.second->is_abandoned(); });
   loop_.poll(kPoll);
   return trials_.empty() ? 1h : 0s;

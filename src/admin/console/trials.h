@@ -8,11 +8,12 @@
 
 namespace weir::console {
 
-/// The filter box. A trial is a real session with one subscription, of whose events the browser is shown a sample.
+/// Serves the console's "Try a filter" box. A trial is a real session with one subscription, and the browser is shown a
+/// sample of its events. A Worker owns this object. Only the credential that opened a trial can use it.
 class Trials {
  public:
   Result<boost::json::value> answer(const Call& call);
-  Duration tend();
+  Duration maintain();
 
  private:
   class Trial;
@@ -20,7 +21,8 @@ class Trials {
   Result<boost::json::value> open(const ClientOptions& cluster);
 
   Loop loop_;
-  /// By a random key. A page from another origin can send requests, but cannot read the answer that holds the key.
+  /// Each has a random key. A page from another origin can send requests, but cannot read the answer that holds the
+  /// key.
   std::map<std::string, std::shared_ptr<Trial>> trials_;
 };
 

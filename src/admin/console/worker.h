@@ -12,23 +12,23 @@
 
 namespace weir::console {
 
-/// Runs a service that may wait, on a thread that starts with the first request. The service has
+/// Owns a service that may block, and runs it on a thread that starts with the first request. The service has
 ///
 ///     Result<boost::json::value> answer(const Call&);
-///     Duration tend();  // Called between requests. Returns how long it can be left alone.
+///     Duration maintain();  // Called between requests. Returns how long it can be left alone.
 template <class Service>
 class Worker {
  public:
   void post(Call call, http::Server::Respond respond) {
     if (!thread_.joinable()) thread_ = std::jthread([this](std::stop_token stop) { run(stop); });
     const std::lock_guard lock(mutex_);
-    if (jobs_.size() == kMostWaiting) return respond(response_to(Error{Code::unavailable, "the console is busy"}));
+    if (jobs_.size() == kMaxWaiting) return respond(response_to(Error{Code::unavailable, "the console is busy"}));
     jobs_.push_back({std::move(call), std::move(respond)});
     has_jobs_.notify_one();
   }
 
  private:
-  static constexpr std::size_t kMostWaiting = 32;
+  static constexpr std::size_t kMaxWaiting = 32;
 
   struct Job {
     Call call;
@@ -42,9 +42,9 @@ class Worker {
     return {code == Code::unavailable ? 503 : 400, boost::json::serialize(error), "application/json"};
   }
 
-  std::deque<Job> take_jobs(std::stop_token stop, Duration patience) {
+  std::deque<Job> take_jobs(std::stop_token stop, Duration max_wait) {
     std::unique_lock lock(mutex_);
-    has_jobs_.wait_for(lock, stop, patience, [&] { return !jobs_.empty(); });
+    has_jobs_.wait_for(lock, stop, max_wait, [&] { return !jobs_.empty(); });
     return std::exchange(jobs_, {});
   }
 
@@ -52,7 +52,8 @@ class Worker {
     os::name_this_thread("weir-console");
     Service service;
     while (!stop.stop_requested()) {
-      for (const auto& [call, respond] : take_jobs(stop, service.tend())) respond(response_to(service.answer(call)));
+      for (const auto& [call, respond] : take_jobs(stop, service.maintain()))
+        respond(response_to(service.answer(call)));
     }
   }
 

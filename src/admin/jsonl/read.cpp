@@ -9,8 +9,8 @@ namespace {
 
 namespace json = boost::json;
 
-/// Hears the parser's findings. Numbers are converted here from their text, because Boost.JSON 1.81 can be off by a
-/// last digit.
+/// The handler for Boost.JSON's parser, which builds an event from one flat object. Numbers are converted here from
+/// their text, because Boost.JSON 1.81 can get the last digit wrong.
 class EventBuilder {
  public:
   static constexpr std::size_t max_object_size = -1, max_array_size = -1, max_key_size = -1, max_string_size = -1;
@@ -20,19 +20,45 @@ class EventBuilder {
   Event event;
   std::string complaint;
 
-  void reset() { event.clear(), complaint.clear(), key_.clear(), text_.clear(), inside_ = has_payload_ = false; }
+  void reset() {
+    event.clear();
+    complaint.clear();
+    key_.clear();
+    text_.clear();
+    inside_ = false;
+    has_payload_ = false;
+  }
 
-  bool on_object_begin(Status& status) { return !std::exchange(inside_, true) || reject(status, "is an object"); }
+  bool on_object_begin(Status& status) {
+    if (inside_) return reject(status, "is an object");
+    inside_ = true;
+    return true;
+  }
   bool on_array_begin(Status& status) { return reject(status, "is an array"); }
   bool on_null(Status& status) { return reject(status, "is null"); }
   bool on_bool(bool value, Status& status) { return set(value, status); }
 
-  bool on_key_part(Text part, std::size_t, Status&) { return key_.append(part), true; }
-  bool on_key(Text part, std::size_t, Status&) { return key_.append(part), true; }
-  bool on_string_part(Text part, std::size_t, Status&) { return text_.append(part), true; }
-  bool on_string(Text part, std::size_t, Status& status) { return set(std::string_view(text_.append(part)), status); }
+  bool on_key_part(Text part, std::size_t, Status&) {
+    key_.append(part);
+    return true;
+  }
+  bool on_key(Text part, std::size_t, Status&) {
+    key_.append(part);
+    return true;
+  }
+  bool on_string_part(Text part, std::size_t, Status&) {
+    text_.append(part);
+    return true;
+  }
+  bool on_string(Text part, std::size_t, Status& status) {
+    text_.append(part);
+    return set(std::string_view(text_), status);
+  }
 
-  bool on_number_part(Text part, Status&) { return text_.append(part), true; }
+  bool on_number_part(Text part, Status&) {
+    text_.append(part);
+    return true;
+  }
   bool on_int64(std::int64_t, Text part, Status& status) { return on_number(part, status); }
   bool on_uint64(std::uint64_t, Text part, Status& status) { return on_number(part, status); }
   bool on_double(double, Text part, Status& status) { return on_number(part, status); }
@@ -46,7 +72,8 @@ class EventBuilder {
 
  private:
   bool on_number(Text part, Status& status) {
-    const bool integer = text_.append(part).find_first_of(".eE") == std::string::npos;
+    text_.append(part);
+    const bool integer = text_.find_first_of(".eE") == std::string::npos;
     return integer ? set_number<std::int64_t>(status, "does not fit a 64-bit integer")
                    : set_number<double>(status, "does not fit a double");
   }
@@ -62,12 +89,15 @@ class EventBuilder {
     if (!inside_) return reject(status, "");
     if (key_ == kPayloadKey) {
       if (type_of(value) != Type::string) return reject(status, "is not a string");
-      if (std::exchange(has_payload_, true)) return reject(status, "is given twice");
+      if (has_payload_) return reject(status, "is given twice");
+      has_payload_ = true;
       event.set_payload(text_);
     } else {
       event.set(key_, value);
     }
-    return key_.clear(), text_.clear(), true;
+    key_.clear();
+    text_.clear();
+    return true;
   }
 
   bool reject(Status& status, const char* what) {
@@ -108,7 +138,10 @@ std::string_view name_of(ChangeOp op) {
 
 ChangeLine read_change(std::string_view line) {
   ChangeLine change;
-  const auto invalid = [&](const char* why) { return change.error = {Code::invalid_request, why}, change; };
+  const auto invalid = [&](const char* why) {
+    change.error = {Code::invalid_request, why};
+    return change;
+  };
   json::error_code status;
   json::value parsed = json::parse(line, status);
   if (status || !parsed.is_object()) return invalid("a change is a JSON object");

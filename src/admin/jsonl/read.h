@@ -27,7 +27,8 @@ class EventReader {
   std::unique_ptr<Parser> parser_;
 };
 
-/// As much of a change as could be made out, so that even an error can say which change it is about.
+/// One line of `weir sub --stdin`. A malformed line keeps the fields that could be read, so that its error can name the
+/// change.
 struct ChangeLine {
   std::optional<ChangeOp> op;
   std::optional<SubscriptionId> id;

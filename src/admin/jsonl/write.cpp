@@ -101,7 +101,8 @@ void write_value(std::string& out, const Value& value) {
 void write_attributes(std::string& out, const EventView& event) {
   const char* separator = "";
   const auto write_member = [&](std::string_view name, const Value& value) {
-    out += std::exchange(separator, ", ");
+    out += separator;
+    separator = ", ";
     write_string(out, name);
     out += ": ";
     write_value(out, value);
@@ -117,7 +118,11 @@ void write_line(std::string& out, const Delivery& delivery) {
   write_id(out, delivery.publisher, delivery.number);
   out += ", \"subscriptions\": [";
   const char* separator = "";
-  for (const SubscriptionId id : delivery.subscriptions) write_number(out += std::exchange(separator, ", "), id);
+  for (const SubscriptionId id : delivery.subscriptions) {
+    out += separator;
+    separator = ", ";
+    write_number(out, id);
+  }
   out += "], \"attributes\": ";
   write_attributes(out, delivery.event);
   end_line(out);
@@ -125,14 +130,20 @@ void write_line(std::string& out, const Delivery& delivery) {
 
 void write_line(std::string& out, std::string_view publisher, const PublishAnswer& answer) {
   begin_line(out, answer.code == Code::ok ? "ack" : "error");
-  answer.code == Code::ok ? write_id(out, publisher, answer.number) : write_error(out, answer.code, answer.message);
+  if (answer.code == Code::ok)
+    write_id(out, publisher, answer.number);
+  else
+    write_error(out, answer.code, answer.message);
   end_line(out);
 }
 
 void write_line(std::string& out, const ChangeLine& change) {
   begin_line(out, change.error.code == Code::ok ? "ack" : "error");
   if (change.op) write_field(out, "op", name_of(*change.op));
-  if (change.id) write_number(out += ", \"id\": ", *change.id);
+  if (change.id) {
+    out += ", \"id\": ";
+    write_number(out, *change.id);
+  }
   if (change.error.code != Code::ok) write_error(out, change.error.code, change.error.message);
   end_line(out);
 }
@@ -149,7 +160,8 @@ void write_line(std::string& out, const ConnectionStatus& status) {
 void write_line(std::string& out, const Ending& ending) {
   begin_line(out, "fatal");
   write_error(out, ending.error.code, ending.error.message);
-  write_number(out += ", \"unanswered\": ", ending.unanswered);
+  out += ", \"unanswered\": ";
+  write_number(out, ending.unanswered);
   end_line(out);
 }
 

@@ -6,7 +6,7 @@
 
 namespace weir::jsonl {
 
-/// Quoted and escaped. JSON cannot hold bytes that are not UTF-8, so each becomes U+FFFD.
+/// Writes the text quoted and escaped. JSON cannot hold bytes that are not UTF-8, so each becomes U+FFFD.
 void write_string(std::string& out, std::string_view text);
 /// A double reads back as the same double, and never as an integer.
 void write_value(std::string& out, const Value& value);

@@ -13,37 +13,44 @@ namespace {
 
 namespace json = boost::json;
 
-/// More than any path has, in case brokers that are changing places name one another.
-constexpr std::size_t kMostHops = 8;
+/// No real path is this long. The limit ends a loop, which can arise while brokers are changing roles.
+constexpr std::size_t kMaxHops = 8;
 
+/// The two ends of the path that an event would take.
 struct Ends {
   const BrokerHealth* edge = nullptr;
   std::optional<std::uint64_t> stream;
 };
 
-Result<Ends> locate(Observer& cluster, const Inquiry& inquiry, const json::object& question) {
+Result<Ends> locate(Observer& cluster, const ExplainRequest& request, const json::object& question) {
   Ends ends;
   std::optional<std::pair<bool, std::uint64_t>> best;  // Streams that advertise the event come first.
   Error trouble;
   cluster.ask_all(question, [&](std::size_t place, const Reply& reply) {
-    if (!reply) return void(trouble = reply.error());
+    if (!reply) {
+      trouble = reply.error();
+      return;
+    }
     if (flag(*reply, "has_session")) ends.edge = &cluster.membership().brokers[place];
     for (const json::value& stream : list(*reply, "streams")) {
       const std::pair rank(!flag(stream, "advertises"), number(stream, "stream"));
-      if ((inquiry.publisher.empty() || flag(stream, "has_publisher")) && (!best || rank < *best)) best = rank;
+      if ((request.publisher.empty() || flag(stream, "has_publisher")) && (!best || rank < *best)) best = rank;
     }
   });
-  if (ends.edge && best) return ends.stream = best->second, ends;
+  if (ends.edge && best) {
+    ends.stream = best->second;
+    return ends;
+  }
   if (trouble.code != Code::ok && trouble.code != Code::unavailable) return trouble;
-  const std::string missing = !ends.edge                  ? fmt::format("session \"{}\"", inquiry.session)
-                              : inquiry.publisher.empty() ? "stream"
-                                                          : fmt::format("publisher \"{}\"", inquiry.publisher);
+  const std::string missing = !ends.edge                  ? fmt::format("session \"{}\"", request.session)
+                              : request.publisher.empty() ? "stream"
+                                                          : fmt::format("publisher \"{}\"", request.publisher);
   if (trouble.code == Code::ok) return Error{Code::invalid_name, "there is no " + missing};
   return Error{Code::unavailable,
                fmt::format("found no {}, but not every broker answered: {}", missing, trouble.message)};
 }
 
-/// Further than any entry, for a slice that has none.
+/// How far the event is from the nearest entry in a slice of a summary. An empty slice is infinitely far.
 std::vector<double> distance_of(const json::value& summary) {
   std::vector<double> distance;
   json::error_code ignored;
@@ -65,10 +72,10 @@ Reply ask_hop(Observer& cluster, const BrokerHealth& broker, json::object questi
   return hop;
 }
 
-/// From the edge up.
-Result<std::vector<json::value>> climb(Observer& cluster, const BrokerHealth* broker, json::object question) {
+/// Asks each broker on the path, starting at the edge and ending at the stream's primary.
+Result<std::vector<json::value>> ask_along_path(Observer& cluster, const BrokerHealth* broker, json::object question) {
   std::vector<json::value> hops;
-  while (broker && hops.size() < kMostHops) {
+  while (broker && hops.size() < kMaxHops) {
     Reply hop = ask_hop(cluster, *broker, question);
     if (!hop) return Error{hop.error().code, broker->name + ": " + hop.error().message};
     hop->as_object()["broker"] = broker->name;
@@ -82,8 +89,8 @@ Result<std::vector<json::value>> climb(Observer& cluster, const BrokerHealth* br
   return Error{Code::unavailable, text(hops.back(), "broker") + " is looking for a new parent; try again"};
 }
 
-/// A parent keeps its children's entries only in its index, so the words come from the child's own summary.
-void narrate_forwarding(json::value& hop, const json::value& child, json::array& reasons) {
+/// A parent keeps its children's entries only in its index, so an entry's text comes from the child's own summary.
+void describe_forwarding(json::value& hop, const json::value& child, json::array& reasons) {
   const json::value& summary = field(child, "summary");
   const std::string name = text(child, "broker");
   const bool passes = flag(hop, "passes"), admits = flag(summary, "admits");
@@ -109,7 +116,7 @@ void narrate_forwarding(json::value& hop, const json::value& child, json::array&
   }
 }
 
-void narrate_edge(json::value& hop, std::string_view session, json::array& reasons) {
+void describe_edge(json::value& hop, std::string_view session, json::array& reasons) {
   const auto describe = [](const json::value& one) {
     return fmt::format("subscription {}: {}", json::serialize(field(one, "id")), text(one, "filter"));
   };
@@ -132,13 +139,15 @@ void narrate_edge(json::value& hop, std::string_view session, json::array& reaso
     reasons.emplace_back(fmt::format("only {} of its selectors were read", number(hop, "examined")));
 }
 
-json::value narrate(std::vector<json::value> hops, const Inquiry& inquiry, std::uint64_t stream) {
+json::value describe_path(std::vector<json::value> hops, const ExplainRequest& request, std::uint64_t stream) {
   json::value stopped_at;
   std::ranges::reverse(hops);
   for (std::size_t n = 0; n < hops.size(); ++n) {
     json::array reasons;
-    n + 1 < hops.size() ? narrate_forwarding(hops[n], hops[n + 1], reasons)
-                        : narrate_edge(hops[n], inquiry.session, reasons);
+    if (n + 1 < hops.size())
+      describe_forwarding(hops[n], hops[n + 1], reasons);
+    else
+      describe_edge(hops[n], request.session, reasons);
     hops[n].as_object()["reasons"] = std::move(reasons);
     hops[n].as_object()["reached"] = stopped_at.is_null();
     if (stopped_at.is_null() && !flag(hops[n], "passes")) stopped_at = n;
@@ -146,7 +155,7 @@ json::value narrate(std::vector<json::value> hops, const Inquiry& inquiry, std::
   const json::value& edge = hops.back();
   // A session that is not live is served from the log, through a flow of its own.
   const bool is_owed = flag(edge, "passes") && text(edge, "state") != "live";
-  return {{"session", inquiry.session},
+  return {{"session", request.session},
           {"stream", fmt::format("stream-{}", stream)},
           {"outcome", is_owed                ? "kept"
                       : stopped_at.is_null() ? "delivered"
@@ -157,18 +166,18 @@ json::value narrate(std::vector<json::value> hops, const Inquiry& inquiry, std::
 
 }  // namespace
 
-Reply explain(Observer& cluster, const Inquiry& inquiry) {
+Reply explain(Observer& cluster, const ExplainRequest& request) {
   if (Error error = cluster.refresh_membership(); cluster.membership().brokers.empty()) return error;
   json::object question{{"op", "explain"},
-                        {"event", boost::algorithm::hex(inquiry.event)},
-                        {"session", inquiry.session},
-                        {"publisher", inquiry.publisher}};
-  const Result<Ends> ends = locate(cluster, inquiry, question);
+                        {"event", boost::algorithm::hex(request.event)},
+                        {"session", request.session},
+                        {"publisher", request.publisher}};
+  const Result<Ends> ends = locate(cluster, request, question);
   if (!ends) return ends.error();
   question["stream"] = *ends->stream;
-  auto hops = climb(cluster, ends->edge, std::move(question));
+  auto hops = ask_along_path(cluster, ends->edge, std::move(question));
   if (!hops) return hops.error();
-  return narrate(std::move(*hops), inquiry, *ends->stream);
+  return describe_path(std::move(*hops), request, *ends->stream);
 }
 
 }  // namespace weir::admin

@@ -1,19 +1,20 @@
 #pragma once
 
-#include "admin/status/survey.h"
+#include "admin/status/observer.h"
 
 namespace weir::admin {
 
-struct Inquiry {
+struct ExplainRequest {
   std::string session;
-  std::string event;  ///< Encoded.
-  /// Decides the stream, and so the path. Empty: the first stream that the event could be published on.
+  std::string event;  ///< The event, in its wire encoding.
+  /// The publisher decides the stream, and so the path. If it is empty, the first stream that could carry the event is
+  /// used.
   std::string publisher;
 };
 
 /// Follows the flows up from the session's edge to a stream's primary, and asks each broker what it would do with the
 /// event now. Nothing is published. The answer's `hops` are in the order in which the event would pass them, each with
 /// a `verdict` and `reasons` for people (docs/monitoring.md).
-Reply explain(Observer& cluster, const Inquiry& inquiry);
+Reply explain(Observer& cluster, const ExplainRequest& request);
 
 }  // namespace weir::admin

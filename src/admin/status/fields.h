@@ -1,6 +1,7 @@
 #pragma once
 
-// Replies come from outside: a field that is missing or of the wrong type reads as empty, zero or false.
+// These functions read a broker's JSON reply. A reply is not trusted, so a field that is missing or has the wrong type
+// reads as empty, zero or false.
 
 #include <boost/json/value.hpp>
 #include <string>
@@ -45,13 +46,16 @@ inline const boost::json::object& table(const boost::json::value& object, std::s
   return found ? *found : kNone;
 }
 
-/// One of a report's timings.
+/// Decodes one of the histograms under "timings" in a report.
 inline Durations histogram(const boost::json::value& report, std::string_view timing) {
   const boost::json::value& written = field(field(report, "timings"), timing);
   Durations durations;
   std::uint64_t bucket = number(written, "first");
-  for (const boost::json::value& count : list(written, "counts"))
-    if (bucket < Durations::kBuckets) durations.count += durations.buckets[bucket++] = number(count);
+  for (const boost::json::value& count : list(written, "counts")) {
+    if (bucket >= Durations::kBuckets) break;
+    durations.buckets[bucket++] = number(count);
+    durations.count += number(count);
+  }
   durations.total = 1us * number(written, "sum_us");
   return durations;
 }

@@ -11,6 +11,7 @@ namespace {
 
 namespace json = boost::json;
 
+/// A broker's claim to hold a copy of a log.
 struct Claim {
   const BrokerHealth* broker;
   const LogCopy* copy;
@@ -24,14 +25,14 @@ std::vector<std::string> sentences(const json::value& report, std::string_view k
 }
 
 struct Statement {
-  std::string broker;  ///< Empty if it stands for many.
+  std::string broker;  ///< It is empty if many brokers made the statement.
   std::string text;
 };
 
 /// What the brokers list under `key`, each after its broker's name. A sentence that many of them say is given once, so
 /// that one fault in a large cluster does not make hundreds of lines.
 std::vector<Statement> statements(const std::vector<BrokerHealth>& brokers, std::string_view key) {
-  constexpr std::size_t kMostListedSingly = 9, kNamesShown = 3;
+  constexpr std::size_t kMaxListedSingly = 9, kNamesShown = 3;
   std::map<std::string, std::vector<std::string>> speakers;
   for (const BrokerHealth& broker : brokers)
     for (const std::string& sentence : sentences(broker.report, key)) speakers[sentence].push_back(broker.name);
@@ -40,7 +41,7 @@ std::vector<Statement> statements(const std::vector<BrokerHealth>& brokers, std:
   for (const BrokerHealth& broker : brokers) {
     for (const std::string& sentence : sentences(broker.report, key)) {
       const std::vector<std::string>& names = speakers.at(sentence);
-      if (names.size() <= kMostListedSingly) {
+      if (names.size() <= kMaxListedSingly) {
         all.push_back({broker.name, broker.name + ": " + sentence});
       } else if (names.front() == broker.name) {
         all.push_back(
@@ -77,11 +78,12 @@ std::string flaw_in(const Claim& claim, const Claim& other) {
   const std::string state = copy.state.empty() ? "" : " (" + copy.state + ")";
   if (copy.partner != other.broker->name) return fmt::format("{} does not name {} as partner", who, other.broker->name);
   if (!copy.complete) return who + " has an incomplete copy" + state;
-  if (!copy.settled) return who + " is not in sync" + state;
+  if (!copy.in_sync) return who + " is not in sync" + state;
   return {};
 }
 
-/// Empty if the log is sound. Only its newest epoch counts: a pair that agrees on an older one is out of date.
+/// Says what is wrong with a log, or nothing if it has two complete copies in sync. Only the newest epoch counts, since
+/// a pair that agrees on an older one is out of date.
 std::string flaw_in(const std::vector<Claim>& claims) {
   std::uint64_t epoch = 0;
   for (const Claim& claim : claims) {
@@ -90,7 +92,8 @@ std::string flaw_in(const std::vector<Claim>& claims) {
   std::vector<Claim> primaries, backups;
   for (const Claim& claim : claims) {
     if (!claim.copy->holds_role() || claim.copy->epoch != epoch) continue;
-    (claim.copy->role == "primary" ? primaries : backups).push_back(claim);
+    std::vector<Claim>& same_role = claim.copy->role == "primary" ? primaries : backups;
+    same_role.push_back(claim);
   }
   if (primaries.size() != 1 || backups.size() != 1) {
     std::string flaw = fmt::format("{} primary and {} backup at epoch {}", primaries.size(), backups.size(), epoch);
@@ -103,7 +106,7 @@ std::string flaw_in(const std::vector<Claim>& claims) {
   return flaw.empty() ? flaw_in(backups[0], primaries[0]) : flaw;
 }
 
-/// A broker cannot tell a dead peer from a broken link. It is the link if the peer has answered us.
+/// A broker cannot tell a dead peer from a broken link. If the peer has answered us, the link is at fault.
 void add_broken_links(const BrokerHealth& broker, Health& health) {
   constexpr std::uint64_t kTimeToLinkMs = 5000;
   for (const json::value& entry : list(broker.report, "unreachable")) {
@@ -185,10 +188,10 @@ void Health::judge() {
   for (const auto& [broker, text] : statements(brokers, "warnings")) warnings.push_back(text);
   judge_room_to_fail_over(*this);
   if (has_outdated_membership())
-    problems.push_back({Problem::About::membership, "", "the membership changed during this look"});
+    problems.push_back({Problem::About::membership, "", "the membership changed during this check"});
   for (const auto& [log, its_claims] : claims) {
     const std::string flaw = flaw_in(its_claims);
-    sound_logs += flaw.empty();
+    logs_in_sync += flaw.empty();
     if (!flaw.empty()) problems.push_back({Problem::About::log, std::string(log), fmt::format("{}: {}", log, flaw)});
   }
   if (claims.size() != logs) {
@@ -201,7 +204,7 @@ std::string Health::move_toward(std::string_view name) const {
   for (const BrokerHealth& broker : brokers) {
     if (!broker.up || broker.retired || broker.name == name) continue;
     if (number(broker.report, "membership_revision") < membership_revision)
-      return fmt::format("{} has not heard of the latest change to the membership", broker.name);
+      return fmt::format("{} has not on_reply of the latest change to the membership", broker.name);
     for (const LogCopy& copy : broker.copies)
       if (copy.learner == name) return fmt::format("{} is moving {} to {}", broker.name, copy.log, name);
   }
@@ -244,7 +247,7 @@ json::value Health::to_json() const {
   }
   return {{"healthy", healthy()},
           {"logs", logs},
-          {"sound_logs", sound_logs},
+          {"logs_in_sync", logs_in_sync},
           {"problems", std::move(problem_list)},
           {"warnings", json::array(warnings.begin(), warnings.end())},
           {"brokers", std::move(broker_list)}};

@@ -8,18 +8,18 @@
 
 namespace weir::admin {
 
-/// One broker's part in one log, in its own words.
+/// One broker's copy of one log, as that broker reports it.
 struct LogCopy {
   std::string log, role, partner, state;
   std::uint64_t epoch = 0;
-  bool complete = false, settled = false;
+  bool complete = false, in_sync = false;
   std::uint64_t entries_kept = 0;
   std::string learner;  ///< The broker that this one is preparing to become a holder, if any.
 
   bool holds_role() const { return role == "primary" || role == "backup"; }
 };
 
-/// A member of the membership, and what it had to say.
+/// One broker of the membership, with its report.
 struct BrokerHealth {
   std::string name, client, http;
   std::uint64_t site = 0;
@@ -28,7 +28,7 @@ struct BrokerHealth {
   bool up = false, ready = false;
   std::string trouble;  ///< Why it is not up.
   std::vector<LogCopy> copies;
-  boost::json::value report;  ///< Whole, with its links, counters and gauges. Null unless it is up.
+  boost::json::value report;  ///< The whole report. It is null unless the broker is up.
 
   std::string_view state() const;
   std::size_t count(std::string_view role) const;
@@ -44,10 +44,11 @@ struct Problem {
   std::string text;
 };
 
-/// One look at a whole cluster.
+/// The health of a whole cluster at one moment, which `weir status` prints. It is a plain value and does no I/O. The
+/// caller makes it with from_membership(), gives each broker its report, and then calls judge() once.
 struct Health {
   std::uint64_t logs = 0;  ///< How many there should be.
-  std::uint64_t sound_logs = 0;
+  std::uint64_t logs_in_sync = 0;
   std::uint64_t membership_revision = 0;
   std::vector<BrokerHealth> brokers;
   std::vector<Problem> problems;
@@ -57,17 +58,18 @@ struct Health {
   /// may now be killed.
   bool healthy() const { return problems.empty(); }
   const BrokerHealth* find(std::string_view name) const;
-  /// Says how a log might yet arrive at that draining broker, though its own report shows none. Empty if none can.
+  /// Says how a log might still arrive at a draining broker whose own report shows none. It is empty if none can.
   std::string move_toward(std::string_view name) const;
 
   /// Takes the reply to {"op":"membership"}. If that is of no use there is a problem, and there are no brokers.
   static Health from_membership(const Result<boost::json::value>& reply);
   /// Finds the problems, once every broker that is not retired has had take_report().
   void judge();
-  /// Whether some broker knows a later membership than the one that this look went by.
+  /// Whether some broker knows a later membership than the one that this check used.
   bool has_outdated_membership() const;
 
-  /// The cluster is whole without this broker, which holds no role or is down.
+  /// Whether the broker may be stopped for good: it holds no log, none is moving to it, and no other broker has a
+  /// problem.
   bool can_spare(std::string_view broker) const;
   /// The first problem that stopping this broker would not put an end to, other than a risk. Null if there is none.
   const Problem* problem_apart_from(std::string_view broker) const;

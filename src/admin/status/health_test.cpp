@@ -12,7 +12,7 @@ namespace json = boost::json;
 using testing::HasSubstr;
 
 /// One log, led by a and backed by b. Broker c is idle and d has retired.
-class Judging : public testing::Test {
+class ClusterHealth : public testing::Test {
  protected:
   static json::object copy(const char* role, int epoch, const char* partner) {
     return {{"log", "stream-0"},  {"role", role},     {"epoch", epoch},
@@ -42,13 +42,13 @@ class Judging : public testing::Test {
                                               {"c", report("c", {})}};
 };
 
-TEST_F(Judging, TwoSettledCompleteCopiesAreHealthy) {
+TEST_F(ClusterHealth, TwoCompleteCopiesInSyncAreHealthy) {
   reports["c"] = report("c", {copy("spare", 9, "")});
   EXPECT_TRUE(judged().healthy());
-  EXPECT_EQ(judged().to_json().at("sound_logs"), 1);
+  EXPECT_EQ(judged().to_json().at("logs_in_sync"), 1);
 }
 
-TEST_F(Judging, ABrokenLinkIsAWarningUnlessItDoesHarm) {
+TEST_F(ClusterHealth, ABrokenLinkIsAWarningUnlessItDoesHarm) {
   reports["c"]["uptime_ms"] = 60'000;
   reports["a"]["unreachable"] = json::parse(R"([{"peer": "c", "via": "b", "harm": ""}])");
   EXPECT_TRUE(judged().healthy());
@@ -57,7 +57,7 @@ TEST_F(Judging, ABrokenLinkIsAWarningUnlessItDoesHarm) {
   EXPECT_EQ(first_problem(), "a: its link to c is broken; events wait");
 }
 
-TEST_F(Judging, ALinkIsNotBlamedForABrokerThatIsDownOrHasJustStarted) {
+TEST_F(ClusterHealth, ALinkIsNotBlamedForABrokerThatIsDownOrHasJustStarted) {
   reports["a"]["unreachable"] = json::parse(R"([{"peer": "c", "via": "", "harm": "events wait"}])");
   reports["c"]["uptime_ms"] = 200;
   EXPECT_TRUE(judged().healthy());
@@ -65,12 +65,12 @@ TEST_F(Judging, ALinkIsNotBlamedForABrokerThatIsDownOrHasJustStarted) {
   EXPECT_TRUE(judged().can_spare("c"));
 }
 
-TEST_F(Judging, WithoutEtcdNothingIsHealthy) {
+TEST_F(ClusterHealth, WithoutEtcdNothingIsHealthy) {
   EXPECT_FALSE(Health::from_membership(Error{Code::unavailable, "etcd has no quorum"}).healthy());
   EXPECT_FALSE(Health::from_membership(json::parse("{}")).healthy());
 }
 
-TEST_F(Judging, EvenAnIdleBrokerMustBeUpReadyAndItself) {
+TEST_F(ClusterHealth, EvenAnIdleBrokerMustBeUpReadyAndItself) {
   reports["c"]["ready"] = false;
   EXPECT_EQ(first_problem(), "c is not ready");
   reports["c"] = report("z", {});
@@ -79,7 +79,7 @@ TEST_F(Judging, EvenAnIdleBrokerMustBeUpReadyAndItself) {
   EXPECT_EQ(first_problem(), "c is down: no answer");
 }
 
-TEST_F(Judging, EachCopyMustBeCompleteAndSettled) {
+TEST_F(ClusterHealth, EachCopyMustBeCompleteAndInSync) {
   for (const char* broker : {"a", "b"}) {
     for (const auto& [field, words] : {std::pair("complete", "incomplete"), std::pair("in_sync", "not in sync")}) {
       field_of_copy(broker, field) = false;
@@ -89,27 +89,27 @@ TEST_F(Judging, EachCopyMustBeCompleteAndSettled) {
   }
 }
 
-TEST_F(Judging, PartnersMustNameEachOther) {
+TEST_F(ClusterHealth, PartnersMustNameEachOther) {
   field_of_copy("b", "partner") = "c";
   EXPECT_THAT(first_problem(), HasSubstr("does not name a"));
 }
 
-TEST_F(Judging, PartnersMustAgreeOnTheEpoch) {
+TEST_F(ClusterHealth, PartnersMustAgreeOnTheEpoch) {
   field_of_copy("b", "epoch") = 3;
   EXPECT_THAT(first_problem(), HasSubstr("1 primary and 0 backup at epoch 4"));
 }
 
-TEST_F(Judging, APairThatHasBeenSupersededDoesNotCount) {
+TEST_F(ClusterHealth, APairThatHasBeenSupersededDoesNotCount) {
   reports["c"] = report("c", {copy("primary", 5, "b")});
   EXPECT_THAT(first_problem(), HasSubstr("at epoch 5"));
 }
 
-TEST_F(Judging, ALogThatNobodyHoldsIsMissed) {
+TEST_F(ClusterHealth, ALogThatNobodyHoldsIsMissed) {
   membership.at("logs") = 2;
   EXPECT_THAT(first_problem(), HasSubstr("1 logs, not 2"));
 }
 
-TEST_F(Judging, ABrokerCanBeSparedOnlyIfTheRestIsWholeWithoutIt) {
+TEST_F(ClusterHealth, ABrokerCanBeSparedOnlyIfTheRestIsWholeWithoutIt) {
   EXPECT_FALSE(judged().can_spare("b"));
   EXPECT_TRUE(judged().can_spare("c"));
   reports.erase("c");
@@ -118,32 +118,32 @@ TEST_F(Judging, ABrokerCanBeSparedOnlyIfTheRestIsWholeWithoutIt) {
   EXPECT_FALSE(judged().can_spare("c"));
 }
 
-TEST_F(Judging, ABrokerCannotBeSparedWhileALogMayBeOnItsWayThere) {
+TEST_F(ClusterHealth, ABrokerCannotBeSparedWhileALogMayBeOnItsWayThere) {
   reports["a"]["logs"].at(0).as_object()["learner"] = "c";
   EXPECT_FALSE(judged().can_spare("c"));
   field_of_copy("a", "learner") = "";
   membership.as_object()["revision"] = 7;
   reports["b"]["membership_revision"] = 7;
-  EXPECT_THAT(judged().move_toward("c"), HasSubstr("a has not heard"));
+  EXPECT_THAT(judged().move_toward("c"), HasSubstr("a has not on_reply"));
   EXPECT_FALSE(judged().can_spare("c"));
   reports["a"]["membership_revision"] = 7;
   EXPECT_TRUE(judged().can_spare("c"));
 }
 
-TEST_F(Judging, ARiskIsUnhealthyButDoesNotHoldUpADrain) {
+TEST_F(ClusterHealth, ARiskIsUnhealthyButDoesNotHoldUpADrain) {
   reports["a"]["risks"] = json::array{"an etcd member is dead"};
   EXPECT_EQ(first_problem(), "a: an etcd member is dead");
   EXPECT_TRUE(judged().can_spare("c"));
 }
 
-TEST_F(Judging, AStallHoldsUpADrainUnlessItIsAtTheDrainedBroker) {
+TEST_F(ClusterHealth, AStallHoldsUpADrainUnlessItIsAtTheDrainedBroker) {
   reports["c"]["problems"] = json::array{"its disk hangs"};
   EXPECT_TRUE(judged().can_spare("c"));
   reports["a"]["problems"] = json::array{"its disk hangs"};
   EXPECT_FALSE(judged().can_spare("c"));
 }
 
-TEST_F(Judging, ALookByAnOldMembershipIsNotHealthy) {
+TEST_F(ClusterHealth, ACheckThatUsedAnOldMembershipIsNotHealthy) {
   membership.as_object()["revision"] = 7;
   reports["b"]["membership_revision"] = 7;
   EXPECT_TRUE(judged().healthy());
@@ -151,7 +151,7 @@ TEST_F(Judging, ALookByAnOldMembershipIsNotHealthy) {
   EXPECT_THAT(first_problem(), HasSubstr("membership changed"));
 }
 
-TEST_F(Judging, AThirdBrokerThatIsFullIsAProblemAndOneThatWasRetiredOnlyAWarning) {
+TEST_F(ClusterHealth, AThirdBrokerThatIsFullIsAProblemAndOneThatWasRetiredOnlyAWarning) {
   reports["c"]["gauges"] = json::object{{"disk_nearly_full", 1}};
   EXPECT_THAT(first_problem(), HasSubstr("nearly full on c"));
   membership.at("members").at(2).as_object()["retired"] = true;
@@ -159,7 +159,7 @@ TEST_F(Judging, AThirdBrokerThatIsFullIsAProblemAndOneThatWasRetiredOnlyAWarning
   EXPECT_THAT(judged().warnings, testing::ElementsAre(HasSubstr("no third broker")));
 }
 
-TEST_F(Judging, WhatManyBrokersSayIsGivenOnce) {
+TEST_F(ClusterHealth, WhatManyBrokersSayIsGivenOnce) {
   for (int number = 0; number < 100; ++number) {
     const std::string name = "x" + std::to_string(number);
     membership.at("members").as_array().push_back(json::object{{"name", name}});

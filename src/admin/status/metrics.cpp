@@ -11,21 +11,22 @@ namespace {
 
 namespace json = boost::json;
 
-struct Plain {
+/// A metric that is one number in the report, divided by `scale`.
+struct Scalar {
   std::string_view part, key;  ///< Where it is in the report.
   std::string_view name, help;
   double scale = 1;
 };
 
 // clang-format off
-constexpr Plain kPlain[] = {
+constexpr Scalar kScalars[] = {
     {"counters", "events_published", "events_published_total", "Events taken from publishers."},
     {"counters", "events_refused", "events_refused_total", "Events refused, such as malformed ones."},
     {"counters", "publishers_throttled", "publishers_throttled_total", "Times that a publisher waited for its tenant's rate."},
     {"counters", "events_forwarded", "events_forwarded_total", "Events sent down a flow by a stream or relay here."},
     {"counters", "events_withheld", "events_withheld_total", "Events that a summary kept off a flow."},
     {"counters", "events_pulled", "events_pulled_total", "Events that arrived at this edge."},
-    {"counters", "events_wanted", "events_wanted_total", "Events that arrived at this edge and met a filter."},
+    {"counters", "events_wanted", "events_wanted_total", "Events that arrived at this edge and matched a filter."},
     {"counters", "events_replayed", "events_replayed_total", "Events matched again for sessions that were behind."},
     {"counters", "replay_events_scanned", "replay_events_scanned_total", "Events that a stream or relay here read again."},
     {"counters", "replay_events_sent", "replay_events_sent_total", "Events that a stream or relay here sent in replays."},
@@ -48,7 +49,7 @@ constexpr Plain kPlain[] = {
     {"gauges", "summary_entries", "entries", "Entries in the summaries of this edge and its relays."},
     {"gauges", "relays", "relays", "Relays running here."},
     {"gauges", "client_connections", "client_connections", "Clients' connections."},
-    {"gauges", "lookups_waiting", "lookups_waiting", "Names that wait their turn to be looked up in etcd."},
+    {"gauges", "lookups_waiting", "lookups_waiting", "Names that wait their turn to be polled up in etcd."},
     {"gauges", "client_backlog_bytes", "client_backlog_bytes", "Deliveries that clients have yet to read."},
     {"gauges", "catch_up_buffer_bytes", "catch_up_buffer_bytes", "Events kept at this edge for sessions that are behind."},
     {"gauges", "memory_used_bytes", "memory_used_bytes", "Memory that counts against the limit."},
@@ -58,19 +59,19 @@ constexpr Plain kPlain[] = {
     {"gauges", "etcd_generation", "etcd_generation", "How many times the brokers have rebuilt etcd's contents."},
     {"gauges", "etcd_rebuilding", "etcd_rebuilding", "1 while this broker waits for etcd's contents to be rebuilt."},
     {"gauges", "peer_links", "peer_links", "Connections to other brokers."},
-    {"gauges", "proxied_clients", "proxied_clients", "Connections passed on to a broker that their client cannot reach."},
-    {"gauges", "proxied_links", "proxied_links", "Links to other brokers that a third forwards, because the direct one is broken."},
+    {"gauges", "proxied_clients", "proxied_clients", "Connections proxied to a broker that their client cannot reach."},
+    {"gauges", "proxied_links", "proxied_links", "Links to other brokers that a third broker proxies, because the direct one is broken."},
     {"gauges", "journal_segments", "journal_segments", "Files of the journal on disk."},
     {"gauges", "disk_nearly_full", "disk_nearly_full", "1 while publishes are refused for lack of disk."},
-    {"gauges", "disk_slow", "disk_slow", "1 while this broker's disk hangs or crawls."},
-    {"gauges", "disk_recovering", "disk_recovering", "1 while it is given no logs because its disk was lately slow."},
+    {"gauges", "disk_slow", "disk_slow", "1 while this broker's disk hangs or is very slow."},
+    {"gauges", "disk_recovering", "disk_recovering", "1 while this broker is given no logs because its disk was lately slow."},
     {"gauges", "disk_latency_ms", "disk_latency_seconds", "The wait of the disk's latest or present read or flush.", 1e3},
     {"gauges", "disk_unflushed_bytes", "disk_unflushed_bytes", "Bytes held in memory until the disk has flushed them."},
     {"gauges", "retention_used_percent", "retention_used_ratio", "Share in use of the room for events. At 1, sessions are ended.", 100},
     {"gauges", "sessions_at_risk", "sessions_at_risk", "Sessions here that hold back a stream that is short of room."},
     {"runtime", "processor_us", "processor_seconds_total", "Processor time of the whole process.", 1e6},
     {"runtime", "resident_bytes", "resident_bytes", "Memory in use."},
-    {"runtime", "allocated_bytes", "allocated_bytes", "The part of it that holds data, and is not spare."},
+    {"runtime", "allocated_bytes", "allocated_bytes", "Resident memory that holds data, and is not spare."},
     {"runtime", "loop_page_faults", "loop_page_faults_total", "Page faults on the event loop, each of which stalls it."},
     {"runtime", "busy_us", "loop_busy_seconds_total", "Time that the event loop spent working.", 1e6},
     {"runtime", "turns", "loop_turns_total", "Turns of the event loop."},
@@ -80,7 +81,7 @@ constexpr Plain kPlain[] = {
     {"runtime", "refused", "connections_refused_total", "Connections refused because there were too many."},
     {"runtime", "tls_failures", "tls_failures_total", "Clients' and brokers' connections on which TLS failed."},
     {"runtime", "pending_connections", "pending_connections", "Connections, to any port, that have not yet sent their first message."},
-    {"runtime", "pending_connections_evicted", "pending_connections_evicted_total", "Those of them that were closed to make room."},
+    {"runtime", "pending_connections_evicted", "pending_connections_evicted_total", "Pending connections that were closed to make room."},
     {"stomp", "connections", "stomp_connections", "Connections to the STOMP port, WebSockets included."},
     {"stomp", "accepted", "stomp_connections_accepted_total", "Connections accepted on the STOMP port."},
     {"stomp", "refused", "stomp_connections_refused_total", "STOMP clients refused for lack of open files or memory."},
@@ -99,7 +100,8 @@ constexpr std::pair<std::string_view, std::string_view> kTimings[] = {
 };
 // clang-format on
 
-/// Written even at zero, since Prometheus sees no increase in a series' first sample, and alerts rest on these.
+/// These are written even at zero, because alerts depend on them and Prometheus sees no increase in a series' first
+/// sample.
 constexpr std::string_view kAlarmingNotices[] = {"took_over",
                                                  "peer_down",
                                                  "session_fell_behind",
@@ -108,6 +110,7 @@ constexpr std::string_view kAlarmingNotices[] = {"took_over",
                                                  "publisher_back_pressured",
                                                  "stored_filter_invalid"};
 
+/// Builds a page in Prometheus's text format. Each sample belongs to the family that was begun last.
 class Exposition {
  public:
   void family(std::string_view name, std::string_view help, std::string_view type = {}) {
@@ -130,7 +133,7 @@ void write_histogram(Exposition& out, const Durations& durations) {
   std::uint64_t seen = 0;
   for (std::size_t n = 0; n + 1 < Durations::kBuckets; ++n) {
     seen += durations.buckets[n];
-    // Two for each doubling where a latency budget lies, and one for each outside it.
+    // Show two buckets for each doubling between 1 and 100 ms, where latency targets lie, and one for each outside.
     const Duration limit = Durations::limit(n);
     const bool is_shown = limit > 1ms && limit < 100ms ? n % 2 == 1 : limit > 100us && n % 4 == 3;
     if (is_shown) out.sample(seen, fmt::format("_bucket{{le=\"{}\"}}", limit / 1us / 1e6));
@@ -146,13 +149,14 @@ void write_logs(Exposition& out, const json::array& logs) {
     for (const json::value& log : logs)
       out.sample(value_of(log), fmt::format("{{log={},role={}}}", quoted(text(log, "log")), quoted(text(log, "role"))));
   };
-  family("log_in_sync", "1 if this copy and its partner are in step.", [](auto& log) { return flag(log, "in_sync"); });
-  family("log_epoch", "Rises whenever the log changes hands.", [](auto& log) { return number(log, "epoch"); });
+  family("log_in_sync", "1 if this copy and its partner are in sync.", [](auto& log) { return flag(log, "in_sync"); });
+  family("log_epoch", "The epoch, which rises whenever the log's placement changes.",
+         [](auto& log) { return number(log, "epoch"); });
   family("log_entries", "Entries that cannot be trimmed yet.", [](auto& log) { return number(log, "entries_kept"); });
 }
 
 void write_notices(Exposition& out, json::object notices) {
-  out.family("notices_total", "Rare things that have happened, as named in the broker's log.");
+  out.family("notices_total", "Notices of each kind, as named in the broker's log.");
   for (const std::string_view what : kAlarmingNotices) notices.emplace(what, 0);
   for (const auto& [what, count] : notices) out.sample(number(count), fmt::format("{{what={}}}", quoted(what)));
 }
@@ -165,7 +169,7 @@ std::string metrics_of(const json::value& report) {
     out.family(name, help);
     out.sample(value, labels);
   };
-  gauge("ready", "1 if this broker's logs are settled and its edge is attached.", flag(report, "ready"));
+  gauge("ready", "1 if this broker's logs are in sync and its edge is attached.", flag(report, "ready"));
   if (!text(report, "broker").empty()) {
     gauge("broker_info", "Which broker this is.", 1,
           fmt::format("{{broker={},site=\"{}\"}}", quoted(text(report, "broker")), number(report, "site")));
@@ -175,11 +179,11 @@ std::string metrics_of(const json::value& report) {
   gauge("risks", "Reasons found here why one more failure is not safe, such as a dead etcd member.",
         list(report, "risks").size());
   gauge("draining", "1 if this broker is handing on its logs.", flag(report, "draining"));
-  gauge("uptime_seconds", "Since this process started.", number(report, "uptime_ms") / 1e3);
+  gauge("uptime_seconds", "Time since this process started.", number(report, "uptime_ms") / 1e3);
   const json::array& slowest = list(report, "slowest");
   gauge("session_lag_seconds", "How far behind the slowest session here is.",
         slowest.empty() ? 0 : number(slowest.front(), "lag_ms") / 1e3);
-  for (const auto& [part, key, name, help, scale] : kPlain) {
+  for (const auto& [part, key, name, help, scale] : kScalars) {
     out.family(name, help);
     out.sample(number(field(report, part), key) / scale);
   }

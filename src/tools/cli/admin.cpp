@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "admin/status/survey.h"
+#include "admin/status/observer.h"
 #include "base/time.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/outcome.h"
@@ -15,8 +15,8 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kCommandTimeout = 10s, kRecoverySurveyTimeout = 5s;
-constexpr Duration kBetweenSurveys = 250ms;
+constexpr Duration kCommandTimeout = 10s, kRecoveryCheckTimeout = 5s;
+constexpr Duration kPollInterval = 250ms;
 
 Error no_such_broker(const admin::Health& health, std::string_view name) {
   if (health.brokers.empty()) return {Code::unavailable, health.problems.front().text};
@@ -46,12 +46,13 @@ std::string obstacle(const admin::Health& health, std::string_view name) {
 
 Error wait_until_spare(const DrainFlags& flags) {
   const Instant deadline = std::chrono::steady_clock::now() + seconds(flags.timeout_s);
-  for (std::string told;; std::this_thread::sleep_for(kBetweenSurveys)) {
-    const admin::Health health = admin::survey(flags.options(), admin::kSurveyTimeout, flags.broker);
+  for (std::string told;; std::this_thread::sleep_for(kPollInterval)) {
+    const admin::Health health = admin::check_cluster(flags.options(), admin::kCheckTimeout, flags.broker);
     if (health.can_spare(flags.broker)) return {};
     const std::string why = obstacle(health, flags.broker);
     if (std::chrono::steady_clock::now() > deadline) return {Code::unavailable, "draining goes on, but " + why};
-    if (std::exchange(told, why) != why) remark("waiting: " + why);
+    if (why != told) print_note("waiting: " + why);
+    told = why;
   }
 }
 
@@ -73,7 +74,7 @@ const Registration drain_command("drain", "Move a broker's logs to others, and w
   command.flag("--retire", flags.retire, "Once it is drained, or if it is dead, take it out of the cluster for good");
   command.option("--timeout", flags.timeout_s, "Seconds to wait").range(0, 1e6);
   command.examples("weir drain a2\nweir drain a2 --undo\nweir drain a2 --retire");
-  command.run([&] { return conclude(flags, drain(flags)); });
+  command.run([&] { return print_outcome(flags, drain(flags)); });
 });
 
 // ---- weir recover ----
@@ -85,10 +86,10 @@ struct RecoverFlags : ClientFlags {
 
 Result<std::string> recover(const RecoverFlags& flags) {
   ClientOptions options = flags.options();
-  const admin::Health health = admin::survey(options, kRecoverySurveyTimeout);
+  const admin::Health health = admin::check_cluster(options, kRecoveryCheckTimeout);
   const admin::BrokerHealth* broker = health.find(flags.broker);
   if (!broker) return no_such_broker(health, flags.broker);
-  // That broker would take our word for it, and one mistyped name would wipe out a sound log.
+  // The broker does not check the request, so one mistyped name could wipe out a healthy log.
   for (const admin::BrokerHealth& other : health.brokers)
     for (const admin::LogCopy& copy : other.copies)
       if (copy.log == flags.log && copy.holds_role() && copy.complete)
@@ -110,7 +111,7 @@ const Registration recover_command("recover", "Restart a log whose other copy is
       .required();
   command.flag("--empty", flags.empty, "No copy is left: start afresh. Sessions that lose something are told so");
   command.examples("weir recover stream-3 --on a2\nweir recover stream-3 --on a2 --empty");
-  command.run([&] { return conclude(flags, recover(flags)); });
+  command.run([&] { return print_outcome(flags, recover(flags)); });
 });
 
 // ---- weir session ----
@@ -132,7 +133,7 @@ const Registration session_command("session", "Manage durable sessions", [](Comm
   flags.declare(command);
   command.option("NAME", flags.name, "The session's name").required();
   command.examples("weir session delete alarms");
-  command.run([&] { return conclude(flags, delete_session(flags)); });
+  command.run([&] { return print_outcome(flags, delete_session(flags)); });
 });
 
 }  // namespace

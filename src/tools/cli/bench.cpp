@@ -110,10 +110,10 @@ void declare_load(Command& command, bench::Recipe& recipe) {
   command.option("--recorders", recipe.recorders, "Subscribers that share the whole feed between them")
       .range(0, 10'000);
   command.option("--bursts", recipe.bursts, "0 for a steady rate").range(0, 1);
-  command.option("--scenario", recipe.scenario, "Trouble to lay over the load")
+  command.option("--scenario", recipe.scenario, "A disturbance to add to the load")
       .one_of({"uncover", "race", "hot-symbol", "firm-remake", "slow"});
   command.option("--scenario-at", recipe.scenario_at, "Seconds into the run; -1 is a third of the way");
-  command.option("--uncover", recipe.uncover, "What befalls the broad filter").one_of({"remove", "narrow", "flap"});
+  command.option("--uncover", recipe.uncover, "What happens to the broad filter").one_of({"remove", "narrow", "flap"});
   command.flag("--keyless", recipe.keyless, "The broad filter names no symbol");
   command.option("--holders", recipe.holders, "How many brokers hold a broad filter; 0 for all").range(0, 10'000);
 }
@@ -135,7 +135,7 @@ const Registration registration("bench", "Load a cluster, verify what arrives, a
       .comma_separated()
       .value_name("HOST:PORT");
   arguments.security.declare(command);
-  command.option("--connections", arguments.connections, "One for each firm, or for each session")
+  command.option("--connections", arguments.connections, "One for each trading firm of the load, or for each session")
       .one_of({"firm", "algo"});
   declare_load(command, options.recipe);
   command.flag("--advertise", options.advertise, "Publishers advertise what they publish");
@@ -146,7 +146,7 @@ const Registration registration("bench", "Load a cluster, verify what arrives, a
   command.option("--processes", options.processes, "0 is as many as the limit on open files calls for").range(0, 256);
   command.option("--quantum-us", options.quantum, "How often a thread sends and reads; -1 follows the load")
       .range(-1, 10'000);
-  command.option("--patience", options.patience_seconds, "Seconds of utter silence after which to give up")
+  command.option("--patience", options.patience_seconds, "Give up after this many seconds in which nothing arrives")
       .range(0, 1e6);
   command.option("--watch", options.watch_seconds, "Sample the brokers this often, in seconds").range(0, 1e6);
   declare_shards(command, arguments);

@@ -21,7 +21,7 @@ struct ClientFlags {
   }
 
   ClientOptions options() const {
-    // Some brokers of `weir up`, since one may be dead, and a `weir broker` with the default settings.
+    // The default is a few brokers of `weir up`, since one may be dead, and then a `weir broker` with default settings.
     static const std::vector<std::string> kLocal{"127.1.0.1:7400", "127.1.0.2:7400", "127.2.0.1:7400",
                                                  "127.0.0.1:7400"};
     security.apply();

@@ -25,7 +25,7 @@ int run_to_the_end(const std::function<int()>& action) {
     const int status = action();
     return std::fflush(stdout) == 0 && !std::ferror(stdout) ? status
                                                             : fail({Code::io_error, "cannot write the output"});
-  } catch (const std::system_error& error) {  // How fmt::print() says so.
+  } catch (const std::system_error& error) {  // fmt::print() throws this when a write fails.
     return fail({Code::io_error, error.what()});
   }
 }
@@ -37,11 +37,30 @@ struct Command::Program {
   std::function<int()> chosen;
 };
 
-Option& Option::required() { return option_.required(), *this; }
-Option& Option::one_of(std::vector<std::string> choices) { return option_.check(CLI::IsMember(choices)), *this; }
-Option& Option::comma_separated() { return option_.delimiter(','), *this; }
-Option& Option::value_name(const std::string& name) { return option_.type_name(name), *this; }
-Option& Option::environment(const std::string& variable) { return option_.envname(variable), *this; }
+Option& Option::required() {
+  option_.required();
+  return *this;
+}
+
+Option& Option::one_of(std::vector<std::string> choices) {
+  option_.check(CLI::IsMember(choices));
+  return *this;
+}
+
+Option& Option::comma_separated() {
+  option_.delimiter(',');
+  return *this;
+}
+
+Option& Option::value_name(const std::string& name) {
+  option_.type_name(name);
+  return *this;
+}
+
+Option& Option::environment(const std::string& variable) {
+  option_.envname(variable);
+  return *this;
+}
 
 Option& Option::range(double least, double most) {
   std::ostringstream complaint;
@@ -111,7 +130,10 @@ int run_program(int argc, char** argv) {
     registered.declare(command);
   }
   constexpr int kUsageStatus = 2;
-  if (argc == 1) return std::fputs(app.help().c_str(), stderr), kUsageStatus;
+  if (argc == 1) {
+    std::fputs(app.help().c_str(), stderr);
+    return kUsageStatus;
+  }
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -6,7 +6,10 @@
 //       auto& who = command.state<std::string>();
 //       command.option("--who", who, "Whom to greet").required();
 //       command.examples("weir greet --who world");
-//       command.run([&] { return std::printf("Hello, %s\n", who.c_str()), 0; });
+//       command.run([&] {
+//         std::printf("Hello, %s\n", who.c_str());
+//         return 0;
+//       });
 //     });
 //
 // CLI11 does the parsing. It takes ten seconds to compile, so only command.cpp includes it.
@@ -70,7 +73,7 @@ class Command {
   }
   Option flag(const std::string& name, bool& value, const std::string& help);
 
-  /// One command line to a line, shown at the end of --help.
+  /// Sets the examples at the end of --help, one on each line.
   void examples(const std::string& lines);
 
   /// Gives this command a second name.

@@ -54,10 +54,13 @@ int run(const ExplainFlags& flags) {
   if (!event) return fail(event.error());
   const Result<std::string> bytes = flags.as_stomp ? as_sent_over_stomp(*event) : std::string(event->bytes());
   if (!bytes) return fail(bytes.error());
-  Observer cluster(flags.options(), kSurveyTimeout);
+  Observer cluster(flags.options(), kCheckTimeout);
   const Reply explanation = explain(cluster, {flags.session, *bytes, flags.publisher});
   if (!explanation) return fail(explanation.error());
-  flags.json ? fmt::print("{}\n", boost::json::serialize(*explanation)) : print_for_people(*explanation);
+  if (flags.json)
+    fmt::print("{}\n", boost::json::serialize(*explanation));
+  else
+    print_for_people(*explanation);
   return 0;
 }
 

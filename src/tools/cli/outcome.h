@@ -9,7 +9,7 @@
 namespace weir::cli {
 
 /// Prints how the command went, and returns its exit status.
-inline int conclude(const ClientFlags& flags, const Result<std::string>& outcome) {
+inline int print_outcome(const ClientFlags& flags, const Result<std::string>& outcome) {
   if (flags.json) {
     boost::json::object line{{"type", outcome ? "ack" : "error"},
                              {"message", outcome ? *outcome : outcome.error().message}};

@@ -12,6 +12,8 @@ struct PubFlags : ClientFlags {
   std::vector<std::string> events;
 };
 
+/// Runs `weir pub`. Every line of input gets exactly one answer, in order, so a malformed line is refused through the
+/// publisher too.
 class Pub {
  public:
   explicit Pub(const PubFlags& flags) : flags_(flags), client_(loop_, flags.options()) {
@@ -19,7 +21,7 @@ class Pub {
         .name = flags.name,
         .advertisement = flags.advertisement,
         .on_answer = [this](const PublishAnswer& answer) { on_answer(answer); },
-        .on_status = [this](const ConnectionStatus& status) { remark(status, was_lost_); },
+        .on_status = [this](const ConnectionStatus& status) { print_note(status, was_lost_); },
         .on_ended = [this](const Ending& ending) { on_ended(ending); },
     });
   }
@@ -50,7 +52,11 @@ class Pub {
       }
       const auto event =
           line->too_long ? Error{Code::event_too_large, "the line is too long"} : reader_.read(line->text);
-      event ? publisher_.publish(*event, ++lines_) : publisher_.refuse(event.error(), ++lines_);
+      ++lines_;
+      if (event)
+        publisher_.publish(*event, lines_);
+      else
+        publisher_.refuse(event.error(), lines_);
     }
   }
 
@@ -70,7 +76,7 @@ class Pub {
     terminal_.flush();
     fail(ending.error);
     if (ending.unanswered)
-      remark(fmt::format("{} events got no answer, and may or may not be saved", ending.unanswered));
+      print_note(fmt::format("{} events got no answer, and may or may not be saved", ending.unanswered));
   }
 
   const PubFlags& flags_;

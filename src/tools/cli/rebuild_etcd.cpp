@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "admin/status/fields.h"
-#include "admin/status/survey.h"
+#include "admin/status/observer.h"
 #include "base/time.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/outcome.h"
@@ -16,7 +16,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kAnswerTimeout = 5s, kBetweenLooks = 250ms;
+constexpr Duration kAnswerTimeout = 5s, kPollInterval = 250ms;
 
 struct RebuildFlags : ClientFlags {
   std::vector<std::string> without;
@@ -52,17 +52,18 @@ Result<std::string> rebuild(const RebuildFlags& flags) {
   if (!before) return before.error();
   if (Error error = check_brokers(flags, *before); error.code != Code::ok) return error;
 
-  // The order names the generation that it replaces, so repeating it starts no second rebuild.
+  // The request names the generation that it replaces, so repeating it starts no second rebuild.
   const std::uint64_t replaced = admin::number(*before, "generation");
-  const json::value order{
+  const json::value request{
       {"op", "rebuild"}, {"replace", replaced}, {"without", json::array(flags.without.begin(), flags.without.end())}};
-  for (std::string told;; std::this_thread::sleep_for(kBetweenLooks)) {
-    const admin::Reply state = admin::ask(flags.options(), order, kAnswerTimeout);
+  for (std::string told;; std::this_thread::sleep_for(kPollInterval)) {
+    const admin::Reply state = admin::ask(flags.options(), request, kAnswerTimeout);
     if (state && admin::number(*state, "generation") > replaced)
       return fmt::format("etcd has been rebuilt, and is at generation {}.", admin::number(*state, "generation"));
     const std::string why = state ? admin::text(*state, "trouble") : state.error().message;
     if (Instant::clock::now() > deadline) return Error{Code::unavailable, "the rebuild has not finished: " + why};
-    if (std::exchange(told, why) != why) remark("waiting: " + why);
+    if (why != told) print_note("waiting: " + why);
+    told = why;
   }
 }
 
@@ -73,7 +74,7 @@ const Registration registration("rebuild-etcd", "Rebuild etcd's contents from th
       .value_name("BROKER");
   command.option("--timeout", flags.timeout_s, "Seconds to wait").range(0, 1e6);
   command.examples("weir rebuild-etcd\nweir rebuild-etcd --without a2");
-  command.run([&] { return conclude(flags, rebuild(flags)); });
+  command.run([&] { return print_outcome(flags, rebuild(flags)); });
 });
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "admin/status/survey.h"
+#include "admin/status/observer.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/tables.h"
 
@@ -10,7 +10,7 @@ namespace weir::cli {
 namespace {
 
 struct StatusFlags : ClientFlags {
-  double timeout_s = admin::kSurveyTimeout / std::chrono::seconds(1);
+  double timeout_s = admin::kCheckTimeout / std::chrono::seconds(1);
 };
 
 std::string state_of(const admin::BrokerHealth& broker) {
@@ -22,7 +22,10 @@ std::string state_of(const admin::BrokerHealth& broker) {
 
 void print_for_people(const admin::Health& health) {
   std::size_t width = 6, serving = 0;
-  for (const auto& broker : health.brokers) width = std::max(width, broker.name.size()), serving += !broker.retired;
+  for (const auto& broker : health.brokers) {
+    width = std::max(width, broker.name.size());
+    if (!broker.retired) ++serving;
+  }
   const auto print_row = [&](const auto&... cells) {
     fmt::print("{1:<{0}}  {2:>4}  {3:<9}  {4:>7}  {5:>6}  {6}\n", width, cells...);
   };
@@ -32,9 +35,9 @@ void print_for_people(const admin::Health& health) {
               broker.client);
   }
   if (!health.brokers.empty()) fmt::print("\n");
-  const admin::Pulse pulse = admin::Pulse::between({}, health);
+  const admin::Overview overview = admin::Overview::between({}, health);
   for (const std::string& table :
-       {stream_table(pulse, pulse.streams.size()), slow_session_table(pulse, pulse.slowest.size())})
+       {stream_table(overview, overview.streams.size()), slow_session_table(overview, overview.slowest.size())})
     if (!table.empty()) fmt::print("{}\n", table);
   for (const std::string& warning : health.warnings) fmt::print("Warning: {}\n", warning);
   if (health.healthy()) {
@@ -48,14 +51,17 @@ void print_for_people(const admin::Health& health) {
 const Registration status("status", "Exit 0 if work is flowing and one more failure is safe", [](Command& command) {
   auto& flags = command.state<StatusFlags>();
   flags.declare(command);
-  command.option("--timeout", flags.timeout_s, "Seconds that each broker has to answer, beyond the time on the way")
+  command.option("--timeout", flags.timeout_s, "Seconds that each broker has to answer, besides the round trip")
       .range(0.01, 3600);
   command.examples(R"(weir status
 weir status --server 10.0.0.1:7400 --json | jq '.brokers[].report.counters'
 until weir status > /dev/null; do sleep 1; done    # then the next broker may be restarted)");
   command.run([&] {
-    const admin::Health health = admin::survey(flags.options(), seconds(flags.timeout_s));
-    flags.json ? fmt::print("{}\n", boost::json::serialize(health.to_json())) : print_for_people(health);
+    const admin::Health health = admin::check_cluster(flags.options(), seconds(flags.timeout_s));
+    if (flags.json)
+      fmt::print("{}\n", boost::json::serialize(health.to_json()));
+    else
+      print_for_people(health);
     return health.healthy() ? 0 : 1;
   });
 });

@@ -17,8 +17,8 @@ struct SubFlags : ClientFlags {
   std::vector<std::string> filters;
 };
 
-/// A session is durable, so there is no need to wait long for a clean goodbye.
-constexpr Duration kGoodbye = 2s;
+/// How long to wait for the session to close. It is durable, so giving up early loses nothing.
+constexpr Duration kCloseTimeout = 2s;
 
 /// Tags that say where a change came from.
 enum Origin : Tag { kLine, kMalformedLine, kArgument };
@@ -26,11 +26,18 @@ enum Origin : Tag { kLine, kMalformedLine, kArgument };
 void write_for_people(std::string& out, const Delivery& delivery) {
   fmt::format_to(std::back_inserter(out), "{}:{} [{}]", delivery.publisher, delivery.number,
                  fmt::join(delivery.subscriptions, ","));
-  for (const auto [name, value] : delivery.event) jsonl::write_value(out.append(" ").append(name) += '=', value);
-  if (const Bytes payload = delivery.event.payload(); !payload.empty()) jsonl::write_string(out += ' ', payload);
+  for (const auto [name, value] : delivery.event) {
+    out.append(" ").append(name).append("=");
+    jsonl::write_value(out, value);
+  }
+  if (const Bytes payload = delivery.event.payload(); !payload.empty()) {
+    out += ' ';
+    jsonl::write_string(out, payload);
+  }
   out += '\n';
 }
 
+/// Runs `weir sub`. It confirms a checkpoint only after everything before it has been written to standard output.
 class Sub {
  public:
   explicit Sub(const SubFlags& flags) : flags_(flags), client_(loop_, client_options()) {
@@ -49,7 +56,10 @@ class Sub {
     for (const std::string& filter : flags_.filters) session_.subscribe(++id, filter, kArgument);
     while (true) {
       loop_.poll(Timeout::zero());
-      if (!terminal_.flush()) status_ = 1, discard();
+      if (!terminal_.flush()) {
+        status_ = 1;
+        discard();
+      }
       if (terminal_.interrupted()) leave();
       const Duration left = leave_by_ - std::chrono::steady_clock::now();
       if (finished_ || left <= 0s) return status_;
@@ -87,11 +97,14 @@ class Sub {
 
   void leave() {
     if (leave_by_ != kNever) return;
-    leave_by_ = std::chrono::steady_clock::now() + kGoodbye;
-    temporary() ? session_.erase(Timeout::zero()) : session_.close(Timeout::zero());
+    leave_by_ = std::chrono::steady_clock::now() + kCloseTimeout;
+    if (temporary())
+      session_.erase(Timeout::zero());
+    else
+      session_.close(Timeout::zero());
   }
 
-  /// Some event will not be printed. Nothing is confirmed from here on, so the next process gets it.
+  /// Called when an event cannot be printed. Nothing is confirmed from here on, so the next process gets that event.
   void discard() {
     discarding_ = true;
     finished_ |= !temporary();
@@ -100,13 +113,19 @@ class Sub {
 
   void on_event(const Delivery& delivery) {
     if (discarding_ || (flags_.count && printed_ == flags_.count)) return discard();
-    flags_.json ? jsonl::write_line(terminal_.output(), delivery) : write_for_people(terminal_.output(), delivery);
+    if (flags_.json)
+      jsonl::write_line(terminal_.output(), delivery);
+    else
+      write_for_people(terminal_.output(), delivery);
     if (++printed_ == flags_.count) leave();
   }
 
   void on_answer(const ChangeAnswer& answer) {
     jsonl::ChangeLine change{answer.op, answer.id, {}, {answer.code, std::string(answer.message)}};
-    if (answer.tag == kMalformedLine) change = std::move(malformed_.front()), malformed_.pop_front();
+    if (answer.tag == kMalformedLine) {
+      change = std::move(malformed_.front());
+      malformed_.pop_front();
+    }
     if (discarding_) return;
     if (flags_.json) return jsonl::write_line(terminal_.output(), change);
 
@@ -116,20 +135,26 @@ class Sub {
       return;
     }
     tell_people(change);
-    if (answer.tag == kArgument && answer.code != Code::ok) status_ = 1, leave();
+    if (answer.tag == kArgument && answer.code != Code::ok) {
+      status_ = 1;
+      leave();
+    }
   }
 
   void tell_people(const jsonl::ChangeLine& change) {
     terminal_.flush();
     const std::string what =
         change.op && change.id ? fmt::format("{} {}", jsonl::name_of(*change.op), *change.id) : "change";
-    remark(change.error.code == Code::ok
-               ? what + " is in force"
-               : fmt::format("{} was refused: {}: {}", what, name_of(change.error.code), change.error.message));
+    print_note(change.error.code == Code::ok
+                   ? what + " is in force"
+                   : fmt::format("{} was refused: {}: {}", what, name_of(change.error.code), change.error.message));
   }
 
   void on_status(const ConnectionStatus& status) {
-    flags_.json ? jsonl::write_line(terminal_.output(), status) : remark(status, was_lost_);
+    if (flags_.json)
+      jsonl::write_line(terminal_.output(), status);
+    else
+      print_note(status, was_lost_);
   }
 
   void on_ended(const Ending& ending) {
@@ -146,7 +171,7 @@ class Sub {
   Loop loop_;
   Client client_;
   Session session_;
-  std::deque<jsonl::ChangeLine> malformed_;  ///< Those waiting for their turn to be answered.
+  std::deque<jsonl::ChangeLine> malformed_;  ///< Malformed lines that wait for their answers, in order.
   std::uint64_t printed_ = 0;
   Instant leave_by_ = kNever;
   bool was_lost_ = false, discarding_ = false, finished_ = false;

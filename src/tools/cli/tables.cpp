@@ -21,12 +21,13 @@ std::string lay_out(std::string_view alignment, std::vector<Row> rows, std::size
     for (std::size_t n = 0; n < row.size(); ++n)
       text +=
           alignment[n] == '<' ? fmt::format("{:<{}}  ", row[n], widths[n]) : fmt::format("{:>{}}  ", row[n], widths[n]);
-    text.erase(text.find_last_not_of(' ') + 1) += '\n';
+    text.erase(text.find_last_not_of(' ') + 1);
+    text += '\n';
   }
   return hidden ? text + fmt::format("and {} more\n", hidden) : text;
 }
 
-/// At most three digits, such as 12.3k.
+/// Formats a number with at most three digits, such as 12.3k.
 std::string brief(double count) {
   if (count < 999.5) return fmt::format("{:.0f}", count);
   const char* prefix = "kMGT";
@@ -40,13 +41,13 @@ std::string lag(std::uint64_t lag_ms) { return lag_ms ? fmt::format("{} s", lag_
 
 }  // namespace
 
-std::string totals_of(const admin::Pulse& pulse) {
-  const admin::Figures& total = pulse.total;
-  const auto up = std::ranges::count_if(pulse.brokers, [](const auto& broker) { return broker.state != "down"; });
+std::string totals_of(const admin::Overview& overview) {
+  const admin::Figures& total = overview.total;
+  const auto up = std::ranges::count_if(overview.brokers, [](const auto& broker) { return broker.state != "down"; });
   const double offered = total.forwarded + total.withheld;
   return fmt::format("{}: {} of {} brokers up, {} of {} logs with two copies; {:.2f} cores, {}B of memory\n",
-                     pulse.problems.empty() ? "Healthy" : "NOT HEALTHY", up, pulse.brokers.size(), pulse.sound_logs,
-                     pulse.logs, total.cores, brief(total.memory_bytes)) +
+                     overview.problems.empty() ? "Healthy" : "NOT HEALTHY", up, overview.brokers.size(),
+                     overview.logs_in_sync, overview.logs, total.cores, brief(total.memory_bytes)) +
          fmt::format("Each second: {} events, {} deliveries, {} changes, {}B between sites\n", brief(total.published),
                      brief(total.deliveries), brief(total.changes), brief(total.bytes_between_sites)) +
          fmt::format("Summaries: {} entries cover {} filters of {} sessions, and keep {:.1f}% of events off links\n",
@@ -56,13 +57,13 @@ std::string totals_of(const admin::Pulse& pulse) {
                      both(total.fence), both(total.change), both(total.flush));
 }
 
-std::string broker_table(const admin::Pulse& pulse, std::size_t most) {
-  std::vector<admin::BrokerPulse> brokers = pulse.brokers;
+std::string broker_table(const admin::Overview& overview, std::size_t most) {
+  std::vector<admin::BrokerOverview> brokers = overview.brokers;
   if (brokers.size() > most)
     std::ranges::stable_sort(brokers, {}, [](const auto& one) { return std::pair(one.state == "up", -one.busy); });
   std::vector<Row> rows{{"broker", "site", "state", "busy", "streams", "relays", "sessions", "filters", "events/s",
                          "deliv/s", "changes/s", "p99 ms", "backlog", "lag"}};
-  for (const admin::BrokerPulse& broker : brokers) {
+  for (const admin::BrokerOverview& broker : brokers) {
     const admin::Figures& its = broker.figures;
     rows.push_back({broker.name, fmt::to_string(broker.site), broker.state});
     if (broker.state == "down") continue;
@@ -75,8 +76,8 @@ std::string broker_table(const admin::Pulse& pulse, std::size_t most) {
   return lay_out("<><>>>>>>>>>>>", std::move(rows), most);
 }
 
-std::string stream_table(const admin::Pulse& pulse, std::size_t most) {
-  std::vector<admin::StreamPulse> streams = pulse.streams;
+std::string stream_table(const admin::Overview& overview, std::size_t most) {
+  std::vector<admin::StreamOverview> streams = overview.streams;
   if (streams.empty()) return {};
   if (streams.size() > most)
     std::stable_partition(streams.begin(), streams.end(), [](const auto& one) { return one.state != "leading"; });
@@ -86,16 +87,16 @@ std::string stream_table(const admin::Pulse& pulse, std::size_t most) {
   return lay_out("<<<>><", std::move(rows), most);
 }
 
-std::string slow_session_table(const admin::Pulse& pulse, std::size_t most) {
-  if (pulse.slowest.empty()) return {};
+std::string slow_session_table(const admin::Overview& overview, std::size_t most) {
+  if (overview.slowest.empty()) return {};
   std::vector<Row> rows{{"slowest session", "broker", "state", "lag"}};
-  for (const auto& [name, broker, state, lag_ms] : pulse.slowest) rows.push_back({name, broker, state, lag(lag_ms)});
+  for (const auto& [name, broker, state, lag_ms] : overview.slowest) rows.push_back({name, broker, state, lag(lag_ms)});
   return lay_out("<<<>", std::move(rows), most);
 }
 
-std::string news_lines(const admin::Pulse& pulse, std::size_t most) {
-  std::vector<std::string> lines = pulse.problems;
-  for (const admin::NewsItem& item : pulse.news)
+std::string notice_lines(const admin::Overview& overview, std::size_t most) {
+  std::vector<std::string> lines = overview.problems;
+  for (const admin::RecentNotice& item : overview.notices)
     lines.push_back(fmt::format("{:>2} s ago  {}  {}  {}", item.age_ms / 1000, item.broker, item.what, item.detail));
   lines.resize(std::min(lines.size(), most));
   return lines.empty() ? "" : fmt::format("{}\n", fmt::join(lines, "\n"));

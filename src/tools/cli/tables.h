@@ -2,16 +2,16 @@
 
 // The tables of `weir top` and `weir status`.
 
-#include "admin/status/pulse.h"
+#include "admin/status/overview.h"
 
 namespace weir::cli {
 
-std::string totals_of(const admin::Pulse& pulse);
-/// If there are more than `most`, those in trouble and then the busiest.
-std::string broker_table(const admin::Pulse& pulse, std::size_t most);
-std::string stream_table(const admin::Pulse& pulse, std::size_t most);
+std::string totals_of(const admin::Overview& overview);
+/// If there are more than `most` brokers, it shows those in trouble and then the busiest.
+std::string broker_table(const admin::Overview& overview, std::size_t most);
+std::string stream_table(const admin::Overview& overview, std::size_t most);
 /// Empty if no session is behind.
-std::string slow_session_table(const admin::Pulse& pulse, std::size_t most);
-std::string news_lines(const admin::Pulse& pulse, std::size_t most);
+std::string slow_session_table(const admin::Overview& overview, std::size_t most);
+std::string notice_lines(const admin::Overview& overview, std::size_t most);
 
 }  // namespace weir::cli

@@ -6,7 +6,7 @@
 #include <boost/json/value_to.hpp>
 #include <map>
 
-#include "admin/status/survey.h"
+#include "admin/status/observer.h"
 #include "base/time.h"
 #include "core/tenant/credential.h"
 #include "tools/cli/client_flags.h"
@@ -32,7 +32,7 @@ constexpr QuotaFlag kQuotaFlags[] = {
     {"--max-changes", "changes_per_second", "Changes in a second"},
     {"--max-events", "events_per_second", "Events published in a second"},
     {"--max-event-bytes", "event_bytes_per_second", "Bytes of events published in a second"},
-    {"--max-lookups", "lookups_per_second", "Names looked up, created or deleted in a second (200 for a new tenant)"},
+    {"--max-lookups", "lookups_per_second", "Names polled up, created or deleted in a second (200 for a new tenant)"},
     {"--max-lag", "lag_seconds", "Seconds that a session may be away or behind"}};
 
 struct TenantFlags : ClientFlags {
@@ -63,9 +63,10 @@ void declare_terms(Command& command, TenantFlags& flags) {
       .comma_separated()
       .one_of({"publish", "subscribe", "administer", "public-names"});
   command.option("--entitlement", flags.entitlement, "All that it may receive and publish").value_name("FILTER");
-  for (const auto& [option, field, help] : kQuotaFlags)
-    command.option(option, flags.quotas[field] = -1, fmt::format("{}; 0 for no limit, -1 to leave it", help))
-        .range(-1, 1e9);
+  for (const auto& [option, field, help] : kQuotaFlags) {
+    flags.quotas[field] = -1;
+    command.option(option, flags.quotas[field], fmt::format("{}; 0 for no limit, -1 to leave it", help)).range(-1, 1e9);
+  }
 }
 
 /// The credential is made here and printed once. The cluster gets only its hash.
@@ -80,16 +81,16 @@ int issue(const TenantFlags& flags, std::string_view action) {
   return 0;
 }
 
-/// Has every broker read the tenant's record afresh, and names those that could not be seen to.
-std::vector<std::string> spread(const TenantFlags& flags, admin::Observer& cluster) {
+/// Makes every broker read the tenant's record again, and returns those that did not confirm it.
+std::vector<std::string> refresh_at_every_broker(const TenantFlags& flags, admin::Observer& cluster) {
   std::vector<std::string> unconfirmed;
-  const auto heard = [&](std::size_t place, const admin::Reply& reply) {
-    // To be refused is proof too: the credential or the right that was just taken away may be our own.
+  const auto on_reply = [&](std::size_t place, const admin::Reply& reply) {
+    // A refusal also confirms it, since the credential or the right that was just taken away may be our own.
     const bool is_confirmed =
         reply || reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden;
     if (!is_confirmed) unconfirmed.push_back(cluster.membership().brokers[place].name);
   };
-  cluster.ask_all(flags.request("refresh"), heard, kRefreshTimeout);
+  cluster.ask_all(flags.request("refresh"), on_reply, kRefreshTimeout);
   return unconfirmed;
 }
 
@@ -97,7 +98,7 @@ int change(const TenantFlags& flags, std::string_view action) {
   admin::Observer cluster(flags.options(), kRefreshTimeout);
   if (const Error error = cluster.refresh_membership(); error.code != Code::ok) return fail(error);
   json::object request = flags.request(action);
-  // An order that is repeated may find its credential gone already. A dry run tells that from a mistyped id.
+  // A request that is repeated may find its credential gone already. A dry run tells that from a mistyped id.
   if (!flags.id.empty()) {
     json::object dry_run = request;
     dry_run["dry_run"] = true;
@@ -105,7 +106,7 @@ int change(const TenantFlags& flags, std::string_view action) {
     request["checked"] = true;
   }
   if (const auto reply = admin::ask(flags.options(), request, kTimeout); !reply) return fail(reply.error());
-  const auto unconfirmed = spread(flags, cluster);
+  const auto unconfirmed = refresh_at_every_broker(flags, cluster);
   if (flags.json) {
     const json::object line{{"tenant", flags.name},
                             {"unconfirmed", json::array(unconfirmed.begin(), unconfirmed.end())}};
@@ -139,7 +140,10 @@ void print(const json::object& tenant) {
 int list(const TenantFlags& flags) {
   const auto reply = admin::ask(flags.options(), flags.request("list"), kTimeout);
   if (!reply) return fail(reply.error());
-  if (flags.json) return fmt::print("{}\n", json::serialize(*reply)), 0;
+  if (flags.json) {
+    fmt::print("{}\n", json::serialize(*reply));
+    return 0;
+  }
   for (const json::value& tenant : reply->at("tenants").as_array()) print(tenant.as_object());
   return 0;
 }
@@ -191,9 +195,10 @@ const Registration registration("tenant", "Manage the tenants of a secure cluste
   group.alias("firm");  // Operators' scripts still use the earlier name.
   declare_add(group.subcommand("add", "Add a tenant, and print its credential. By default it may only subscribe"));
   declare_list(group.subcommand("list", "Show every tenant's rights, entitlement and quotas"));
-  declare_set(group.subcommand("set", "Change a tenant's terms. A new entitlement ends all its sessions"));
+  declare_set(group.subcommand(
+      "set", "Change a tenant's rights, entitlement or quotas. A new entitlement ends all its sessions"));
   declare_issue(group.subcommand("issue", "Print a further credential for a tenant"));
-  declare_revoke(group.subcommand("revoke", "Revoke a tenant's credentials, and cut the connections that use them"));
+  declare_revoke(group.subcommand("revoke", "Revoke a tenant's credentials, and close the connections that use them"));
 });
 
 }  // namespace

@@ -16,12 +16,12 @@ constexpr std::size_t kMaxLineBytes = 8 << 20;
 constexpr unsigned kSecondsToExit = 5;
 
 volatile std::sig_atomic_t signalled = 0;
-int signal_bell = -1;
+int signal_eventfd = -1;
 
 void on_signal(int) {
   const int saved = errno;
   signalled = 1;
-  ::eventfd_write(signal_bell, 1);
+  ::eventfd_write(signal_eventfd, 1);
   ::alarm(kSecondsToExit);  // In case we are stuck writing to a reader that has stopped.
   errno = saved;
 }
@@ -32,7 +32,10 @@ std::optional<Terminal::Line> Terminal::next_line() {
   const Bytes input = input_.view();
   const std::size_t newline = input.find('\n', searched_);
   if (newline == Bytes::npos && (!at_end_ || input_finished())) {
-    if (input.size() > kMaxLineBytes) too_long_ = true, input_.clear();
+    if (input.size() > kMaxLineBytes) {
+      too_long_ = true;
+      input_.clear();
+    }
     searched_ = input_.size();
     return std::nullopt;
   }
@@ -64,7 +67,7 @@ bool Terminal::flush() {
 }
 
 void Terminal::catch_signals() {
-  signal_bell = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  signal_eventfd = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
   struct sigaction action {};
   action.sa_handler = on_signal;
   action.sa_flags = SA_RESETHAND;
@@ -75,22 +78,23 @@ bool Terminal::interrupted() const { return signalled; }
 
 void Terminal::wait(const Loop& loop, bool for_input, Timeout timeout) {
   using namespace std::chrono_literals;
-  pollfd sources[] = {{for_input && !at_end_ ? STDIN_FILENO : -1, POLLIN}, {signal_bell, POLLIN}, {loop.fd(), POLLIN}};
+  pollfd sources[] = {
+      {for_input && !at_end_ ? STDIN_FILENO : -1, POLLIN}, {signal_eventfd, POLLIN}, {loop.fd(), POLLIN}};
   timeout = std::clamp(timeout, 0ns, loop.idle_for());
   const timespec time{timeout / 1s, (timeout % 1s) / 1ns};
   if (::ppoll(sources, std::size(sources), &time, nullptr) <= 0) return;
   if (sources[0].revents) read_input();
-  if (eventfd_t rings; sources[1].revents) ::eventfd_read(signal_bell, &rings);
+  if (eventfd_t count; sources[1].revents) ::eventfd_read(signal_eventfd, &count);
 }
 
-void remark(std::string_view text) {
+void print_note(std::string_view text) {
   const std::string line = fmt::format("weir: {}\n", text);
   std::fwrite(line.data(), 1, line.size(), stderr);
 }
 
-void remark(const ConnectionStatus& status, bool& was_lost) {
-  if (!status.connected) remark(fmt::format("{}: {}; still trying", status.address, status.reason));
-  if (status.connected && was_lost) remark(fmt::format("connected to {} at {}", status.broker, status.address));
+void print_note(const ConnectionStatus& status, bool& was_lost) {
+  if (!status.connected) print_note(fmt::format("{}: {}; still trying", status.address, status.reason));
+  if (status.connected && was_lost) print_note(fmt::format("connected to {} at {}", status.broker, status.address));
   was_lost = !status.connected;
 }
 

@@ -8,7 +8,8 @@
 
 namespace weir::cli {
 
-/// Standard input, standard output and signals, for a command that must keep its connections served meanwhile.
+/// Handles standard input, standard output and signals for `weir pub` and `weir sub`, which must keep serving their
+/// connections meanwhile. A process has at most one, on its main thread.
 class Terminal {
  public:
   struct Line {
@@ -22,7 +23,7 @@ class Terminal {
 
   /// What is waiting to be printed.
   std::string& output() { return output_; }
-  /// Prints it. Once this has failed it always does.
+  /// Writes output() out. After one failure it always returns false.
   bool flush();
 
   /// Makes SIGINT and SIGTERM set interrupted(). A second signal, or a few seconds, end the process regardless.
@@ -43,8 +44,8 @@ class Terminal {
 };
 
 /// Prints a line for people on stderr.
-void remark(std::string_view text);
-/// Tells of a connection lost, and of the one that replaces it.
-void remark(const ConnectionStatus& status, bool& was_lost);
+void print_note(std::string_view text);
+/// Reports a lost connection, and the one that replaces it.
+void print_note(const ConnectionStatus& status, bool& was_lost);
 
 }  // namespace weir::cli

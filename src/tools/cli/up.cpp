@@ -50,12 +50,12 @@ const Registration registration("up", "Run a whole cluster on this machine, etcd
   command.option("--dir", arguments.folder, "Holds the cluster; one that is there already is resumed")
       .required()
       .value_name("DIR");
-  command.option("--brokers", arguments.brokers, "How many brokers").range(2, deploy::kMostBrokers);
+  command.option("--brokers", arguments.brokers, "How many brokers").range(2, deploy::kMaxBrokers);
   command.option("--sites", arguments.sites, "How many sites").range(1, 26);
   command.option("--base-port", arguments.port, "The client port; the five after it are used too")
       .range(1, deploy::kHighestBasePort);
-  command.option("--streams", arguments.streams, "How many streams; 0 suits the size").range(0, deploy::kMostStreams);
-  command.option("--lanes", arguments.lanes, "How many lanes; 0 suits the size").range(0, deploy::kMostLanes);
+  command.option("--streams", arguments.streams, "How many streams; 0 suits the size").range(0, deploy::kMaxStreams);
+  command.option("--lanes", arguments.lanes, "How many lanes; 0 suits the size").range(0, deploy::kMaxLanes);
   command.option("--set", arguments.settings, "A setting for every broker; may be repeated").value_name("NAME=VALUE");
   command.option("--etcd", arguments.etcd, "The etcd program").value_name("PATH").environment("WEIR_ETCD");
   command.flag("--secure", arguments.secure, "Use TLS and credentials").environment("WEIR_SECURE");

@@ -10,16 +10,16 @@
 namespace weir::deploy {
 namespace {
 
-/// One frame may carry a position, of up to 14 bytes, for every pair of a stream and a session group.
-constexpr std::uint64_t kMostStreamsTimesGroups = wire::kMaxPeerFrameBytes / 16;
+/// One frame may carry an offset, of up to 14 bytes, for every pair of a stream and a session group.
+constexpr std::uint64_t kMaxStreamsTimesGroups = wire::kMaxPeerFrameBytes / 16;
 /// It leaves a third of etcd's limit for brokers that join later.
-constexpr std::size_t kMostMembershipBytes = 1 << 20;
+constexpr std::size_t kMaxMembershipBytes = 1 << 20;
 
 server::BrokerSpec read_place(Table& table) {
   server::BrokerSpec place;
   table.require("name");
   place.name = read_name(table, "name");
-  place.site = table.integer("site", 0, kMostSites - 1, 0);
+  place.site = table.integer("site", 0, kMaxSites - 1, 0);
   place.address.host = table.text("host", place.address.host);
   place.address.port = table.integer("port", 1, kHighestBasePort, place.address.port);
   place.machine = table.text("machine");
@@ -42,7 +42,7 @@ Result<Membership> read_founders(Table table) {
   }
   if (membership.members.size() < 2) {
     table.complain("brokers", "must list at least two, since nothing is acknowledged until two hold it");
-  } else if (encoded(membership).size() > kMostMembershipBytes) {
+  } else if (encoded(membership).size() > kMaxMembershipBytes) {
     table.complain("brokers", "have more than 1 MiB of names and hosts, which etcd could not hold; use shorter ones");
   } else if (*sites.rbegin() + 1 != sites.size()) {
     table.complain("brokers", "must number their sites 0, 1, 2... without a gap");
@@ -66,7 +66,10 @@ std::vector<os::Address> read_etcd(Table& table) {
   for (std::string_view text : table.texts("etcd")) {
     if (text.starts_with("http://")) text.remove_prefix(7);
     const auto address = os::Address::parse(text);
-    address ? members.push_back(*address) : table.complain("etcd", fmt::format("has '{}' for HOST:PORT", text));
+    if (address)
+      members.push_back(*address);
+    else
+      table.complain("etcd", fmt::format("has '{}' for HOST:PORT", text));
   }
   return members;
 }
@@ -94,14 +97,14 @@ std::string read_name(Table& table, const std::string& key, std::string otherwis
 Shape read_shape(Table& parent, std::uint32_t brokers, std::uint32_t sites) {
   Table table = parent.table("shape");
   Shape shape = Shape::suggested(brokers, sites);
-  shape.streams = table.integer("streams", 1, kMostStreams, shape.streams);
-  shape.lanes = table.integer("lanes", 1, std::min(shape.streams, kMostLanes), std::min(shape.lanes, shape.streams));
+  shape.streams = table.integer("streams", 1, kMaxStreams, shape.streams);
+  shape.lanes = table.integer("lanes", 1, std::min(shape.streams, kMaxLanes), std::min(shape.lanes, shape.streams));
   shape.groups_per_broker = table.integer("groups_per_broker", 1, 64, shape.groups_per_broker);
-  if (brokers > kMostBrokers || sites > kMostSites) {
-    parent.complain("brokers", fmt::format("must be at most {} in all, in at most {} sites", kMostBrokers, kMostSites));
-  } else if (std::uint64_t{shape.streams} * shape.groups_per_broker * brokers > kMostStreamsTimesGroups) {
+  if (brokers > kMaxBrokers || sites > kMaxSites) {
+    parent.complain("brokers", fmt::format("must be at most {} in all, in at most {} sites", kMaxBrokers, kMaxSites));
+  } else if (std::uint64_t{shape.streams} * shape.groups_per_broker * brokers > kMaxStreamsTimesGroups) {
     table.complain("streams", fmt::format("times 'groups_per_broker' must be at most {} with {} brokers",
-                                          kMostStreamsTimesGroups / brokers, brokers));
+                                          kMaxStreamsTimesGroups / brokers, brokers));
   }
   table.refuse_unknown_keys();
   return shape;

@@ -8,9 +8,9 @@ namespace weir::deploy {
 
 inline constexpr std::uint16_t kHighestBasePort = 65'500;
 /// The list of brokers is one value in etcd, which takes 1.5 MiB at most.
-inline constexpr std::uint32_t kMostBrokers = 5000, kMostSites = 64;
+inline constexpr std::uint32_t kMaxBrokers = 5000, kMaxSites = 64;
 /// A set of lanes is one 64-bit word.
-inline constexpr std::uint32_t kMostStreams = 1024, kMostLanes = 64;
+inline constexpr std::uint32_t kMaxStreams = 1024, kMaxLanes = 64;
 
 /// Paths in the file are relative to its folder. `assignments` (NAME=VALUE) prevail over its settings.
 Result<server::Config> read_broker_file(const std::filesystem::path& file,

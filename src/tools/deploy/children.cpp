@@ -22,7 +22,10 @@ constexpr Duration kGrace = 1s;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
-  if (log >= 0) dup2(log, STDOUT_FILENO), dup2(log, STDERR_FILENO);
+  if (log >= 0) {
+    dup2(log, STDOUT_FILENO);
+    dup2(log, STDERR_FILENO);
+  }
   execv(arguments[0], arguments);
   _exit(127);
 }
@@ -75,7 +78,10 @@ std::vector<Children::Exit> Children::wait(Duration longest) {
   const int number = sigtimedwait(&signals_, nullptr, &timeout);
   if (number == SIGINT || number == SIGTERM) told_to_stop_ = true;
   std::vector<Exit> exits;
-  for (int status, pid; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+  while (true) {
+    int status = 0;
+    const int pid = waitpid(-1, &status, WNOHANG);
+    if (pid <= 0) break;
     const auto child = std::ranges::find_if(pids_, [&](const auto& entry) { return entry.second == pid; });
     if (child == pids_.end()) continue;
     exits.push_back({child->first, describe(status)});

@@ -11,8 +11,8 @@
 
 namespace weir::deploy {
 
-/// Child processes, which never outlive this object or this process. It takes over SIGINT, SIGTERM and SIGCHLD, so make
-/// it on the main thread before any other thread starts.
+/// Starts and watches the child processes of `weir up` and `weir node`. They never outlive this object or this process.
+/// It takes over SIGINT, SIGTERM and SIGCHLD, so make it on the main thread before any other thread starts.
 class Children {
  public:
   struct Exit {
@@ -32,7 +32,7 @@ class Children {
   std::vector<Exit> wait(Duration longest);
 
   bool told_to_stop() const { return told_to_stop_; }
-  /// Of those still running, by name.
+  /// The process IDs of the children that are still running, by name.
   const std::map<std::string, int>& pids() const { return pids_; }
 
  private:

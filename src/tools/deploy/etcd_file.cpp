@@ -7,13 +7,13 @@
 namespace weir::deploy {
 namespace {
 
-launcher::Place read_place(Table& table) {
+launcher::Member read_place(Table& table) {
   for (const char* key : {"name", "host", "port"}) table.require(key);
   const auto port = static_cast<std::uint16_t>(table.integer("port", 1, 65'534, 0));
   return {read_name(table, "name"), {table.text("host"), port}};
 }
 
-std::string lines_of(const launcher::Place& place) {
+std::string lines_of(const launcher::Member& place) {
   return fmt::format("name = {}\nhost = {}\nport = {}\n", quote(place.name), quote(place.client.host),
                      place.client.port);
 }
@@ -51,7 +51,7 @@ std::string to_toml(const launcher::Config& config) {
   text += fmt::format("listen = {}\ndata = {}\ncluster = {}\nprogram = {}\n", quote(config.listen_host),
                       quote(config.data.string()), quote(config.cluster), quote(config.program));
   if (!config.options.empty()) text += fmt::format("options = {}\n", quote_all(config.options));
-  for (const launcher::Place& other : config.others) text += "\n[[other]]\n" + lines_of(other);
+  for (const launcher::Member& other : config.others) text += "\n[[other]]\n" + lines_of(other);
   if (const auto& files = config.security) {
     text += fmt::format("\n[security]\nca = {}\ncertificate = {}\nkey = {}\n", quote(files->authority.string()),
                         quote(files->certificate.string()), quote(files->key.string()));

@@ -83,7 +83,7 @@ Job HostFolder::broker_job(const server::BrokerSpec& broker, const std::string& 
   return job;
 }
 
-Job HostFolder::etcd_job(const launcher::Place& member, const std::string& listen_host,
+Job HostFolder::etcd_job(const launcher::Member& member, const std::string& listen_host,
                          const RunOptions& options) const {
   return {member.name,
           member.client.host,

@@ -51,11 +51,11 @@ class HostFolder {
   tls::Files tls_files(const std::string& name) const;
 
   Result<Contents> read_contents() const;
-  /// The etcd members first.
+  /// Lists the etcd members first, and then the brokers.
   Result<std::vector<Job>> read_jobs(const Contents& contents) const;
 
   Job broker_job(const server::BrokerSpec& broker, const std::string& listen_host, const RunOptions& options) const;
-  Job etcd_job(const launcher::Place& member, const std::string& listen_host, const RunOptions& options) const;
+  Job etcd_job(const launcher::Member& member, const std::string& listen_host, const RunOptions& options) const;
 
  private:
   std::filesystem::path path_;

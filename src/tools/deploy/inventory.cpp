@@ -72,7 +72,8 @@ void read_site(Table& site, std::uint16_t port, Inventory& inventory) {
   site.refuse_unknown_keys();
 }
 
-/// Three brokers' machines, in as many sites as there are. With fewer machines one, as two tolerate no loss either.
+/// Puts etcd on three brokers' machines, in as many sites as there are. With fewer machines it uses one member, since
+/// two would tolerate no loss either.
 void place_etcd(Inventory& inventory, std::uint16_t port) {
   for (std::size_t turn = 0; turn < kEtcdMembers * inventory.sites.size(); ++turn) {
     const auto broker = std::ranges::find_if(inventory.brokers, [&](const server::BrokerSpec& place) {

@@ -39,14 +39,14 @@ struct Inventory {
   void add_broker(os::Address address);
 };
 
-/// The key called "security".
+/// Reads the key called "security".
 Inventory::Security read_security(Table& file);
 std::string_view name_of(Inventory::Security security);
 
 /// `port`, unless zero, prevails over the file's.
 Result<Inventory> read_inventory(Table file, std::uint16_t port = 0);
 
-/// With every default spelled out, so that reading it again gives the same cluster.
+/// Spells out every default, so that reading the text again gives the same cluster.
 std::string to_toml(const Inventory& inventory);
 
 /// A cluster on this machine, with a loopback address for each process and no other security.

@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Found out beforehand, or another cluster on the same ports would answer for this one.
+/// The ports are checked first, or another cluster that has them would answer in place of this one.
 std::optional<Error> check_ports(const std::vector<Job>& jobs) {
   for (const Job& job : jobs) {
     for (const os::Address& address : job.listens_on) {
@@ -25,7 +25,7 @@ std::optional<Error> check_ports(const std::vector<Job>& jobs) {
   return std::nullopt;
 }
 
-/// A broker would refuse by itself, but etcd would not.
+/// Refuses to listen beyond loopback without security. A broker would refuse by itself, but etcd would not.
 std::optional<Error> check_exposure(Inventory::Security security, const std::vector<Job>& jobs) {
   if (security != Inventory::Security::loopback) return std::nullopt;
   for (const Job& job : jobs) {
@@ -67,7 +67,7 @@ std::optional<Error> await_readiness(Children& children, const Inventory& invent
   return std::nullopt;
 }
 
-/// Ctrl-C reaches the children too, and their ending then is no news.
+/// Logs the children that have ended, unless we are stopping: Ctrl-C reaches the children too.
 std::vector<Children::Exit> report_exits(Children& children, Duration longest) {
   auto exits = children.wait(longest);
   if (children.told_to_stop()) return {};

@@ -6,10 +6,10 @@
 
 namespace weir::deploy {
 
-/// Runs all of them on this machine, and writes cluster.json once every broker is ready. None is started twice.
+/// Runs every process on this machine, and writes cluster.json once every broker is ready. It restarts none.
 [[nodiscard]] std::optional<Error> run_cluster(const Inventory& inventory, const std::filesystem::path& folder);
 
-/// Runs those of one host.
+/// Runs the processes of one host.
 [[nodiscard]] std::optional<Error> run_node(const HostFolder& folder, const HostFolder::Contents& contents,
                                             bool restart);
 

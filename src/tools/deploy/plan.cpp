@@ -70,7 +70,8 @@ std::map<std::string, HostFolder::Contents> Plan::hosts() const {
   return hosts;
 }
 
-/// The first few of each site. The other brokers wait for one of these to write the membership.
+/// Only the first few hosts of each site may found the cluster. The others wait for one of them to write the
+/// membership.
 std::set<std::string> Plan::founding_hosts() const {
   std::set<std::string> hosts;
   std::vector<std::size_t> in_site(inventory_.sites.size());

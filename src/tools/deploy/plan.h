@@ -5,7 +5,7 @@
 
 namespace weir::deploy {
 
-/// An inventory worked out into a folder:
+/// Turns an inventory into configuration files, for `weir plan` and `weir up`. It writes this folder:
 ///
 ///     inventory.toml       the inventory with every default spelled out
 ///     founders.toml        the brokers that the cluster was first planned with
@@ -29,12 +29,12 @@ class Plan {
 
   bool is_secure() const { return inventory_.security == Inventory::Security::tls; }
   Secrets secrets() const { return Secrets(folder_); }
-  /// That of the machine which has this address.
+  /// The folder of the machine that has this address.
   HostFolder folder_for(const os::Address& address) const;
-  /// By the machine's name.
+  /// What each machine runs, by the machine's name.
   std::map<std::string, HostFolder::Contents> hosts() const;
 
-  /// The etcd members first.
+  /// Lists the etcd members first, and then the brokers.
   std::vector<Job> jobs() const;
 
   /// Writes cluster.json (docs/operations.md). `pids` are by name, for those that have one.

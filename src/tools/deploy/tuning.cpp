@@ -50,9 +50,9 @@ struct Setting {
 
 constexpr std::string_view kSummaryPolicies[] = {"merged", "exact", "flood"};
 constexpr std::string_view kWhenFull[] = {"end-sessions", "refuse-publishes"};
-constexpr std::uint64_t kMostDisk = 1024 * 1024 * kGiB;
-/// For budgets of memory. It is more than any machine has, and leaves room to multiply them in 64 bits.
-constexpr std::uint64_t kMostMemory = 1024 * kGiB;
+constexpr std::uint64_t kMaxDisk = 1024 * 1024 * kGiB;
+/// The upper limit for memory settings. It is more than any machine has, and leaves room to multiply in 64 bits.
+constexpr std::uint64_t kMaxMemory = 1024 * kGiB;
 /// A frame between brokers may hold a few chunks and then one more entry, which may be several client frames long.
 constexpr std::uint64_t kLargestChunk = wire::kMaxPeerFrameBytes / 16;
 
@@ -60,7 +60,7 @@ constexpr Setting kSettings[] = {
     // An idle link is closed after 5 s, unless a heartbeat says that it is wanted. Idle brokers skip every other one.
     {"heartbeat", Time(&Tuning::heartbeat, 1ms, 1s)},
     {"heartbeat_timeout", Time(&Tuning::heartbeat_timeout, 2ms, 10min)},
-    // With none, a broker that keeps failing would be given logs back each time, at once.
+    // With no delay, a broker that keeps failing would be given its logs back at once each time.
     {"failback_delay", Time(&Tuning::failback_delay, 10ms, 1h)},
     {"slow_disk", Time(&Tuning::slow_disk, 10ms, 1h)},
     // Every event or change waits for some of these, and under load for up to 4.5 times as long.
@@ -75,35 +75,35 @@ constexpr Setting kSettings[] = {
     {"session_limit", TimeLimit{Time(&Tuning::session_limit, 2ms, 10'000h)}},
     {"temporary_session_limit", Time(&Tuning::temporary_session_limit, 2ms, 10'000h)},
     {"when_full", Choice{&Tuning::when_full, kWhenFull}},
-    {"retention_bytes", Size(&Tuning::retention_bytes, kMiB, kMostDisk)},
-    {"log_index_bytes", Size(&Tuning::log_index_bytes, 16 * kMiB, kMostMemory)},
+    {"retention_bytes", Size(&Tuning::retention_bytes, kMiB, kMaxDisk)},
+    {"log_index_bytes", Size(&Tuning::log_index_bytes, 16 * kMiB, kMaxMemory)},
     {"flushes_before_delivery", Count(&Tuning::flushes_before_delivery, 0, 2)},
     {"acknowledge_before_flush", Flag{&Tuning::acknowledge_before_flush}},
     {"summary_policy", Choice{&Tuning::summary_policy, kSummaryPolicies}},
     {"relay_fanout", Count(&Tuning::relay_fanout, 0, 100'000)},
     {"segment_bytes", Size(&Tuning::segment_bytes, kKiB, kLargestSegmentBytes)},
-    {"cache_bytes", Size(&Tuning::cache_bytes, 0, kMostMemory)},
-    // So much may have to be flushed at once, or sent to a partner that reconnects, in one turn.
+    {"cache_bytes", Size(&Tuning::cache_bytes, 0, kMaxMemory)},
+    // This much may have to be flushed, or sent to a partner that reconnects, in one turn.
     {"unsaved_bytes", Size(&Tuning::unsaved_bytes, kKiB, kGiB)},
     {"chunk_bytes", Size(&Tuning::chunk_bytes, kKiB, kLargestChunk)},
-    {"link_backlog_bytes", Size(&Tuning::link_backlog_bytes, kKiB, kMostMemory)},
-    {"client_backlog_bytes", Size(&Tuning::client_backlog_bytes, kKiB, kMostMemory)},
-    // A tenant whose connections hold twice this is cut off, so with less it could never send the largest event.
-    {"edge_backlog_bytes", Size(&Tuning::edge_backlog_bytes, kMiB, kMostMemory)},
-    {"hold_bytes", Size(&Tuning::hold_bytes, kKiB, kMostMemory)},
-    {"catch_up_buffer_bytes", Size(&Tuning::catch_up_buffer_bytes, kKiB, kMostMemory)},
-    {"replay_cache_bytes", Size(&Tuning::replay_cache_bytes, kKiB, kMostMemory)},
-    {"disk_reserve_bytes", Size(&Tuning::disk_reserve_bytes, 0, kMostDisk)},
-    {"pending_bytes", Size(&Tuning::pending_bytes, kKiB, kMostMemory)},
-    {"memory_limit", Size(&Tuning::memory_limit, 16 * kMiB, kMostMemory)},
+    {"link_backlog_bytes", Size(&Tuning::link_backlog_bytes, kKiB, kMaxMemory)},
+    {"client_backlog_bytes", Size(&Tuning::client_backlog_bytes, kKiB, kMaxMemory)},
+    // A tenant whose connections hold twice this is disconnected, so with less it could never send the largest event.
+    {"edge_backlog_bytes", Size(&Tuning::edge_backlog_bytes, kMiB, kMaxMemory)},
+    {"hold_bytes", Size(&Tuning::hold_bytes, kKiB, kMaxMemory)},
+    {"catch_up_buffer_bytes", Size(&Tuning::catch_up_buffer_bytes, kKiB, kMaxMemory)},
+    {"replay_cache_bytes", Size(&Tuning::replay_cache_bytes, kKiB, kMaxMemory)},
+    {"disk_reserve_bytes", Size(&Tuning::disk_reserve_bytes, 0, kMaxDisk)},
+    {"pending_bytes", Size(&Tuning::pending_bytes, kKiB, kMaxMemory)},
+    {"memory_limit", Size(&Tuning::memory_limit, 16 * kMiB, kMaxMemory)},
     {"brokers_on_host", Count(&Tuning::brokers_on_host, 1, 100'000)},
     {"matching_per_turn", Time(&Tuning::matching_per_turn, 1ms, 10s)},
-    {"heavy_session_bytes", Size(&Tuning::heavy_session_bytes, kKiB, kMostMemory)},
+    {"heavy_session_bytes", Size(&Tuning::heavy_session_bytes, kKiB, kMaxMemory)},
     {"quarantine", Time(&Tuning::quarantine, 0s, 10'000h)},
     {"crash_quarantine", TimeLimit{Time(&Tuning::crash_quarantine, 0s, 10'000h)}},
     {"max_sessions", Count(&Tuning::max_sessions, 1, 1'000'000'000)},
     {"max_publishers", Count(&Tuning::max_publishers, 1, 1'000'000'000)},
-    {"stomp_bytes", Size(&Tuning::stomp_bytes, 32 * kMiB, kMostMemory)},
+    {"stomp_bytes", Size(&Tuning::stomp_bytes, 32 * kMiB, kMaxMemory)},
     // From 100 on, a broker is never short of time.
     {"strain_percent", Count(&Tuning::strain_percent, 1, 1000)},
     {"flush_on_thread", Flag{&Tuning::flush_on_thread}},
@@ -152,7 +152,7 @@ struct Range {
   std::span<const Unit> units;
   std::string_view what;
 
-  /// In the largest unit that keeps it whole.
+  /// Formats the amount in the largest unit that keeps it whole.
   std::string text_of(std::uint64_t amount) const {
     const Unit* best = &units.front();
     for (const Unit& unit : units)

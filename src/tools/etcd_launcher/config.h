@@ -10,7 +10,7 @@
 namespace weir::launcher {
 
 /// An etcd member as the plan names it.
-struct Place {
+struct Member {
   std::string name;
   os::Address client;
 
@@ -20,15 +20,15 @@ struct Place {
 
 /// All that `weir etcd` is told.
 struct Config {
-  Place self;
-  std::vector<Place> others;
+  Member self;
+  std::vector<Member> others;
   std::string listen_host;
   std::string cluster = "weir";
   std::filesystem::path data;
   std::string program = "etcd";
   std::vector<std::string> options;  ///< Passed on to etcd.
   std::optional<tls::Files> security;
-  /// The operator's word that the other members' data is gone, and that this member is to go on as the only one.
+  /// The operator states that the other members' data is gone, and that this member is to go on as the only one.
   bool force_new_cluster = false;
 
   std::string url_of(const os::Address& address) const { return (security ? "https://" : "http://") + address.text(); }

@@ -10,7 +10,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kMostPatience = 8s;
+constexpr Duration kMaxPatience = 8s;
 
 json::value parse(std::string_view text) {
   json::error_code failure;
@@ -34,10 +34,10 @@ std::uint64_t number(const json::value& value) {
   return std::strtoull(text(value).c_str(), nullptr, 10);
 }
 
-std::optional<std::vector<Listing>> members_in(std::string_view body) {
+std::optional<std::vector<ListedMember>> members_in(std::string_view body) {
   const json::value list = parse(body);
   if (!list.is_array()) return std::nullopt;
-  std::vector<Listing> members;
+  std::vector<ListedMember> members;
   for (const json::value& member : list.get_array()) {
     members.push_back({.id = number(at(member, "/id")),
                        .name = text(at(member, "/name")),
@@ -53,7 +53,7 @@ Presence presence_in(int status, std::string_view body) {
   if (body == kSaysEmpty) return Presence::empty;
   if (body == kSaysDamaged) return Presence::damaged;
   const auto members = members_in(body);
-  const bool is_new = members && !members->empty() && std::ranges::none_of(*members, &Listing::has_served);
+  const bool is_new = members && !members->empty() && std::ranges::none_of(*members, &ListedMember::has_served);
   return is_new ? Presence::empty : Presence::has_data;
 }
 
@@ -91,7 +91,7 @@ Survey EtcdApi::survey() {
   const Instant began = Instant::clock::now();
   Survey survey;
   std::vector<http::Client::Request> questions;
-  for (const Place& other : config_.others) questions.push_back({other.peer(), "/members", "", patience_});
+  for (const Member& other : config_.others) questions.push_back({other.peer(), "/members", "", timeout_});
   for (const Reply& reply : ask_all(questions)) survey.others.push_back(presence_in(reply.status, reply.body));
 
   std::vector<std::size_t> running;
@@ -99,30 +99,30 @@ Survey EtcdApi::survey() {
   for (std::size_t place = 0; place < config_.others.size(); ++place) {
     if (survey.others[place] != Presence::has_data) continue;
     running.push_back(place);
-    questions.push_back({config_.others[place].client, "/debug/vars", "", patience_});
+    questions.push_back({config_.others[place].client, "/debug/vars", "", timeout_});
   }
   const std::vector<Reply> replies = ask_all(questions);
   survey.is_anyone_serving = std::ranges::any_of(replies, [](const Reply& reply) { return reply.status == 200; });
   for (std::size_t n = 0; n < replies.size() && !survey.leader; ++n)
     if (!leaders_status_in(replies[n].body).is_null()) survey.leader = confirm_leader(running[n]);
 
-  if (!survey.leader && Instant::clock::now() - began >= patience_) patience_ = std::min(patience_ + 1s, kMostPatience);
+  if (!survey.leader && Instant::clock::now() - began >= timeout_) timeout_ = std::min(timeout_ + 1s, kMaxPatience);
   return survey;
 }
 
 /// A linearizable read succeeds only with a majority, and once the member has applied all that was committed before it.
 /// So what the member says afterwards is current.
 std::optional<Leader> EtcdApi::confirm_leader(std::size_t place) {
-  const Place& member = config_.others[place];
-  const Reply read = ask({member.client, "/v3/kv/range", R"({"key": "AA=="})", patience_});
+  const Member& member = config_.others[place];
+  const Reply read = ask({member.client, "/v3/kv/range", R"({"key": "AA=="})", timeout_});
   if (read.status != 200) return std::nullopt;
   const json::value header = at(parse(read.body), "/header");
-  const json::value status = leaders_status_in(ask({member.client, "/debug/vars", "", patience_}).body);
+  const json::value status = leaders_status_in(ask({member.client, "/debug/vars", "", timeout_}).body);
   auto members = members_at(member);
   if (!members || number(at(status, "/term")) != number(at(header, "/raft_term"))) return std::nullopt;
 
   const auto match_of = [&](const std::string& id) { return number(at(status, "/progress/" + id + "/match")); };
-  for (Listing& listed : *members) {
+  for (ListedMember& listed : *members) {
     const std::string id = fmt::format("{:x}", listed.id);
     listed.match = match_of(id);
     listed.awaits_snapshot = at(status, "/progress/" + id + "/state") == "StateSnapshot";
@@ -135,15 +135,15 @@ std::optional<Leader> EtcdApi::confirm_leader(std::size_t place) {
                 .members = std::move(*members)};
 }
 
-std::optional<std::vector<Listing>> EtcdApi::members_at(const Place& place) {
-  return members_in(ask({place.peer(), "/members", "", patience_}).body);
+std::optional<std::vector<ListedMember>> EtcdApi::members_at(const Member& place) {
+  return members_in(ask({place.peer(), "/members", "", timeout_}).body);
 }
 
-std::optional<KeysHash> EtcdApi::hash_at(const Place& place, std::uint64_t revision) {
+std::optional<KeysHash> EtcdApi::hash_at(const Member& place, std::uint64_t revision) {
   const Reply reply = ask({.server = place.peer(),
                            .target = "/members/hashkv",
                            .body = fmt::format(R"({{"revision": {}}})", revision),
-                           .timeout = kMostPatience,
+                           .timeout = kMaxPatience,
                            .is_get = true});
   if (reply.status != 200) return std::nullopt;
   const json::value said = parse(reply.body);
@@ -154,8 +154,8 @@ std::optional<KeysHash> EtcdApi::hash_at(const Place& place, std::uint64_t revis
 
 std::optional<std::string> EtcdApi::change_members(const Leader& leader, const std::string& verb,
                                                    const std::string& body) {
-  const Place& member = config_.others[leader.place];
-  const Reply reply = ask({member.client, "/v3/cluster/member/" + verb, body, kMostPatience});
+  const Member& member = config_.others[leader.place];
+  const Reply reply = ask({member.client, "/v3/cluster/member/" + verb, body, kMaxPatience});
   if (reply.status == 200) return std::nullopt;
   return reply.status == 0 ? member.name + " did not answer" : text(at(parse(reply.body), "/message"));
 }

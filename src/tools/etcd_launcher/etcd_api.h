@@ -27,10 +27,10 @@ class EtcdApi {
   EtcdApi(const Config& config, tls::Context tls) : config_(config), http_(std::nullopt, std::move(tls)) {}
 
   Survey survey();
-  /// As that member has it, which may be out of date. Nothing if it does not answer.
-  std::optional<std::vector<Listing>> members_at(const Place& place);
+  /// The list of members as that member knows it, which may be out of date. It is empty if the member does not answer.
+  std::optional<std::vector<ListedMember>> members_at(const Member& place);
   /// Revision 0 stands for that member's latest.
-  std::optional<KeysHash> hash_at(const Place& place, std::uint64_t revision);
+  std::optional<KeysHash> hash_at(const Member& place, std::uint64_t revision);
 
   // Each of these gives etcd's refusal, if any.
   std::optional<std::string> remove(const Leader& leader, std::uint64_t member);
@@ -50,9 +50,9 @@ class EtcdApi {
 
   const Config& config_;
   http::Client http_;
-  /// For each question of a survey. It is short at first, so that a frozen member does not hold up a restart, and grows
-  /// while nobody answers in time.
-  Duration patience_ = 1s;
+  /// The timeout for each question of a survey. It is short at first, so that a frozen member does not hold up a
+  /// restart, and grows while nobody answers in time.
+  Duration timeout_ = 1s;
 };
 
 }  // namespace weir::launcher

@@ -67,7 +67,7 @@ std::vector<std::string> environment_reporting_to(int socket) {
 
 Bootstrap Bootstrap::found(const Config& config) {
   std::string members = config.self.name + '=' + config.url_of(config.self.peer());
-  for (const Place& other : config.others) members += ',' + other.name + '=' + config.url_of(other.peer());
+  for (const Member& other : config.others) members += ',' + other.name + '=' + config.url_of(other.peer());
   return {members, true};
 }
 
@@ -77,7 +77,7 @@ Bootstrap Bootstrap::resume(const Config& config) { return {found(config).member
 Bootstrap Bootstrap::join(const Config& config, const Leader& leader) {
   const std::string own_url = config.url_of(config.self.peer());
   std::string members = config.self.name + '=' + own_url;
-  for (const Listing& listed : leader.members)
+  for (const ListedMember& listed : leader.members)
     if (listed.peer_url != own_url) members += fmt::format(",{:x}={}", listed.id, listed.peer_url);
   return {members, false};
 }
@@ -88,7 +88,7 @@ Error become_etcd(const Config& config, const Bootstrap& bootstrap) {
   return os::last_error("cannot run " + config.program);
 }
 
-Trial::Trial(const Config& config, const Bootstrap& bootstrap)
+TrialRun::TrialRun(const Config& config, const Bootstrap& bootstrap)
     : reports_(socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
   // etcd must listen for clients somewhere, so it gets a port that nobody knows.
   auto command = command_for(config, bootstrap, {"127.0.0.1", 0});
@@ -106,20 +106,20 @@ Trial::Trial(const Config& config, const Bootstrap& bootstrap)
   _exit(127);
 }
 
-Trial::~Trial() {
+TrialRun::~TrialRun() {
   if (state_ != State::running) return;
   kill(pid_, SIGKILL);
   waitpid(pid_, nullptr, 0);
 }
 
-bool Trial::has_reached_majority() {
+bool TrialRun::has_reached_majority() {
   char report[64];
   const ssize_t length = recv(*reports_, report, sizeof report, 0);
   if (length > 0 && std::string_view(report, length).starts_with("READY=1")) has_reached_majority_ = true;
   return has_reached_majority_;
 }
 
-Trial::State Trial::state() {
+TrialRun::State TrialRun::state() {
   int status = 0;
   if (state_ == State::running && waitpid(pid_, &status, WNOHANG) == pid_)
     state_ = WIFEXITED(status) ? State::failed : State::killed;

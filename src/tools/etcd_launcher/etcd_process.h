@@ -22,7 +22,7 @@ Error become_etcd(const Config& config, const Bootstrap& bootstrap);
 
 /// A trial run: etcd as a child process, which the other members can reach but clients cannot. It is killed with this
 /// object, or with the thread that made it.
-class Trial {
+class TrialRun {
  public:
   enum class State {
     running,
@@ -30,9 +30,9 @@ class Trial {
     killed,  ///< Somebody else ended it, or it could not be started. That says nothing of its data.
   };
 
-  Trial(const Config& config, const Bootstrap& bootstrap);
-  Trial(const Trial&) = delete;
-  ~Trial();
+  TrialRun(const Config& config, const Bootstrap& bootstrap);
+  TrialRun(const TrialRun&) = delete;
+  ~TrialRun();
 
   State state();
   /// Whether etcd has said that it is ready, which it does once it has committed and applied an entry of its own.

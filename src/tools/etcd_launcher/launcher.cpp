@@ -47,10 +47,10 @@ class Announcement {
       : server_([words](http::Server::Request, http::Server::Respond respond) {
           respond({503, std::string(words)});
         }) {
-    static constexpr std::size_t kMostNewcomers = 128;
+    static constexpr std::size_t kMaxPending = 128;
     std::vector<accept::Listener> listeners;
     listeners.push_back(server_.listener(std::move(socket), tls));
-    acceptor_.emplace(std::move(listeners), accept::Acceptor::Options{.capacity = [] { return kMostNewcomers; }},
+    acceptor_.emplace(std::move(listeners), accept::Acceptor::Options{.capacity = [] { return kMaxPending; }},
                       figures_);
   }
 
@@ -87,7 +87,7 @@ Result<os::Descriptor> claim_member_once_free(const Config& config) {
 }
 
 /// The time for which a trial has been watched. A long gap between two looks counts as a short one, so that a pause of
-/// this process or of the whole machine neither cuts the checks short nor looks like a member that makes no progress.
+/// this process or of the whole machine neither ends the checks early nor looks like a member that makes no progress.
 class WatchedTime {
  public:
   Instant look() {
@@ -101,7 +101,7 @@ class WatchedTime {
   Instant last_look_ = now(), watched_ = last_look_;
 };
 
-/// All that happens before etcd is started for good.
+/// Does all the checks and repairs that come before etcd is started for good. launcher.h lists the rules that it keeps.
 class Launcher {
  public:
   Launcher(const Config& config, tls::Context as_caller, tls::Context as_server)
@@ -166,7 +166,7 @@ class Launcher {
 
   std::optional<Error> give_up_data(const Leader& leader, const std::string& why) {
     os::log("etcd_data_unfit", fmt::format("{}: {}", config_.self.name, why));
-    const Listing* listed = leader.find(own_url_);
+    const ListedMember* listed = leader.find(own_url_);
     return move_data_to(listed && listed->is_learner ? kLeftOver : kSetAside);
   }
 
@@ -208,7 +208,7 @@ class Launcher {
         report_waiting("with no data, until a majority of the members is working or has no data either");
         continue;
       }
-      const Listing* listed = survey.leader->find(own_url_);
+      const ListedMember* listed = survey.leader->find(own_url_);
       if (listed && !listed->has_served && listed->match == 0) return survey.leader;
       const auto refusal = listed ? api_.remove(*survey.leader, listed->id) : api_.add_self_as_learner(*survey.leader);
       if (refusal) {
@@ -223,16 +223,16 @@ class Launcher {
   /// Runs etcd out of the clients' sight until it is a voting member with the same keys as the others. It votes
   /// meanwhile, so the members can all be on trial at once.
   Outcome run_trial(const Bootstrap& bootstrap, std::uint64_t member, bool has_leader) {
-    Trial trial(config_, bootstrap);
+    TrialRun trial(config_, bootstrap);
     WatchedTime clock;
     Instant deadline = clock.look() + kLongestTrial, differing_since = kNever;
     Instant leader_awaited_until = has_leader ? clock.look() + kElection : Instant();
     std::optional<Leader> first_leader;
     std::uint64_t match = 0;
     Instant advanced_at = clock.look();
-    for (wait_a_moment(); trial.state() == Trial::State::running; wait_a_moment()) {
+    for (wait_a_moment(); trial.state() == TrialRun::State::running; wait_a_moment()) {
       const auto own_list = api_.members_at(config_.self);
-      const auto is_us_voting = [&](const Listing& listed) { return listed.id == member && !listed.is_learner; };
+      const auto is_us_voting = [&](const ListedMember& listed) { return listed.id == member && !listed.is_learner; };
       const bool is_voter = own_list && std::ranges::any_of(*own_list, is_us_voting);
       const Survey survey = api_.survey();
       const std::optional<Leader>& leader = survey.leader;
@@ -242,7 +242,7 @@ class Launcher {
         if (!is_voter || clock.look() <= leader_awaited_until) continue;
         // All may be on trial, or this one may lead. Whether its history has forked shows only after an election.
         if (trial.has_reached_majority()) {
-          const bool is_sole_voter = std::ranges::count(*own_list, false, &Listing::is_learner) == 1;
+          const bool is_sole_voter = std::ranges::count(*own_list, false, &ListedMember::is_learner) == 1;
           const Keys keys = is_sole_voter ? Keys::agree : compare_keys(0, std::numeric_limits<std::uint64_t>::max());
           if (keys == Keys::agree || (keys == Keys::unknown && clock.look() > deadline)) return Outcome::sound;
         }
@@ -253,7 +253,7 @@ class Launcher {
       }
       if (is_voter && clock.look() > deadline) return Outcome::sound;
       leader_awaited_until = clock.look() + kElection;
-      const Listing* listed = leader->find(own_url_);
+      const ListedMember* listed = leader->find(own_url_);
       if (!listed || listed->id != member) return Outcome::interrupted;
       if (listed->is_learner) {  // etcd refuses to promote it until it has nearly caught up.
         if (const auto refusal = api_.promote(*leader, member)) {
@@ -281,7 +281,7 @@ class Launcher {
       if (keys == Keys::differ) differing_since = std::min(differing_since, clock.look());
       if (keys == Keys::differ && clock.look() - differing_since > kDisagreement) return Outcome::differs;
     }
-    return trial.state() == Trial::State::failed ? Outcome::failed : Outcome::interrupted;
+    return trial.state() == TrialRun::State::failed ? Outcome::failed : Outcome::interrupted;
   }
 
   /// Finds what the log's end cannot show: damaged values, and a history that forked from the others' long ago. The
@@ -292,7 +292,7 @@ class Launcher {
     if (ours->revision < owed) return Keys::differ;
     Keys keys = ours->revision > latest ? Keys::differ : Keys::unknown;
     // To agree with one is enough, since it may be another's data that is damaged.
-    for (const Place& other : config_.others) {
+    for (const Member& other : config_.others) {
       std::optional<KeysHash> theirs = api_.hash_at(other, ours->revision);
       // An idle etcd compacts up to its latest revision, and then takes no request that names it.
       if (!theirs) theirs = api_.hash_at(other, 0);
@@ -313,9 +313,9 @@ class Launcher {
     fs::remove_all(alone.data, ignored);
     bool has_started = false;
     {
-      Trial trial(alone, Bootstrap::found(alone));
+      TrialRun trial(alone, Bootstrap::found(alone));
       for (const Instant deadline = now() + kLongestTrial; !has_started && now() < deadline; wait_a_moment()) {
-        if (trial.state() != Trial::State::running) break;
+        if (trial.state() != TrialRun::State::running) break;
         has_started = api_.members_at(alone.self).has_value();
       }
     }

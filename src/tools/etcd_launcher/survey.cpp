@@ -16,8 +16,8 @@ std::ptrdiff_t majority_with(const std::vector<Presence>& others) { return (std:
 
 }  // namespace
 
-const Listing* Leader::find(const std::string& peer_url) const {
-  const auto found = std::ranges::find(members, peer_url, &Listing::peer_url);
+const ListedMember* Leader::find(const std::string& peer_url) const {
+  const auto found = std::ranges::find(members, peer_url, &ListedMember::peer_url);
   return found == members.end() ? nullptr : &*found;
 }
 
@@ -33,7 +33,7 @@ std::optional<Duration> Survey::wait_before_founding() const {
 }
 
 std::optional<std::string> flaw_in(const LogEnd& log, const Leader& leader, const std::string& own_peer_url) {
-  const Listing* listed = leader.find(own_peer_url);
+  const ListedMember* listed = leader.find(own_peer_url);
   if (!listed || listed->id != log.member) return "its log is not that of a present member";
   if (log.index < listed->match)
     return fmt::format("its log ends at index {}, but it had saved up to {}", log.index, listed->match);

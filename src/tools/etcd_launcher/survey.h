@@ -20,7 +20,7 @@ enum class Presence {
 };
 
 /// One entry in etcd's own list of members.
-struct Listing {
+struct ListedMember {
   std::uint64_t id = 0;
   std::string name, peer_url;
   bool has_served = false;  ///< It has announced its client address, which it does once it first reaches a majority.
@@ -29,15 +29,15 @@ struct Listing {
   bool awaits_snapshot = false;
 };
 
-/// The word of a leader that has just been confirmed by a majority.
+/// What the leader reports, just after a majority has confirmed that it leads.
 struct Leader {
   std::size_t place = 0;  ///< Which of the others it is.
   std::uint64_t term = 0, commit = 0, last_index = 0;
-  std::uint64_t revision = 0;  ///< Of the keys.
-  std::vector<Listing> members;
+  std::uint64_t revision = 0;  ///< The revision of the key-value store.
+  std::vector<ListedMember> members;
 
   /// Null if no member has that address.
-  const Listing* find(const std::string& peer_url) const;
+  const ListedMember* find(const std::string& peer_url) const;
 };
 
 struct Survey {

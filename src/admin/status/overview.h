@@ -1,6 +1,7 @@
 #pragma once
 
-// What `weir top` and the console show: how a cluster did between two looks at it.
+// The data that `weir top` and the console show. Rates and latencies come from the difference between two rounds of
+// reports.
 
 #include <optional>
 
@@ -8,38 +9,38 @@
 
 namespace weir::admin {
 
-/// Empty if nothing was timed.
+/// The percentiles are empty if nothing was timed.
 struct Latency {
   std::optional<double> p50_ms, p99_ms;
 };
 
-/// Of one broker, or of all together.
+/// The statistics of one broker, or of all brokers together.
 struct Figures {
-  // Each second.
+  // These are rates, for each second.
   double published = 0, forwarded = 0, withheld = 0, pulled = 0, wanted = 0, replayed = 0, deliveries = 0;
   double changes = 0, summary_updates = 0, bytes_between_sites = 0;
-  // Now.
+  // These are present values.
   double sessions = 0, publishers = 0, subscriptions = 0, summary_entries = 0, backlog_bytes = 0, memory_bytes = 0;
   double cores = 0;
   Latency publish, change, fence, flush;
 };
 
-struct BrokerPulse {
+struct BrokerOverview {
   std::string name, state, http;
   std::uint64_t site = 0;
   std::uint64_t streams = 0, relays = 0, groups = 0, backups = 0;  ///< Streams and groups that it leads.
-  std::uint64_t lag_ms = 0;                                        ///< Of its slowest session.
+  std::uint64_t lag_ms = 0;                                        ///< The lag of its slowest session.
   double busy = 0;                                                 ///< The share of the time that its loop worked.
   Figures figures;
 };
 
-/// All flows from one broker to another, in events each second.
-struct LinkPulse {
+/// The events each second on all flows from one broker to another.
+struct LinkOverview {
   std::string from, to;
   double forwarded = 0, withheld = 0;
 };
 
-struct StreamPulse {
+struct StreamOverview {
   std::string name, primary, backup, state;
   std::uint64_t epoch = 0, entries_kept = 0;
 };
@@ -49,24 +50,26 @@ struct SlowSession {
   std::uint64_t lag_ms = 0;
 };
 
-struct NewsItem {
+struct RecentNotice {
   std::string broker, what, detail;
   std::uint64_t number = 0, age_ms = 0;
 };
 
-struct Pulse {
+/// A whole cluster over one interval. to_json() uses the names of the members as keys, and console/ depends on them.
+struct Overview {
   bool has_rates = false;  ///< Some broker answered both times.
-  std::uint64_t logs = 0, sound_logs = 0;
+  std::uint64_t logs = 0, logs_in_sync = 0;
   std::vector<std::string> problems;
   Figures total;
-  std::vector<BrokerPulse> brokers;  ///< Without the retired.
-  std::vector<LinkPulse> links;
-  std::vector<StreamPulse> streams;
-  std::vector<SlowSession> slowest;  ///< Slowest first.
-  std::vector<NewsItem> news;        ///< Of the last minute, newest first.
+  std::vector<BrokerOverview> brokers;  ///< Retired brokers are left out.
+  std::vector<LinkOverview> links;
+  std::vector<StreamOverview> streams;
+  std::vector<SlowSession> slowest;   ///< Slowest first.
+  std::vector<RecentNotice> notices;  ///< Those of the last minute, newest first.
 
-  /// Each broker's rates are by its own clock. One that has restarted, or did not answer both times, has none.
-  static Pulse between(const Health& before, const Health& now);
+  /// Each broker's rates are measured by its own clock. A broker that has restarted, or did not answer both times, has
+  /// none.
+  static Overview between(const Health& before, const Health& now);
   boost::json::value to_json() const;
 };
 

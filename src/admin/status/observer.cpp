@@ -1,4 +1,4 @@
-#include "admin/status/survey.h"
+#include "admin/status/observer.h"
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
@@ -13,9 +13,9 @@ namespace {
 
 namespace json = boost::json;
 
-/// Well inside the usual limit of 1,024 open files.
+/// This is well inside the usual limit of 1,024 open files.
 constexpr std::size_t kMaxConnections = 512;
-constexpr Duration kBetweenTries = 100ms;
+constexpr Duration kRetryInterval = 100ms;
 
 Error error_in(const json::value& error) {
   Error result{Code::unavailable, json::serialize(error)};
@@ -40,9 +40,9 @@ Result<json::value> interpret(const Result<std::string>& reply) {
   return parsed;
 }
 
-/// A broker that says so itself is waiting for etcd, which takes a moment to get over the loss of a member.
+/// A broker that itself answers `unavailable` is waiting for etcd, which soon recovers from the loss of a member.
 bool is_worth_repeating(const Result<std::string>& answer, Instant deadline) {
-  if (!answer || Instant::clock::now() + kBetweenTries >= deadline) return false;
+  if (!answer || Instant::clock::now() + kRetryInterval >= deadline) return false;
   const Reply reply = interpret(answer);
   return !reply && reply.error().code == Code::unavailable;
 }
@@ -54,8 +54,8 @@ Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
   Loop loop;
   Result<std::string> answer = Client(loop, cluster).ask(json::serialize(question), timeout);
   while (is_worth_repeating(answer, deadline)) {
-    const auto left = std::chrono::ceil<Timeout>(deadline - Instant::clock::now() - kBetweenTries);
-    std::this_thread::sleep_for(kBetweenTries);
+    const auto left = std::chrono::ceil<Timeout>(deadline - Instant::clock::now() - kRetryInterval);
+    std::this_thread::sleep_for(kRetryInterval);
     std::ranges::rotate(cluster.servers, cluster.servers.begin() + 1);
     Result<std::string> next = Client(loop, cluster).ask(json::serialize(question), left);
     // If no broker answers this time, the last answer still says best what is wrong.
@@ -64,10 +64,10 @@ Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
   return interpret(answer);
 }
 
-Health survey(const ClientOptions& cluster, Timeout timeout, std::string_view may_be_down) {
+Health check_cluster(const ClientOptions& cluster, Timeout timeout, std::string_view may_be_down) {
   Observer observer(cluster, timeout);
   if (const Error error = observer.refresh_membership(); error.code != Code::ok) return Health::from_membership(error);
-  const Health first = observer.look(timeout / 7);
+  const Health first = observer.poll(timeout / 7);
 
   const auto is_down = [&](const BrokerHealth& broker) {
     return !broker.retired && !broker.up && broker.name != may_be_down;
@@ -75,12 +75,13 @@ Health survey(const ClientOptions& cluster, Timeout timeout, std::string_view ma
   const auto needs_time = [](const BrokerHealth& broker) { return flag(broker.report, "check_unfinished"); };
   if (std::ranges::any_of(first.brokers, is_down)) return first;  // Waiting could not make it healthy.
   if (first.has_outdated_membership())
-    return observer.refresh_membership().code == Code::ok ? observer.look(timeout * 5 / 7) : first;
+    return observer.refresh_membership().code == Code::ok ? observer.poll(timeout * 5 / 7) : first;
   return std::ranges::any_of(first.brokers, needs_time) ? observer.wait_longer(timeout * 5 / 7) : first;
 }
 
 void Observer::ask_for_membership() {
-  if (std::exchange(awaits_membership_, true)) return;
+  if (awaits_membership_) return;
+  awaits_membership_ = true;
   if (!any_) {
     ClientOptions options = cluster_;
     for (const BrokerHealth& broker : membership_.brokers) options.servers.push_back(broker.client);
@@ -110,9 +111,10 @@ Error Observer::refresh_membership() {
   return take_membership();
 }
 
-Health Observer::look(Timeout check) {
+Health Observer::poll(Timeout check) {
   if (new_membership_) take_membership();
-  if (std::exchange(has_looked_, true)) ask_for_membership();
+  if (has_polled_) ask_for_membership();
+  has_polled_ = true;
   return gather_reports(check, /*same_check=*/false);
 }
 
@@ -126,13 +128,13 @@ Health Observer::gather_reports(Timeout check, bool same_check) {
   return health;
 }
 
-/// Those that follow it in the membership, which are mostly in its site.
-std::vector<std::string> Observer::forwarders_to(const BrokerHealth& broker) const {
-  constexpr std::size_t kMostForwarders = 4;
+/// Chooses brokers to proxy for this one: those that follow it in the membership, which are mostly in its site.
+std::vector<std::string> Observer::proxies_for(const BrokerHealth& broker) const {
+  constexpr std::size_t kMaxProxies = 4;
   const std::vector<BrokerHealth>& all = membership_.brokers;
   const std::size_t place = std::ranges::find(all, broker.client, &BrokerHealth::client) - all.begin();
   std::vector<std::string> addresses;
-  for (std::size_t step = 1; step < all.size() && addresses.size() < kMostForwarders; ++step) {
+  for (std::size_t step = 1; step < all.size() && addresses.size() < kMaxProxies; ++step) {
     const BrokerHealth& other = all[(place + step) % all.size()];
     if (!other.retired) addresses.push_back(other.client);
   }
@@ -143,7 +145,7 @@ Client& Observer::client_for(const BrokerHealth& broker) {
   if (const auto found = clients_.find(broker.client); found != clients_.end()) return found->second;
   ClientOptions options = cluster_;
   options.servers = {broker.client};
-  if (paths_ == Paths::any) options.forwarders = forwarders_to(broker);
+  if (paths_ == Paths::any) options.forwarders = proxies_for(broker);
   return clients_.try_emplace(broker.client, loop_, std::move(options)).first->second;
 }
 
@@ -151,11 +153,11 @@ Reply Observer::ask(const BrokerHealth& broker, const json::value& question) {
   return interpret(client_for(broker).ask(json::serialize(question), timeout_));
 }
 
-void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& heard,
-                       Timeout patience) {
+void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,
+                       Timeout max_wait) {
   const std::string written = json::serialize(question);
   const bool keeps_connections = membership_.brokers.size() <= kMaxConnections;
-  const Instant deadline = Instant::clock::now() + patience;
+  const Instant deadline = Instant::clock::now() + max_wait;
   std::vector<std::size_t> to_ask(membership_.brokers.size());
   std::iota(to_ask.begin(), to_ask.end(), 0);
   while (!to_ask.empty()) {
@@ -169,13 +171,13 @@ void Observer::ask_all(const json::value& question, const std::function<void(std
         if (is_worth_repeating(answer, deadline))
           to_ask.push_back(place);
         else
-          heard(place, interpret(answer));
+          on_reply(place, interpret(answer));
         --unanswered;
         if (!keeps_connections) clients_.erase(broker.client);
       });
     }
     while (unanswered > 0) loop_.poll(timeout_);
-    if (!to_ask.empty()) std::this_thread::sleep_for(kBetweenTries);
+    if (!to_ask.empty()) std::this_thread::sleep_for(kRetryInterval);
   }
 }
 

@@ -1,4 +1,4 @@
-#include "admin/status/pulse.h"
+#include "admin/status/overview.h"
 
 #include <boost/describe/class.hpp>
 #include <boost/json/value_from.hpp>
@@ -13,19 +13,20 @@ BOOST_DESCRIBE_STRUCT(Figures, (),
                       (published, forwarded, withheld, pulled, wanted, replayed, deliveries, changes, summary_updates,
                        bytes_between_sites, sessions, publishers, subscriptions, summary_entries, backlog_bytes,
                        memory_bytes, cores, publish, change, fence, flush))
-BOOST_DESCRIBE_STRUCT(BrokerPulse, (),
+BOOST_DESCRIBE_STRUCT(BrokerOverview, (),
                       (name, state, http, site, streams, relays, groups, backups, lag_ms, busy, figures))
-BOOST_DESCRIBE_STRUCT(LinkPulse, (), (from, to, forwarded, withheld))
-BOOST_DESCRIBE_STRUCT(StreamPulse, (), (name, primary, backup, state, epoch, entries_kept))
+BOOST_DESCRIBE_STRUCT(LinkOverview, (), (from, to, forwarded, withheld))
+BOOST_DESCRIBE_STRUCT(StreamOverview, (), (name, primary, backup, state, epoch, entries_kept))
 BOOST_DESCRIBE_STRUCT(SlowSession, (), (name, broker, state, lag_ms))
-BOOST_DESCRIBE_STRUCT(NewsItem, (), (broker, what, detail, number, age_ms))
-BOOST_DESCRIBE_STRUCT(Pulse, (), (has_rates, logs, sound_logs, problems, total, brokers, links, streams, slowest, news))
+BOOST_DESCRIBE_STRUCT(RecentNotice, (), (broker, what, detail, number, age_ms))
+BOOST_DESCRIBE_STRUCT(Overview, (),
+                      (has_rates, logs, logs_in_sync, problems, total, brokers, links, streams, slowest, notices))
 
 namespace {
 
 namespace json = boost::json;
 
-constexpr std::size_t kMostSlowSessions = 10, kMostNews = 200;
+constexpr std::size_t kMaxSlowSessions = 10, kMaxNotices = 200;
 
 constexpr std::pair<double Figures::*, std::string_view> kRates[] = {
     {&Figures::published, "events_published"},
@@ -49,7 +50,7 @@ constexpr std::pair<Latency Figures::*, std::string_view> kTimings[] = {{&Figure
                                                                         {&Figures::fence, "fence"},
                                                                         {&Figures::flush, "flush"}};
 
-/// Two reports of one process.
+/// Two reports from the same run of one broker, and the time between them.
 struct Span {
   const json::value &before, &now;
   double seconds;
@@ -78,7 +79,7 @@ struct Span {
   }
 };
 
-/// Takes the times in a bucket to be spread evenly over it.
+/// Interpolates, assuming that the times in a bucket are spread evenly over it.
 std::optional<double> quantile_ms(const Durations& durations, double share) {
   double rank = share * durations.count, low = 0;
   for (std::size_t n = 0; n < Durations::kBuckets; ++n) {
@@ -110,28 +111,33 @@ Figures figures_of(const std::vector<const BrokerHealth*>& brokers, const std::v
 
 bool is_stream(std::string_view log) { return log.starts_with("stream-"); }
 
-BrokerPulse pulse_of(const BrokerHealth& broker, const std::optional<Span>& span) {
-  BrokerPulse pulse{broker.name, std::string(broker.state()), broker.http, broker.site};
-  for (const LogCopy& copy : broker.copies)
-    if (copy.role == "primary") ++(is_stream(copy.log) ? pulse.streams : pulse.groups);
-  pulse.backups = broker.count("backup");
-  pulse.relays = number(field(broker.report, "gauges"), "relays");
+BrokerOverview overview_of(const BrokerHealth& broker, const std::optional<Span>& span) {
+  BrokerOverview overview{broker.name, std::string(broker.state()), broker.http, broker.site};
+  for (const LogCopy& copy : broker.copies) {
+    if (copy.role != "primary") continue;
+    if (is_stream(copy.log))
+      ++overview.streams;
+    else
+      ++overview.groups;
+  }
+  overview.backups = broker.count("backup");
+  overview.relays = number(field(broker.report, "gauges"), "relays");
   for (const json::value& session : list(broker.report, "slowest"))
-    pulse.lag_ms = std::max(pulse.lag_ms, number(session, "lag_ms"));
-  if (span) pulse.busy = span->rate("runtime", "busy_us") / 1e6;
-  pulse.figures = figures_of({&broker}, span ? std::vector{*span} : std::vector<Span>());
-  return pulse;
+    overview.lag_ms = std::max(overview.lag_ms, number(session, "lag_ms"));
+  if (span) overview.busy = span->rate("runtime", "busy_us") / 1e6;
+  overview.figures = figures_of({&broker}, span ? std::vector{*span} : std::vector<Span>());
+  return overview;
 }
 
-void add_links(std::vector<LinkPulse>& links, const BrokerHealth& broker, const std::optional<Span>& span) {
+void add_links(std::vector<LinkOverview>& links, const BrokerHealth& broker, const std::optional<Span>& span) {
   const auto key_of = [](const json::value& flow) { return std::pair(text(flow, "peer"), number(flow, "flow")); };
   std::map<std::pair<std::string, std::uint64_t>, json::value> earlier;
   if (span)
     for (const json::value& flow : list(span->before, "links")) earlier[key_of(flow)] = flow;
-  std::map<std::string, LinkPulse> by_peer;
+  std::map<std::string, LinkOverview> by_peer;
   for (const json::value& flow : list(broker.report, "links")) {
     const std::string peer = text(flow, "peer");
-    LinkPulse& link = by_peer.try_emplace(peer, LinkPulse{broker.name, peer}).first->second;
+    LinkOverview& link = by_peer.try_emplace(peer, LinkOverview{broker.name, peer}).first->second;
     if (!span) continue;
     link.forwarded += span->rate(earlier[key_of(flow)], flow, "forwarded");
     link.withheld += span->rate(earlier[key_of(flow)], flow, "withheld");
@@ -139,13 +145,13 @@ void add_links(std::vector<LinkPulse>& links, const BrokerHealth& broker, const 
   for (auto& [peer, link] : by_peer) links.push_back(std::move(link));
 }
 
-/// Each stream as its newest primary tells it, or failing that its backup.
-std::vector<StreamPulse> streams_of(const Health& health) {
-  std::map<std::pair<std::size_t, std::string>, StreamPulse> streams;  // So that 9 comes before 10.
+/// Describes each stream as its newest primary reports it, or failing that as its backup does.
+std::vector<StreamOverview> streams_of(const Health& health) {
+  std::map<std::pair<std::size_t, std::string>, StreamOverview> streams;  // So that 9 comes before 10.
   for (const BrokerHealth& broker : health.brokers) {
     for (const LogCopy& copy : broker.copies) {
       if (!is_stream(copy.log) || !copy.holds_role()) continue;
-      StreamPulse& known = streams[{copy.log.size(), copy.log}];
+      StreamOverview& known = streams[{copy.log.size(), copy.log}];
       const bool leads = copy.role == "primary";
       if (copy.epoch < known.epoch || (copy.epoch == known.epoch && !known.name.empty() && !leads)) continue;
       known = {copy.log,
@@ -156,26 +162,26 @@ std::vector<StreamPulse> streams_of(const Health& health) {
                copy.entries_kept};
     }
   }
-  std::vector<StreamPulse> ordered;
+  std::vector<StreamOverview> ordered;
   for (auto& [key, stream] : streams) ordered.push_back(std::move(stream));
   return ordered;
 }
 
-void add_sessions_and_news(Pulse& pulse, const BrokerHealth& broker) {
+void add_sessions_and_notices(Overview& overview, const BrokerHealth& broker) {
   for (const json::value& slow : list(broker.report, "slowest"))
-    pulse.slowest.push_back({text(slow, "session"), broker.name, text(slow, "state"), number(slow, "lag_ms")});
+    overview.slowest.push_back({text(slow, "session"), broker.name, text(slow, "state"), number(slow, "lag_ms")});
   for (const json::value& item : list(broker.report, "recent_notices")) {
     if (text(item, "what") == "log_founded") continue;  // Every broker has several at its first start.
-    pulse.news.push_back(
+    overview.notices.push_back(
         {broker.name, text(item, "what"), text(item, "detail"), number(item, "number"), number(item, "age_ms")});
   }
 }
 
 }  // namespace
 
-Pulse Pulse::between(const Health& before, const Health& now) {
-  Pulse pulse{.logs = now.logs, .sound_logs = now.sound_logs, .streams = streams_of(now)};
-  for (const Problem& problem : now.problems) pulse.problems.push_back(problem.text);
+Overview Overview::between(const Health& before, const Health& now) {
+  Overview overview{.logs = now.logs, .logs_in_sync = now.logs_in_sync, .streams = streams_of(now)};
+  for (const Problem& problem : now.problems) overview.problems.push_back(problem.text);
   std::vector<const BrokerHealth*> brokers;
   std::vector<Span> spans;
   for (const BrokerHealth& broker : now.brokers) {
@@ -183,19 +189,19 @@ Pulse Pulse::between(const Health& before, const Health& now) {
     const std::optional<Span> span = Span::of(before.find(broker.name), broker);
     brokers.push_back(&broker);
     if (span) spans.push_back(*span);
-    pulse.brokers.push_back(pulse_of(broker, span));
-    add_links(pulse.links, broker, span);
-    add_sessions_and_news(pulse, broker);
+    overview.brokers.push_back(overview_of(broker, span));
+    add_links(overview.links, broker, span);
+    add_sessions_and_notices(overview, broker);
   }
-  pulse.has_rates = !spans.empty();
-  pulse.total = figures_of(brokers, spans);
-  std::ranges::stable_sort(pulse.slowest, std::greater<>{}, &SlowSession::lag_ms);
-  pulse.slowest.resize(std::min(pulse.slowest.size(), kMostSlowSessions));
-  std::ranges::stable_sort(pulse.news, {}, &NewsItem::age_ms);
-  pulse.news.resize(std::min(pulse.news.size(), kMostNews));
-  return pulse;
+  overview.has_rates = !spans.empty();
+  overview.total = figures_of(brokers, spans);
+  std::ranges::stable_sort(overview.slowest, std::greater<>{}, &SlowSession::lag_ms);
+  overview.slowest.resize(std::min(overview.slowest.size(), kMaxSlowSessions));
+  std::ranges::stable_sort(overview.notices, {}, &RecentNotice::age_ms);
+  overview.notices.resize(std::min(overview.notices.size(), kMaxNotices));
+  return overview;
 }
 
-json::value Pulse::to_json() const { return json::value_from(*this); }
+json::value Overview::to_json() const { return json::value_from(*this); }
 
 }  // namespace weir::admin

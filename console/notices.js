@@ -1,8 +1,8 @@
-// What happened. Brokers say how long ago, so their clocks need not agree with the browser's.
+// The "What happened" list. Brokers give the age of each notice, so their clocks need not agree with the browser's.
 
 import { html } from "./common.js";
 
-const MOST_KEPT = 200, SAME_MOMENT_MS = 2000, JUST_NOW_MS = 5000;
+const MAX_KEPT = 200, SAME_MOMENT_MS = 2000, JUST_NOW_MS = 5000;
 const TONES = {
   bad: ["stopped_answering", "peer_down", "data_lost", "session_expired", "deposed"],
   notable: ["took_over", "backup_replaced", "session_fell_behind", "publisher_back_pressured", "recovery_forced",
@@ -26,20 +26,20 @@ function draw({ time, what, detail, brokers, items }) {
     html("span", {}, html("b", {}, what.replaceAll("_", " ")), detail, html("span", {}, others ? ` and ${others} more` : "")));
 }
 
-export class News {
+export class NoticeList {
   constructor(list) {
     Object.assign(this, { list, lines: [], seen: new Set(), last: null });
   }
 
   /** Returns who has just taken over a log, and how many brokers have just gone. */
-  update(pulse) {
-    const told = pulse.news.filter((item) => !this.seen.has(keyOf(item))).reverse(), observed = this.observe(pulse);
-    // A broker that misses one survey tells its news again in the next.
-    this.seen = new Set([...[...this.seen].slice(-10 * MOST_KEPT), ...told.map(keyOf)]);
-    this.last = pulse;
+  update(overview) {
+    const told = overview.notices.filter((item) => !this.seen.has(keyOf(item))).reverse(), observed = this.observe(overview);
+    // A broker that misses one round of reports repeats its notices in the next.
+    this.seen = new Set([...[...this.seen].slice(-10 * MAX_KEPT), ...told.map(keyOf)]);
+    this.last = overview;
     for (const item of [...told, ...observed]) this.add(item);
     if (told.length + observed.length) {
-      this.lines = this.lines.sort((a, b) => b.time - a.time).slice(0, MOST_KEPT);
+      this.lines = this.lines.sort((a, b) => b.time - a.time).slice(0, MAX_KEPT);
       this.list.replaceChildren(...this.lines.map(draw));
     }
     return {
@@ -48,20 +48,23 @@ export class News {
     };
   }
 
-  /** What no broker can say of itself. */
-  observe({ brokers, logs, sound_logs }) {
+  /** Makes notices for what no broker can report of itself, such as that it has stopped answering. */
+  observe({ brokers, logs, logs_in_sync }) {
     if (!this.last) return [];
     const wasDown = new Set(this.last.brokers.filter(({ state }) => state === "down").map(({ name }) => name));
     const items = brokers.filter(({ name, state }) => (state === "down") !== wasDown.has(name))
       .map(({ name, state }) => ({ broker: name, what: state === "down" ? "stopped_answering" : "is_back" }));
-    if (sound_logs === logs && this.last.sound_logs < this.last.logs) items.push({ broker: "", what: "every_log_has_two_copies" });
+    if (logs_in_sync === logs && this.last.logs_in_sync < this.last.logs) items.push({ broker: "", what: "every_log_has_two_copies" });
     return items.map((item) => ({ ...item, detail: "", age_ms: 0 }));
   }
 
   add(item) {
     const time = Date.now() - item.age_ms, topic = topicOf(item);
     const line = this.lines.find((other) => other.topic === topic && Math.abs(other.time - time) < SAME_MOMENT_MS);
-    if (!line) return void this.lines.unshift({ ...item, time, topic, brokers: new Set([item.broker]), items: 1 });
+    if (!line) {
+      this.lines.unshift({ ...item, time, topic, brokers: new Set([item.broker]), items: 1 });
+      return;
+    }
     line.brokers.add(item.broker);
     line.items += 1;
   }

@@ -8,24 +8,24 @@
 
 namespace weir::admin {
 
-/// Its checks are long enough for a fence to go to a site that is a second away and back, behind an earlier fence.
-inline constexpr Timeout kSurveyTimeout = std::chrono::seconds(7);
+/// This leaves time for a fence to reach a site that is a second away and to return, behind an earlier fence.
+inline constexpr Timeout kCheckTimeout = std::chrono::seconds(7);
 
 using Reply = Result<boost::json::value>;
 
-/// Puts one question to the first of the servers that can be reached. A reply that holds an "error" becomes an Error.
-/// If that error is `unavailable`, the question is put again, to the servers in turn, until the time is up. So an order
-/// must be safe to carry out twice.
+/// Sends one request to the first server that can be reached. A reply that holds an "error" becomes an Error. While
+/// that error is `unavailable`, the request is sent again, to each server in turn, until the time is up. A request must
+/// therefore be idempotent.
 Reply ask(ClientOptions cluster, const boost::json::value& question, Timeout timeout);
 
 /// Gets the membership from one of the servers, and then asks all its brokers at once to check their progress and
 /// report. Each question has `timeout`. The checks are given a seventh of that. If some need longer, they are given
 /// five sevenths more, unless a broker other than `may_be_down` is down, which settles the matter. Nothing is
 /// remembered between calls. The checks read the membership afresh from etcd, so one that is out of date is noticed.
-Health survey(const ClientOptions& cluster, Timeout timeout = kSurveyTimeout, std::string_view may_be_down = {});
+Health check_cluster(const ClientOptions& cluster, Timeout timeout = kCheckTimeout, std::string_view may_be_down = {});
 
-/// For asking a cluster again and again. It keeps its connections and the last membership, so that it goes on working
-/// while etcd or the servers that it was given are down. Calls wait for their answers.
+/// A client for commands that ask a cluster repeatedly. It keeps its connections and the last membership, so it goes on
+/// working while etcd or the servers that it was given are down. It belongs to one thread, and every call blocks.
 class Observer {
  public:
   /// Whether a broker that keeps failing to answer is also tried through a few others.
@@ -36,25 +36,25 @@ class Observer {
 
   /// Asks for the membership again. If there is no answer the last one stays, and this says why.
   Error refresh_membership();
-  /// Its brokers have no reports.
+  /// The last membership. Its brokers carry no reports.
   const Health& membership() const { return membership_; }
 
-  /// Every broker's report, judged. Needs a membership. From the second call on, the membership is refreshed on the
-  /// side, without waiting for it. Brokers wait up to `check` for their health checks before they report. If that is
+  /// Collects and judges every broker's report. The membership must have been fetched. From the second call on, it is
+  /// refreshed in the background. Brokers wait up to `check` for their health checks before they report. If that is
   /// zero, they report only what earlier checks have found.
-  Health look(Timeout check = {});
-  /// Asks for the reports again, and gives the checks that the last look() began this much longer.
+  Health poll(Timeout check = {});
+  /// Asks for the reports again, and gives the checks that the last poll() began this much longer.
   Health wait_longer(Timeout check) { return gather_reports(check, /*same_check=*/true); }
 
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
-  /// Asks all brokers that are not retired, at once. `heard` is told where each is in the membership.
-  /// Those that answer `unavailable` are asked again, until `patience` is up.
-  void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& heard,
-               Timeout patience = {});
+  /// Asks all brokers that are not retired, at once. `on_reply` is told where each is in the membership.
+  /// Those that answer `unavailable` are asked again, until `max_wait` is up.
+  void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,
+               Timeout max_wait = {});
 
  private:
   Client& client_for(const BrokerHealth& broker);
-  std::vector<std::string> forwarders_to(const BrokerHealth& broker) const;
+  std::vector<std::string> proxies_for(const BrokerHealth& broker) const;
   Health gather_reports(Timeout check, bool same_check);
   void ask_for_membership();
   Error take_membership();
@@ -63,8 +63,8 @@ class Observer {
   const Timeout timeout_;
   const Paths paths_;
   Health membership_;
-  bool wants_fresh_membership_ = false;  ///< From etcd. Otherwise the server's own copy will do.
-  bool has_looked_ = false, awaits_membership_ = false;
+  bool wants_fresh_membership_ = false;  ///< Read it from etcd, and not from the server's cache.
+  bool has_polled_ = false, awaits_membership_ = false;
   std::optional<Reply> new_membership_;
   Loop loop_;
   std::optional<Client> any_;
