@@ -25,7 +25,7 @@ cases failed on the old code, for four different reasons:
 | The log in Opened and Redirect | How many publishers or connections others had opened, modulo the number of logs | Each firm has its own rotation |
 
 The STOMP gateway, error messages and the HTTP port had nothing shared. What remains is listed in
-[security.md](../docs/security.md#what-a-firm-can-learn-of-the-others). We did not try to exploit the timing.
+[security.md](../docs/security.md#what-a-tenant-can-learn-of-the-others). We did not try to exploit the timing.
 
 **Cost**, in a microbenchmark of processor time. Writing an event to a connection went from 3.4 to 3.8 ns with one publisher, and from
 5.8 to 8.4 ns with 50 mixed at random. Sorting costs nothing for an event that one session at the edge wants, and for each delivery 4 ns
