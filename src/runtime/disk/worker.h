@@ -9,7 +9,8 @@
 
 namespace weir::disk {
 
-/// A thread that does, in order, what the event loop must not wait for. It finishes its tasks before it is destroyed.
+/// A thread that runs, in order, blocking tasks that the event loop must not wait for. FileDisk and SegmentReader each
+/// own one. The destructor waits for the tasks that have been posted.
 class Worker {
  public:
   using Task = std::function<void()>;
@@ -19,11 +20,11 @@ class Worker {
       const char* name, Task when_idle = [] {})
       : when_idle_(std::move(when_idle)), thread_(&Worker::work, this, name) {}
   ~Worker() {
-    give(nullptr);
+    post(nullptr);
     thread_.join();
   }
 
-  void give(Task task) {
+  void post(Task task) {
     std::unique_lock lock(mutex_);
     tasks_.push_back(std::move(task));
     lock.unlock();
