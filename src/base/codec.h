@@ -11,16 +11,9 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/encoding.h"
 
 namespace weir {
-
-template <class T>
-inline constexpr bool kIsVector = false;
-template <class T>
-inline constexpr bool kIsVector<std::vector<T>> = true;
-
-inline std::uint64_t zigzag(std::int64_t value) { return (static_cast<std::uint64_t>(value) << 1) ^ (value >> 63); }
-inline std::int64_t unzigzag(std::uint64_t value) { return static_cast<std::int64_t>((value >> 1) ^ -(value & 1)); }
 
 template <class T>
 void encode(Buffer& out, const T& value) {
