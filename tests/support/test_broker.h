@@ -4,7 +4,8 @@
 
 namespace weir {
 
-struct Nowhere : Network, Directory {
+/// A network and a directory that discard whatever they are given, and never answer.
+struct NullPorts : Network, Directory {
   ConnectionId dial(std::string_view) override { return {}; }
   Buffer& output(ConnectionId) override { return discarded; }
   std::size_t backlog(ConnectionId) const override { return 0; }
@@ -17,11 +18,13 @@ struct Nowhere : Network, Directory {
   Buffer discarded;
 };
 
-/// For tests: a cluster of one, in which whatever is sent can be read back.
+/// The shared parts of a broker in a cluster of one, for unit tests. Whatever is sent on the link `self` can be read
+/// back.
 struct TestBroker {
   TestBroker() {
     context.cluster.membership.members.resize(1);
-    self = peers.reach(context.cluster.self = BrokerId{0});
+    context.cluster.self = BrokerId{0};
+    self = peers.reach(context.cluster.self);
   }
 
   /// Visits the messages of that type that have been sent since the last call, and forgets the rest.
@@ -34,11 +37,11 @@ struct TestBroker {
       wire::dispatch<Message>(frame, visit);
   }
 
-  Nowhere nowhere;
+  NullPorts null_ports;
   Context context;
-  Peers peers{context, nowhere};
-  Placements placements{context, nowhere};
-  FlowTable board{context, peers, placements};
+  Peers peers{context, null_ports};
+  Placements placements{context, null_ports};
+  FlowTable flows{context, peers, placements};
   Link self;
 };
 
