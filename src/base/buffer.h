@@ -149,11 +149,14 @@ class Reader {
     if (!rest_.empty() && static_cast<std::uint8_t>(rest_.front()) < 0x80) [[likely]]
       return static_cast<std::uint8_t>(bytes(1).front());
     std::uint64_t value = 0;
-    for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
-      const auto byte = static_cast<std::uint8_t>(rest_.front());
-      rest_.remove_prefix(1);
-      value |= std::uint64_t{byte & 0x7fu} << shift;
-      if (byte < 0x80) return value;
+    const std::size_t most = std::min(rest_.size(), kMaxVarintBytes);
+    for (std::size_t index = 0; index < most; ++index) {
+      const auto byte = static_cast<std::uint8_t>(rest_[index]);
+      value |= std::uint64_t{byte & 0x7fu} << 7 * index;
+      if (byte < 0x80) {
+        rest_.remove_prefix(index + 1);
+        return value;
+      }
     }
     return fail(), 0;
   }

@@ -31,7 +31,9 @@
 namespace weir::proto {
 
 template <class T>
-concept Message = requires { T::kFieldNumbers; };
+concept Message = requires {
+  T::kFieldNumbers;
+};
 
 template <class T>
 concept Number = std::is_integral_v<T> || std::is_enum_v<T>;
@@ -67,7 +69,8 @@ template <class T, class Visit>
   static_assert(has_sound_numbers<Plain>(), "Every member needs a field number of its own.");
   [&]<std::size_t... kIndex>(std::index_sequence<kIndex...>) __attribute__((always_inline)) {
     (visit(std::integral_constant<int, Plain::kFieldNumbers[kIndex]>{}, boost::pfr::get<kIndex>(message)), ...);
-  }(std::make_index_sequence<boost::pfr::tuple_size_v<Plain>>{});
+  }
+  (std::make_index_sequence<boost::pfr::tuple_size_v<Plain>>{});
 }
 
 // ---- Writing ----
@@ -236,7 +239,7 @@ template <Message T>
     const std::uint64_t key = in.varint();
     bool is_known = false;
     for_each_field(message, [&]<class Field>(auto number, Field& field) {
-      if (key >> 3 != number) return;
+      if (key >> 3 != std::uint64_t{number}) return;
       is_known = true;
       if (key == key_of(number, kWireType<Field>)) return read_value(in, field);
       if constexpr (kIsVector<Field>) {
@@ -264,6 +267,8 @@ template <Message T>
 }
 
 }  // namespace detail
+
+using detail::max_size;
 
 template <Message T>
 void encode(Buffer& out, const T& message) {

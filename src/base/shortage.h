@@ -8,6 +8,7 @@ namespace weir {
 
 /// How far a stream has to be trimmed for the sake of a broker that holds it. All is zero while there is ample room.
 struct Shortage {
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   Offset trim_soon = 0;            ///< Keeping the entries up to here takes more than half of what the broker may keep.
   Offset trim_now = 0;             ///< Keeping those up to here takes more than all of it.
   std::uint32_t used_percent = 0;  ///< Of what the broker may keep.

@@ -100,6 +100,7 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
 }
 
 bool Core::Parts::handle(Link& link, const wire::Welcome& welcome) {
+  if (!wire::highest_common(wire::kClientVersions, {welcome.version, welcome.version})) return false;
   const bool is_first = !link.welcomed;
   links.on_welcome(link, welcome, now);
   if (is_first) finder.on_welcome(link);

@@ -36,11 +36,11 @@ Link& Links::dial(std::string_view address, std::string_view via, Instant now) {
   link.dialled_at = now;
   link.liveness_timer.restart(now, kLatestWelcome);
   if (paused_) network_.pause_input(link.connection, true);
-  const wire::Hello hello{.credential = credential_};
+  const auto hello = wire::Hello::offering(wire::kClientVersions, credential_);
   if (via.empty()) {
     send(link, hello);
   } else {
-    send(link, wire::Forward{hello, address});
+    send(link, wire::Forward::of(hello, address));
   }
   return link;
 }

@@ -15,6 +15,7 @@ class Directory {
   using Revision = std::uint64_t;
 
   struct Value {
+    static constexpr int kFieldNumbers[] = {1, 2};
     std::string bytes;
     Revision revision = 0;
   };
@@ -43,6 +44,9 @@ class Directory {
   /// Keeps a value on this broker's disk, to be put back if etcd loses it. Watched keys are kept without this call.
   /// The key must be one that is never deleted.
   virtual void remember(const std::string& /*key*/, const Value&) {}
+
+  /// Says whether the key's latest value is one that this build cannot decode, so that operators can be told.
+  virtual void set_unreadable(const std::string& /*key*/, bool /*is_unreadable*/) {}
 
   /// A hint that this broker is about to write a key, or to read one that is just being written. That is quicker if the
   /// links that it needs are made meanwhile.

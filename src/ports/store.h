@@ -25,6 +25,7 @@ class Store {
   /// Identifies one write. The store remembers the latest revision at which each writer wrote, so it can tell whether
   /// it still has this write even after other writers have used the same revision again.
   struct WriteId {
+    static constexpr int kFieldNumbers[] = {1, 2};
     Revision revision = 0;  ///< Zero stands for no write, which every store has.
     std::uint64_t writer = 0;
 

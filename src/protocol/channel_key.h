@@ -21,6 +21,7 @@ struct ChannelKey {
 };
 
 struct Refusal {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint64_t first = 0, last = 0;
   Code code = Code::ok;
   std::string message;
@@ -29,6 +30,7 @@ struct Refusal {
 /// How far a client's requests have been taken, and which were refused. It is replicated, because after a failover a
 /// refusal whose answer was lost would otherwise pass for a success.
 struct Outcomes {
+  static constexpr int kFieldNumbers[] = {1, 2};
   std::uint64_t taken = 0;
   std::vector<Refusal> refusals;  ///< In order. A client can make this long, so nothing goes through it all.
 

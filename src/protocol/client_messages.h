@@ -8,6 +8,7 @@
 // request sent twice takes effect once.
 
 #include "protocol/frame.h"
+#include "protocol/versions.h"
 #include "weir/error.h"
 
 namespace weir::wire {
@@ -54,17 +55,34 @@ inline constexpr std::size_t kPublishWindowBytes = 4 << 20;
 /// The first frame. Others may follow it at once.
 struct Hello {
   static constexpr auto kType = ClientType::hello;
+  static constexpr std::size_t kRequiredFields = 3;
   Bytes magic = kClientMagic;
-  std::uint32_t version = kVersion;
+  Version version = kClientVersions.oldest;  ///< The oldest that the client speaks.
   Bytes credential;
+  Version later_versions = 0;  ///< How many versions after `version` it speaks too.
+
+  static Hello offering(VersionRange versions, Bytes credential) {
+    return {kClientMagic, versions.oldest, credential, versions.newest - versions.oldest};
+  }
+  /// If the sum overflows, the range is empty.
+  VersionRange versions() const { return {version, version + later_versions}; }
 };
 
 /// The first frame, in place of Hello, from a client that cannot reach the broker at `address`. The broker that gets it
-/// says `hello` there on the client's behalf, and from then on only copies frames both ways.
+/// says Hello there on the client's behalf, and from then on only copies frames both ways.
 struct Forward {
   static constexpr auto kType = ClientType::forward;
-  Hello hello;
+  static constexpr std::size_t kRequiredFields = 4;
+  Bytes magic = kClientMagic;
+  Version version = kClientVersions.oldest;
+  Bytes credential;
   Bytes address;  ///< A broker's client address, exactly as a Redirect or the membership gave it.
+  Version later_versions = 0;
+
+  static Forward of(const Hello& hello, Bytes address) {
+    return {hello.magic, hello.version, hello.credential, address, hello.later_versions};
+  }
+  Hello hello() const { return {magic, version, credential, later_versions}; }
 };
 
 enum class Role : std::uint8_t { publisher, subscriber };
@@ -72,6 +90,7 @@ enum class Role : std::uint8_t { publisher, subscriber };
 /// Answered by Opened, Redirect or Ended. Requests wait for Opened.
 struct Open {
   static constexpr auto kType = ClientType::open;
+  static constexpr std::size_t kRequiredFields = 9;
   Channel channel = 0;
   Role role = Role::publisher;
   Bytes name;
@@ -85,6 +104,7 @@ struct Open {
 
 struct Publish {
   static constexpr auto kType = ClientType::publish;
+  static constexpr std::size_t kRequiredFields = 5;
   Channel channel = 0;
   std::uint64_t first = 0;  ///< The first event's request number. Frames leave no gaps and never overlap.
   std::uint64_t answered = 0;
@@ -102,6 +122,7 @@ enum class Op : std::uint8_t { subscribe, modify, unsubscribe };
 
 struct Change {
   static constexpr auto kType = ClientType::change;
+  static constexpr std::size_t kRequiredFields = 6;
   Channel channel = 0;
   std::uint64_t number = 0;
   std::uint64_t answered = 0;
@@ -114,11 +135,13 @@ struct Change {
 /// Those events will never be sent again. It stands for all earlier checkpoints too.
 struct Confirm {
   static constexpr auto kType = ClientType::confirm;
+  static constexpr std::size_t kRequiredFields = 1;
   std::uint64_t checkpoint = 0;
 };
 
 struct Close {
   static constexpr auto kType = ClientType::close;
+  static constexpr std::size_t kRequiredFields = 2;
   Channel channel = 0;
   /// True: the client goes on delivering and confirming until Ended{closed}, and the next process gets no repeats.
   /// False: the channel is gone at once with no answer, and later confirmations do not speak for it.
@@ -128,6 +151,7 @@ struct Close {
 /// An operator's question or command, as a JSON object with an "op". Answered by Reply.
 struct Ask {
   static constexpr auto kType = ClientType::ask;
+  static constexpr std::size_t kRequiredFields = 2;
   std::uint64_t id = 0;
   Bytes json;
 };
@@ -136,15 +160,18 @@ struct Ask {
 
 struct Welcome {
   static constexpr auto kType = ClientType::welcome;
+  static constexpr std::size_t kRequiredFields = 4;
   Bytes broker;
   std::uint32_t site = 0;
   std::uint32_t silence_ms = 0;   ///< A broker silent for this long should be given up on.
   std::vector<Bytes> neighbours;  ///< Client addresses of some other brokers, nearest first.
+  Version version = 1;            ///< The highest that both sides speak. All later frames are of this version.
 };
 
 /// Followed by Refused and Answered for whatever the client had not yet heard.
 struct Opened {
   static constexpr auto kType = ClientType::opened;
+  static constexpr std::size_t kRequiredFields = 5;
   Channel channel = 0;
   LogId log = kNoLog;
   std::uint64_t taken = 0;    ///< The broker has all requests up to this one. Go on from the next.
@@ -156,6 +183,7 @@ struct Opened {
 /// broker cannot tell where just now: ask again, of any broker, after a short pause.
 struct Redirect {
   static constexpr auto kType = ClientType::redirect;
+  static constexpr std::size_t kRequiredFields = 3;
   Channel channel = 0;
   LogId log = kNoLog;
   Bytes address;
@@ -164,6 +192,7 @@ struct Redirect {
 /// Every request up to `through` that has no answer yet succeeded. For changes, this is where they take effect.
 struct Answered {
   static constexpr auto kType = ClientType::answered;
+  static constexpr std::size_t kRequiredFields = 2;
   Channel channel = 0;
   std::uint64_t through = 0;
 };
@@ -171,6 +200,7 @@ struct Answered {
 /// Requests `first` to `last` were refused, and those before them that have no answer yet succeeded.
 struct Refused {
   static constexpr auto kType = ClientType::refused;
+  static constexpr std::size_t kRequiredFields = 5;
   Channel channel = 0;
   std::uint64_t first = 0, last = 0;
   Code code = Code::ok;
@@ -187,12 +217,14 @@ struct Refused {
 /// Asks for a Confirm, without delay: changes wait for it.
 struct Checkpoint {
   static constexpr auto kType = ClientType::checkpoint;
+  static constexpr std::size_t kRequiredFields = 1;
   std::uint64_t number = 0;
 };
 
 /// The channel is closed for good. With channel 0, which no client uses, so is the connection and all its channels.
 struct Ended {
   static constexpr auto kType = ClientType::ended;
+  static constexpr std::size_t kRequiredFields = 3;
   Channel channel = 0;
   Code code = Code::ok;
   Bytes message;
@@ -200,6 +232,7 @@ struct Ended {
 
 struct Reply {
   static constexpr auto kType = ClientType::reply;
+  static constexpr std::size_t kRequiredFields = 2;
   std::uint64_t id = 0;
   Bytes json;
 };
@@ -207,6 +240,7 @@ struct Reply {
 /// Sent when there has been nothing else to say for a while.
 struct Heartbeat {
   static constexpr auto kType = ClientType::heartbeat;
+  static constexpr std::size_t kRequiredFields = 1;
   std::uint8_t unused = 0;
 };
 

@@ -1,13 +1,14 @@
 #pragma once
 
-// A frame is a 32-bit length and then that many bytes: one for its type, and the message's fields (base/codec.h).
+// A frame is a 32-bit length and then that many bytes: one for its type, and then a message. A message whose struct has
+// `kFieldNumbers` is Protobuf (base/protobuf.h), and one that has `kRequiredFields` is positional (base/codec.h).
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "base/protobuf.h"
 
 namespace weir::wire {
 
-inline constexpr std::uint32_t kVersion = 1;
 inline constexpr std::size_t kLengthBytes = 4;
 inline constexpr std::size_t kMaxClientFrameBytes = 4 << 20;
 inline constexpr std::size_t kMaxPeerFrameBytes = 64 << 20;
@@ -25,10 +26,16 @@ inline void end_frame(Buffer& out, std::size_t start) {
   store(out.data() + start, static_cast<std::uint32_t>(out.size() - start - kLengthBytes));
 }
 
+/// Appends a whole frame.
 template <class Message>
 void write(Buffer& out, const Message& message) {
   const std::size_t start = begin_frame(out, Message::kType);
-  encode(out, message);
+  if constexpr (proto::Message<Message>) {
+    proto::encode(out, message);
+  } else {
+    static_assert(Message::kRequiredFields <= boost::pfr::tuple_size_v<Message>);
+    encode(out, message);
+  }
   end_frame(out, start);
 }
 
@@ -45,15 +52,28 @@ inline Split split_frame(Bytes& input, Bytes& frame, std::size_t max_bytes) {
   return Split::frame;
 }
 
+/// Reads what follows a frame's type into a newly made `message`. Returns false if it is malformed.
+template <class Message>
+bool read_body(Bytes body, Message& message) {
+  if constexpr (proto::Message<Message>) {
+    return proto::decode(body, message);
+  } else {
+    Reader in(body);
+    decode(in, message);
+    return in.ok();
+  }
+}
+
 /// Decodes `frame` as whichever of Messages its type names, and calls `handle` with it.
 /// Returns false if it is none of them, or is malformed.
 template <class... Messages, class Handler>
 bool dispatch(Bytes frame, Handler&& handle) {
   const auto attempt = [&]<class Message>(std::type_identity<Message>) {
     if (static_cast<std::uint8_t>(frame.front()) != raw(Message::kType)) return false;
-    const auto message = decoded<Message>(frame.substr(1));
-    if (message) handle(*message);
-    return message.has_value();
+    Message message{};
+    if (!read_body(frame.substr(1), message)) return false;
+    handle(std::as_const(message));
+    return true;
   };
   return !frame.empty() && (attempt(std::type_identity<Messages>{}) || ...);
 }

@@ -11,7 +11,7 @@ namespace weir::server {
 /// nothing in the journal itself would keep a stranger's from passing for an old copy of our own.
 struct Label {
   /// Rises whenever a journal can no longer be read as it was written.
-  static constexpr std::uint32_t kFormat = 3;
+  static constexpr std::uint32_t kFormat = 4;
 
   std::uint32_t format = kFormat;
   std::uint64_t cluster = 0;  ///< Membership::identity

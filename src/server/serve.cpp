@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "gateway/service/gateway.h"
+#include "protocol/stored_records.h"
 #include "runtime/etcd/etcd_store.h"
 #include "runtime/os/exit_helper.h"
 #include "runtime/os/files.h"
@@ -280,6 +281,15 @@ Result<Ending> run_broker(const Config& config, const Tls& tls) {
   return runtime.must_restart() && !was_signalled ? Ending::restart : Ending::stopped;
 }
 
+Result<Ending> run_broker_if_readable(const Config& config, const Tls& tls) {
+  try {
+    return run_broker(config, tls);
+  } catch (const UnreadableRecord& error) {
+    running_loop = nullptr;
+    return Error{Code::invalid_config, fmt::format("in the data folder {}, {}", config.data.string(), error.what())};
+  }
+}
+
 }  // namespace
 
 std::optional<Error> serve(const Config& config) {
@@ -289,7 +299,7 @@ std::optional<Error> serve(const Config& config) {
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
   for (;;) {
-    const Result<Ending> ending = run_broker(config, *tls);
+    const Result<Ending> ending = run_broker_if_readable(config, *tls);
     if (!ending) return ending.error();
     if (*ending == Ending::stopped) return std::nullopt;
   }

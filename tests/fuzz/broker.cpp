@@ -3,6 +3,7 @@
 // A lying peer can make a broker wrong, so only crashes count.
 
 #include "fuzz.h"
+#include "protocol/stored_records.h"
 #include "tests/sim/cast/cluster.h"
 
 namespace weir {
@@ -70,7 +71,11 @@ void fuzz(Bytes input) {
         frame.replace(edit.byte_offset % frame.size(), edit.removed, edit.inserted),
             frame.resize(std::max(frame.size(), 1ul));
   };
-  play(cluster);
+  try {
+    play(cluster);
+  } catch (const UnreadableRecord&) {
+    // A broker stops on purpose if a peer has given it a log entry that it cannot read.
+  }
 }
 
 }  // namespace weir

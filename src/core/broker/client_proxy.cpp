@@ -28,7 +28,7 @@ bool ClientProxy::has_room(const Account* account, const TenantUse& tenant) cons
   return tenant.connections < free && (quota == 0 || tenant.connections < quota);
 }
 
-Error ClientProxy::open(ConnectionId caller, BrokerId target, Bytes credential, const Account* account) {
+Error ClientProxy::open(ConnectionId caller, BrokerId target, const wire::Hello& hello, const Account* account) {
   WEIR_CHECK(context_.cluster.membership.has(target) && target != context_.cluster.self);
   TenantUse& tenant = tenants_[account];
   if (!has_room(account, tenant))
@@ -39,9 +39,9 @@ Error ClientProxy::open(ConnectionId caller, BrokerId target, Bytes credential, 
   ++tenant.connections;
   callers_.emplace(caller, Caller{&tenant, target});
 
-  Buffer hello;
-  wire::write(hello, wire::Hello{.credential = credential});
-  forwarder_.open(caller, context_.cluster.membership[target].client_address, hello.view().substr(wire::kLengthBytes));
+  Buffer frame;
+  wire::write(frame, hello);
+  forwarder_.open(caller, context_.cluster.membership[target].client_address, frame.view().substr(wire::kLengthBytes));
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include "core/cluster/forwarder.h"
 #include "core/tenant/account.h"
+#include "protocol/client_messages.h"
 
 namespace weir {
 
@@ -22,7 +23,7 @@ class ClientProxy {
   /// The broker in service, other than this one, that has that client address. Otherwise kNoBroker.
   BrokerId broker_at(std::string_view address) const;
   /// Says why not, or else takes on the connection. Without security there is no `account`.
-  Error open(ConnectionId caller, BrokerId target, Bytes credential, const Account* account);
+  Error open(ConnectionId caller, BrokerId target, const wire::Hello& hello, const Account* account);
 
   /// These take a caller's connection, or the one that was dialled for it.
   bool owns(ConnectionId connection) const { return forwarder_.owns(connection); }

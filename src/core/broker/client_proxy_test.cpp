@@ -30,7 +30,7 @@ class Proxying : public testing::Test, protected Network {
 
   bool open(const Account* account) {
     caller = ConnectionId{++last_id};
-    return proxy.open(caller, kFar, "secret", account).code == Code::ok;
+    return proxy.open(caller, kFar, {.credential = "secret"}, account).code == Code::ok;
   }
   std::size_t open_until_refused(const Account* account, Duration pause) {
     std::size_t count = 0;

@@ -1,6 +1,7 @@
 #include "core/broker/front_end.h"
 
 #include "base/check.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
@@ -20,6 +21,7 @@ FrontEnd::FrontEnd(Host& host, Network& network, Directory& directory, Logs& log
       peers_(host.peers),
       placements_(host.placements),
       network_(network),
+      directory_(directory),
       limiter_(directory, context_.tenants.accounts, context_.clock.now),
       logs_(logs),
       edge_(edge),
@@ -83,8 +85,9 @@ void FrontEnd::hang_up(ConnectionId connection, const Error& why) {
 }
 
 void FrontEnd::on(ConnectionId connection, Visitor& visitor, const wire::Hello& hello) {
-  if (hello.magic != wire::kClientMagic || hello.version != wire::kVersion)
-    return expel(connection, "this broker speaks version 1 of Weir's client protocol");
+  if (hello.magic != wire::kClientMagic || !wire::highest_common(wire::kClientVersions, hello.versions()))
+    return expel(connection, "this broker speaks " + wire::kClientVersions.text() + " of Weir's client protocol");
+  visitor.versions = hello.versions();
   if (tenants_) return identify(connection, visitor, hello.credential);
   if (visitor.is_forwarded()) return pass_on(connection, visitor, hello.credential);
   welcome(connection, visitor);
@@ -94,7 +97,7 @@ void FrontEnd::on(ConnectionId connection, Visitor& visitor, const wire::Forward
   // A stranger must not learn which addresses are brokers, so an unknown one is refused only by pass_on().
   const BrokerId target = proxy_.broker_at(forward.address);
   visitor.forward_to = target == kNoBroker ? context_.cluster.self : target;
-  on(connection, visitor, forward.hello);
+  on(connection, visitor, forward.hello());
 }
 
 void FrontEnd::pass_on(ConnectionId connection, Visitor& visitor, Bytes credential) {
@@ -103,7 +106,8 @@ void FrontEnd::pass_on(ConnectionId connection, Visitor& visitor, Bytes credenti
     return hang_up(connection, {Code::unavailable, "it knows of no other broker at that address"});
   if (peers_.is_down(visitor.forward_to))
     return hang_up(connection, {Code::unavailable, "it cannot reach that broker either"});
-  const Error error = proxy_.open(connection, visitor.forward_to, credential, visitor.account);
+  const Error error =
+      proxy_.open(connection, visitor.forward_to, wire::Hello::offering(visitor.versions, credential), visitor.account);
   if (error.code != Code::ok) return turn_away(connection, error);
   visitor.has_greeted = true;
 }
@@ -116,6 +120,7 @@ void FrontEnd::welcome(ConnectionId connection, Visitor& visitor) {
   wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.silence / 1ms)};
   for (const BrokerId neighbour : context_.cluster.layout.neighbours(context_.cluster.self))
     welcome.neighbours.push_back(context_.cluster.membership[neighbour].client_address);
+  welcome.version = wire::highest_common(wire::kClientVersions, visitor.versions).value();
   wire::write(network_.output(connection), welcome);
 }
 
@@ -261,7 +266,7 @@ void FrontEnd::resolve(Visitor& visitor, Request request) {
   if (!only_looks) {
     WEIR_CHECK(is_log_for(role, choice));
     operation.expected = 0;
-    operation.bytes = encoded(NameBinding{choice, placements_.of(choice).era});
+    operation.bytes = encode_directory_value(NameBinding{choice, placements_.of(choice).era});
   }
   limiter_.submit(account, std::move(operation));
 }
@@ -281,7 +286,8 @@ void FrontEnd::on_binding(const Request& request, const Directory::Answer& answe
     return refuse(request.channel_key, request.no_room);
   if (answer.reached && answer.value.bytes.empty() && open.erase)
     return refuse(request.channel_key, {Code::session_deleted, "the session was deleted"});
-  const auto binding = answer.reached ? decoded<NameBinding>(answer.value.bytes) : std::nullopt;
+  if (!answer.reached) return redirect(request.channel_key, kNoLog);
+  const auto binding = read_directory_value<NameBinding>(directory_, key_of(open.role, open.name), answer.value.bytes);
   if (!binding || !is_log_for(open.role, binding->log)) return redirect(request.channel_key, kNoLog);
   const LogId log = binding->log;
   const Edge::NameBinding held{answer.value.revision, binding->era < placements_.of(log).era};

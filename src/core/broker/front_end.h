@@ -39,6 +39,7 @@ class FrontEnd {
     std::uint32_t questions = 0;
     Account* account = nullptr;  ///< Null in a cluster without security.
     std::string credential_hash;
+    wire::VersionRange versions;  ///< Those that the client speaks. This broker speaks at least one of them.
     /// Set if it began with Forward. Then it has no channels here, and this broker says nothing of its own to it.
     /// It is this broker itself, which is refused, if the address was that of no other.
     BrokerId forward_to = kNoBroker;
@@ -122,6 +123,7 @@ class FrontEnd {
   const Peers& peers_;
   Placements& placements_;
   Network& network_;
+  Directory& directory_;
   DirectoryLimiter limiter_;  ///< All that clients cause reaches the directory through this.
   Logs& logs_;
   Edge& edge_;

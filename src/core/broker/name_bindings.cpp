@@ -1,6 +1,7 @@
 #include "core/broker/name_bindings.h"
 
 #include "ports/name_keys.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 std::uint32_t era_of(LogId log, const Membership& membership, const directory::LocalCopy& known) {
   const auto found = known.values().find(Placements::key_of(membership, log));
   if (found == known.values().end()) return 0;
-  return decoded<Placement>(found->second.bytes).value_or(Placement{}).era;
+  return decode_directory_value<Placement>(found->second.bytes).value_or(Placement{}).era;
 }
 
 }  // namespace
@@ -22,7 +23,7 @@ std::optional<directory::Entries> bindings_in(const Logs& logs, const Membership
   if (!logs.has_taken_up_all()) return std::nullopt;
   directory::Entries bindings;
   for (const auto& [log, replica] : logs.replicas()) {
-    const std::string binding = encoded(NameBinding{log, era_of(log, membership, known)});
+    const std::string binding = encode_directory_value(NameBinding{log, era_of(log, membership, known)});
     if (membership.is_stream(log)) {
       // A publisher stays in one stream for life, so any revision will do.
       for (const auto& [name, publisher] : static_cast<const PublisherTable&>(replica->machine()).publishers())

@@ -7,6 +7,7 @@ namespace weir {
 
 /// The directory's record of which log a publisher's or session's name lives in.
 struct NameBinding {
+  static constexpr int kFieldNumbers[] = {1, 2};
   LogId log;
   std::uint32_t era;  ///< Of the log's placement when the name was first used.
 };

@@ -273,6 +273,7 @@ Findings findings_of(Roles& roles) {
   Findings findings;
   note_shared_machines(roles, findings);
   note_logs_without_room(roles, findings);
+  for (std::string& refusal : roles.host.peers.incompatible_peers()) findings.problems.push_back(std::move(refusal));
   if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
   // A disk counts as slow for some seconds after it has become quick again, and nothing waits for it then.
   const DiskHealth disk = roles.host.journal.disk_health();

@@ -31,7 +31,7 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
       wire::dispatch<UsageAggregator::Statement>(
           frame, [&](const auto& message) { usage_aggregator.receive(from, message); }) ||
       directory.on_peer_frame(from, frame);
-  if (!understood) host.peers.cut(from, "it sent a malformed frame");
+  if (!understood) host.peers.cut(from, "it sent a frame that is malformed or of an unknown type");
 }
 
 void Roles::attach(Link from, const flow::Attach& attach) {

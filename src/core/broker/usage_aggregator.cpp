@@ -34,6 +34,7 @@ UsageAggregator::UsageAggregator(Context& context, Peers& peers, Placements& pla
 
 void UsageAggregator::receive(Link from, const Statement& statement) {
   if (statement.to_tier > kLeaf) return peers_.cut(from, "it spoke of a tier that does not exist");
+  if (statement.kind > Kind::leaving) return peers_.cut(from, "it sent an unknown kind of usage statement");
   Node& node = nodes_[statement.to_tier];
   const bool is_from_child = statement.from_tier > statement.to_tier;
   const UsageNode::SideId side = is_from_child ? std::uint64_t{raw(from.peer)} << 32 | statement.from_tier : kParent;

@@ -13,6 +13,7 @@ class UsageAggregator {
  public:
   struct Statement {
     static constexpr auto kType = wire::PeerType::usage;
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
     enum class Kind : std::uint8_t { joining, readings, leaving };
     Kind kind;
     std::uint32_t from_tier, to_tier;

@@ -14,6 +14,7 @@ struct ClusterView {
   Membership membership;
   Layout layout;
   std::uint64_t membership_revision = 0;
+  std::string membership_bytes;  ///< As the directory holds it, with any fields that only a newer broker knows.
 
   std::string name_of(BrokerId broker) const { return membership.has(broker) ? membership[broker].name : ""; }
 };

@@ -18,6 +18,7 @@ struct CrashReport {
   };
 
   static constexpr auto kType = wire::PeerType::crash_report;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint64_t cluster = 0;  ///< The membership's identity.
   BrokerId from = kNoBroker;
   Kind kind = Kind::crashed;

@@ -16,6 +16,7 @@ struct DiskHealth {
     recovering,  ///< It was slow a short while ago. It keeps the logs that it still has, but is the last to get more.
   };
 
+  static constexpr int kFieldNumbers[] = {1, 2};
   State state = State::healthy;
   /// How long its latest read or flush took, or how long the present one has waited, whichever is longer.
   std::uint32_t latency_ms = 0;

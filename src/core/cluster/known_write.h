@@ -7,6 +7,7 @@ namespace weir {
 /// The newest write to etcd that a broker knows of, from etcd itself or from a peer. An etcd that lacks it has gone
 /// back in time.
 struct KnownWrite {
+  static constexpr int kFieldNumbers[] = {1, 2};
   /// How many times etcd's contents have been rebuilt. Revisions can be compared only within one generation.
   std::uint64_t generation = 0;
   Store::WriteId write;

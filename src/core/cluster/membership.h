@@ -9,6 +9,7 @@
 namespace weir {
 
 struct Member {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -22,6 +23,7 @@ struct Member {
 
 /// Fixed when the cluster is made, so that "all streams" is never in doubt.
 struct Shape {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint32_t sites = 1;
   std::uint32_t streams = 1;  ///< Stream s lives in site s % sites.
   std::uint32_t lanes = 1;    ///< Stream s travels in lane s % lanes.
@@ -38,6 +40,7 @@ struct Shape {
 /// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
 struct Membership {
   static constexpr const char* kKey = "membership";  ///< In the directory.
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
 
   Shape shape;
   std::vector<Member> members;

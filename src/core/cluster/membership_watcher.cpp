@@ -1,6 +1,6 @@
 #include "core/cluster/membership_watcher.h"
 
-#include "base/codec.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
@@ -31,7 +31,7 @@ void MembershipWatcher::work() {
 }
 
 void MembershipWatcher::enrol(const Directory::Value& current) {
-  auto membership = current.revision ? decoded<Membership>(current.bytes) : founders_;
+  auto membership = current.revision ? decode_directory_value<Membership>(current.bytes) : founders_;
   if (!membership || membership->members.empty()) return;  // A joiner, and the founders have not started yet.
   if (!current.revision) membership->identity = context_.random();
   if (const BrokerId id = membership->find(self_.name); id == kNoBroker) {
@@ -44,14 +44,15 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
     listed.machine = self_.machine;
   }
   enrolling_ = true;
-  directory_.swap(Membership::kKey, current.revision, encoded(*membership), [this](const Directory::Answer& answer) {
-    enrolling_ = false;
-    if (answer.reached) adopt(answer.value);
-  });
+  directory_.swap(Membership::kKey, current.revision, encode_directory_value(*membership, current.bytes),
+                  [this](const Directory::Answer& answer) {
+                    enrolling_ = false;
+                    if (answer.reached) adopt(answer.value);
+                  });
 }
 
 void MembershipWatcher::adopt(const Directory::Value& value) {
-  auto membership = decoded<Membership>(value.bytes);
+  auto membership = read_directory_value<Membership>(directory_, Membership::kKey, value.bytes);
   if (!membership || value.revision <= context_.cluster.membership_revision) return;
   // A running broker never changes clusters: it would bring the old one's logs into the new one.
   if (enrolled() ? membership->identity != context_.cluster.membership.identity : !is_listed(*membership, self_))
@@ -59,6 +60,7 @@ void MembershipWatcher::adopt(const Directory::Value& value) {
   context_.cluster.self = membership->find(self_.name);
   context_.cluster.membership = std::move(*membership);
   context_.cluster.membership_revision = value.revision;
+  context_.cluster.membership_bytes = value.bytes;
   context_.cluster.layout = Layout(context_.cluster.membership, context_.settings.relay_fanout);
 }
 
@@ -77,9 +79,12 @@ void MembershipWatcher::amend(std::string name, std::function<void(Member&)> cha
     const BrokerId id = membership.find(name);
     if (id == kNoBroker) return done({Code::invalid_request, "there is no broker named " + name});
     change(membership.members[raw(id)]);
-    directory_.swap(Membership::kKey, context_.cluster.membership_revision, encoded(membership),
+    directory_.swap(Membership::kKey, context_.cluster.membership_revision,
+                    encode_directory_value(membership, context_.cluster.membership_bytes),
                     [=, this](const Directory::Answer& answer) {
                       if (!answer.reached) return done(unreachable);
+                      if (!answer.value.bytes.empty() && !decode_directory_value<Membership>(answer.value.bytes))
+                        return done({Code::unavailable, "this broker cannot read the membership that etcd holds"});
                       adopt(answer.value);
                       answer.swapped ? done({}) : amend(name, change, done);
                     });

@@ -11,35 +11,18 @@ constexpr Duration kLinger = 5s, kFirstRedial = 10ms, kLastRedial = 320ms, kBetw
 /// A call takes a round trip each for TCP, TLS and the greetings. This leaves room for a lost packet.
 constexpr Duration kCallPatience = 5 * kLongestRoundTrip;
 
-struct Heartbeat {
-  static constexpr auto kType = wire::PeerType::heartbeat;
-  RoundTrip::Stamps stamps;
-  bool wanted = false, is_answer = false;
-  std::uint64_t spare_bytes = 0;
-  DiskHealth disk;
-};
+using link_messages::Heartbeat;
+using link_messages::NewKnownWrite;
 
-struct NewKnownWrite {
-  static constexpr auto kType = wire::PeerType::known_write;
-  KnownWrite write;
-  Store::Revision confirmed = 0;
-};
+/// An incompatible peer is reported for this long after its last call or answer, and logged once in this time.
+constexpr Duration kIncompatibilityMemory = 60s;
+
+std::string describe_incompatible(const std::string& peer, wire::VersionRange theirs) {
+  return peer + " speaks " + theirs.text() + " of the peer protocol and this broker " + wire::kPeerVersions.text() +
+         ", so the two cannot work together";
+}
 
 }  // namespace
-
-struct Peers::Greeting {
-  static constexpr auto kType = wire::PeerType::greeting;
-  Bytes magic;
-  std::uint32_t version = 0;
-  BrokerId from = kNoBroker, to = kNoBroker;
-  BrokerId via = kNoBroker;   ///< The broker that is to forward this connection, if it is a detour.
-  bool is_forwarded = false;  ///< Set by that broker.
-  /// How many links the sender has had on this path. That tells a call made before the present link from one after it.
-  std::uint64_t links_made = 0;
-  std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
-  DiskHealth disk;
-  NewKnownWrite known;
-};
 
 Peers::Peers(Context& context, Network& network)
     : context_(context), network_(network), incarnation_(context.random()) {}
@@ -196,7 +179,8 @@ void Peers::dial(Path path) {
 void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
   const std::uint64_t links_made = context_.cluster.membership.has(path.peer) ? slot(path).links_made : 0;
   wire::write(network_.output(connection), Greeting{kMagic,
-                                                    wire::kVersion,
+                                                    wire::kPeerVersions.oldest,
+                                                    wire::kPeerVersions.newest,
                                                     context_.cluster.self,
                                                     path.peer,
                                                     via,
@@ -226,7 +210,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   };
   if (peer == kNoBroker && wire::dispatch<CrashReport>(frame, take_report)) return {};
   if (peer == kNoBroker || slot(path).established != connection) {
-    if (!wire::dispatch<Greeting>(frame, [&](const Greeting& greeting) { on_greeting(connection, greeting); }))
+    if (!wire::dispatch<Greeting>(frame, [&](const Greeting& greeting) { on_greeting(connection, greeting, frame); }))
       fail(connection, "it did not greet us");
     return {};
   }
@@ -250,17 +234,16 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
 
 /// The caller greets, and the other answers with a greeting. The broker with the lower id then says that it has chosen
 /// this connection: by its answer if it was called, and otherwise by greeting a second time.
-void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
+void Peers::on_greeting(ConnectionId connection, const Greeting& greeting, Bytes frame) {
   const Path expected = connections_.at(connection), path{greeting.from, greeting.via != kNoBroker};
   const BrokerId peer = path.peer;
   const bool is_new_caller = expected.peer == kNoBroker;
-  const bool can_talk = greeting.magic == kMagic && greeting.version == wire::kVersion &&
-                        context_.cluster.membership.has(context_.cluster.self);
+  const bool can_talk = greeting.magic == kMagic && context_.cluster.membership.has(context_.cluster.self);
   if (can_talk && greeting.cluster != context_.cluster.membership.identity)
     return refuse_foreigner(connection, greeting);
   if (can_talk && is_new_caller && greeting.via == context_.cluster.self && greeting.to != context_.cluster.self &&
       context_.cluster.membership.has(greeting.to))
-    return forward(connection, greeting);
+    return forward(connection, greeting, frame);
   // A broker that joined after our membership was written is refused below, but what it knows of etcd counts.
   if (can_talk && is_new_caller && greeting.to == context_.cluster.self && !context_.cluster.membership.has(peer))
     on_known_write(greeting.known.write, greeting.known.confirmed);
@@ -268,6 +251,7 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
       peer == context_.cluster.self ||
       (!is_new_caller && (peer != expected.peer || path.is_detour != expected.is_detour)))
     return fail(connection, "it is not who we expected");
+  if (!wire::highest_common(wire::kPeerVersions, greeting.versions())) return refuse_incompatible(connection, greeting);
 
   Slot& state = slot(path);
   if (context_.cluster.self < peer) {
@@ -283,15 +267,16 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
   establish(connection, path, greeting);
 }
 
-void Peers::forward(ConnectionId connection, Greeting greeting) {
+/// The two ends may be newer than this broker, so their greeting keeps the fields that it does not know.
+void Peers::forward(ConnectionId connection, Greeting greeting, Bytes frame) {
   // We may have taken over the address of the broker that is wanted, and would then call ourselves without end.
   if (greeting.is_forwarded) return hang_up(connection);
   greeting.is_forwarded = true;
-  Buffer frame;
-  wire::write(frame, greeting);
+  Buffer forwarded;
+  forwarded.append_fixed(raw(Greeting::kType));
+  proto::encode_keeping_unknown_fields(forwarded, greeting, frame.substr(1));
   connections_.erase(connection);
-  forwarder_.open(connection, context_.cluster.membership[greeting.to].peer_address,
-                  frame.view().substr(wire::kLengthBytes));
+  forwarder_.open(connection, context_.cluster.membership[greeting.to].peer_address, forwarded.view());
 }
 
 void Peers::establish(ConnectionId connection, Path path, const Greeting& greeting) {
@@ -316,6 +301,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .links_made = state.links_made + 1,
            .links_made_by_peer = greeting.links_made,
            .via = greeting.via,
+           .version = wire::highest_common(wire::kPeerVersions, greeting.versions()).value(),
            .round_trip = RoundTrip(round_trip),
            .troubled_since = state.troubled_since,
            .incarnation = greeting.incarnation,
@@ -323,6 +309,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .heard_at = context_.clock.now,
            .wanted_at = state.wanted_at,
            .wanted_by_peer_at = context_.clock.now};
+  incompatible_.erase(path.peer);
   note_spare_bytes(state, greeting.spare_bytes);
   state.disk = greeting.disk;
   on_known_write(greeting.known.write, greeting.known.confirmed);
@@ -339,6 +326,35 @@ void Peers::refuse_foreigner(ConnectionId connection, const Greeting& greeting) 
   }
   if (expected == kNoBroker) greet(connection, Path{greeting.from}, kNoBroker);  // So that the caller can say why, too.
   fail(connection, "it belongs to another cluster");
+}
+
+void Peers::refuse_incompatible(ConnectionId connection, const Greeting& greeting) {
+  Incompatible& record = incompatible_[greeting.from];
+  record.versions = greeting.versions();
+  record.refused_at = context_.clock.now;
+  if (context_.clock.now >= record.next_notice) {
+    record.next_notice = context_.clock.now + kIncompatibilityMemory;
+    context_.telemetry.notice("peer_incompatible",
+                              describe_incompatible(context_.cluster.name_of(greeting.from), record.versions));
+  }
+  // A caller is answered first, so that it can report the cause too.
+  const bool is_new_caller = connections_.at(connection).peer == kNoBroker;
+  if (is_new_caller) greet(connection, Path{greeting.from, greeting.via != kNoBroker}, greeting.via);
+  fail(connection, "it has no protocol version in common with this broker");
+}
+
+std::vector<std::string> Peers::incompatible_peers() const {
+  std::vector<std::string> sentences;
+  for (const auto& [peer, record] : incompatible_)
+    if (context_.clock.now - record.refused_at < kIncompatibilityMemory)
+      sentences.push_back(describe_incompatible(context_.cluster.name_of(peer), record.versions));
+  return sentences;
+}
+
+wire::Version Peers::version_of(Link link) const {
+  WEIR_CHECK(is_alive(link));
+  const Slot& direct = slots_[raw(link.peer)];
+  return (link.connection == direct.established ? direct : detours_[raw(link.peer)]).version;
 }
 
 void Peers::on_closed(ConnectionId connection) {

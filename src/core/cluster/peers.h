@@ -8,6 +8,7 @@
 #include "core/cluster/disk_health.h"
 #include "core/cluster/forwarder.h"
 #include "core/cluster/known_write.h"
+#include "core/cluster/link_messages.h"
 #include "core/cluster/round_trip.h"
 #include "ports/network.h"
 #include "protocol/frame.h"
@@ -57,6 +58,10 @@ class Peers {
   }
   /// The shortest that has lately been measured on the link.
   Duration round_trip(Link link) const;
+  /// The version of the peer protocol that was agreed on a live link. Nothing newer may be sent on it.
+  wire::Version version_of(Link link) const;
+  /// A sentence for each peer that has lately been refused because it has no version in common with this broker.
+  std::vector<std::string> incompatible_peers() const;
   std::size_t count() const;
   /// Different for every start of a process.
   std::uint64_t incarnation() const { return incarnation_; }
@@ -137,6 +142,7 @@ class Peers {
     std::uint64_t links_made = 0;          ///< So far, by this process.
     std::uint64_t links_made_by_peer = 0;  ///< Before the one that is established.
     BrokerId via = kNoBroker;              ///< Who forwards the one that is established, if it is a detour.
+    wire::Version version = wire::kPeerVersions.newest;  ///< Agreed for the one that is established.
     RoundTrip round_trip;
     Instant troubled_since = kNever;  ///< Its first failure since it was last steady.
     std::uint64_t incarnation = 0;
@@ -156,7 +162,12 @@ class Peers {
     BrokerId peer = kNoBroker;  ///< kNoBroker until a caller has said who it is.
     bool is_detour = false;
   };
-  struct Greeting;
+  /// The last refusal of a peer for its versions.
+  struct Incompatible {
+    wire::VersionRange versions;
+    Instant refused_at, next_notice;
+  };
+  using Greeting = link_messages::Greeting;
 
   Slot& slot(BrokerId peer);
   Slot& slot(Path path);
@@ -164,10 +175,11 @@ class Peers {
   BrokerId next_forwarder(BrokerId peer);
   void dial(Path path);
   void greet(ConnectionId connection, Path path, BrokerId via);
-  void on_greeting(ConnectionId connection, const Greeting& greeting);
-  void forward(ConnectionId connection, Greeting greeting);
+  void on_greeting(ConnectionId connection, const Greeting& greeting, Bytes frame);
+  void forward(ConnectionId connection, Greeting greeting, Bytes frame);
   void establish(ConnectionId connection, Path path, const Greeting& greeting);
   void refuse_foreigner(ConnectionId connection, const Greeting& greeting);
+  void refuse_incompatible(ConnectionId connection, const Greeting& greeting);
   Buffer& output(Slot& slot);
   void hear(Slot& slot);
   void note_spare_bytes(Slot& slot, std::uint64_t bytes);
@@ -191,6 +203,7 @@ class Peers {
   bool is_busy_ = true;
   Instant suspect_until_;  ///< After a stall of our own, peers may have given us up.
   Instant next_foreigner_notice_;
+  std::map<BrokerId, Incompatible> incompatible_;
   KnownWrite known_write_;
   Store::Revision confirmed_ = 0;
   std::uint64_t known_write_changes_ = 0;

@@ -1,8 +1,7 @@
 #include "core/cluster/placements.h"
+#include "protocol/directory_value.h"
 
 #include <charconv>
-
-#include "base/codec.h"
 
 namespace weir {
 namespace {
@@ -26,13 +25,13 @@ void Placements::learn(LogId log, const Placement& placement) {
   Known& known = known_[log];
   if (placement.revision <= known.placement.revision || !is_plausible_epoch(placement.epoch)) return;
   known.placement = placement;
-  directory_.remember(key_of(log), {encoded(placement), placement.revision});
+  directory_.remember(key_of(log), {encode_directory_value(placement), placement.revision});
   known.spacing = {};
   known.next_read = known.next_swap = {};
 }
 
 void Placements::learn(LogId log, const Directory::Value& value) {
-  if (auto placement = decoded<Placement>(value.bytes)) {
+  if (auto placement = read_directory_value<Placement>(directory_, key_of(log), value.bytes)) {
     placement->revision = value.revision;
     learn(log, *placement);
   }
@@ -65,11 +64,12 @@ void Placements::propose(LogId log, const Placement& next) {
   Known& known = known_[log];
   if (known.swapping || !context_.clock.due(known.next_swap)) return;
   known.swapping = true;
-  directory_.swap(key_of(log), next.revision, encoded(next), [this, log, &known](const Directory::Answer& answer) {
-    known.swapping = false;
-    known.next_swap = context_.clock.now + 2 * kLeastSpacing;
-    if (answer.reached) learn(log, answer.value);
-  });
+  directory_.swap(key_of(log), next.revision, encode_directory_value(next),
+                  [this, log, &known](const Directory::Answer& answer) {
+                    known.swapping = false;
+                    known.next_swap = context_.clock.now + 2 * kLeastSpacing;
+                    if (answer.reached) learn(log, answer.value);
+                  });
 }
 
 }  // namespace weir

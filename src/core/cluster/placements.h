@@ -12,6 +12,7 @@ namespace weir {
 
 /// The directory's word on who holds a log.
 struct Placement {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
   Directory::Revision revision = 0;  ///< Zero: the log has never been placed, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;

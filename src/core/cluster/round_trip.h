@@ -17,6 +17,7 @@ namespace weir {
 class RoundTrip {
  public:
   struct Stamps {
+    static constexpr int kFieldNumbers[] = {1, 2};
     std::uint64_t sent_us = 0;
     std::uint64_t echo_us = 0;  ///< Zero if no heartbeat has come yet.
   };

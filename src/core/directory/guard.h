@@ -49,6 +49,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   void watch(std::string prefix, Changed changed) override;
   void remember(const std::string& key, const Value& value) override;
   void expect_change() override;
+  void set_unreadable(const std::string& key, bool is_unreadable) override;
 
   /// The journal's records must be restored into it before the first turn.
   LocalCopy& local_copy() { return local_; }
@@ -178,6 +179,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   std::optional<std::uint64_t> watched_generation_;
   std::map<std::string, Revision> told_;  ///< The revision of each watched key that the watchers have.
   std::map<std::string, Unfetched> unfetched_;
+  std::set<std::string> unreadable_keys_;  ///< The first few whose values this build cannot decode.
 };
 
 }  // namespace weir::directory

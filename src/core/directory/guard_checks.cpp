@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "base/codec.h"
 #include "core/directory/guard.h"
+
+#include "protocol/directory_value.h"
 
 namespace weir::directory {
 namespace {
@@ -75,10 +76,10 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
     // The cluster is being founded. It gets a root once enough of its founders have found each other.
     if (ends_poll && state_ == State::checking) {
       const Root root{context_.cluster.membership.identity, 0, true, ideal_witnesses(context_.cluster.membership)};
-      return store_.swap(Root::kKey, 0, encoded(root), required(), expect_root(check));
+      return store_.swap(Root::kKey, 0, encode_directory_value(root), required(), expect_root(check));
     }
   } else {
-    const std::optional<Root> root = decoded<Root>(answer.value.bytes);
+    const std::optional<Root> root = read_directory_value<Root>(*this, Root::kKey, answer.value.bytes);
     if (!local_.header().has_cluster) {
       if (!root) return on_foreign_root();
       if (is_enrolled() && root->cluster != context_.cluster.membership.identity)
@@ -120,7 +121,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
 void Guard::begin_using() {
   if (!std::exchange(has_been_in_use_, true)) runtime_.on_joined(local_.header().identity);
   // The membership with which this broker enrolled was read before any check, and so was not remembered then.
-  local_.remember(Membership::kKey, {encoded(context_.cluster.membership), context_.cluster.membership_revision});
+  local_.remember(Membership::kKey, {context_.cluster.membership_bytes, context_.cluster.membership_revision});
   enter(State::in_use);
 }
 
@@ -177,7 +178,18 @@ void Guard::restart_broker(std::string_view why) {
   runtime_.on_must_restart();
 }
 
+void Guard::set_unreadable(const std::string& key, bool is_unreadable) {
+  constexpr std::size_t kMostKeys = 100;
+  if (!is_unreadable)
+    unreadable_keys_.erase(key);
+  else if (unreadable_keys_.size() < kMostKeys && unreadable_keys_.insert(key).second)
+    context_.telemetry.notice("etcd_value_unreadable", key + ", which another version of Weir may have written");
+}
+
 std::string Guard::trouble() const {
+  if (!unreadable_keys_.empty())
+    return fmt::format("this build cannot read what etcd holds under {}; another version of Weir may have written it",
+                       listed({unreadable_keys_.begin(), unreadable_keys_.end()}));
   if (is_etcd_foreign_) return "etcd holds another cluster";
   if (rebuild_) {
     std::string text = "etcd has lost writes, or an operator asked for a rebuild, and the brokers are rebuilding it";

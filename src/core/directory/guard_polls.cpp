@@ -3,9 +3,9 @@
 
 #include <fmt/format.h>
 
-#include "base/codec.h"
 #include "core/directory/guard.h"
 #include "core/directory/routine_interval.h"
+#include "protocol/directory_value.h"
 
 namespace weir::directory {
 namespace {
@@ -100,13 +100,14 @@ void Guard::swap_witnesses(const Witnesses& next) {
   if (context_.clock.now < next_root_swap_) return;
   const Root root{local_.header().identity, generation(), true, next};
   const Store::Done finish = expect_root({.knew_cluster = true, .confirmed = confirmed_});
-  store_.swap(Root::kKey, root_revision_, encoded(root), required(), [=, this](const Store::Answer& answer) {
-    if (!answer.reached) next_root_swap_ = context_.clock.now + context_.settings.heartbeat;
-    if (answer.swapped && next.former.empty())
-      context_.telemetry.notice("witnesses_replaced",
-                                fmt::format("they are now {}", fmt::join(names_of(next.all()), ", ")));
-    finish(answer);
-  });
+  store_.swap(Root::kKey, root_revision_, encode_directory_value(root), required(),
+              [=, this](const Store::Answer& answer) {
+                if (!answer.reached) next_root_swap_ = context_.clock.now + context_.settings.heartbeat;
+                if (answer.swapped && next.former.empty())
+                  context_.telemetry.notice("witnesses_replaced",
+                                            fmt::format("they are now {}", fmt::join(names_of(next.all()), ", ")));
+                finish(answer);
+              });
 }
 
 /// An id that the membership does not have yet is left out.

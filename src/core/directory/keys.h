@@ -14,6 +14,7 @@ namespace weir::directory {
 /// which brokers are its witnesses.
 struct Root {
   static constexpr const char* kKey = "root";
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
 
   std::uint64_t cluster = 0;  ///< Membership::identity
   std::uint64_t generation = 0;

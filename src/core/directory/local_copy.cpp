@@ -1,7 +1,7 @@
 #include "core/directory/local_copy.h"
 
 #include "base/check.h"
-#include "base/codec.h"
+#include "protocol/stored_records.h"
 
 namespace weir::directory {
 namespace {
@@ -13,20 +13,9 @@ constexpr std::uint64_t kLeastGain = 64, kLeastGainWhenFull = 2;
 
 }  // namespace
 
-/// The body of one record.
-struct LocalCopy::Update {
-  struct Entry {
-    std::string key;
-    Directory::Value value;
-  };
-  bool is_snapshot = false;  ///< It replaces all earlier records.
-  Header header;
-  std::vector<Entry> entries;
-};
-
 void LocalCopy::restore(const Record& record, Location location) {
-  auto update = decoded<Update>(record.body);
-  if (!update) return journal_.release(location);  // It is like any other damage: the other brokers know the rest.
+  auto update = proto::decoded<Update>(record.body);
+  if (!update) throw UnreadableRecord("the journal's copy of the directory");
   if (update->is_snapshot) values_.clear();
   header_ = update->header;
   for (Update::Entry& entry : update->entries) values_[entry.key] = std::move(entry.value);
@@ -89,7 +78,7 @@ void LocalCopy::write_snapshot() {
 }
 
 void LocalCopy::write(const Update& update) {
-  const std::string body = encoded(update);
+  const std::string body = proto::encoded(update);
   note_record(update, journal_.write({.log = kLog, .body = body}));
 }
 

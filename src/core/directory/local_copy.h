@@ -18,10 +18,23 @@ class LocalCopy {
   static constexpr LogId kLog{raw(kNoLog) - 1};
 
   struct Header {
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
     bool has_cluster = false;
     std::uint64_t identity = 0;
     KnownWrite newest;
     std::uint64_t contributed_to = 0;  ///< The last generation into which this broker put all that it knew.
+  };
+  /// The body of one journal record.
+  struct Update {
+    struct Entry {
+      static constexpr int kFieldNumbers[] = {1, 2};
+      std::string key;
+      Directory::Value value;
+    };
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
+    bool is_snapshot = false;  ///< It replaces all earlier records.
+    Header header;
+    std::vector<Entry> entries;
   };
   using Values = std::map<std::string, Directory::Value, std::less<>>;
 
@@ -52,8 +65,6 @@ class LocalCopy {
   void compact(std::uint64_t segment_bytes);
 
  private:
-  struct Update;
-
   void write(const Update& update);
   void write_snapshot();
   void note_record(const Update& update, Location location);

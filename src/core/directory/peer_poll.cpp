@@ -24,7 +24,7 @@ void PeerPoll::ask(const Witnesses& witnesses) {
 
 bool PeerPoll::on_frame(Link from, Bytes frame) {
   const auto on_query = [&](const Query& query) {
-    owed_[from.peer] = {from, query.number, query.purpose == Purpose::confirm ? local_.newest_write_mark() : 0};
+    owed_[from.peer] = {from, query.number, query.purpose == Purpose::check ? 0 : local_.newest_write_mark()};
     was_asked_ = true;
     send_replies();
   };

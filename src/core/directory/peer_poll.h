@@ -23,11 +23,13 @@ class PeerPoll {
   };
   struct Query {
     static constexpr auto kType = wire::PeerType::poll_query;
+    static constexpr int kFieldNumbers[] = {1, 2};
     std::uint64_t number;
     Purpose purpose;
   };
   struct Reply {
     static constexpr auto kType = wire::PeerType::poll_reply;
+    static constexpr int kFieldNumbers[] = {1};
     std::uint64_t number;
   };
 

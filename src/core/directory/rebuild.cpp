@@ -1,8 +1,8 @@
 #include "core/directory/rebuild.h"
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "core/directory/routine_interval.h"
+#include "protocol/directory_value.h"
 
 namespace weir::directory {
 namespace {
@@ -63,10 +63,10 @@ void Rebuild::swap(std::string key, Store::Revision expected, std::string bytes,
 
 void Rebuild::on_root(const Store::Value& stored) {
   const std::uint64_t cluster = local_.header().identity, next = local_.header().newest.generation + 1;
-  const std::optional<Root> root = stored.revision ? decoded<Root>(stored.bytes) : Root{cluster};
+  const std::optional<Root> root = stored.revision ? decode_directory_value<Root>(stored.bytes) : Root{cluster};
   if (!root || root->cluster != cluster) return owner_.on_foreign_root();
   if (root->generation < next) {
-    return swap(Root::kKey, stored.revision, encoded(Root{cluster, next, false}),
+    return swap(Root::kKey, stored.revision, encode_directory_value(Root{cluster, next, false}),
                 [this](const Store::Answer& answer) { on_root(answer.value); });
   }
   if (root->is_complete) return owner_.on_generation(root->generation);
@@ -100,7 +100,7 @@ void Rebuild::write_entry(Entries::value_type entry) {
 
 void Rebuild::on_membership(const Store::Value& stored, Store::Revision root_revision) {
   const Directory::Value value = value_from(attempt_->generation, stored);
-  auto membership = decoded<Membership>(value.bytes);
+  auto membership = decode_directory_value<Membership>(value.bytes);
   if (!membership) return;  // This broker's disk is empty, and no other broker has got this far.
   if (attempt_->is_done)
     wait_for_others(std::move(*membership), stored, root_revision);
@@ -141,7 +141,7 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
   if (attempt.waiting_for.empty()) {
     // The old witnesses have no say in this, because every broker knows of the rebuild.
     const Root complete{local_.header().identity, attempt.generation, true, ideal_witnesses(membership)};
-    return swap(Root::kKey, root_revision, encoded(complete),
+    return swap(Root::kKey, root_revision, encode_directory_value(complete),
                 [this](const Store::Answer& answer) { on_root(answer.value); });
   }
   const auto is_given_up = [this](const std::string& name) { return given_up_.contains(name); };
@@ -149,7 +149,8 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
     for (Member& member : membership.members)
       if (std::ranges::count(attempt.waiting_for, member.name)) member.draining = member.retired = true;
     // Its revision stays in the old generation. If etcd loses this too, the brokers put it back like any other value.
-    const Directory::Value next{encoded(membership), value_from(attempt.generation, stored).revision + 1};
+    const Directory::Value before = value_from(attempt.generation, stored);
+    const Directory::Value next{encode_directory_value(membership, before.bytes), before.revision + 1};
     return swap(prefix_of(attempt.generation) + Membership::kKey, stored.revision, stored_as_restored(next),
                 [](const Store::Answer&) {});
   }

@@ -15,6 +15,7 @@ using BrokerTest = std::function<bool(BrokerId)>;
 /// Usually they are one group. If there are several, the same rule applies first within each group and then to the
 /// groups, and so the two still meet. That lets each of two sites confirm without waiting for the other.
 struct WitnessSet {
+  static constexpr int kFieldNumbers[] = {1};
   std::vector<std::vector<BrokerId>> groups;
 
   bool empty() const { return groups.empty(); }
@@ -28,6 +29,7 @@ struct WitnessSet {
 /// The brokers that remember how far etcd has got, so that no broker can overlook its going back. They are named in
 /// etcd's root, and so are the same for every broker. While they are being replaced, a poll needs both sets.
 struct Witnesses {
+  static constexpr int kFieldNumbers[] = {1, 2};
   WitnessSet current;
   WitnessSet former;  ///< Empty unless `current` is just replacing them.
 

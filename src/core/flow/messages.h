@@ -29,6 +29,7 @@ inline constexpr std::uint32_t kReplayWindow = 8;
 
 struct Attach {
   static constexpr auto kType = PeerType::attach;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   Id flow;
   std::uint32_t tier;  ///< Zero for a stream's primary, otherwise the tier of relay.
   // The rest is for a primary only. A relay has no log, and is told what to carry by Sublanes.
@@ -40,6 +41,7 @@ struct Attach {
 /// Asks a relay for a replay, chosen by the summary of the standing flow `under` as that has been sent so far.
 struct RelayReplay {
   static constexpr auto kType = PeerType::relay_replay;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   Id flow, under;
   std::uint32_t tier;
   Stream stream;
@@ -49,6 +51,7 @@ struct RelayReplay {
 /// From a relay whose children cannot keep up, to a primary: the log is a better place to wait than their links.
 struct Pause {
   static constexpr auto kType = PeerType::pause;
+  static constexpr int kFieldNumbers[] = {1, 2};
   Id flow;
   bool is_paused;
 };
@@ -56,6 +59,7 @@ struct Pause {
 /// What a relay is to carry from now on. A sublane that is new starts at the next fence's marker.
 struct Sublanes {
   static constexpr auto kType = PeerType::sublanes;
+  static constexpr int kFieldNumbers[] = {1, 2};
   Id flow;
   SublaneSet sublanes;
 };
@@ -63,6 +67,7 @@ struct Sublanes {
 /// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put the term.
 struct Entries {
   static constexpr auto kType = PeerType::entries;
+  static constexpr int kFieldNumbers[] = {1, 2};
   Id flow;
   Bytes changes;
 };
@@ -70,12 +75,14 @@ struct Entries {
 /// "You now have every entry that overlaps that advertisement." Until then a primary sends everything.
 struct SummarySynced {
   static constexpr auto kType = PeerType::summary_synced;
+  static constexpr int kFieldNumbers[] = {1, 2};
   Id flow;
   std::uint64_t advertisement;
 };
 
 struct Fence {
   static constexpr auto kType = PeerType::fence;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   Id flow;
   FenceNumber number;
   std::uint32_t membership_size;  ///< So that no primary trims in ignorance of a new broker's sessions.
@@ -84,11 +91,13 @@ struct Fence {
 /// One more batch of a replay may be sent.
 struct More {
   static constexpr auto kType = PeerType::more;
+  static constexpr int kFieldNumbers[] = {1};
   Id flow;
 };
 
 /// No session of the group is owed anything at or before the offset, or ever will be.
 struct LowWatermark {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   LogId group;
   Stream stream;
   Offset offset;
@@ -97,12 +106,14 @@ struct LowWatermark {
 
 struct LowWatermarks {
   static constexpr auto kType = PeerType::low_watermarks;
+  static constexpr int kFieldNumbers[] = {1, 2};
   Id flow;
   std::vector<LowWatermark> low_watermarks;
 };
 
 struct Detach {
   static constexpr auto kType = PeerType::detach;
+  static constexpr int kFieldNumbers[] = {1};
   Id flow;
 };
 
@@ -111,6 +122,7 @@ struct Detach {
 /// "Of this stream's offsets (from, to], these are the events you wanted."
 struct Batch {
   static constexpr auto kType = PeerType::batch;
+  static constexpr std::size_t kRequiredFields = 7;
   Id flow;
   Stream stream;
   Offset from, to;
@@ -122,6 +134,7 @@ struct Batch {
 /// Every event that the stream has ever taken satisfies one of these terms. It only grows.
 struct Advertisement {
   static constexpr auto kType = PeerType::advertisement;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   Id flow;
   std::uint64_t version;
   Bytes terms;
@@ -130,6 +143,7 @@ struct Advertisement {
 /// Sent once in each `watermark_interval` while a stream's holders are short of room. Relays pass it on to every edge.
 struct ShortOfRoom {
   static constexpr auto kType = PeerType::short_of_room;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   Id flow;
   Stream stream;
   Shortage shortage;
@@ -138,6 +152,7 @@ struct ShortOfRoom {
 /// The parent is not, or is no longer, what the child took it for.
 struct Dismiss {
   static constexpr auto kType = PeerType::dismiss;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   Id flow;
   LogId stream = kNoLog;
   Placement placement;  ///< The stream's, so that the child can find the new primary even without the directory.

@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "base/check.h"
-#include "base/codec.h"
+#include "protocol/stored_records.h"
 
 namespace weir {
 namespace {
@@ -22,7 +22,7 @@ std::uint64_t checksum(Bytes bytes, Location at) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), at.segment << 32 ^ at.byte_offset);
 }
 
-/// Reads the record at the start of `bytes`, and completes `at` with its length.
+/// Reads the record at the start of `bytes`, and completes `at` with its length. Returns nothing if it is damaged.
 std::optional<Record> parse(Bytes bytes, Location& at) {
   Reader in(bytes);
   const auto length = in.fixed<std::uint32_t>();
@@ -30,7 +30,10 @@ std::optional<Record> parse(Bytes bytes, Location& at) {
   const Bytes record = in.bytes(length);
   if (record.empty() || checksum(record, at) != expected) return std::nullopt;
   at.length = kHeaderBytes + length;
-  return decoded<Record>(record);
+  const std::optional<Record> parsed = proto::decoded<Record>(record);
+  if (!parsed || parsed->kind > Record::kLastKind)
+    throw UnreadableRecord(fmt::format("the record at byte {} of journal segment {}", at.byte_offset, at.segment));
+  return parsed;
 }
 
 }  // namespace
@@ -78,9 +81,9 @@ void Journal::start_segment() {
 Location Journal::write(const Record& record) {
   if (byte_offset_ > 0 && byte_offset_ + record.body.size() > context_.settings.segment_bytes) start_segment();
   const std::size_t start = unsent_.size();
-  unsent_.room(kHeaderBytes + 7 * kMaxVarintBytes + record.body.size());
+  unsent_.room(kHeaderBytes + proto::max_size(record));
   unsent_.commit(kHeaderBytes);
-  encode(unsent_, record);
+  proto::encode(unsent_, record);
   const Bytes bytes = unsent_.view().substr(start + kHeaderBytes);
   WEIR_CHECK(segment_ != 0);  // The journal has been loaded.
   WEIR_CHECK(byte_offset_ + kHeaderBytes + bytes.size() <= kLastByteOffset);

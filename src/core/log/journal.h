@@ -15,6 +15,8 @@ namespace weir {
 
 struct Record {
   enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, probe, trimmed };
+  static constexpr Kind kLastKind = Kind::trimmed;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   Kind kind = Kind::entry;
   LogId log = kNoLog;
   /// For a snapshot, a draft's end or `trimmed`: how far the log is trimmed. For a part of a draft: its index.
@@ -44,6 +46,7 @@ class Journal {
       : context_(context), disk_(disk), monitor_(context.settings.slow_disk, context.settings.settle) {}
 
   /// Call once, first. Passes every intact record, oldest first. Damage hides the rest of its segment.
+  /// Throws UnreadableRecord at a record that is intact but not of a format that this build knows.
   void load(const std::function<void(const Record&, Location)>& found);
 
   Location write(const Record& record);

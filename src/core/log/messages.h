@@ -19,6 +19,7 @@ using ReplicationId = std::uint64_t;
 
 struct Invite {
   static constexpr auto kType = PeerType::invite;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   LogId log;
   ReplicationId replication_id;
   /// What a placement would call this pairing: its replication id, unless it stands in for one already proposed.
@@ -29,6 +30,7 @@ struct Invite {
 
 struct Accept {
   static constexpr auto kType = PeerType::accept;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   LogId log;
   ReplicationId replication_id;
   Offset head;
@@ -37,6 +39,7 @@ struct Accept {
 
 struct SnapshotPart {
   static constexpr auto kType = PeerType::snapshot_part;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   LogId log;
   ReplicationId replication_id;
   Bytes bytes;
@@ -47,6 +50,7 @@ struct SnapshotPart {
 /// The follower has read so many slices, and has room for more.
 struct SnapshotAck {
   static constexpr auto kType = PeerType::snapshot_ack;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   LogId log;
   ReplicationId replication_id;
   std::uint64_t slices;
@@ -55,6 +59,7 @@ struct SnapshotAck {
 /// The follower is in step once it holds the entries (saved, head]: those that may be on no other disk.
 struct Begin {
   static constexpr auto kType = PeerType::begin;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   LogId log;
   ReplicationId replication_id;
   bool from_snapshot;
@@ -63,6 +68,7 @@ struct Begin {
 
 struct Append {
   static constexpr auto kType = PeerType::append;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   LogId log;
   ReplicationId replication_id;
   Offset previous, offset, saved;
@@ -72,6 +78,7 @@ struct Append {
 /// Asks "do you still follow me?", and passes on what has been saved and trimmed.
 struct Probe {
   static constexpr auto kType = PeerType::probe;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   LogId log;
   ReplicationId replication_id;
   std::uint64_t round;
@@ -88,6 +95,7 @@ enum class Intent : std::uint8_t {
 /// Sent only by a follower that is in step.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9};
   LogId log;
   ReplicationId replication_id;
   Offset head, flushed;
@@ -102,6 +110,7 @@ struct Progress {
 /// Ends a pairing, or declines one.
 struct Part {
   static constexpr auto kType = PeerType::part;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   LogId log;
   ReplicationId replication_id;
   Placement placement;
@@ -110,6 +119,7 @@ struct Part {
 /// "This is the placement, as far as I know." One who knows a later one replies.
 struct News {
   static constexpr auto kType = PeerType::news;
+  static constexpr int kFieldNumbers[] = {1, 2};
   LogId log;
   Placement placement;
 };
@@ -117,6 +127,7 @@ struct News {
 /// "This is what my disk holds, and I cannot vouch for it."
 struct Offer {
   static constexpr auto kType = PeerType::offer;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   LogId log;
   Placement placement;
   Offset head, saved;
@@ -126,6 +137,7 @@ struct Offer {
 /// "The log has two complete copies without yours."
 struct Release {
   static constexpr auto kType = PeerType::release;
+  static constexpr int kFieldNumbers[] = {1, 2};
   LogId log;
   Placement placement;
 };
@@ -133,13 +145,16 @@ struct Release {
 /// Asks any holder for the entry at `offset` and those before it, back to `trimmed`.
 struct Fetch {
   static constexpr auto kType = PeerType::fetch;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   LogId log;
   Offset offset, trimmed;
 };
 
 struct Fetched {
   static constexpr auto kType = PeerType::fetched;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   struct Entry {
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     Offset previous, offset;
     std::string body;
   };

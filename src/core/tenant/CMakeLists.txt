@@ -1,1 +1,1 @@
-weir_library(tenant USES weir_filter weir_ports OpenSSL::Crypto)
+weir_library(tenant USES weir_filter weir_protocol weir_ports OpenSSL::Crypto)

@@ -14,6 +14,7 @@ struct Account {
   std::string name;
   Tenant tenant;
   std::uint64_t revision = 0;
+  std::string record;  ///< `tenant` as the directory holds it, with any fields that only a newer broker knows.
   Bound entitlement;
 
   Usage here;       ///< As last counted, and raised for all that has been allowed since.

@@ -36,6 +36,7 @@ class Meter {
 
 /// What a tenant has spent on each of its meters.
 struct Spending {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint64_t changes_ns = 0, publishing_ns = 0, lookups_ns = 0, placement_reads_ns = 0;
 
   void operator+=(const Spending& other) {

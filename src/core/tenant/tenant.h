@@ -12,6 +12,7 @@ namespace weir {
 inline constexpr std::string_view kOperator = "operator";
 
 struct Rights {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   bool publish = false, subscribe = false, administer = false;
   /// Its publishers' names appear as they are in event IDs, and so are shared with all tenants that have this right.
   bool public_names = false;
@@ -21,11 +22,13 @@ struct Rights {
 
 /// Each holds across the cluster. Zero is no limit.
 struct Quotas {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   Usage most;
   std::uint64_t changes_per_second = 0;
   std::uint64_t lag_seconds = 0;  ///< How long a session may be away or behind.
   /// In a second.
   struct Publishing {
+    static constexpr int kFieldNumbers[] = {1, 2};
     std::uint64_t events = 0, bytes = 0;
     bool operator==(const Publishing&) const = default;
   } publishing;
@@ -45,6 +48,7 @@ inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
 
 /// What the directory holds about a tenant.
 struct Tenant {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   std::vector<std::string> hashes;  ///< Of its credentials, oldest first. None once it is revoked.
   std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
   Rights rights;

@@ -1,8 +1,8 @@
 #include "core/tenant/tenant_registry.h"
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "core/tenant/credential.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
@@ -40,8 +40,9 @@ void TenantRegistry::adopt(const std::string& name, const Directory::Value& valu
   for (Write& write : writes_)
     if (write.done && write.bytes == value.bytes) std::exchange(write.done, nullptr)({});
   // A record that cannot be understood lets nobody in.
-  Tenant tenant = value.revision ? decoded<Tenant>(value.bytes).value_or(Tenant{})
-                                 : Tenant{{operator_hash_}, operator_hash_, {true, true, true, true}};
+  Tenant tenant = value.revision
+                      ? read_directory_value<Tenant>(directory_, kPrefix + name, value.bytes).value_or(Tenant{})
+                      : Tenant{{operator_hash_}, operator_hash_, {true, true, true, true}};
   auto entitlement = Bound::parse(tenant.entitlement);
   if (!entitlement) tenant.hashes.clear();
 
@@ -49,6 +50,7 @@ void TenantRegistry::adopt(const std::string& name, const Directory::Value& valu
   accounts_.have_news = true;
   account.name = name;
   account.revision = value.revision;
+  account.record = value.bytes;
   if (entitlement) account.entitlement = std::move(*entitlement);
   const Tenant before = std::exchange(account.tenant, std::move(tenant));
   // A debt that was run up at a low rate could outlast any rise.
@@ -91,11 +93,14 @@ void TenantRegistry::amend(const std::string& name, Amendment amendment, std::fu
   refresh(name, [=, this](bool reached) {
     if (!reached) return done(kUnreachable);
     const Account* account = accounts_.named(name);
+    const Bytes record = account ? Bytes(account->record) : Bytes{};
+    if (!record.empty() && !decode_directory_value<Tenant>(record))
+      return done({Code::unavailable, "this broker cannot read the tenant's record, so it will not replace it"});
     Tenant tenant = account ? account->tenant : Tenant{};
     if (Error error = amendment(tenant); error.code != Code::ok) return done(error);
     if (const auto parsed = Bound::parse(tenant.entitlement); !parsed) return done(parsed.error());
     tenant.entitlement_version += account && tenant.entitlement != account->tenant.entitlement;
-    const auto write = writes_.insert(writes_.end(), {encoded(tenant), done});
+    const auto write = writes_.insert(writes_.end(), {encode_directory_value(tenant, record), done});
     const auto on_answer = [=, this](const Directory::Answer& answer) {
       if (answer.reached) adopt(name, answer.value);
       const bool is_owed = write->done != nullptr;

@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "base/codec.h"
 #include "core/tenant/credential.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
@@ -39,7 +39,9 @@ class TenantRegistryTest : public testing::Test {
  protected:
   TenantRegistryTest() { directory_.answer(); }
 
-  void store(const Tenant& tenant) { directory_.values["tenants/acme"] = {encoded(tenant), ++directory_.revision}; }
+  void store(const Tenant& tenant) {
+    directory_.values["tenants/acme"] = {encode_directory_value(tenant), ++directory_.revision};
+  }
   Code check(const std::string& credential) {
     Code code = Code::io_error;
     tenants_.check(credential, [&](Result<Account*> account) { code = account ? Code::ok : account.error().code; });

@@ -7,6 +7,7 @@ namespace weir {
 
 /// How much a tenant has of each thing that is counted across the cluster.
 struct Usage {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   std::uint64_t connections = 0, sessions = 0, subscriptions = 0, filter_bytes = 0, publishers = 0, filter_work = 0;
 
   Usage& operator+=(const Usage& other);

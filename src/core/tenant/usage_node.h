@@ -13,6 +13,7 @@ namespace weir {
 
 /// What a tenant is using on one side of a link.
 struct Reading {
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   std::string tenant;
   Usage usage;
   Spending spent;  ///< Since the last reading.

@@ -22,6 +22,7 @@ inline constexpr std::size_t kAssumedStringBytes = 256;
 
 /// What one filter, or the sum of many, counts for against a tenant's quotas.
 struct Cost {
+  static constexpr int kFieldNumbers[] = {1, 2};
   /// Of its text in the logs, and of its compiled form in the index and the summaries. One that is unusually slow to
   /// compile counts as larger, since each broker that takes its session over has to compile it again.
   std::uint64_t bytes = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/tenant/credential.h"
+#include "protocol/directory_value.h"
 #include "protocol/frame.h"
 
 namespace weir::deploy {
@@ -42,7 +43,7 @@ Result<Membership> read_founders(Table table) {
   }
   if (membership.members.size() < 2) {
     table.complain("brokers", "must list at least two, since nothing is acknowledged until two hold it");
-  } else if (encoded(membership).size() > kMostMembershipBytes) {
+  } else if (encode_directory_value(membership).size() > kMostMembershipBytes) {
     table.complain("brokers", "have more than 1 MiB of names and hosts, which etcd could not hold; use shorter ones");
   } else if (*sites.rbegin() + 1 != sites.size()) {
     table.complain("brokers", "must number their sites 0, 1, 2... without a gap");

@@ -4,6 +4,7 @@
 #include "core/directory/keys.h"
 #include "matching/filter/event.h"
 #include "protocol/client_messages.h"
+#include "protocol/directory_value.h"
 
 namespace weir::sim {
 namespace {
@@ -113,12 +114,12 @@ std::string Cluster::why_witnesses_are_unsettled() {
   const auto stored = [this](const std::string& key) {
     return etcd_.keys().contains(key) ? etcd_.keys().at(key) : Store::Value{};
   };
-  const auto root = decoded<directory::Root>(stored(directory::Root::kKey).bytes);
+  const auto root = decode_directory_value<directory::Root>(stored(directory::Root::kKey).bytes);
   if (!root || !root->is_complete) return "etcd names no witnesses";
   if (!root->witnesses.former.empty()) return "witnesses are being replaced";
   const Store::Value stored_membership = stored(directory::prefix_of(root->generation) + Membership::kKey);
   const Membership membership =
-      decoded<Membership>(directory::value_from(root->generation, stored_membership).bytes).value();
+      decode_directory_value<Membership>(directory::value_from(root->generation, stored_membership).bytes).value();
 
   std::vector<BrokerId> present = directory::possible_witnesses(membership);
   std::erase_if(present, [&](BrokerId broker) { return machine(membership[broker].name).gone; });

@@ -16,7 +16,7 @@ RawConnection::RawConnection(Fabric& fabric, Host& host, std::string_view addres
   if (forward_to.empty()) {
     send(hello);
   } else {
-    send(wire::Forward{hello, forward_to});
+    send(wire::Forward::of(hello, forward_to));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
+#include "protocol/stored_records.h"
 
 namespace weir {
 namespace {
@@ -59,9 +60,8 @@ void SessionTable::prefetch_sessions(Bytes notes) {
 }
 
 void SessionTable::read(Bytes notes) {
-  for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;)
-    wire::dispatch<Reached, Put, Took, At, Removed, Charged, Claimed, Refused, Ended, Erased, Loading, Reported>(
-        note, [this](const auto& read) { apply(read); });
+  wire::read_notes<Reached, Put, Took, At, Removed, Charged, Claimed, Refused, Ended, Erased, Loading, Reported>(
+      notes, "a session group's log", [this](const auto& read) { apply(read); });
 }
 
 /// Reading what is queued changes nothing that a caller could tell, and no session table is itself a constant.

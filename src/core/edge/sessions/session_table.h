@@ -55,6 +55,7 @@ class SessionTable : public StateMachine {
   /// A process opened the session, which is made if it is new.
   struct Claimed {
     static constexpr auto kType = Note::claimed;
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
     Number session;
     Bytes name;
     std::uint64_t instance, binding, entitlement;
@@ -62,55 +63,66 @@ class SessionTable : public StateMachine {
   /// Sets the cut that the following Reached notes mean.
   struct At {
     static constexpr auto kType = Note::at;
+    static constexpr int kFieldNumbers[] = {1};
     Offsets offset_vector;
   };
   struct Reached {
     static constexpr auto kType = Note::reached;
+    static constexpr int kFieldNumbers[] = {1};
     Number session;
   };
   struct Put {
     static constexpr auto kType = Note::put;
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     Number session;
     wire::SubscriptionId id;
     Bytes selector;
   };
   struct Removed {
     static constexpr auto kType = Note::removed;
+    static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     wire::SubscriptionId id;
   };
   struct Refused {
     static constexpr auto kType = Note::refused;
+    static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     Refusal refusal;
   };
   struct Took {
     static constexpr auto kType = Note::took;
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     Number session;
     std::uint64_t through, answered;
   };
   struct Ended {
     static constexpr auto kType = Note::ended;
+    static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     Code code;
   };
   struct Erased {
     static constexpr auto kType = Note::erased;
+    static constexpr int kFieldNumbers[] = {1};
     Number session;
   };
   /// In the same entry as the changes that altered it.
   struct Charged {
     static constexpr auto kType = Note::charged;
+    static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     Cost cost;
   };
   struct Loading {
     static constexpr auto kType = Note::loading;
+    static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     std::uint32_t failed_loads;
   };
   struct Reported {
     static constexpr auto kType = Note::reported;
+    static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     bool is_reported;
   };

@@ -35,8 +35,8 @@ void PublisherTable::apply(Offset offset, Bytes entry) {
 }
 
 void PublisherTable::apply_notes(Epoch epoch, Bytes notes) {
-  for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;)
-    wire::dispatch<Took, Claimed, Refused, Advertised>(note, [&](const auto& read) { apply(epoch, read); });
+  wire::read_notes<Took, Claimed, Refused, Advertised>(notes, "a stream's log",
+                                                       [&](const auto& read) { apply(epoch, read); });
 }
 
 void PublisherTable::apply(Epoch epoch, const Claimed& claimed) {
@@ -82,43 +82,31 @@ void PublisherTable::apply(Epoch, const Refused& refused) {
 
 void PublisherTable::apply(Epoch, const Advertised& advertised) {
   advertisement_ += advertised.term;
-  for (Reader in(advertised.term); !in.empty();) decode_term(in, terms_.emplace_back());
+  for (Reader in(advertised.term); !in.empty();)
+    if (!decode_term(in, terms_.emplace_back())) throw UnreadableRecord("an advertisement in a stream's log");
 }
 
 bool PublisherTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
   constexpr std::size_t kBytes = 32 << 10;
   const std::size_t end = out.size() + kBytes;
-  if (cursor.number++ == 0) encode(out, advertisement_);
+  if (cursor.number++ == 0) wire::write(out, Advertised{advertisement_});
   for (auto next = publishers_.lower_bound(cursor.name); next != publishers_.end(); ++next) {
     if (out.size() > end) {
       cursor.name = next->first;
       return false;
     }
-    encode(out, next->first);
-    encode(out, next->second);
+    wire::write(out, Restated{next->first, next->second});
   }
   return true;
 }
 
 void PublisherTable::write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const {
-  encode(out, Bytes());
-  encode(out, epoch_of(offset));
-  encode(out, StreamEntry::read(entry).notes);
+  wire::write(out, Applied{epoch_of(offset), StreamEntry::read(entry).notes});
 }
 
 void PublisherTable::read_snapshot(Bytes parts) {
-  Reader in(parts);
-  if (!in.empty() && !std::exchange(has_begun_snapshot_, true)) apply(0, Advertised{in.sized_bytes()});
-  while (!in.empty()) {
-    if (const Bytes name = in.sized_bytes(); name.empty()) {
-      const Epoch epoch = in.varint();
-      apply_notes(epoch, in.sized_bytes());
-    } else {
-      Publisher publisher;
-      decode(in, publisher);
-      replace_publisher(name, std::move(publisher));
-    }
-  }
+  wire::read_notes<Restated, Applied, Advertised>(parts, "a stream's snapshot",
+                                                  [this](const auto& note) { restore(note); });
 }
 
 /// An entry that came earlier in the snapshot may have created an incomplete record for this name, which this replaces.

@@ -5,6 +5,7 @@
 #include "core/log/state_machine.h"
 #include "matching/filter/term.h"
 #include "protocol/channel_key.h"
+#include "protocol/stored_records.h"
 
 namespace weir {
 
@@ -16,6 +17,7 @@ struct StreamEntry {
   static StreamEntry read(Bytes body) {
     Reader in(body);
     const Bytes notes = in.sized_bytes();
+    if (!in.ok()) throw UnreadableRecord("an entry of a stream's log");
     return {notes, in.rest()};
   }
 };
@@ -25,11 +27,12 @@ struct StreamEntry {
 /// new primary discard the events that a publisher sends again after a failover.
 class PublisherTable : public StateMachine {
  public:
-  enum class Note : std::uint8_t { claimed = 1, took, refused, advertised };
+  enum class Note : std::uint8_t { claimed = 1, took, refused, advertised, restated, applied };
 
   /// A process opened the name.
   struct Claimed {
     static constexpr auto kType = Note::claimed;
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
     Bytes name;
     std::uint64_t instance;
     std::uint64_t least_id;  ///< For a name that is new here.
@@ -37,20 +40,24 @@ class PublisherTable : public StateMachine {
   };
   struct Took {
     static constexpr auto kType = Note::took;
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     Bytes name;
     std::uint64_t through, answered;
   };
   struct Refused {
     static constexpr auto kType = Note::refused;
+    static constexpr int kFieldNumbers[] = {1, 2};
     Bytes name;
     Refusal refusal;
   };
   struct Advertised {
     static constexpr auto kType = Note::advertised;
+    static constexpr int kFieldNumbers[] = {1};
     Bytes term;
   };
 
   struct Publisher {
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
     std::uint64_t instance = 0;  ///< Identifies the process that holds the name.
     std::uint64_t id_base = 0;   ///< An event's ID is this plus the number of its request.
     /// Subscribers may have seen events with IDs up to this one, even if the log has since lost them.
@@ -59,6 +66,21 @@ class PublisherTable : public StateMachine {
     Outcomes outcomes;
     std::string tenant;
   };
+  /// Only in a snapshot: all that is known of one publisher.
+  struct Restated {
+    static constexpr auto kType = Note::restated;
+    static constexpr int kFieldNumbers[] = {1, 2};
+    Bytes name;
+    Publisher publisher;
+  };
+  /// Only in a snapshot: the notes of an entry that was applied while the snapshot was being written.
+  struct Applied {
+    static constexpr auto kType = Note::applied;
+    static constexpr int kFieldNumbers[] = {1, 2};
+    Epoch epoch;
+    Bytes notes;
+  };
+
   /// How much of the table one tenant uses, which counts against its quotas.
   struct TenantUsage {
     std::uint64_t names = 0, refusal_bytes = 0;
@@ -76,14 +98,16 @@ class PublisherTable : public StateMachine {
 
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<PublisherTable>(); }
   void apply(Offset offset, Bytes entry) override;
-  /// A snapshot is the advertisement, and then any number of items. An item is a publisher's name and all that is known
-  /// of it, or else an empty name, an epoch, and the notes of an entry.
+  /// A snapshot is one Advertised note, and then any number of Restated and Applied notes.
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const override;
   void read_snapshot(Bytes parts) override;
 
  private:
   void apply_notes(Epoch epoch, Bytes notes);
+  void restore(const Advertised& note) { apply(0, note); }
+  void restore(const Restated& note) { replace_publisher(note.name, note.publisher); }
+  void restore(const Applied& note) { apply_notes(note.epoch, note.notes); }
   void replace_publisher(Bytes name, Publisher publisher);
   void apply(Epoch epoch, const Claimed& claimed);
   void apply(Epoch, const Took& took);
@@ -96,7 +120,6 @@ class PublisherTable : public StateMachine {
   std::map<std::string, TenantUsage, std::less<>> usage_;
   std::string advertisement_;
   std::vector<Term> terms_;
-  bool has_begun_snapshot_ = false;  ///< Whether the start of a snapshot has been read.
 };
 
 }  // namespace weir

@@ -60,7 +60,7 @@ TEST(PublisherTableSnapshot, WrittenInPartsAmongEntriesGivesTheStateAtItsEnd) {
   for (std::uint64_t number = 0; number < 2 * kNames; ++number) {
     const PublisherTable::Publisher* expected = source.find(name_of(number));
     if (!expected) continue;
-    ASSERT_EQ(encoded(*copy.find(name_of(number))), encoded(*expected)) << number;
+    ASSERT_EQ(proto::encoded(*copy.find(name_of(number))), proto::encoded(*expected)) << number;
   }
   for (const char* tenant : {"odd", "even"})
     EXPECT_EQ(encoded(copy.usage_of(tenant)), encoded(source.usage_of(tenant)));

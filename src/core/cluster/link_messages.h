@@ -1,0 +1,48 @@
+#pragma once
+
+// The messages that make a link between two brokers and keep it alive. Only Peers sends and reads them.
+
+#include "core/cluster/disk_health.h"
+#include "core/cluster/known_write.h"
+#include "core/cluster/round_trip.h"
+#include "protocol/frame.h"
+#include "protocol/peer_type.h"
+#include "protocol/versions.h"
+
+namespace weir::link_messages {
+
+struct Heartbeat {
+  static constexpr auto kType = wire::PeerType::heartbeat;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  RoundTrip::Stamps stamps;
+  bool wanted = false, is_answer = false;
+  std::uint64_t spare_bytes = 0;
+  DiskHealth disk;
+};
+
+struct NewKnownWrite {
+  static constexpr auto kType = wire::PeerType::known_write;
+  static constexpr int kFieldNumbers[] = {1, 2};
+  KnownWrite write;
+  Store::Revision confirmed = 0;
+};
+
+/// The first message on a connection. It is read before a version has been agreed, so it may only ever gain fields.
+struct Greeting {
+  static constexpr auto kType = wire::PeerType::greeting;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13};
+  Bytes magic;
+  wire::Version oldest_version = 0, newest_version = 0;  ///< Of the peer protocol, that the sender speaks.
+  BrokerId from = kNoBroker, to = kNoBroker;
+  BrokerId via = kNoBroker;   ///< The broker that is to forward this connection, if it is a detour.
+  bool is_forwarded = false;  ///< Set by that broker.
+  /// How many links the sender has had on this path. That tells a call made before the present link from one after it.
+  std::uint64_t links_made = 0;
+  std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
+  DiskHealth disk;
+  NewKnownWrite known;
+
+  wire::VersionRange versions() const { return {oldest_version, newest_version}; }
+};
+
+}  // namespace weir::link_messages
