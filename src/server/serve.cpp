@@ -284,7 +284,7 @@ Result<Ending> run_broker(const Config& config, const net::TlsContexts& tls) {
   return runtime.must_restart() && !was_signalled ? Ending::restart : Ending::stopped;
 }
 
-Result<Ending> run_broker_if_readable(const Config& config, const Tls& tls) {
+Result<Ending> run_broker_if_readable(const Config& config, const net::TlsContexts& tls) {
   try {
     return run_broker(config, tls);
   } catch (const UnreadableRecord& error) {

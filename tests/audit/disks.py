@@ -1,9 +1,9 @@
 """Looks into a data folder, by docs/disk.md, to see that a scenario has reached what it is for."""
 
-import itertools
 import struct
 
 HEADER = struct.Struct("<IQ")
+KIND, LOG, BODY = 1, 2, 6  # Fields of a Record in src/protocol/schema/journal.proto.
 DRAFT_END = 4
 
 
@@ -17,9 +17,9 @@ def records(segment):
         yield segment[at:(at := at + length)]
 
 
-def varints(record):
+def varints(data):
     number = shift = 0
-    for byte in record:
+    for byte in data:
         number, shift = number | (byte & 127) << shift, shift + 7
         if byte < 128:
             yield number
@@ -31,11 +31,14 @@ def parts_of_snapshots(folder):
     parts = {}
     for path in sorted(folder.glob("*.segment")):
         try:
-            ends = [record for record in records(path.read_bytes()) if record[0] == DRAFT_END]
+            ends = [record for record in records(path.read_bytes()) if record[:2] == bytes([KIND << 3, DRAFT_END])]
         except FileNotFoundError:  # The broker has just let it go.
             continue
-        # The record's five fields, its body's length, where the first part is, and the count.
-        for fields in (list(itertools.islice(varints(end), 10)) for end in ends):
-            if len(fields) == 9:
-                parts[fields[1]] = fields[8]
+        for end in ends:
+            # Such a record is all varints: a key and a value for each field, except that the body's key and length are
+            # followed by where the first part is, and the count.
+            numbers = list(varints(end))
+            fields = dict(zip(numbers[:-3:2], numbers[1:-3:2]))
+            if BODY << 3 | 2 in fields:
+                parts[fields.get(LOG << 3, 0)] = numbers[-1]
     return parts

@@ -65,6 +65,27 @@ TEST_F(Detour, IsNotForwardedTwiceByABrokerThatNowHasTheTargetsAddress) {
   EXPECT_THAT(middle.dialled, ElementsAre("two"));
 }
 
+/// Gives broker 0 a call from a broker 2 that speaks those versions.
+void call_speaking(OneBroker& broker, wire::VersionRange versions) {
+  Buffer frame;
+  wire::write(frame, link_messages::Greeting{"weir-peer", versions.oldest, versions.newest, BrokerId{2}, BrokerId{0}});
+  const ConnectionId connection{++broker.connections};
+  broker.peers.on_accepted(connection);
+  broker.peers.on_frame(connection, frame.view().substr(wire::kLengthBytes));
+  EXPECT_FALSE(broker.written[connection].empty()) << "The caller needs our versions, whether or not it is refused.";
+}
+
+TEST(PeerVersions, ACallerWithNoneInCommonIsReportedUntilItHasOne) {
+  const wire::Version newest = wire::kPeerVersions.newest;
+  OneBroker broker{0};
+  call_speaking(broker, {newest + 1, newest + 2});
+  EXPECT_EQ(broker.peers.linked_peers(), 0u);
+  EXPECT_THAT(broker.peers.incompatible_peers(), ElementsAre(testing::HasSubstr("cannot work together")));
+  call_speaking(broker, {newest, newest + 2});
+  EXPECT_EQ(broker.peers.version_of(broker.peers.reach(BrokerId{2})), newest);
+  EXPECT_THAT(broker.peers.incompatible_peers(), ElementsAre());
+}
+
 TEST_F(Detour, NeverMakesItsPeerCountAsUp) {
   OneBroker target{2};
   target.accept_from(middle);

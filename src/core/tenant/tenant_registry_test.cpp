@@ -63,6 +63,30 @@ TEST_F(TenantRegistryTest, ANewCredentialWorksBeforeTheWatchTellsOfIt) {
   EXPECT_EQ(check(acme_), Code::ok);
 }
 
+TEST_F(TenantRegistryTest, AnAmendmentKeepsUnknownFieldsAndNeverReplacesAnUnreadableRecord) {
+  const auto amend = [this] {
+    Code code = Code::io_error;
+    const auto amendment = [](Tenant& tenant) {
+      tenant.rights.publish = true;
+      return Error{};
+    };
+    tenants_.amend("acme", amendment, [&](Error error) { code = error.code; });
+    directory_.answer();
+    return code;
+  };
+  const std::string field_15 = "\x78\x01";
+  store({{hash_of(acme_)}});
+  Directory::Value& stored = directory_.values["tenants/acme"];
+  stored.bytes += field_15;
+  EXPECT_EQ(amend(), Code::ok);
+  EXPECT_TRUE(decode_directory_value<Tenant>(stored.bytes)->rights.publish);
+  EXPECT_TRUE(stored.bytes.ends_with(field_15));
+
+  stored = {"of another format", ++directory_.revision};
+  EXPECT_EQ(amend(), Code::unavailable);
+  EXPECT_EQ(stored.bytes, "of another format");
+}
+
 TEST_F(TenantRegistryTest, WithoutTheDirectoryKnownCredentialsWorkAndOthersAreNotJudged) {
   directory_.reachable = false;
   EXPECT_EQ(check(operator_), Code::ok);

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "core/broker/name_bindings.h"
+#include "core/broker/usage_aggregator.h"
+#include "core/cluster/link_messages.h"
+#include "core/directory/keys.h"
+#include "core/directory/peer_poll.h"
+#include "core/edge/sessions/session_table.h"
+#include "core/flow/messages.h"
+#include "core/log/messages.h"
+#include "core/transit/stream/publisher_table.h"
+
+namespace weir {
+
+/// Calls visit(name in the schema, empty struct) for each Protobuf message that is sent or stored by itself.
+template <class Visit>
+void for_each_message(Visit&& visit) {
+  visit("weir.link.Greeting", link_messages::Greeting{});
+  visit("weir.link.Heartbeat", link_messages::Heartbeat{});
+  visit("weir.link.NewKnownWrite", link_messages::NewKnownWrite{});
+  visit("weir.link.CrashReport", CrashReport{});
+  visit("weir.link.Query", directory::PeerPoll::Query{});
+  visit("weir.link.Reply", directory::PeerPoll::Reply{});
+  visit("weir.link.Statement", UsageAggregator::Statement{});
+  visit("weir.replication.Invite", replication::Invite{});
+  visit("weir.replication.Accept", replication::Accept{});
+  visit("weir.replication.SnapshotPart", replication::SnapshotPart{});
+  visit("weir.replication.SnapshotAck", replication::SnapshotAck{});
+  visit("weir.replication.Begin", replication::Begin{});
+  visit("weir.replication.Append", replication::Append{});
+  visit("weir.replication.Probe", replication::Probe{});
+  visit("weir.replication.Progress", replication::Progress{});
+  visit("weir.replication.Part", replication::Part{});
+  visit("weir.replication.News", replication::News{});
+  visit("weir.replication.Offer", replication::Offer{});
+  visit("weir.replication.Release", replication::Release{});
+  visit("weir.replication.Fetch", replication::Fetch{});
+  visit("weir.replication.Fetched", replication::Fetched{});
+  visit("weir.flow.Attach", flow::Attach{});
+  visit("weir.flow.RelayReplay", flow::RelayReplay{});
+  visit("weir.flow.Pause", flow::Pause{});
+  visit("weir.flow.Sublanes", flow::Sublanes{});
+  visit("weir.flow.Entries", flow::Entries{});
+  visit("weir.flow.SummarySynced", flow::SummarySynced{});
+  visit("weir.flow.Fence", flow::Fence{});
+  visit("weir.flow.More", flow::More{});
+  visit("weir.flow.LowWatermarks", flow::LowWatermarks{});
+  visit("weir.flow.Detach", flow::Detach{});
+  visit("weir.flow.Advertisement", flow::Advertisement{});
+  visit("weir.flow.ShortOfRoom", flow::ShortOfRoom{});
+  visit("weir.flow.Dismiss", flow::Dismiss{});
+  visit("weir.session_log.Claimed", SessionTable::Claimed{});
+  visit("weir.session_log.At", SessionTable::At{});
+  visit("weir.session_log.Reached", SessionTable::Reached{});
+  visit("weir.session_log.Put", SessionTable::Put{});
+  visit("weir.session_log.Removed", SessionTable::Removed{});
+  visit("weir.session_log.Refused", SessionTable::Refused{});
+  visit("weir.session_log.Took", SessionTable::Took{});
+  visit("weir.session_log.Ended", SessionTable::Ended{});
+  visit("weir.session_log.Erased", SessionTable::Erased{});
+  visit("weir.session_log.Charged", SessionTable::Charged{});
+  visit("weir.session_log.Loading", SessionTable::Loading{});
+  visit("weir.session_log.Reported", SessionTable::Reported{});
+  visit("weir.stream_log.Claimed", PublisherTable::Claimed{});
+  visit("weir.stream_log.Took", PublisherTable::Took{});
+  visit("weir.stream_log.Refused", PublisherTable::Refused{});
+  visit("weir.stream_log.Advertised", PublisherTable::Advertised{});
+  visit("weir.stream_log.Restated", PublisherTable::Restated{});
+  visit("weir.stream_log.Applied", PublisherTable::Applied{});
+  visit("weir.journal.Record", Record{});
+  visit("weir.journal.Update", directory::LocalCopy::Update{});
+  visit("weir.directory.Root", directory::Root{});
+  visit("weir.directory.Membership", Membership{});
+  visit("weir.directory.Placement", Placement{});
+  visit("weir.directory.NameBinding", NameBinding{});
+  visit("weir.directory.Tenant", Tenant{});
+}
+
+}  // namespace weir
