@@ -279,10 +279,10 @@ void fill(generated::Heartbeat& to, const Heartbeat& m) {
   auto& for_writing(const T*) { return written_##T; } \
   auto& for_reading(const T*) { return read_##T; }
 TWIN(At)
-TWIN(Reached) TWIN(Put) TWIN(Took) TWIN(Charged) TWIN(Entries) TWIN(TaggedEntries) TWIN(Append) TWIN(Progress)
-    TWIN(Heartbeat)
+TWIN(Reached)
+TWIN(Put) TWIN(Took) TWIN(Charged) TWIN(Entries) TWIN(TaggedEntries) TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
 
-        struct Lite {
+    struct Lite {
   template <class T>
   static void write(Buffer& out, const T& message) {
     auto& twin = for_writing(&message);

@@ -9,7 +9,7 @@
 
 namespace weir {
 
-/// Where a broker finds one publisher or session: a channel of a client's connection.
+/// Identifies one open publisher or session at a broker: a client's connection, and a channel on it.
 struct ChannelKey {
   ConnectionId connection{};
   wire::Channel channel = 0;
@@ -20,6 +20,7 @@ struct ChannelKey {
   }
 };
 
+/// A channel's requests from `first` to `last` were all refused for this reason.
 struct Refusal {
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint64_t first = 0, last = 0;
@@ -27,23 +28,26 @@ struct Refusal {
   std::string message;
 };
 
-/// How far a client's requests have been taken, and which were refused. It is replicated, because after a failover a
-/// refusal whose answer was lost would otherwise pass for a success.
+/// How far a channel's requests have been processed, and which were refused. A log's state machine keeps one for each
+/// publisher or session. Otherwise a refusal whose answer was lost would look like a success after a failover.
 struct Outcomes {
   static constexpr int kFieldNumbers[] = {1, 2};
-  std::uint64_t taken = 0;
-  std::vector<Refusal> refusals;  ///< In order. A client can make this long, so nothing goes through it all.
+  std::uint64_t taken = 0;        ///< The last request that has been processed.
+  std::vector<Refusal> refusals;  ///< In order. A client can make this long, so it is never scanned whole.
 
+  /// The first refusal that covers a request after this one.
   auto first_after(std::uint64_t request) const {
     return std::ranges::upper_bound(refusals, request, {}, &Refusal::last);
   }
 
-  /// Those that the client has heard are dropped only once they are half of all, since dropping moves the rest.
+  /// Refusals that the client has heard of are dropped only once they are half of all, because dropping them moves the
+  /// rest. `answered` is the last request whose outcome the client has.
   auto first_to_keep(std::uint64_t answered) const {
     const auto needed = first_after(answered);
     return needed - refusals.cbegin() >= refusals.cend() - needed ? needed : refusals.cbegin();
   }
 
+  /// Records that requests up to `through` have been processed.
   void take(std::uint64_t through, std::uint64_t answered) {
     taken = through;
     refusals.erase(refusals.cbegin(), first_to_keep(answered));

@@ -1,6 +1,7 @@
 #pragma once
 
-// What clients and brokers say to each other.
+// The messages between clients and brokers. They are positional (base/codec.h), so that a client is easy to write by
+// hand. A member may be added only at the end of a struct, and its `kRequiredFields` never changes. See docs/wire.md.
 //
 // A connection carries any number of channels, each one publisher or one session. Both kinds work alike: the client
 // numbers its requests (events, or changes) 1, 2, 3... for the life of its process, keeps each until it is answered,
@@ -40,7 +41,7 @@ using SubscriptionId = std::int64_t;
 
 inline constexpr Bytes kClientMagic = "weir";
 inline constexpr std::size_t kMaxNameBytes = 128;
-/// A session whose name starts with this is temporary: when it expires it is deleted, since nobody would come to do so.
+/// A session whose name starts with this is temporary. It is deleted when it expires, since no client will delete it.
 inline constexpr char kTemporaryMark = '~';
 /// A client never has more requests than this unanswered on a channel.
 inline constexpr std::uint64_t kMaxUnansweredEvents = 1'000'000;
@@ -94,11 +95,11 @@ struct Open {
   Channel channel = 0;
   Role role = Role::publisher;
   Bytes name;
-  std::uint64_t instance = 0;  ///< Random and not zero: tells this process from others that use the name.
+  std::uint64_t instance = 0;  ///< Random and not zero. It tells this process from others that use the name.
   bool resuming = false;       ///< This instance has had an Opened, so it must not take the name back from another.
-  LogId log = kNoLog;          ///< From the last Opened or Redirect, if any: it saves asking the directory.
+  LogId log = kNoLog;          ///< From the last Opened or Redirect, if any. It saves asking the directory.
   std::uint64_t answered = 0;  ///< The client has the outcomes of all requests up to this one.
-  Bytes advertisement;         ///< A publisher's selector that all its events satisfy. Empty: anything.
+  Bytes advertisement;         ///< A publisher's selector that all its events satisfy. It may be empty.
   bool erase = false;          ///< Delete the session instead of opening it. Answered by Ended{session_deleted}.
 };
 
@@ -144,7 +145,7 @@ struct Close {
   static constexpr std::size_t kRequiredFields = 2;
   Channel channel = 0;
   /// True: the client goes on delivering and confirming until Ended{closed}, and the next process gets no repeats.
-  /// False: the channel is gone at once with no answer, and later confirmations do not speak for it.
+  /// False: the channel is gone at once with no answer, and later confirmations do not apply to it.
   bool graceful = false;
 };
 
@@ -163,24 +164,24 @@ struct Welcome {
   static constexpr std::size_t kRequiredFields = 4;
   Bytes broker;
   std::uint32_t site = 0;
-  std::uint32_t silence_ms = 0;   ///< A broker silent for this long should be given up on.
+  std::uint32_t silence_ms = 0;   ///< The client should give up on this broker if it is silent for this long.
   std::vector<Bytes> neighbours;  ///< Client addresses of some other brokers, nearest first.
   Version version = 1;            ///< The highest that both sides speak. All later frames are of this version.
 };
 
-/// Followed by Refused and Answered for whatever the client had not yet heard.
+/// The channel is open. Refused and Answered follow for any outcomes that the client has not yet heard.
 struct Opened {
   static constexpr auto kType = ClientType::opened;
   static constexpr std::size_t kRequiredFields = 5;
   Channel channel = 0;
   LogId log = kNoLog;
-  std::uint64_t taken = 0;    ///< The broker has all requests up to this one. Go on from the next.
+  std::uint64_t taken = 0;    ///< The broker has all requests up to this one. The client sends the rest.
   std::uint64_t id_base = 0;  ///< A publisher's request n is the event NAME:(id_base + n).
-  Bytes id_name;  ///< That NAME, which in a secure cluster may be a pseudonym. Empty: the name that was opened.
+  Bytes id_name;  ///< That NAME, which in a secure cluster may be a pseudonym. If empty, it is the opened name.
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the
-/// broker cannot tell where just now: ask again, of any broker, after a short pause.
+/// broker does not know where just now, and the client should ask any broker again after a short pause.
 struct Redirect {
   static constexpr auto kType = ClientType::redirect;
   static constexpr std::size_t kRequiredFields = 3;
@@ -207,14 +208,14 @@ struct Refused {
   Bytes message;
 };
 
-// A `deliveries` frame is laid out by hand. It is an abridged run of events (protocol/delta_encoding.h), and after each
-// event:
+// A `deliveries` frame has no struct. It is a delta-encoded run of events (protocol/delta_encoding.h), and after each
+// event come:
 //   for each session: varint channel, varint count, and that many zigzag subscription ids
 //   a zero, which is no channel
-// After a channel is reopened events may come again: drop any whose number is not above the highest that the session
-// has had from that publisher.
+// After a channel is reopened, events may come again. The client drops any whose number is not above the highest that
+// the session has had from that publisher.
 
-/// Asks for a Confirm, without delay: changes wait for it.
+/// Asks for a Confirm. The client should send that without delay, because its changes wait for it.
 struct Checkpoint {
   static constexpr auto kType = ClientType::checkpoint;
   static constexpr std::size_t kRequiredFields = 1;
@@ -230,6 +231,7 @@ struct Ended {
   Bytes message;
 };
 
+/// Answers the Ask that has the same id.
 struct Reply {
   static constexpr auto kType = ClientType::reply;
   static constexpr std::size_t kRequiredFields = 2;
@@ -237,7 +239,7 @@ struct Reply {
   Bytes json;
 };
 
-/// Sent when there has been nothing else to say for a while.
+/// The broker sends this when it has sent nothing else for a while.
 struct Heartbeat {
   static constexpr auto kType = ClientType::heartbeat;
   static constexpr std::size_t kRequiredFields = 1;

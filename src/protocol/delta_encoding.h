@@ -1,7 +1,8 @@
 #pragma once
 
-// A run of publications, each written without what it shares with the one before. That is usually the publisher's name
-// and the event's shape, which together are half of a small event. A run needs nothing from outside itself.
+// Delta encoding of a run of publications: each is written without what it shares with the one before. That is usually
+// the publisher's name and the event's shape (its header and attribute names), which together are half of a small
+// event. A run can be decoded by itself. Each publication in it is:
 //
 //   varint     size of the values * 4, plus 2 if a shape follows, plus 1 if a name follows
 //   name       one byte of length, and the publisher's name
@@ -15,19 +16,19 @@
 
 namespace weir::wire {
 
-/// Lets an event be abridged for any number of readers without comparing bytes for each. Events from one Dictionary
-/// that have the same number here have the same publisher, or the same shape.
+/// Lets an event be delta-encoded for any number of readers without comparing bytes for each. Two events from one
+/// Dictionary have the same publisher if their `publisher` ids are equal, and likewise for the shape.
 struct DictionaryIds {
   std::uint64_t publisher = 0, shape = 0;
   std::uint32_t shape_bytes = 0;
 };
 
-/// Numbers the publishers and shapes of events.
+/// Assigns ids to the publishers and shapes of events. Whoever writes runs owns one, and uses it for all its encoders.
 class Dictionary {
  public:
-  /// A name or a shape gets a new number whenever another came between, so a run may repeat it needlessly.
+  /// A name or a shape gets a new id whenever another came between, so a run may repeat it needlessly.
   Dictionary() : Dictionary(StringNumbers::Memory::last) {}
-  /// Equal names and shapes get equal numbers until forget_if_many() is called. A needless repeat would tell a client
+  /// Equal names and shapes get equal ids until forget_if_many() is called. A needless repeat would tell a client
   /// that its broker had fetched an event in between, for some other tenant's filter.
   static Dictionary for_clients() { return Dictionary(StringNumbers::Memory::all); }
 
@@ -36,7 +37,7 @@ class Dictionary {
     note_shape(EventView(next.event).shape());
     return dictionary_ids_;
   }
-  /// For a caller who knows that whatever it does not note is unchanged.
+  /// The ids of the last event. A caller that knows what has changed notes only that, and then calls this.
   const DictionaryIds& last() const { return dictionary_ids_; }
   void note_publisher(Bytes name) { dictionary_ids_.publisher = publishers_.number_of(name); }
   void note_shape(Bytes shape) {
@@ -55,7 +56,7 @@ class Dictionary {
   DictionaryIds dictionary_ids_;
 };
 
-/// Writes one run.
+/// Writes one run. All the ids that it is given must come from one Dictionary.
 class DeltaEncoder {
  public:
   static std::size_t most_bytes(const Publication& next) { return next.size() + 3 * kMaxVarintBytes; }
@@ -63,25 +64,27 @@ class DeltaEncoder {
   /// `to` has room for most_bytes(). Returns the end.
   [[gnu::always_inline]] char* write(char* to, const Publication& next, const DictionaryIds& dictionary_ids) {
     // Everything is read before anything is written, since a store through `to` would make the compiler read it again.
-    const bool names = std::exchange(publisher_, dictionary_ids.publisher) != dictionary_ids.publisher;
-    const bool shapes = std::exchange(shape_, dictionary_ids.shape) != dictionary_ids.shape;
-    const std::uint64_t step = next.number - (names ? 0 : number_);
+    const bool has_new_publisher = publisher_ != dictionary_ids.publisher;
+    const bool has_new_shape = shape_ != dictionary_ids.shape;
+    const std::uint64_t step = next.number - (has_new_publisher ? 0 : number_);
     const Bytes name = next.publisher;
     const Bytes shape(next.event.data(), dictionary_ids.shape_bytes);
     const Bytes values(shape.data() + shape.size(), next.event.size() - shape.size());
+    publisher_ = dictionary_ids.publisher;
+    shape_ = dictionary_ids.shape;
     number_ = next.number;
 
-    to = store_varint(to, values.size() * 4 + shapes * 2 + names);
-    if (names) {
+    to = store_varint(to, values.size() * 4 + has_new_shape * 2 + has_new_publisher);
+    if (has_new_publisher) {
       *to = static_cast<char>(name.size());
       to = store_bytes(to + 1, name);
     }
     to = store_varint(to, step);
-    if (shapes) to = store_bytes(store_varint(to, shape.size()), shape);
+    if (has_new_shape) to = store_bytes(store_varint(to, shape.size()), shape);
     return store_bytes(to, values);
   }
 
-  /// Writes a run of one.
+  /// Writes a run that has only this publication.
   static void write_alone(Buffer& out, const Publication& only) {
     out.commit_to(DeltaEncoder().write(out.room(most_bytes(only)), only, {1, 1}));
   }
@@ -90,7 +93,7 @@ class DeltaEncoder {
   std::uint64_t publisher_ = 0, shape_ = 0, number_ = 0;
 };
 
-/// Reads one run. The views point into it.
+/// Reads one run, a publication at a time. The views point into the run's bytes.
 struct DeltaDecoder {
   Bytes publisher, shape, values;
   std::uint64_t number = 0;
@@ -101,7 +104,10 @@ struct DeltaDecoder {
     const std::uint64_t head = in.varint();
     has_new_publisher = head & 1;
     has_new_shape = head & 2;
-    if (has_new_publisher) publisher = in.bytes(in.fixed<std::uint8_t>()), number = 0;
+    if (has_new_publisher) {
+      publisher = in.bytes(in.fixed<std::uint8_t>());
+      number = 0;
+    }
     number += in.varint();
     if (has_new_shape) shape = in.sized_bytes();
     values = in.bytes(head / 4);

@@ -4,9 +4,10 @@
 
 namespace weir::wire {
 
-/// The types of frame between brokers. Each message is defined in the folder that uses it.
+/// The types of frame between brokers. Each message's struct is in the folder that uses it, and its schema is in
+/// protocol/schema. A number is never changed or used again.
 enum class PeerType : std::uint8_t {
-  // core/cluster/peers.cpp
+  // core/cluster/link_messages.h
   greeting = 64,
   heartbeat,
   known_write = 68,

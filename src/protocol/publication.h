@@ -4,8 +4,8 @@
 
 namespace weir::wire {
 
-/// An event with its ID, as it lies in a log: one byte for the length of the publisher's
-/// name, the name, eight bytes of number, and the encoded event.
+/// An event with its ID, as a stream's log stores it: one byte for the length of the publisher's name, the name, eight
+/// bytes of number, and the encoded event. The views point into bytes that the caller owns.
 struct Publication {
   Bytes publisher;
   std::uint64_t number = 0;

@@ -4,8 +4,8 @@
 
 namespace weir::wire {
 
-// Clients choose the strings. The seed is an address, which differs between processes, so they cannot make them
-// collide.
+// Clients choose the strings, and could try to make their hashes collide. So the seed is an address, which differs
+// between processes.
 std::size_t StringNumbers::Hash::operator()(Bytes text) const {
   static const char anchor = 0;
   return XXH3_64bits_withSeed(text.data(), text.size(), reinterpret_cast<std::uintptr_t>(&anchor));

@@ -8,10 +8,11 @@
 
 namespace weir::wire {
 
-/// Gives strings numbers, from 1 upwards. No number is ever given to two different strings.
+/// Interns strings as numbers, from 1 upwards, for a Dictionary. No number is ever given to two different strings, but
+/// a string that has been forgotten gets a new one.
 class StringNumbers {
  public:
-  /// Which strings are remembered, and so get the same number again. To remember only the last one is quicker.
+  /// Which strings are remembered, and so get the same number again. Remembering only the last is quicker.
   enum class Memory { last, all };
 
   explicit StringNumbers(Memory memory) : memory_(memory) {}

@@ -134,10 +134,18 @@ TEST(AClientFrame, HasTheBytesOfVersionOne) {
   using namespace wire;
   const Hello hello = Hello::offering({1, 1}, "c");
   expect_bytes(hello, {1, 4, 'w', 'e', 'i', 'r', 1, 1, 'c'});
-  expect_bytes(Open{.channel = 2, .role = Role::subscriber, .name = "n", .instance = 3, .resuming = true,
-                    .log = LogId{4}, .answered = 5, .advertisement = "a", .erase = false},
+  expect_bytes(Open{.channel = 2,
+                    .role = Role::subscriber,
+                    .name = "n",
+                    .instance = 3,
+                    .resuming = true,
+                    .log = LogId{4},
+                    .answered = 5,
+                    .advertisement = "a",
+                    .erase = false},
                {2, 2, 1, 1, 'n', 3, 1, 4, 5, 1, 'a', 0});
-  expect_bytes(Publish{.channel = 2, .first = 3, .answered = 4, .resent = true, .events = "e"}, {3, 2, 3, 4, 1, 1, 'e'});
+  expect_bytes(Publish{.channel = 2, .first = 3, .answered = 4, .resent = true, .events = "e"},
+               {3, 2, 3, 4, 1, 1, 'e'});
   expect_bytes(wire::Change{.channel = 3, .number = 4, .answered = 5, .op = Op::modify, .id = -4, .selector = "s"},
                {4, 3, 4, 5, 1, 7, 1, 's'});
   expect_bytes(Confirm{.checkpoint = 2}, {5, 2});

@@ -11,7 +11,9 @@
 namespace weir::reflection {
 
 template <auto kValue>
-std::string_view description_of() { return __PRETTY_FUNCTION__; }
+std::string_view description_of() {
+  return __PRETTY_FUNCTION__;
+}
 
 /// The last identifier or number in the description of kValue.
 template <auto kValue>
@@ -37,7 +39,9 @@ template <class T>
 Address(T*) -> Address<T>;
 
 template <class T, std::size_t kIndex>
-std::string member_name() { return last_word_of<Address{&boost::pfr::get<kIndex>(specimen<T>)}>(); }
+std::string member_name() {
+  return last_word_of<Address{&boost::pfr::get<kIndex>(specimen<T>)}>();
+}
 
 /// The named values of a small enum.
 template <class Enum>
@@ -45,7 +49,8 @@ std::map<int, std::string> enumerators() {
   std::map<int, std::string> names;
   [&]<int... kValue>(std::integer_sequence<int, kValue...>) {
     (names.emplace(kValue, last_word_of<static_cast<Enum>(kValue)>()), ...);
-  }(std::make_integer_sequence<int, 64>{});
+  }
+  (std::make_integer_sequence<int, 64>{});
   std::erase_if(names, [](const auto& entry) { return std::isdigit(entry.second.front()); });
   return names;
 }

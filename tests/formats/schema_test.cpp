@@ -70,7 +70,15 @@ struct Descriptors {
     std::vector<Message> messages;
     std::vector<Enum> enums;
   };
-  enum Type : std::uint32_t { kUint64 = 4, kBool = 8, kMessage = 11, kBytes = 12, kUint32 = 13, kEnum = 14, kSint64 = 18 };
+  enum Type : std::uint32_t {
+    kUint64 = 4,
+    kBool = 8,
+    kMessage = 11,
+    kBytes = 12,
+    kUint32 = 13,
+    kEnum = 14,
+    kSint64 = 18
+  };
 
   static constexpr int kFieldNumbers[] = {1};
   std::vector<File> files;
