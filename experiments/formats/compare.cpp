@@ -280,7 +280,8 @@ void fill(generated::Heartbeat& to, const Heartbeat& m) {
   auto& for_reading(const T*) { return read_##T; }
 TWIN(At)
 TWIN(Reached)
-TWIN(Put) TWIN(Took) TWIN(Charged) TWIN(Entries) TWIN(TaggedEntries) TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
+TWIN(Put)
+TWIN(Took) TWIN(Charged) TWIN(Entries) TWIN(TaggedEntries) TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
 
     struct Lite {
   template <class T>

@@ -4,7 +4,6 @@
 // message whose fields are all zero from being empty, which would delete its key.
 
 #include "base/protobuf.h"
-#include "ports/directory.h"
 
 namespace weir {
 
@@ -31,10 +30,10 @@ std::optional<T> decode_directory_value(Bytes bytes) {
   return proto::decoded<T>(bytes.substr(1));
 }
 
-/// The same, and it tells the directory of a value that is present but cannot be read, so that operators hear of it.
+/// The same, and it tells the Directory of a value that is present but cannot be read, so that operators hear of it.
 /// The caller must neither act as if that key were absent nor overwrite it.
 template <proto::Message T>
-std::optional<T> read_directory_value(Directory& directory, const std::string& key, Bytes bytes) {
+std::optional<T> read_directory_value(auto& directory, const std::string& key, Bytes bytes) {
   std::optional<T> value = decode_directory_value<T>(bytes);
   directory.set_unreadable(key, !bytes.empty() && !value);
   return value;

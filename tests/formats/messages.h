@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/broker/name_bindings.h"
+#include "core/broker/clients/name_binding.h"
 #include "core/broker/usage_aggregator.h"
 #include "core/cluster/link_messages.h"
 #include "core/directory/keys.h"

@@ -5,10 +5,10 @@
 #include <set>
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "core/cluster/membership_watcher.h"
 #include "core/log/replica.h"
 #include "core/transit/stream/publisher_table.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 
@@ -87,7 +87,7 @@ class TestPrimary {
     std::uint64_t flush_requested = 0;
 
     Context context;
-    Placements placements{context, pair.directory};
+    Placements placements{context.clock, context.cluster, pair.directory};
     Journal journal{context, *this};
     std::optional<Peers> peers;
     std::optional<Host> host;
@@ -96,7 +96,7 @@ class TestPrimary {
 
   /// Runs until the log has been founded and has settled.
   TestPrimary() {
-    directory.values[Membership::kKey] = {encoded(membership_), ++directory.revision};
+    directory.values[Membership::kKey] = {encode_directory_value(membership_), ++directory.revision};
     run_for(1s);
     WEIR_CHECK(primary.replica->can_append());
   }
