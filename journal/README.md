@@ -83,6 +83,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [status.md](status.md) | What `weir status` proves | Stands |
 | [settings.md](settings.md) | The ranges of settings | Stands |
 | [names.md](names.md) | Plain names, with the old and new words | Stands |
+| [formats.md](formats.md) | Messages and stored records that can gain fields | Stands |
 
 ## Measurements
 

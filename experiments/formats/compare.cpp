@@ -8,7 +8,7 @@
 #include <protozero/basic_pbf_writer.hpp>
 #include <protozero/pbf_reader.hpp>
 
-#include "base/codec.h"
+#include "positional.h"
 #include "base/protobuf.h"
 #include "hot.pb.h"
 

@@ -174,7 +174,7 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   if (is_unbound && request.over_limit.code != Code::ok) return refuse(key, request.over_limit);
   if (is_unbound && open.erase) return refuse(key, {Code::session_deleted, "the session was deleted"});
   if (!answer.reached) return redirect(key, kNoLog);
-  const auto stored = read_directory_value<NameBinding>(limiter_, key_of(open.role, open.name), answer.value.bytes);
+  const auto stored = read_directory_value<NameBinding>(directory_, key_of(open.role, open.name), answer.value.bytes);
   if (!stored || !is_log_for(open.role, stored->log)) return redirect(key, kNoLog);
   const LogId log = stored->log;
   const Binding binding{answer.value.revision, stored->era < placements_.of(log).era};
