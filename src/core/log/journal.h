@@ -43,7 +43,7 @@ class Journal {
   using Mark = std::uint64_t;
 
   Journal(Context& context, Disk& disk)
-      : context_(context), disk_(disk), monitor_(context.settings.slow_disk, context.settings.settle) {}
+      : context_(context), disk_(disk), monitor_(context.settings.slow_disk, context.settings.failback_delay) {}
 
   /// Call once, first. Passes every intact record, oldest first. Damage hides the rest of its segment.
   /// Throws UnreadableRecord at a record that is intact but not of a format that this build knows.
