@@ -155,7 +155,7 @@ class ReplicaGroup {
     ConfiguredContext context_;
     Journal journal_;
     Peers peers_{context_, *this};
-    Placements placements_{context_, *this};
+    Placements placements_{context_.clock, context_.cluster, *this};
     Host host_{context_, peers_, placements_, journal_};
 
    public:
