@@ -15,6 +15,7 @@ struct StreamEntry {
   Bytes notes, events;
 
   static StreamEntry read(Bytes body) {
+    if (body.empty()) return {};  // Replication appends empty entries of its own.
     Reader in(body);
     const Bytes notes = in.sized_bytes();
     if (!in.ok()) throw UnreadableRecord("an entry of a stream's log");
