@@ -8,9 +8,9 @@
 #include <protozero/basic_pbf_writer.hpp>
 #include <protozero/pbf_reader.hpp>
 
-#include "positional.h"
 #include "base/protobuf.h"
 #include "hot.pb.h"
+#include "positional.h"
 
 using namespace weir;
 using U32 = std::uint32_t;
@@ -281,7 +281,8 @@ void fill(generated::Heartbeat& to, const Heartbeat& m) {
 TWIN(At)
 TWIN(Reached)
 TWIN(Put)
-TWIN(Took) TWIN(Charged) TWIN(Entries) TWIN(TaggedEntries) TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
+TWIN(Took)
+TWIN(Charged) TWIN(Entries) TWIN(TaggedEntries) TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
 
     struct Lite {
   template <class T>

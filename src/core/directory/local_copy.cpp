@@ -1,6 +1,7 @@
 #include "core/directory/local_copy.h"
 
 #include "base/check.h"
+#include "core/cluster/membership.h"
 #include "protocol/stored_records.h"
 
 namespace weir::directory {
@@ -54,7 +55,12 @@ bool LocalCopy::remember(const std::string& key, const Directory::Value& value) 
   if (!is_new && kept->second.revision >= value.revision) return false;
   kept->second = value;
   write({.header = header_, .entries = {{key, value}}});
+  if (is_new && key == Membership::kKey) first_membership_mark_ = journal_.written();
   return true;
+}
+
+bool LocalCopy::is_any_membership_on_disk() const {
+  return values_.contains(Membership::kKey) && is_on_disk(first_membership_mark_);
 }
 
 void LocalCopy::forget_values() {

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "gateway/stomp/websocket.h"
+
+namespace weir::stomp {
+
+/// Carries STOMP over one connection, either directly or inside a WebSocket. The first byte tells which, since no STOMP
+/// command starts with the G of GET. StompClient owns it. It does no I/O.
+class Transport {
+ public:
+  // ---- Toward the socket ----
+
+  void on_received(Bytes bytes);
+  /// The client will send no more, though it may still be reading.
+  void on_hung_up() { has_hung_up_ = true; }
+  /// Discards the output and closes, as after a failed write. There may still be input to read.
+  void abort_output();
+  /// The owner of the socket consumes this as it sends it.
+  Buffer& output() { return output_; }
+  /// Records a send. `kept_back` is how much of the consumed output is still in this process, in TLS's buffer.
+  void on_sent(std::size_t kept_back) { sent_ = written_ - std::min<std::uint64_t>(written_, backlog() + kept_back); }
+
+  // ---- Toward the protocol handler ----
+
+  Buffer& input() { return input_; }
+  const Buffer& input() const { return input_; }
+  /// Sends a whole frame or a heartbeat. It is discarded if the transport is closed.
+  void send(Bytes frame);
+  void close();
+
+  /// Throws away the input, and the output too if there is more than a client that reads would have left.
+  void shed();
+  /// Gives back the memory of buffers that are empty.
+  void trim();
+  std::size_t buffered_bytes() const { return framed_.bytes_held() + input_.bytes_held() + output_.bytes_held(); }
+
+  bool has_hung_up() const { return has_hung_up_; }
+  bool is_closed() const { return is_closed_; }
+  std::size_t backlog() const { return output_.size(); }
+  /// Counts of bytes since the start.
+  std::uint64_t written() const { return written_; }
+  std::uint64_t sent() const { return sent_; }
+
+ private:
+  enum class Kind : std::uint8_t { unknown, bare, upgrading, websocket };
+
+  void upgrade();
+  void unframe();
+  template <class Writer>
+  void write(const Writer& writer);
+
+  Kind kind_ = Kind::unknown;
+  Buffer framed_, input_, output_;
+  websocket::Unframer unframer_;
+  websocket::Status status_ = websocket::Status::normal;
+  std::uint64_t written_ = 0, sent_ = 0;
+  bool has_hung_up_ = false, is_closed_ = false;
+};
+
+}  // namespace weir::stomp
