@@ -124,7 +124,7 @@ class VersionsTest(WeirTest):
         data, number, record = Path(self.brokers["a3"]["data"]), 9999, protobuf({1: 50})
         checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
         checksum.argtypes, checksum.restype = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64], ctypes.c_uint64
-        segment = data / f"{number:016}.segment"
+        segment = data / f"{number:016x}.segment"
         segment.write_bytes(struct.pack("<IQ", len(record), checksum(record, len(record), number << 32)) + record)
         before = segment.read_bytes()
         result = subprocess.run(self.brokers["a3"]["command"], capture_output=True, text=True, timeout=PATIENCE)
