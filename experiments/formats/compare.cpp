@@ -282,7 +282,8 @@ TWIN(At)
 TWIN(Reached)
 TWIN(Put)
 TWIN(Took)
-TWIN(Charged) TWIN(Entries) TWIN(TaggedEntries) TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
+TWIN(Charged)
+TWIN(Entries) TWIN(TaggedEntries) TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
 
     struct Lite {
   template <class T>

@@ -30,10 +30,10 @@ void for_each_message(Visit&& visit) {
   visit("weir.replication.Append", replication::Append{});
   visit("weir.replication.Probe", replication::Probe{});
   visit("weir.replication.Progress", replication::Progress{});
-  visit("weir.replication.Part", replication::Part{});
-  visit("weir.replication.News", replication::News{});
-  visit("weir.replication.Offer", replication::Offer{});
-  visit("weir.replication.Release", replication::Release{});
+  visit("weir.replication.Unpair", replication::Unpair{});
+  visit("weir.replication.PlacementUpdate", replication::PlacementUpdate{});
+  visit("weir.replication.CopyReport", replication::CopyReport{});
+  visit("weir.replication.DiscardCopy", replication::DiscardCopy{});
   visit("weir.replication.Fetch", replication::Fetch{});
   visit("weir.replication.Fetched", replication::Fetched{});
   visit("weir.flow.Attach", flow::Attach{});

@@ -11,7 +11,7 @@ namespace weir {
 struct NameBinding {
   static constexpr int kFieldNumbers[] = {1, 2};
   LogId log;
-  std::uint32_t era;  ///< Of the log's placement when the name was first used.
+  std::uint32_t reset_count;  ///< Of the log's placement when the name was first used.
 };
 
 /// The key under which the directory stores a name's binding.
